@@ -1,0 +1,1 @@
+//! The authority's state machine: streams, rate limits, cuts and certification.

@@ -1,0 +1,1 @@
+//! HTTP API types, and a client that retries and verifies proofs.

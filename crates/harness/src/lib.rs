@@ -1,0 +1,1 @@
+//! Scenarios, Byzantine nodes, the history checker and benchmarks.

@@ -1,0 +1,1 @@
+//! A keyed invertible Bloom lookup table with bounded decoding.

@@ -1,0 +1,1 @@
+//! Admission, execution and the state root.

@@ -1,0 +1,1 @@
+//! The wiring of both roles: tasks, settings, HTTP server and metrics.

@@ -1,0 +1,1 @@
+//! The adapter for commonware's Simplex consensus.

@@ -1,0 +1,1 @@
+//! The checkpoint log, history index and snapshots.

@@ -1,0 +1,1 @@
+//! The replica's state machine: feed, reconciliation, ranges, peers and freshness.

@@ -1,0 +1,1 @@
+//! Mutually authenticated TLS connections and frames.

@@ -1,0 +1,1 @@
+//! Identifiers, signed messages, certificates, proofs and evidence.
