@@ -1,1 +1,59 @@
 //! Identifiers, signed messages, certificates, proofs and evidence.
+//!
+//! Trust starts at [`Genesis`], which yields the [`Committee`]. Data from a peer has a plain type
+//! ([`Certificate`], [`ManifestWindow`], [`Evidence`]) whose `verify` method is the only way to
+//! obtain its `Verified` counterpart, and storage accepts only the latter.
+
+mod certificate;
+mod chunk;
+mod commitment;
+mod committee;
+mod consensus;
+mod crypto;
+mod cut;
+mod encoding;
+mod error;
+mod evidence;
+mod fair_queue;
+mod genesis;
+mod header;
+mod identity;
+mod ids;
+mod incident;
+mod manifest;
+mod message;
+mod parameters;
+mod proof;
+mod status;
+pub mod testing;
+mod time;
+mod token_bucket;
+mod update;
+
+pub use certificate::*;
+pub use chunk::*;
+pub use commitment::*;
+pub use committee::*;
+pub use consensus::*;
+pub use crypto::*;
+pub use cut::*;
+pub use encoding::*;
+pub use error::*;
+pub use evidence::*;
+pub use fair_queue::*;
+pub use genesis::*;
+pub use header::*;
+pub use identity::*;
+pub use ids::*;
+pub use incident::*;
+pub use manifest::*;
+pub use message::*;
+pub use parameters::*;
+pub use proof::*;
+pub use status::*;
+pub use time::*;
+pub use token_bucket::*;
+pub use update::*;
+
+/// The version of every signed, stored and wire format.
+pub const FORMAT_VERSION: u16 = 1;

@@ -1,0 +1,81 @@
+//! Quorum certificates.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AuthorityIndex, CheckpointHeader, CheckpointVote, Committee, InvalidData, Signature, Signed,
+    require_match, verify_batch,
+};
+
+/// A header with a quorum's signatures over its [`CheckpointVote`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub header: CheckpointHeader,
+    /// In strictly ascending order of signer.
+    pub signatures: Vec<(AuthorityIndex, Signature)>,
+}
+
+impl Certificate {
+    pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificate, InvalidData> {
+        committee.check_ledger_id(self.header.ledger_id)?;
+        if !self.signatures.is_sorted_by(|left, right| left.0 < right.0) {
+            return Err(InvalidData::malformed(
+                "certificate",
+                "signers are not strictly ascending",
+            ));
+        }
+        if self.signatures.len() < committee.quorum() {
+            return Err(InvalidData::BelowQuorum {
+                actual: self.signatures.len(),
+                required: committee.quorum(),
+            });
+        }
+        let checks: Result<Vec<_>, _> =
+            self.votes().map(|vote| vote.to_signature_check(committee)).collect();
+        verify_batch(&checks?)?;
+        Ok(VerifiedCertificate(Arc::new(self)))
+    }
+
+    /// Iterates over the signatures as separate votes.
+    pub fn votes(&self) -> impl Iterator<Item = Signed<CheckpointVote>> {
+        let body = self.header.to_vote();
+        self.signatures.iter().map(move |&(signer, signature)| Signed { signer, body, signature })
+    }
+}
+
+/// A certificate that passed [`Certificate::verify`]. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedCertificate(Arc<Certificate>);
+
+impl VerifiedCertificate {
+    /// Verifies that `ancestors`, oldest first, are the headers just before the certified one.
+    pub fn verify_ancestors<'a>(
+        &self,
+        ancestors: impl DoubleEndedIterator<Item = &'a CheckpointHeader>,
+    ) -> Result<(), InvalidData> {
+        let mut child = self.header;
+        for ancestor in ancestors.rev() {
+            require_match(
+                ancestor.compute_digest() == child.parent_digest,
+                "parent header",
+                child.number,
+            )?;
+            child = *ancestor;
+        }
+        Ok(())
+    }
+
+    pub fn to_certificate(&self) -> Certificate {
+        Certificate::clone(&self.0)
+    }
+}
+
+impl std::ops::Deref for VerifiedCertificate {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}

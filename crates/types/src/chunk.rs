@@ -1,0 +1,233 @@
+//! Chunks: the unit in which updates are hashed, transferred and stored.
+//!
+//! A chunk of n updates is a table of n + 1 little-endian `u32` offsets, then the updates. Update i
+//! spans `offset[i]..offset[i + 1]` from the start of the chunk, so the first offset implies n.
+
+use std::{fmt, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    CheckpointNumber, ChunkDigest, Digest, Domain, InvalidData, UpdateView, require_match,
+};
+
+/// The largest chunk, offset table included.
+pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
+
+const OFFSET_BYTES: usize = size_of::<u32>();
+
+/// Names one chunk of the ledger. The derived order is the order in the log.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ChunkPosition {
+    pub checkpoint: CheckpointNumber,
+    pub index: u32,
+}
+
+impl fmt::Display for ChunkPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "chunk {} of checkpoint {}", self.index, self.checkpoint)
+    }
+}
+
+/// One entry of a checkpoint's chunk list.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    bytemuck::Pod,
+    bytemuck::Zeroable,
+)]
+#[repr(C)]
+pub struct ChunkDescriptor {
+    pub digest: ChunkDigest,
+    pub byte_count: u32,
+    /// The index, within the checkpoint, of the chunk's first update.
+    pub first_update_index: u32,
+    pub update_count: u32,
+}
+
+pub fn compute_chunk_list_root(descriptors: &[ChunkDescriptor]) -> Digest {
+    Digest(Domain::CHUNK_LIST.hash_bytes(bytemuck::cast_slice(descriptors)))
+}
+
+impl ChunkDigest {
+    /// Hashes `bytes`, which need not be a valid chunk.
+    pub fn compute(bytes: &[u8]) -> Self {
+        Self(Domain::CHUNK.hash_bytes(bytes))
+    }
+}
+
+/// Bytes with a valid offset table, and their digest. Cloning is cheap.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Chunk {
+    bytes: Bytes,
+    digest: ChunkDigest,
+}
+
+impl Chunk {
+    /// Validates the offset table and hashes the bytes.
+    pub fn parse(bytes: Bytes) -> Result<Self, InvalidData> {
+        let is_valid = bytes.len() <= MAX_CHUNK_BYTES
+            && read_offset_table(&bytes).is_some_and(|table| {
+                table.len() >= 2
+                    && table.iter().map(decode_offset).is_sorted()
+                    && table.last().map(decode_offset) == Some(bytes.len())
+            });
+        if !is_valid {
+            return Err(InvalidData::malformed(
+                "chunk",
+                format!("the offset table does not partition {} bytes", bytes.len()),
+            ));
+        }
+        Ok(Self { digest: ChunkDigest::compute(&bytes), bytes })
+    }
+
+    fn pack(updates: &[impl AsRef<[u8]>], byte_count: usize) -> Self {
+        let mut bytes = Vec::with_capacity(byte_count);
+        let mut offset = (updates.len() + 1) * OFFSET_BYTES;
+        bytes.extend((offset as u32).to_le_bytes());
+        for update in updates {
+            offset += update.as_ref().len();
+            bytes.extend((offset as u32).to_le_bytes());
+        }
+        for update in updates {
+            bytes.extend_from_slice(update.as_ref());
+        }
+        Self { digest: ChunkDigest::compute(&bytes), bytes: bytes.into() }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn digest(&self) -> ChunkDigest {
+        self.digest
+    }
+
+    pub fn update_count(&self) -> usize {
+        self.offset_table().len() - 1
+    }
+
+    /// Returns the byte range of update `index`. Panics if `index` is out of bounds.
+    #[inline]
+    pub fn get_update_range(&self, index: usize) -> Range<usize> {
+        let table = self.offset_table();
+        decode_offset(&table[index])..decode_offset(&table[index + 1])
+    }
+
+    /// Iterates over the encoded updates.
+    #[inline]
+    pub fn bodies(&self) -> impl ExactSizeIterator<Item = &[u8]> + DoubleEndedIterator + Clone {
+        self.offset_table()
+            .windows(2)
+            .map(|pair| &self.bytes[decode_offset(&pair[0])..decode_offset(&pair[1])])
+    }
+
+    /// Iterates over the parsed updates. No item of a certified chunk is an error.
+    #[inline]
+    pub fn updates(
+        &self,
+    ) -> impl ExactSizeIterator<Item = Result<UpdateView<'_>, InvalidData>> + DoubleEndedIterator
+    {
+        self.bodies().map(UpdateView::parse)
+    }
+
+    #[inline]
+    fn offset_table(&self) -> &[[u8; OFFSET_BYTES]] {
+        read_offset_table(&self.bytes).expect("the constructor validated the offset table")
+    }
+}
+
+impl fmt::Debug for Chunk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Chunk({:.12}, {} bytes)", self.digest, self.bytes.len())
+    }
+}
+
+#[inline]
+fn decode_offset(offset: &[u8; OFFSET_BYTES]) -> usize {
+    u32::from_le_bytes(*offset) as usize
+}
+
+#[inline]
+fn read_offset_table(bytes: &[u8]) -> Option<&[[u8; OFFSET_BYTES]]> {
+    let (table, remainder) = bytes.get(..decode_offset(bytes.first_chunk()?))?.as_chunks();
+    remainder.is_empty().then_some(table)
+}
+
+/// Packs encoded updates, in the given order, into the fewest chunks by filling each in turn.
+pub fn pack_chunks(mut updates: &[impl AsRef<[u8]>]) -> Vec<Chunk> {
+    let mut chunks = Vec::new();
+    while !updates.is_empty() {
+        let (mut update_count, mut byte_count) = (0, OFFSET_BYTES);
+        for update in updates {
+            let next_byte_count = byte_count + OFFSET_BYTES + update.as_ref().len();
+            if next_byte_count > MAX_CHUNK_BYTES && update_count > 0 {
+                break;
+            }
+            (update_count, byte_count) = (update_count + 1, next_byte_count);
+        }
+        let (packed, rest) = updates.split_at(update_count);
+        chunks.push(Chunk::pack(packed, byte_count));
+        updates = rest;
+    }
+    chunks
+}
+
+/// Returns the chunk list of a checkpoint that consists of `chunks`.
+pub fn describe_chunks(chunks: &[Chunk]) -> Vec<ChunkDescriptor> {
+    let mut next_update_index = 0;
+    let describe = |chunk: &Chunk| {
+        let descriptor = ChunkDescriptor {
+            digest: chunk.digest,
+            byte_count: chunk.bytes.len() as u32,
+            first_update_index: next_update_index,
+            update_count: chunk.update_count() as u32,
+        };
+        next_update_index += descriptor.update_count;
+        descriptor
+    };
+    chunks.iter().map(describe).collect()
+}
+
+/// A chunk whose digest matches the certified descriptor of its position.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedChunk {
+    position: ChunkPosition,
+    chunk: Chunk,
+}
+
+impl VerifiedChunk {
+    /// `descriptor` must be the entry for `position` in a verified or stored manifest.
+    pub fn new(
+        position: ChunkPosition,
+        descriptor: &ChunkDescriptor,
+        chunk: Chunk,
+    ) -> Result<Self, InvalidData> {
+        require_match(chunk.digest == descriptor.digest, "chunk digest", position.checkpoint)?;
+        Ok(Self { position, chunk })
+    }
+
+    pub fn position(&self) -> ChunkPosition {
+        self.position
+    }
+
+    pub fn into_chunk(self) -> Chunk {
+        self.chunk
+    }
+}
+
+impl std::ops::Deref for VerifiedChunk {
+    type Target = Chunk;
+
+    fn deref(&self) -> &Chunk {
+        &self.chunk
+    }
+}

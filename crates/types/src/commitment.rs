@@ -1,0 +1,29 @@
+//! An authority's signed batch of accepted updates.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{CommitmentDigest, Domain, Signable, Signed, UpdateDigest};
+
+/// One batch of a stream. Its owner is the signer of the enclosing [`Signed`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commitment {
+    /// Random per process start, so that a restored disk never repeats a position.
+    pub incarnation: u64,
+    pub sequence: u64,
+    pub update_digests: Vec<UpdateDigest>,
+    /// The total size of the encoded updates.
+    pub byte_count: u32,
+    /// The latest expiry among the updates.
+    pub expires_at_ms: u64,
+}
+
+impl Signable for Commitment {
+    const DOMAIN: Domain = Domain::new("sign-commitment");
+}
+
+impl Signed<Commitment> {
+    /// Covers the owner and the commitment, but not the signature.
+    pub fn compute_digest(&self) -> CommitmentDigest {
+        CommitmentDigest(const { Domain::new("commitment") }.hash_value(&(self.signer, &self.body)))
+    }
+}

@@ -1,0 +1,140 @@
+//! The plain-data interface between an authority and the consensus engine that orders its cuts.
+//!
+//! Consensus sees cut digests only. The authority sends and fetches the cuts themselves.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{AuthorityIndex, CutDigest};
+
+/// A position in consensus, ordered by epoch and then by view. View 0 is the epoch's genesis.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Round {
+    pub epoch: u64,
+    pub view: u64,
+}
+
+/// The kind of a [`ConsensusMessage`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ConsensusChannel {
+    /// The sender's own vote in `view`. A leader's first vote is its proposal.
+    Vote { view: u64 },
+    /// A quorum of votes.
+    Certificate,
+    /// A request for a missed certificate, or the reply.
+    Resolver,
+}
+
+/// A message between two consensus engines.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ConsensusMessage {
+    pub epoch: u64,
+    pub channel: ConsensusChannel,
+    /// In the engine's own encoding.
+    pub payload: Bytes,
+}
+
+impl ConsensusMessage {
+    /// The round that a vote claims, unverified. `None` for any other message.
+    pub fn get_vote_round(&self) -> Option<Round> {
+        match self.channel {
+            ConsensusChannel::Vote { view } => Some(Round { epoch: self.epoch, view }),
+            ConsensusChannel::Certificate | ConsensusChannel::Resolver => None,
+        }
+    }
+}
+
+/// A quorum's statement that the cut `digest`, and so each of its ancestors, is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Finalization {
+    pub round: Round,
+    pub digest: CutDigest,
+    /// In the engine's own encoding; see [`ConsensusVerifier::verify_finalization`].
+    pub proof: Bytes,
+}
+
+/// The finalized cut from which an engine starts. The engine votes only in later views.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ConsensusFloor {
+    /// View 0 of `epoch`, with `digest` as the parent of the epoch's first cut.
+    Genesis { epoch: u64, digest: CutDigest },
+    Finalized(Finalization),
+}
+
+impl ConsensusFloor {
+    pub fn get_round(&self) -> Round {
+        match self {
+            Self::Genesis { epoch, .. } => Round { epoch: *epoch, view: 0 },
+            Self::Finalized(finalization) => finalization.round,
+        }
+    }
+}
+
+/// The position of a proposal in the chain. The parent is notarized, and may not be final yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProposalContext {
+    pub round: Round,
+    pub leader: AuthorityIndex,
+    pub parent_view: u64,
+    pub parent: CutDigest,
+}
+
+/// What the authority tells consensus.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ConsensusCommand {
+    /// Starts voting, and replaces the running engine if there is one. Until the first `Start`,
+    /// nothing is signed and every other command is ignored.
+    Start {
+        floor: ConsensusFloor,
+        /// The leader of view `v` is `leaders[v % leaders.len()]`. It must not be empty, and all
+        /// authorities must use the same schedule for one epoch.
+        leaders: Vec<AuthorityIndex>,
+        /// Forgets all earlier votes. Safe only when `floor` is past a fence, and required
+        /// after [`JournalState::Lost`].
+        discard_journal: bool,
+    },
+    /// Answers [`ConsensusEvent::Propose`]. The cut and its bodies must be durable, because a
+    /// leader is never asked to verify its own proposal. `None` gives up the view.
+    Proposed { round: Round, digest: Option<CutDigest> },
+    /// Answers [`ConsensusEvent::Verify`]. The verdict is final: while data is missing, send none.
+    Verified { round: Round, digest: CutDigest, valid: bool },
+    /// A message from the authenticated `sender`. The caller limits each sender's rate.
+    Deliver { sender: AuthorityIndex, message: ConsensusMessage },
+}
+
+/// The state in which the journal of this authority's votes was found at start-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JournalState {
+    Intact { newest_vote: Option<Round> },
+    /// Missing or damaged: the authority may have cast votes that it no longer knows.
+    Lost,
+}
+
+/// What consensus tells the authority.
+///
+/// A `Propose` or `Verify` supersedes every request of an earlier round. Late answers are
+/// ignored. The engine restarts itself to change its timeouts, so a request may be repeated.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ConsensusEvent {
+    /// The first event, which needs no command.
+    JournalOpened(JournalState),
+    Propose(ProposalContext),
+    Verify { context: ProposalContext, digest: CutDigest },
+    /// In increasing rounds, all above the floor. Ancestors may be skipped: walk the parents.
+    Finalized(Finalization),
+    /// `None` addresses all other authorities. A vote is durable before it appears here.
+    Send { recipient: Option<AuthorityIndex>, message: ConsensusMessage },
+    /// `offender` sent an invalid message or conflicting votes. An incident, not a proof.
+    Misbehavior { offender: AuthorityIndex },
+}
+
+/// Checks consensus signatures with no engine running.
+pub trait ConsensusVerifier: Send + Sync {
+    /// The round of `message`, if it is a vote that `signer` signed for this ledger.
+    fn verify_vote(&self, signer: AuthorityIndex, message: &ConsensusMessage) -> Option<Round>;
+
+    /// Whether `proof` holds a quorum's votes to finalize `digest` in `round`.
+    fn verify_finalization(&self, finalization: &Finalization) -> bool;
+}

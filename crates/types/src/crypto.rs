@@ -1,0 +1,115 @@
+//! Ed25519 under the ZIP 215 rules, so that single and batch verification agree.
+
+use std::fmt;
+
+use borsh::BorshSerialize;
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+
+use crate::{Domain, InvalidData, LedgerId, encode, ids::define_byte_string};
+
+define_byte_string!(
+    /// An Ed25519 public key.
+    PublicKey, 32
+);
+define_byte_string!(
+    /// An Ed25519 signature.
+    Signature, 64
+);
+
+/// The 32 bytes that a key signs. They bind a message to its type and its ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SigningDigest([u8; 32]);
+
+impl SigningDigest {
+    pub fn new(domain: Domain, ledger_id: LedgerId, message: &[u8]) -> Self {
+        Self(domain.create_hasher().update(&ledger_id.0).update(message).finalize().into())
+    }
+}
+
+/// A message type whose canonical encoding can be signed.
+pub trait Signable: BorshSerialize {
+    /// Must differ from the domain of every other signature and digest.
+    const DOMAIN: Domain;
+
+    fn compute_signing_digest(&self, ledger_id: LedgerId) -> SigningDigest {
+        SigningDigest::new(Self::DOMAIN, ledger_id, &encode(self))
+    }
+}
+
+/// An Ed25519 private key.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    pub fn generate() -> Self {
+        Self(SigningKey::new(rand::rng()))
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    pub fn sign(&self, digest: SigningDigest) -> Signature {
+        Signature(self.0.sign(&digest.0).to_bytes())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SecretKey(of {:?})", self.public_key())
+    }
+}
+
+impl PublicKey {
+    pub fn verify(&self, digest: SigningDigest, signature: &Signature) -> Result<(), InvalidData> {
+        VerificationKey::try_from(self.0)
+            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
+            .map_err(|_| InvalidData::Signature)
+    }
+}
+
+/// One signature with everything that is needed to verify it.
+#[derive(Clone, Copy, Debug)]
+pub struct SignatureCheck {
+    pub key: PublicKey,
+    pub digest: SigningDigest,
+    pub signature: Signature,
+}
+
+impl SignatureCheck {
+    pub fn verify(&self) -> Result<(), InvalidData> {
+        self.key.verify(self.digest, &self.signature)
+    }
+}
+
+/// Succeeds if every check does, at about half the cost of verifying each alone.
+pub fn verify_batch(checks: &[SignatureCheck]) -> Result<(), InvalidData> {
+    if checks.len() < 2 {
+        return checks.iter().try_for_each(SignatureCheck::verify);
+    }
+    let mut verifier = batch::Verifier::new();
+    for check in checks {
+        verifier.queue((
+            VerificationKeyBytes::from(check.key.0),
+            check.signature.0.into(),
+            &check.digest.0,
+        ));
+    }
+    verifier.verify(rand::rng()).map_err(|_| InvalidData::Signature)
+}
+
+/// Returns the indexes of the checks that fail, in ascending order.
+pub fn find_invalid_signatures(checks: &[SignatureCheck]) -> Vec<usize> {
+    if verify_batch(checks).is_ok() {
+        return Vec::new();
+    }
+    (0..checks.len()).filter(|&index| checks[index].verify().is_err()).collect()
+}

@@ -1,0 +1,65 @@
+//! The value on which consensus agrees: the commitments of one checkpoint.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AuthorityIndex, CheckpointNumber, CommitmentDigest, CutDigest, Domain, Signable, Signed,
+};
+
+/// The input of one checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    /// The checkpoint that this cut becomes.
+    pub number: CheckpointNumber,
+    pub epoch: u64,
+    pub view: u64,
+    pub parent_digest: CutDigest,
+    pub timestamp_ms: u64,
+    /// The readings that justify `timestamp_ms`.
+    pub clock_readings: Vec<Signed<ClockReading>>,
+    pub entries: Vec<CutEntry>,
+    /// What each stream may still order after this cut, by authority index.
+    pub allowances: Vec<Allowance>,
+    pub fences: Vec<Signed<FenceNonce>>,
+}
+
+impl Cut {
+    pub fn compute_digest(&self) -> CutDigest {
+        CutDigest(const { Domain::new("cut") }.hash_value(self))
+    }
+}
+
+/// Names a commitment, with the figures that validate a cut before the commitment is pulled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutEntry {
+    pub digest: CommitmentDigest,
+    pub owner: AuthorityIndex,
+    pub update_count: u32,
+    pub byte_count: u32,
+    pub expires_at_ms: u64,
+}
+
+/// The unused part of a stream's rate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Allowance {
+    pub update_count: u64,
+    pub byte_count: u64,
+}
+
+/// One authority's wall clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockReading {
+    pub unix_ms: u64,
+}
+
+impl Signable for ClockReading {
+    const DOMAIN: Domain = Domain::new("sign-clock");
+}
+
+/// A random value whose finalization shows a recovering authority which views are new.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FenceNonce(pub u128);
+
+impl Signable for FenceNonce {
+    const DOMAIN: Domain = Domain::new("sign-fence");
+}

@@ -1,0 +1,38 @@
+//! The error of every check on untrusted data.
+
+use std::fmt::Display;
+
+use crate::{AuthorityIndex, CheckpointNumber, LedgerId};
+
+/// Data failed a check. The fault lies with its source: a peer, a client or a damaged file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidData {
+    #[error("invalid {field}: {detail}")]
+    Malformed { field: &'static str, detail: String },
+    #[error("signature does not verify for this key and ledger")]
+    Signature,
+    #[error("authority index {0} is not in the committee")]
+    UnknownAuthority(AuthorityIndex),
+    #[error("certificate has {actual} signatures, but the quorum is {required}")]
+    BelowQuorum { actual: usize, required: usize },
+    #[error("ledger ID is {actual}, expected {expected}")]
+    WrongLedger { expected: LedgerId, actual: LedgerId },
+    #[error("{field} does not match checkpoint {number}")]
+    Mismatch { field: &'static str, number: CheckpointNumber },
+}
+
+impl InvalidData {
+    #[cold]
+    pub fn malformed(field: &'static str, detail: impl Display) -> Self {
+        Self::Malformed { field, detail: detail.to_string() }
+    }
+}
+
+/// Fails with [`InvalidData::Mismatch`] unless `matches` holds.
+pub(crate) fn require_match(
+    matches: bool,
+    field: &'static str,
+    number: CheckpointNumber,
+) -> Result<(), InvalidData> {
+    if matches { Ok(()) } else { Err(InvalidData::Mismatch { field, number }) }
+}

@@ -1,0 +1,204 @@
+//! Signed claims about served data, and proofs of misbehavior.
+//!
+//! No proof depends on state or time, and each needs a signature that an honest node never makes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    CheckpointProof, CheckpointVote, ChunkDescriptor, ChunkDigest, ChunkPosition, Commitment,
+    Committee, Credential, Digest, Domain, FORMAT_VERSION, Identity, InvalidData, LedgerId, NodeId,
+    Signable, Signature, Signed, UpdateDigest, UpdateView, compute_chunk_list_root, decode, encode,
+    require_match,
+};
+
+/// What a server asserts about the bytes of one reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DataClaim {
+    /// The certified chunk at `position` has `digest`.
+    Chunk { position: ChunkPosition, digest: ChunkDigest },
+    /// The bodies whose digests form the list `served` are the updates of the list `named`. Both are
+    /// results of [`compute_list_digest`], and they are equal in every true claim.
+    Updates { named: Digest, served: Digest },
+}
+
+impl Signable for DataClaim {
+    const DOMAIN: Domain = Domain::new("sign-data");
+}
+
+impl DataClaim {
+    /// The claim of a server that verified its bodies against `digests`.
+    pub fn for_verified_updates(digests: &[UpdateDigest]) -> Self {
+        let named = compute_list_digest(digests);
+        Self::Updates { named, served: named }
+    }
+
+    /// The claim that a server makes by sending `bodies` as the updates with `digests`.
+    pub fn for_received_updates(digests: &[UpdateDigest], bodies: &[impl AsRef<[u8]>]) -> Self {
+        let served: Vec<_> =
+            bodies.iter().map(|body| UpdateDigest::compute(body.as_ref())).collect();
+        Self::Updates { named: compute_list_digest(digests), served: compute_list_digest(&served) }
+    }
+}
+
+pub fn compute_list_digest(digests: &[UpdateDigest]) -> Digest {
+    Digest(const { Domain::new("update-list") }.hash_bytes(bytemuck::cast_slice(digests)))
+}
+
+/// A claim with its server's signature. A receiver verifies it only when the data is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedClaim {
+    pub server: Credential,
+    pub claim: DataClaim,
+    pub signature: Signature,
+}
+
+impl SignedClaim {
+    pub fn new(claim: DataClaim, identity: &Identity) -> Self {
+        Self { server: identity.credential(), claim, signature: identity.sign(&claim) }
+    }
+
+    pub fn verify(&self, committee: &Committee) -> Result<(), InvalidData> {
+        self.server
+            .verify(committee)?
+            .verify(self.claim.compute_signing_digest(committee.ledger_id()), &self.signature)
+    }
+}
+
+/// A proof that one node is Byzantine.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    /// A signed chunk contradicts the certified chunk list.
+    WrongChunk {
+        claim: SignedClaim,
+        checkpoint: Box<CheckpointProof>,
+        descriptors: Vec<ChunkDescriptor>,
+    },
+    /// Signed bodies contradict the digests that they name.
+    WrongUpdates { claim: SignedClaim },
+    /// A committed update has a bad encoding or signature.
+    InvalidUpdate { commitment: Signed<Commitment>, body: Bytes },
+    /// One owner signed two commitments at one position.
+    ConflictingCommitments([Signed<Commitment>; 2]),
+    /// One authority signed two headers at one number.
+    ConflictingHeaders([Signed<CheckpointVote>; 2]),
+}
+
+impl Evidence {
+    const FILE_MAGIC: [u8; 8] = *b"QSYNCEVD";
+
+    /// The node that this evidence accuses.
+    pub fn offender(&self) -> NodeId {
+        match self {
+            Self::WrongChunk { claim, .. } | Self::WrongUpdates { claim } => claim.server.node_id(),
+            Self::InvalidUpdate { commitment, .. }
+            | Self::ConflictingCommitments([commitment, _]) => commitment.signer.into(),
+            Self::ConflictingHeaders([vote, _]) => vote.signer.into(),
+        }
+    }
+
+    /// A stable name for the variant.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::WrongChunk { .. } => "wrong_chunk",
+            Self::WrongUpdates { .. } => "wrong_updates",
+            Self::InvalidUpdate { .. } => "invalid_update",
+            Self::ConflictingCommitments(_) => "conflicting_commitments",
+            Self::ConflictingHeaders(_) => "conflicting_headers",
+        }
+    }
+
+    pub fn verify(self, committee: &Committee) -> Result<VerifiedEvidence, InvalidData> {
+        if self.shows_offence(committee)? {
+            return Ok(VerifiedEvidence(Box::new(self)));
+        }
+        Err(InvalidData::malformed(
+            "evidence",
+            format!("the messages of {} show no {} offence", self.offender(), self.kind()),
+        ))
+    }
+
+    fn shows_offence(&self, committee: &Committee) -> Result<bool, InvalidData> {
+        Ok(match self {
+            Self::WrongChunk { claim, checkpoint, descriptors } => {
+                claim.verify(committee)?;
+                let header = checkpoint.verify(committee)?;
+                require_match(
+                    compute_chunk_list_root(descriptors) == header.chunk_list_root,
+                    "chunk list",
+                    header.number,
+                )?;
+                let DataClaim::Chunk { position, digest } = claim.claim else { return Ok(false) };
+                let certified_digest =
+                    descriptors.get(position.index as usize).map(|descriptor| descriptor.digest);
+                position.checkpoint == header.number && certified_digest != Some(digest)
+            }
+            Self::WrongUpdates { claim } => {
+                claim.verify(committee)?;
+                matches!(claim.claim, DataClaim::Updates { named, served } if named != served)
+            }
+            Self::InvalidUpdate { commitment, body } => {
+                commitment.verify(committee)?;
+                commitment.body.update_digests.contains(&UpdateDigest::compute(body))
+                    && UpdateView::parse(body)
+                        .and_then(|update| {
+                            update.to_signature_check(committee.ledger_id()).verify()
+                        })
+                        .is_err()
+            }
+            Self::ConflictingCommitments(pair) => is_equivocation(pair, committee, |commitment| {
+                (commitment.incarnation, commitment.sequence)
+            })?,
+            Self::ConflictingHeaders(pair) => is_equivocation(pair, committee, |vote| vote.number)?,
+        })
+    }
+
+    pub fn compute_digest(&self) -> Digest {
+        Digest(const { Domain::new("evidence") }.hash_value(self))
+    }
+
+    /// Returns the content of an evidence file. The signatures serve as its checksum.
+    pub fn encode_file(&self, ledger_id: LedgerId) -> Vec<u8> {
+        encode(&(Self::FILE_MAGIC, FORMAT_VERSION, ledger_id, self))
+    }
+
+    /// Decodes and verifies the content of an evidence file.
+    pub fn verify_file(
+        content: &[u8],
+        committee: &Committee,
+    ) -> Result<VerifiedEvidence, InvalidData> {
+        let Some(rest) = content.strip_prefix(&*encode(&(Self::FILE_MAGIC, FORMAT_VERSION))) else {
+            return Err(InvalidData::malformed(
+                "file header",
+                format!("not an evidence file of format version {FORMAT_VERSION}"),
+            ));
+        };
+        let (ledger_id, evidence): (LedgerId, Self) = decode(rest)?;
+        committee.check_ledger_id(ledger_id)?;
+        evidence.verify(committee)
+    }
+}
+
+fn is_equivocation<T: Signable + PartialEq, P: PartialEq>(
+    [first, second]: &[Signed<T>; 2],
+    committee: &Committee,
+    get_position: impl Fn(&T) -> P,
+) -> Result<bool, InvalidData> {
+    first.verify(committee)?;
+    second.verify(committee)?;
+    Ok(first.signer == second.signer
+        && get_position(&first.body) == get_position(&second.body)
+        && first.body != second.body)
+}
+
+/// Evidence that passed [`Evidence::verify`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedEvidence(Box<Evidence>);
+
+impl std::ops::Deref for VerifiedEvidence {
+    type Target = Evidence;
+
+    fn deref(&self) -> &Evidence {
+        &self.0
+    }
+}

@@ -1,0 +1,103 @@
+//! How a node proves who it is.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AuthorityIndex, Committee, Domain, InvalidData, LedgerId, MirrorId, NodeId, PublicKey,
+    SecretKey, Signable, Signature,
+};
+
+/// The operator's statement that `key` belongs to mirror `id`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct MirrorCertificate {
+    pub id: MirrorId,
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+impl Signable for (MirrorId, PublicKey) {
+    const DOMAIN: Domain = Domain::new("sign-mirror");
+}
+
+impl MirrorCertificate {
+    pub fn issue(
+        id: MirrorId,
+        key: PublicKey,
+        operator_key: &SecretKey,
+        ledger_id: LedgerId,
+    ) -> Self {
+        let signature = operator_key.sign((id, key).compute_signing_digest(ledger_id));
+        Self { id, key, signature }
+    }
+}
+
+/// Links a node ID to a public key, given only genesis.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Credential {
+    Authority(AuthorityIndex),
+    Mirror(MirrorCertificate),
+}
+
+impl Credential {
+    pub fn node_id(&self) -> NodeId {
+        match self {
+            Self::Authority(index) => NodeId::Authority(*index),
+            Self::Mirror(certificate) => NodeId::Mirror(certificate.id),
+        }
+    }
+
+    /// Returns the node's key if genesis or the operator vouches for it.
+    pub fn verify(&self, committee: &Committee) -> Result<PublicKey, InvalidData> {
+        match *self {
+            Self::Authority(index) => committee.get_key(index),
+            Self::Mirror(MirrorCertificate { id, key, signature }) => {
+                let digest = (id, key).compute_signing_digest(committee.ledger_id);
+                committee.operator_key.verify(digest, &signature).map(|()| key)
+            }
+        }
+    }
+}
+
+/// This node's private key with the credential that matches it.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    key: SecretKey,
+    credential: Credential,
+    ledger_id: LedgerId,
+}
+
+impl Identity {
+    pub fn new(
+        key: SecretKey,
+        credential: Credential,
+        committee: &Committee,
+    ) -> Result<Self, InvalidData> {
+        let (expected, actual) = (credential.verify(committee)?, key.public_key());
+        if expected != actual {
+            let detail =
+                format!("{} has public key {expected}, not {actual}", credential.node_id());
+            return Err(InvalidData::malformed("key", detail));
+        }
+        Ok(Self { key, credential, ledger_id: committee.ledger_id })
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.credential.node_id()
+    }
+
+    pub fn credential(&self) -> Credential {
+        self.credential
+    }
+
+    pub fn key(&self) -> &SecretKey {
+        &self.key
+    }
+
+    pub fn sign(&self, message: &impl Signable) -> Signature {
+        self.key.sign(message.compute_signing_digest(self.ledger_id))
+    }
+}

@@ -1,0 +1,99 @@
+//! Messages between nodes, and the events in which they arrive.
+
+mod authority;
+mod sync;
+
+use std::fmt;
+
+pub use authority::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use sync::*;
+
+use crate::{CheckpointNumber, ConsensusMessage, NodeId};
+
+/// The content of one frame.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Consensus(ConsensusMessage),
+    Authority(AuthorityMessage),
+    /// Asks an authority for the highest checkpoint that it has signed or holds.
+    Probe {
+        nonce: u64,
+    },
+    ProbeReply {
+        nonce: u64,
+        height: CheckpointNumber,
+    },
+    Sync(SyncMessage),
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Consensus(_) | Self::Probe { .. } | Self::ProbeReply { .. } => Lane::Control,
+            Self::Authority(message) => message.lane(),
+            Self::Sync(message) => message.lane(),
+        }
+    }
+}
+
+/// A class of traffic with its own connection, so that it never waits behind another class.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum Lane {
+    /// Votes, probes and other small, urgent messages.
+    Control,
+    /// Commitment streams and the live feed.
+    Live,
+    /// History.
+    Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Control, Self::Live, Self::Bulk];
+}
+
+/// What the network tells a node.
+#[derive(Debug)]
+pub enum NetworkEvent {
+    /// Messages that were sent on this lane earlier may have been lost.
+    Connected {
+        peer: NodeId,
+        lane: Lane,
+    },
+    Disconnected {
+        peer: NodeId,
+        lane: Lane,
+    },
+    Received(Envelope),
+}
+
+/// A message with its authenticated sender.
+#[derive(Debug)]
+pub struct Envelope {
+    pub sender: NodeId,
+    pub message: Message,
+    /// The encoded size of `message`.
+    pub byte_count: usize,
+    /// While too many leases of one sender and lane are alive, nothing more is read from it.
+    pub lease: Lease,
+}
+
+/// An opaque guard that tells its issuer when it is dropped. The default tells nobody.
+#[derive(Default)]
+pub struct Lease {
+    _guard: Option<Box<dyn Send + Sync>>,
+}
+
+impl Lease {
+    pub fn new(guard: impl Send + Sync + 'static) -> Self {
+        Self { _guard: Some(Box::new(guard)) }
+    }
+}
+
+impl fmt::Debug for Lease {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Lease")
+    }
+}

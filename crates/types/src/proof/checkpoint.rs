@@ -1,0 +1,45 @@
+//! Proof that a header is certified.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Certificate, CheckpointHeader, CheckpointNumber, Committee, InvalidData, MAX_WINDOW_MANIFESTS,
+    Manifest,
+};
+
+/// A certificate, and the headers that link an earlier checkpoint to it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointProof {
+    /// From the proven header to the parent of the certified one; empty if those are the same header.
+    pub ancestors: Vec<CheckpointHeader>,
+    pub certificate: Certificate,
+}
+
+impl CheckpointProof {
+    /// Proves checkpoint `number` from the manifests and the certificate of a window that holds it.
+    pub fn build(
+        number: CheckpointNumber,
+        manifests: &[Manifest],
+        certificate: &Certificate,
+    ) -> Self {
+        let headers = manifests.iter().map(|manifest| manifest.header);
+        Self {
+            ancestors: headers
+                .filter(|header| (number..certificate.header.number).contains(&header.number))
+                .collect(),
+            certificate: certificate.clone(),
+        }
+    }
+
+    /// Returns the proven header.
+    pub fn verify(&self, committee: &Committee) -> Result<CheckpointHeader, InvalidData> {
+        if self.ancestors.len() >= MAX_WINDOW_MANIFESTS {
+            return Err(InvalidData::malformed(
+                "checkpoint proof",
+                format!("{} ancestors exceed one window", self.ancestors.len()),
+            ));
+        }
+        self.certificate.clone().verify(committee)?.verify_ancestors(self.ancestors.iter())?;
+        Ok(*self.ancestors.first().unwrap_or(&self.certificate.header))
+    }
+}

@@ -1,0 +1,129 @@
+//! Proof that updates are saved, with their outcomes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    CheckpointHeader, CheckpointProof, ChunkDescriptor, Committee, Domain, InvalidData, Outcome,
+    SliceProof, Update, VerifiedChunk, get_element_range,
+};
+
+/// Reveals some updates of one checkpoint. They share the certificate and the tree paths.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InclusionProof {
+    pub checkpoint: CheckpointProof,
+    pub chunk_list: SliceProof,
+    pub outcomes: SliceProof,
+    pub chunks: Vec<ChunkSlice>,
+}
+
+/// Reveals the offsets and bytes of some updates of one chunk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkSlice {
+    pub chunk_index: u32,
+    /// Indexes within the chunk, strictly ascending.
+    pub update_indexes: Vec<u32>,
+    pub bytes: SliceProof,
+}
+
+/// An update that an [`InclusionProof`] shows to be saved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvenUpdate {
+    pub update: Update,
+    pub outcome: Outcome,
+}
+
+impl ChunkSlice {
+    /// Panics if an index is not below the chunk's update count.
+    pub fn build(chunk: &VerifiedChunk, mut update_indexes: Vec<u32>) -> Self {
+        update_indexes.sort_unstable();
+        update_indexes.dedup();
+        let get_ranges = |&index: &u32| {
+            let index = index as usize;
+            [
+                get_element_range::<u32>(index),
+                get_element_range::<u32>(index + 1),
+                chunk.get_update_range(index),
+            ]
+        };
+        let ranges: Vec<_> = update_indexes.iter().flat_map(get_ranges).collect();
+        Self {
+            chunk_index: chunk.position().index,
+            bytes: SliceProof::build(Domain::CHUNK, chunk.bytes(), &ranges),
+            update_indexes,
+        }
+    }
+}
+
+impl InclusionProof {
+    /// `descriptors` and `outcomes` are those of the whole checkpoint from which `chunks` were built.
+    pub fn build(
+        checkpoint: CheckpointProof,
+        descriptors: &[ChunkDescriptor],
+        outcomes: &[Outcome],
+        chunks: Vec<ChunkSlice>,
+    ) -> Self {
+        let (mut descriptor_ranges, mut outcome_ranges) = (Vec::new(), Vec::new());
+        for slice in &chunks {
+            let chunk_index = slice.chunk_index as usize;
+            let first_index = descriptors[chunk_index].first_update_index;
+            descriptor_ranges.push(get_element_range::<ChunkDescriptor>(chunk_index));
+            outcome_ranges.extend(
+                slice
+                    .update_indexes
+                    .iter()
+                    .map(|index| get_element_range::<Outcome>((first_index + index) as usize)),
+            );
+        }
+        Self {
+            checkpoint,
+            chunk_list: SliceProof::build(
+                Domain::CHUNK_LIST,
+                bytemuck::cast_slice(descriptors),
+                &descriptor_ranges,
+            ),
+            outcomes: SliceProof::build(
+                Domain::OUTCOMES,
+                bytemuck::cast_slice(outcomes),
+                &outcome_ranges,
+            ),
+            chunks,
+        }
+    }
+
+    /// Returns the proven header and the revealed updates.
+    pub fn verify(
+        &self,
+        committee: &Committee,
+    ) -> Result<(CheckpointHeader, Vec<ProvenUpdate>), InvalidData> {
+        let header = self.checkpoint.verify(committee)?;
+        let chunk_list = self.chunk_list.verify(Domain::CHUNK_LIST, &header.chunk_list_root.0)?;
+        let outcomes = self.outcomes.verify(Domain::OUTCOMES, &header.outcomes_root.0)?;
+        let mut updates = Vec::new();
+        for slice in &self.chunks {
+            if !slice.update_indexes.is_sorted_by(|left, right| left < right) {
+                return Err(InvalidData::malformed("update_indexes", "not strictly ascending"));
+            }
+            let descriptor: ChunkDescriptor = chunk_list.get_element(slice.chunk_index as usize)?;
+            let chunk = slice.bytes.verify(Domain::CHUNK, &descriptor.digest.0)?;
+            for index in slice.update_indexes.iter().map(|&index| index as usize) {
+                let (start, end): (u32, u32) =
+                    (chunk.get_element(index)?, chunk.get_element(index + 1)?);
+                // Beyond the offset table, a memo could pose as offsets that frame a forged update.
+                crate::require_match(
+                    index < descriptor.update_count as usize,
+                    "update index",
+                    header.number,
+                )?;
+                updates.push(ProvenUpdate {
+                    update: Update::parse(Bytes::copy_from_slice(
+                        chunk.get_bytes(start as usize..end as usize)?,
+                    ))?,
+                    outcome: outcomes
+                        .get_element(descriptor.first_update_index as usize + index)?,
+                });
+            }
+        }
+        Ok((header, updates))
+    }
+}

@@ -1,0 +1,14 @@
+//! Proofs that a client verifies against genesis alone.
+//!
+//! Every root in a header is one BLAKE3 hash of a flat array. BLAKE3 is itself a Merkle tree, so a
+//! single mechanism, [`SliceProof`], opens them all.
+
+mod balance;
+mod checkpoint;
+mod inclusion;
+mod slice;
+
+pub use balance::*;
+pub use checkpoint::*;
+pub use inclusion::*;
+pub use slice::*;

@@ -1,0 +1,143 @@
+//! A ledger whose keys all derive from a public seed, for tests, test networks and benchmarks.
+
+use std::sync::{Arc, OnceLock};
+
+use crate::{
+    AccountId, AuthorityIndex, Certificate, CheckpointHeader, Committee, Credential, Domain,
+    Genesis, GenesisAccounts, Identity, InvalidData, MirrorCertificate, NodeId, Operation,
+    Parameters, SecretKey, Signable, Signed, Update, UpdateId,
+};
+
+/// The genesis balance of every account.
+pub const INITIAL_BALANCE: u64 = 1_000_000_000;
+/// The genesis timestamp, 2026-01-01T00:00:00Z.
+pub const GENESIS_TIMESTAMP_MS: u64 = 1_767_225_600_000;
+/// Accounts share this many keys, since deriving ten million would take minutes.
+pub const ACCOUNT_KEY_COUNT: u64 = 1021;
+
+/// A genesis with all of its private keys. Account 0 is the registrar.
+#[derive(Clone, Debug)]
+pub struct TestLedger {
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    keys: Arc<Keys>,
+}
+
+#[derive(Debug)]
+struct Keys {
+    seed: u64,
+    accounts: Vec<OnceLock<SecretKey>>,
+}
+
+impl Keys {
+    fn derive_key(&self, role: &str, index: u64) -> SecretKey {
+        SecretKey::from_seed(Domain::new("test-key").hash_value(&(self.seed, role, index)))
+    }
+
+    fn get_account_key(&self, account: u64) -> &SecretKey {
+        let index = account % ACCOUNT_KEY_COUNT;
+        self.accounts[index as usize].get_or_init(|| self.derive_key("account", index))
+    }
+
+    fn create_accounts(&self, account_count: u64) -> GenesisAccounts {
+        GenesisAccounts {
+            balances: vec![INITIAL_BALANCE; account_count as usize],
+            keys: (0..account_count)
+                .map(|account| self.get_account_key(account).public_key())
+                .collect(),
+        }
+    }
+}
+
+impl TestLedger {
+    /// Uses the default parameters. Panics if a count is out of range.
+    pub fn new(seed: u64, authority_count: u16, account_count: u64) -> Self {
+        Self::with_parameters(seed, authority_count, account_count, Parameters::default())
+            .expect("counts are in range")
+    }
+
+    pub fn with_parameters(
+        seed: u64,
+        authority_count: u16,
+        account_count: u64,
+        parameters: Parameters,
+    ) -> Result<Self, InvalidData> {
+        let keys = Keys { seed, accounts: vec![OnceLock::new(); ACCOUNT_KEY_COUNT as usize] };
+        let genesis = Genesis::new(
+            GENESIS_TIMESTAMP_MS,
+            (0..authority_count)
+                .map(|index| keys.derive_key("authority", index.into()).public_key())
+                .collect(),
+            keys.derive_key("operator", 0).public_key(),
+            AccountId(0),
+            parameters,
+            &keys.create_accounts(account_count),
+        )?;
+        Ok(Self {
+            committee: Arc::new(genesis.to_committee()),
+            genesis: Arc::new(genesis),
+            keys: Arc::new(keys),
+        })
+    }
+
+    pub fn create_accounts(&self) -> GenesisAccounts {
+        self.keys.create_accounts(self.genesis.account_count)
+    }
+
+    pub fn get_account_key(&self, account: AccountId) -> &SecretKey {
+        self.keys.get_account_key(account.0)
+    }
+
+    /// Panics if `node` is an authority outside the committee.
+    pub fn derive_identity(&self, node: impl Into<NodeId>) -> Identity {
+        let (key, credential) = match node.into() {
+            NodeId::Authority(index) => {
+                (self.keys.derive_key("authority", index.0.into()), Credential::Authority(index))
+            }
+            NodeId::Mirror(id) => {
+                let (key, operator_key) = (
+                    self.keys.derive_key("mirror", id.0.into()),
+                    self.keys.derive_key("operator", 0),
+                );
+                let certificate = MirrorCertificate::issue(
+                    id,
+                    key.public_key(),
+                    &operator_key,
+                    self.committee.ledger_id(),
+                );
+                (key, Credential::Mirror(certificate))
+            }
+        };
+        Identity::new(key, credential, &self.committee).expect("the node belongs to this ledger")
+    }
+
+    pub fn sign_as_authority<T: Signable>(&self, signer: AuthorityIndex, body: T) -> Signed<T> {
+        Signed::new(
+            body,
+            signer,
+            &self.keys.derive_key("authority", signer.0.into()),
+            self.committee.ledger_id(),
+        )
+    }
+
+    /// Signs with the payer's key. Panics if `memo` is too long.
+    pub fn sign_update(&self, id: UpdateId, operation: Operation, memo: &[u8]) -> Update {
+        Update::sign(
+            id,
+            operation,
+            memo,
+            self.get_account_key(id.payer),
+            self.committee.ledger_id(),
+        )
+        .expect("the memo fits in an update")
+    }
+
+    /// Signs `header` with the first quorum of authorities.
+    pub fn certify(&self, header: CheckpointHeader) -> Certificate {
+        let signers = self.committee.indexes().take(self.committee.quorum());
+        let signatures = signers
+            .map(|signer| (signer, self.sign_as_authority(signer, header.to_vote()).signature))
+            .collect();
+        Certificate { header, signatures }
+    }
+}

@@ -1,0 +1,204 @@
+//! Signed ledger updates and their outcomes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Domain, InvalidData, LedgerId, PublicKey, SecretKey, Signature, SignatureCheck,
+    SigningDigest, UpdateDigest, UpdateId, encode,
+};
+
+/// The largest encoded update.
+pub const MAX_UPDATE_BYTES: usize = 4096;
+/// The encoded size of a transfer with an empty memo, which is the smallest update.
+pub const MIN_UPDATE_BYTES: usize = 141;
+
+const SIGNATURE_DOMAIN: Domain = Domain::new("sign-update");
+
+/// What an update does when it executes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub enum Operation {
+    Transfer {
+        payee: AccountId,
+        amount: u64,
+    },
+    /// Appends an account with a zero balance. Only the registrar may do so.
+    OpenAccount {
+        key: PublicKey,
+    },
+}
+
+/// The result of executing a saved update. Only `Applied` changes state.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    bytemuck::NoUninit,
+    bytemuck::CheckedBitPattern,
+    utoipa::ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum Outcome {
+    Applied,
+    /// The payee exists, and the amount exceeds the payer's balance.
+    InsufficientFunds,
+    /// The payee does not exist when the transfer executes.
+    UnknownPayee,
+    /// An account other than the registrar tried to open an account.
+    NotRegistrar,
+}
+
+impl UpdateDigest {
+    /// Hashes `bytes`, which need not be a valid update.
+    pub fn compute(bytes: &[u8]) -> Self {
+        Self(const { Domain::new("update") }.hash_bytes(bytes))
+    }
+}
+
+/// The fields of an encoded update, parsed without allocation. The signature is not verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UpdateView<'a> {
+    pub id: UpdateId,
+    pub signer: &'a PublicKey,
+    pub operation: Operation,
+    pub memo: &'a [u8],
+    bytes: &'a [u8],
+}
+
+impl<'a> UpdateView<'a> {
+    /// Accepts exactly the canonical encodings of at most [`MAX_UPDATE_BYTES`].
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, InvalidData> {
+        Self::parse_fields(bytes).ok_or_else(|| describe_malformed_update(bytes.len()))
+    }
+
+    #[inline]
+    fn parse_fields(bytes: &'a [u8]) -> Option<Self> {
+        let input = &mut { bytes };
+        let id = UpdateId {
+            expires_at_ms: take_u64(input)?,
+            payer: AccountId(take_u64(input)?),
+            nonce: take_u64(input)?,
+        };
+        let signer = bytemuck::cast_ref(take_array::<32>(input)?);
+        let operation = match take_array(input)? {
+            [0] => {
+                Operation::Transfer { payee: AccountId(take_u64(input)?), amount: take_u64(input)? }
+            }
+            [1] => Operation::OpenAccount { key: PublicKey(*take_array(input)?) },
+            _ => return None,
+        };
+        let memo_length = u32::from_le_bytes(*take_array(input)?) as usize;
+        let (memo, _signature) = input.split_last_chunk::<64>()?;
+        (memo.len() == memo_length && bytes.len() <= MAX_UPDATE_BYTES).then_some(Self {
+            id,
+            signer,
+            operation,
+            memo,
+            bytes,
+        })
+    }
+
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    pub fn compute_digest(&self) -> UpdateDigest {
+        UpdateDigest::compute(self.bytes)
+    }
+
+    pub fn to_signature_check(&self, ledger_id: LedgerId) -> SignatureCheck {
+        let (message, signature) =
+            self.bytes.split_last_chunk().expect("parse found the signature");
+        SignatureCheck {
+            key: *self.signer,
+            digest: SigningDigest::new(SIGNATURE_DOMAIN, ledger_id, message),
+            signature: Signature(*signature),
+        }
+    }
+}
+
+#[inline]
+fn take_array<'a, const N: usize>(input: &mut &'a [u8]) -> Option<&'a [u8; N]> {
+    let (array, rest) = input.split_first_chunk()?;
+    *input = rest;
+    Some(array)
+}
+
+#[inline]
+fn take_u64(input: &mut &[u8]) -> Option<u64> {
+    take_array(input).copied().map(u64::from_le_bytes)
+}
+
+#[cold]
+fn describe_malformed_update(length: usize) -> InvalidData {
+    let detail = if (MIN_UPDATE_BYTES..=MAX_UPDATE_BYTES).contains(&length) {
+        format!(
+            "the operation tag is unknown, or the memo length does not match the size of {length} bytes"
+        )
+    } else {
+        format!("size is {length} bytes, expected {MIN_UPDATE_BYTES} to {MAX_UPDATE_BYTES}")
+    };
+    InvalidData::malformed("update", detail)
+}
+
+/// An owned update with a valid encoding. The signature is not verified. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Update(Bytes);
+
+impl Update {
+    pub fn parse(bytes: Bytes) -> Result<Self, InvalidData> {
+        UpdateView::parse(&bytes)?;
+        Ok(Self(bytes))
+    }
+
+    /// Encodes and signs an update. Fails if `memo` makes it exceed [`MAX_UPDATE_BYTES`].
+    pub fn sign(
+        id: UpdateId,
+        operation: Operation,
+        memo: &[u8],
+        key: &SecretKey,
+        ledger_id: LedgerId,
+    ) -> Result<Self, InvalidData> {
+        let message = encode(&(id, key.public_key(), operation, memo));
+        let signature = key.sign(SigningDigest::new(SIGNATURE_DOMAIN, ledger_id, &message));
+        Self::parse([&message, &signature.0[..]].concat().into())
+    }
+
+    #[inline]
+    pub fn view(&self) -> UpdateView<'_> {
+        UpdateView::parse_fields(&self.0).expect("the constructor validated the encoding")
+    }
+
+    pub fn id(&self) -> UpdateId {
+        self.view().id
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub fn compute_digest(&self) -> UpdateDigest {
+        UpdateDigest::compute(&self.0)
+    }
+}
+
+impl AsRef<[u8]> for Update {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl BorshDeserialize for Update {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::parse(Vec::deserialize_reader(reader)?.into()).map_err(std::io::Error::other)
+    }
+}
