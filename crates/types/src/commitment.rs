@@ -1,8 +1,9 @@
 //! An authority's signed batch of accepted updates.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
-use crate::{CommitmentDigest, Domain, Signable, Signed, UpdateDigest};
+use crate::{CommitmentDigest, CutEntry, Domain, Signable, Signed, UpdateDigest};
 
 /// One batch of a stream. Its owner is the signer of the enclosing [`Signed`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,4 +27,23 @@ impl Signed<Commitment> {
     pub fn compute_digest(&self) -> CommitmentDigest {
         CommitmentDigest(const { Domain::new("commitment") }.hash_value(&(self.signer, &self.body)))
     }
+
+    /// Returns the only entry by which a valid cut can name this commitment.
+    pub fn to_cut_entry(&self) -> CutEntry {
+        CutEntry {
+            digest: self.compute_digest(),
+            owner: self.signer,
+            update_count: self.body.update_digests.len() as u32,
+            byte_count: self.body.byte_count,
+            expires_at_ms: self.body.expires_at_ms,
+        }
+    }
+}
+
+/// A commitment with the bodies of its updates, in the order of its digests.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommitmentBatch {
+    pub commitment: Signed<Commitment>,
+    /// Not parsed on decoding, because a malformed body is evidence against the owner.
+    pub bodies: Vec<Bytes>,
 }

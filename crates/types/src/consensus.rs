@@ -9,7 +9,17 @@ use crate::{AuthorityIndex, CutDigest};
 
 /// A position in consensus, ordered by epoch and then by view. View 0 is the epoch's genesis.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct Round {
     pub epoch: u64,
@@ -59,7 +69,10 @@ pub struct Finalization {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ConsensusFloor {
     /// View 0 of `epoch`, with `digest` as the parent of the epoch's first cut.
-    Genesis { epoch: u64, digest: CutDigest },
+    Genesis {
+        epoch: u64,
+        digest: CutDigest,
+    },
     Finalized(Finalization),
 }
 
@@ -107,7 +120,9 @@ pub enum ConsensusCommand {
 /// The state in which the journal of this authority's votes was found at start-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JournalState {
-    Intact { newest_vote: Option<Round> },
+    Intact {
+        newest_vote: Option<Round>,
+    },
     /// Missing or damaged: the authority may have cast votes that it no longer knows.
     Lost,
 }
@@ -121,13 +136,21 @@ pub enum ConsensusEvent {
     /// The first event, which needs no command.
     JournalOpened(JournalState),
     Propose(ProposalContext),
-    Verify { context: ProposalContext, digest: CutDigest },
+    Verify {
+        context: ProposalContext,
+        digest: CutDigest,
+    },
     /// In increasing rounds, all above the floor. Ancestors may be skipped: walk the parents.
     Finalized(Finalization),
     /// `None` addresses all other authorities. A vote is durable before it appears here.
-    Send { recipient: Option<AuthorityIndex>, message: ConsensusMessage },
+    Send {
+        recipient: Option<AuthorityIndex>,
+        message: ConsensusMessage,
+    },
     /// `offender` sent an invalid message or conflicting votes. An incident, not a proof.
-    Misbehavior { offender: AuthorityIndex },
+    Misbehavior {
+        offender: AuthorityIndex,
+    },
 }
 
 /// Checks consensus signatures with no engine running.

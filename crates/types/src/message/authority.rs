@@ -1,16 +1,86 @@
-//! Messages of the authority protocol.
+//! Messages between authorities, apart from those of consensus.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Lane};
+use crate::{
+    Certificate, CheckpointNumber, CheckpointVote, ClockReading, CommitmentBatch, CommitmentDigest,
+    ConsensusMessage, Cut, CutDigest, FenceNonce, Finalization, Lane, Round, Signed, SignedClaim,
+};
+
+/// The most digests in one [`Have`].
+pub const MAX_HAVE_DIGESTS: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AuthorityMessage {
+    /// A batch of the sender's own stream.
+    Commitment(Arc<CommitmentBatch>),
+    Have(Have),
+    /// The sender's proposal, or the reply to a [`Self::Pull`].
+    Cut(Arc<Cut>),
+    /// Gets no reply from a peer that lacks the target.
+    Pull(PullTarget),
+    /// The reply to a [`Self::Pull`]. `claim` covers the bodies.
+    PulledCommitment {
+        batch: Arc<CommitmentBatch>,
+        claim: Box<SignedClaim>,
+    },
+    /// The sender's own vote, or another authority's vote for a header that was not certified.
+    CheckpointVote(Signed<CheckpointVote>),
+    /// The newest finalization, for a peer whose [`Have`] shows that it lags.
+    Finalization(Finalization),
+    /// The newest certificate, for a peer whose [`Have`] shows that it lags.
     Certificate(Box<Certificate>),
+    /// Asks the leaders to order the sender's nonce.
+    Fence(Signed<FenceNonce>),
+    /// Asks for the sender's newest votes that the recipient holds.
+    StartCheck {
+        nonce: u64,
+    },
+    StartCheckReply {
+        nonce: u64,
+        votes: Box<NewestVotes>,
+    },
 }
 
 impl AuthorityMessage {
     pub fn lane(&self) -> Lane {
-        Lane::Control
+        match self {
+            Self::Commitment(_) => Lane::Live,
+            // A vote waits for this reply, so it must not queue behind a throttled stream.
+            Self::PulledCommitment { .. } => Lane::Bulk,
+            _ => Lane::Control,
+        }
     }
+}
+
+/// An authority's periodic report to all others.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Have {
+    /// Commitments that the sender has verified and fsynced.
+    pub digests: Vec<CommitmentDigest>,
+    pub clock: Signed<ClockReading>,
+    pub progress: AuthorityProgress,
+}
+
+/// The newest finalization and certificate that an authority knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuthorityProgress {
+    pub finalized_round: Round,
+    pub certified_through: CheckpointNumber,
+}
+
+/// Data that an authority can request by digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum PullTarget {
+    Cut(CutDigest),
+    Commitment(CommitmentDigest),
+}
+
+/// One authority's newest votes, as a peer received them. Only their signer verifies them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewestVotes {
+    pub consensus: Option<ConsensusMessage>,
+    pub checkpoint: Option<Signed<CheckpointVote>>,
 }

@@ -1,0 +1,56 @@
+//! Who submits updates, and why an authority refuses one.
+
+use std::net::IpAddr;
+
+use quorumsync_types::{AccountId, InvalidData};
+
+/// The unit of fairness at intake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ClientId {
+    /// The digest of a bearer token.
+    Token([u8; 32]),
+    Address(IpAddr),
+}
+
+/// Why an authority did not accept an update.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error(transparent)]
+    Malformed(InvalidData),
+    #[error("signature does not verify for the signer key and this ledger")]
+    InvalidSignature,
+    #[error("payer {payer} is not an account")]
+    UnknownPayer { payer: AccountId },
+    #[error("signer key is not the key of payer {payer}")]
+    WrongKey { payer: AccountId },
+    #[error("expires_at_ms {expires_at_ms} is not after the certified time {certified_time_ms}")]
+    Expired { expires_at_ms: u64, certified_time_ms: u64 },
+    #[error(
+        "expires_at_ms {expires_at_ms} is after {max_expires_at_ms}, the latest allowed expiry"
+    )]
+    ExpiryTooLate { expires_at_ms: u64, max_expires_at_ms: u64 },
+    /// Not the client's fault: another authority may accept the update.
+    #[error("this authority's stream is full; submit to another authority")]
+    RateLimited,
+    /// Not the client's fault: another authority may accept the update.
+    #[error(
+        "this authority is starting, fenced, lagging or out of disk space; submit to another authority"
+    )]
+    Unavailable,
+}
+
+impl Rejection {
+    /// Returns the stable error code of the HTTP API.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Malformed(_) => "malformed_update",
+            Self::InvalidSignature => "invalid_signature",
+            Self::UnknownPayer { .. } => "unknown_payer",
+            Self::WrongKey { .. } => "wrong_key",
+            Self::Expired { .. } => "expired",
+            Self::ExpiryTooLate { .. } => "expiry_too_late",
+            Self::RateLimited => "rate_limited",
+            Self::Unavailable => "unavailable",
+        }
+    }
+}
