@@ -1,1 +1,17 @@
 //! HTTP API types, and a client that retries and verifies proofs.
+//!
+//! [`Client`] submits updates to the committee and returns only receipts that it verified.
+//! [`NodeClient`] calls the routes of one node; each reply that carries a proof has a `verify`
+//! method that needs only the ledger's genesis.
+
+pub mod api;
+mod error;
+mod node;
+mod receipt;
+mod submit;
+
+pub use error::*;
+pub use node::*;
+pub use receipt::*;
+pub use reqwest::Url;
+pub use submit::*;

@@ -44,6 +44,7 @@ impl fmt::Display for ChunkPosition {
     bytemuck::Pod,
     bytemuck::Zeroable,
 )]
+#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 #[repr(C)]
 pub struct ChunkDescriptor {
     pub digest: ChunkDigest,

@@ -29,7 +29,7 @@ impl InvalidData {
 }
 
 /// Fails with [`InvalidData::Mismatch`] unless `matches` holds.
-pub(crate) fn require_match(
+pub fn require_match(
     matches: bool,
     field: &'static str,
     number: CheckpointNumber,

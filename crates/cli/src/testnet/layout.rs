@@ -1,0 +1,85 @@
+//! The files of a test network.
+
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use quorumsync_node::{Settings, files};
+use quorumsync_types::{Credential, NodeId, testing::TestLedger};
+
+/// A directory with the genesis files and one subdirectory per node.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    directory: PathBuf,
+    ledger: TestLedger,
+}
+
+impl Layout {
+    /// Creates `directory` and writes the genesis files. Fails if they exist.
+    pub fn create(directory: &Path, ledger: TestLedger) -> Result<Self> {
+        create_directory(directory)?;
+        let layout = Self::open(directory, ledger);
+        files::write_json(&layout.genesis_path(), &*layout.ledger.genesis)?;
+        files::write_accounts(
+            &directory.join("accounts.bin"),
+            &layout.ledger.genesis,
+            &layout.ledger.create_accounts(),
+        )?;
+        Ok(layout)
+    }
+
+    /// Refers to a directory that [`Self::create`] made for `ledger`.
+    pub fn open(directory: &Path, ledger: TestLedger) -> Self {
+        Self { directory: directory.to_owned(), ledger }
+    }
+
+    pub fn ledger(&self) -> &TestLedger {
+        &self.ledger
+    }
+
+    pub fn genesis_path(&self) -> PathBuf {
+        self.directory.join("genesis.json")
+    }
+
+    pub fn get_settings_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_directory(node).join("settings.toml")
+    }
+
+    pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
+        self.get_node_directory(node).join("data")
+    }
+
+    pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
+        self.directory.join(node.to_string())
+    }
+
+    /// Writes the key, certificate and settings of `node`, and returns the settings file's path.
+    /// The layout supplies the paths in `settings`. The data directory still needs `init`.
+    pub fn write_node(&self, node: NodeId, settings: Settings) -> Result<PathBuf> {
+        let directory = self.get_node_directory(node);
+        create_directory(&directory)?;
+        let mut settings = Settings {
+            genesis: "../genesis.json".into(),
+            accounts: "../accounts.bin".into(),
+            ..settings
+        };
+        let identity = self.ledger.derive_identity(node);
+        files::write_key(&directory.join(&settings.key), identity.key())?;
+        if let Credential::Mirror(certificate) = identity.credential() {
+            files::write_json(
+                &directory.join(settings.certificate.insert("certificate.json".into())),
+                &certificate,
+            )?;
+        }
+        let (path, text) = (self.get_settings_path(node), toml::to_string_pretty(&settings)?);
+        files::create_file(&path, 0o644, |file| file.write_all(text.as_bytes()))?;
+        Ok(path)
+    }
+}
+
+fn create_directory(directory: &Path) -> Result<()> {
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))
+}

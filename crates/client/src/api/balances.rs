@@ -1,0 +1,76 @@
+//! Balance reads.
+
+use quorumsync_types::{AccountId, BalanceProof, Committee, InvalidData, require_match};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Amount, Base64, ReadContext, decode_proof};
+
+/// The most accounts in one request.
+pub const MAX_ACCOUNTS_PER_REQUEST: usize = 1_000;
+
+/// The balance of one account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BalanceReply {
+    #[serde(flatten)]
+    pub context: ReadContext,
+    pub account: AccountId,
+    pub balance: Amount,
+    /// An encoded `BalanceProof`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Base64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BalancesRequest {
+    #[schema(max_items = 1000)]
+    pub accounts: Vec<AccountId>,
+}
+
+/// The balances of several accounts at one checkpoint, in the order of the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BalancesReply {
+    #[serde(flatten)]
+    pub context: ReadContext,
+    pub balances: Vec<AccountBalance>,
+    /// An encoded `BalanceProof`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Base64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountBalance {
+    pub account: AccountId,
+    /// Null if the account does not exist at this checkpoint.
+    pub balance: Option<Amount>,
+}
+
+impl BalanceReply {
+    /// Verifies the balance and its checkpoint. No proof covers the consistency label.
+    pub fn verify(&self, committee: &Committee) -> Result<(), InvalidData> {
+        let claimed = AccountBalance { account: self.account, balance: Some(self.balance) };
+        verify_balances(&self.context, &[claimed], self.proof.as_ref(), committee)
+    }
+}
+
+impl BalancesReply {
+    /// Verifies the balances and their checkpoint. No proof covers the consistency label.
+    pub fn verify(&self, committee: &Committee) -> Result<(), InvalidData> {
+        verify_balances(&self.context, &self.balances, self.proof.as_ref(), committee)
+    }
+}
+
+fn verify_balances(
+    context: &ReadContext,
+    claimed: &[AccountBalance],
+    proof: Option<&Base64>,
+    committee: &Committee,
+) -> Result<(), InvalidData> {
+    let accounts: Vec<_> = claimed.iter().map(|entry| entry.account).collect();
+    let (header, proven) = decode_proof::<BalanceProof>(proof)?.verify(committee, &accounts)?;
+    context.check_header(&header)?;
+    let matches =
+        claimed.iter().zip(proven).all(|(entry, balance)| entry.balance == balance.map(Amount));
+    require_match(matches, "the reply's balance", header.number)
+}

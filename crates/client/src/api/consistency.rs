@@ -1,0 +1,130 @@
+//! How fresh a read must be, and which checkpoint answered it.
+
+use std::time::Duration;
+
+use quorumsync_types::{
+    CheckpointDigest, CheckpointHeader, CheckpointNumber, InvalidData, LedgerId, require_match,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::ApiError;
+
+/// The condition under which a mirror may answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Consistency {
+    /// No later checkpoint was certified before the query arrived.
+    #[default]
+    Current,
+    /// No later checkpoint was certified longer than this before the query arrived.
+    Bounded(Duration),
+    /// The watermark has reached this checkpoint.
+    AtLeast(CheckpointNumber),
+    /// The answer is that of exactly this checkpoint.
+    AsOf(CheckpointNumber),
+}
+
+impl Consistency {
+    pub fn label(self) -> ConsistencyLabel {
+        match self {
+            Self::Current => ConsistencyLabel::Current,
+            Self::Bounded(_) => ConsistencyLabel::Bounded,
+            Self::AtLeast(_) => ConsistencyLabel::AtLeast,
+            Self::AsOf(_) => ConsistencyLabel::AsOf,
+        }
+    }
+
+    /// Returns the query that also asks for a proof.
+    pub fn with_proof(self) -> ReadQuery {
+        ReadQuery { proof: true, ..self.into() }
+    }
+}
+
+/// The kind of consistency that a reply has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ConsistencyLabel {
+    Current,
+    Bounded,
+    AtLeast,
+    AsOf,
+}
+
+/// The query parameters of a read. With none of the first three, the read is `current`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReadQuery {
+    /// Accept an answer that was the latest this many milliseconds ago.
+    pub max_staleness_ms: Option<u64>,
+    /// Accept an answer at this checkpoint or any later one.
+    pub at_least: Option<u64>,
+    /// Answer at exactly this checkpoint.
+    pub as_of: Option<u64>,
+    /// Add a proof that verifies against genesis.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub proof: bool,
+}
+
+impl ReadQuery {
+    pub fn to_consistency(self) -> Result<Consistency, ApiError> {
+        match (self.max_staleness_ms, self.at_least, self.as_of) {
+            (None, None, None) => Ok(Consistency::Current),
+            (Some(milliseconds), None, None) => {
+                Ok(Consistency::Bounded(Duration::from_millis(milliseconds)))
+            }
+            (None, Some(number), None) => Ok(Consistency::AtLeast(CheckpointNumber(number))),
+            (None, None, Some(number)) => Ok(Consistency::AsOf(CheckpointNumber(number))),
+            _ => Err(ApiError::invalid_field(
+                "query",
+                "max_staleness_ms, at_least and as_of exclude each other",
+            )),
+        }
+    }
+}
+
+impl From<Consistency> for ReadQuery {
+    fn from(consistency: Consistency) -> Self {
+        let mut query = Self::default();
+        match consistency {
+            Consistency::Current => {}
+            Consistency::Bounded(staleness) => {
+                query.max_staleness_ms = Some(staleness.as_millis().try_into().unwrap_or(u64::MAX))
+            }
+            Consistency::AtLeast(number) => query.at_least = Some(number.0),
+            Consistency::AsOf(number) => query.as_of = Some(number.0),
+        }
+        query
+    }
+}
+
+/// The checkpoint at which a mirror answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReadContext {
+    pub ledger_id: LedgerId,
+    pub checkpoint: CheckpointNumber,
+    pub checkpoint_digest: CheckpointDigest,
+    /// The checkpoint's certified timestamp.
+    pub timestamp_ms: u64,
+    pub consistency: ConsistencyLabel,
+}
+
+impl ReadContext {
+    pub fn new(header: &CheckpointHeader, consistency: ConsistencyLabel) -> Self {
+        Self {
+            ledger_id: header.ledger_id,
+            checkpoint: header.number,
+            checkpoint_digest: header.compute_digest(),
+            timestamp_ms: header.timestamp_ms,
+            consistency,
+        }
+    }
+
+    pub(super) fn check_header(&self, header: &CheckpointHeader) -> Result<(), InvalidData> {
+        require_match(
+            *self == Self::new(header, self.consistency),
+            "the reply's checkpoint",
+            header.number,
+        )
+    }
+}

@@ -1,0 +1,84 @@
+//! The body of every reply whose status is not 2xx.
+
+use quorumsync_types::CheckpointNumber;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Why a request, or one update of a batch, failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+    /// The request field at fault.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub field: Option<String>,
+    /// Present when `code` is `behind`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub progress: Option<Box<Progress>>,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), field: None, progress: None }
+    }
+
+    pub fn invalid_field(field: &str, detail: impl std::fmt::Display) -> Self {
+        Self {
+            field: Some(field.to_owned()),
+            ..Self::new(ErrorCode::InvalidRequest, format!("invalid {field}: {detail}"))
+        }
+    }
+}
+
+/// A stable name for a kind of failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    MalformedUpdate,
+    InvalidSignature,
+    UnknownPayer,
+    WrongKey,
+    Expired,
+    ExpiryTooLate,
+    NotFound,
+    MethodNotAllowed,
+    TooLarge,
+    RateLimited,
+    Internal,
+    /// The mirror cannot answer with the requested consistency yet.
+    Behind,
+    /// The authority accepts no updates at present.
+    Unavailable,
+}
+
+impl ErrorCode {
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::InvalidRequest
+            | Self::MalformedUpdate
+            | Self::InvalidSignature
+            | Self::UnknownPayer
+            | Self::WrongKey
+            | Self::Expired
+            | Self::ExpiryTooLate => 400,
+            Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::TooLarge => 413,
+            Self::RateLimited => 429,
+            Self::Internal => 500,
+            Self::Behind | Self::Unavailable => 503,
+        }
+    }
+}
+
+/// How far a mirror that answers `behind` has come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// The last checkpoint on disk. Unlike the watermark, it falls when a disk is lost.
+    pub stored_through: CheckpointNumber,
+    /// The highest checkpoint whose certificate the mirror has verified.
+    pub certified_through: CheckpointNumber,
+    pub missing_update_count: u64,
+}

@@ -1,0 +1,67 @@
+//! Values that JSON carries as strings.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use quorumsync_types::{InvalidData, decode, encode};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// An unsigned 64-bit amount as a decimal string, since many JSON parsers keep only 53 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String, pattern = "^[0-9]+$")]
+pub struct Amount(pub u64);
+
+impl From<Amount> for String {
+    fn from(amount: Amount) -> Self {
+        amount.0.to_string()
+    }
+}
+
+impl TryFrom<String> for Amount {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse().map(Self)
+    }
+}
+
+/// Bytes in padded standard Base64.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String, format = Byte)]
+pub struct Base64(pub Bytes);
+
+impl Base64 {
+    /// Wraps the canonical encoding of `value`.
+    pub fn from_value(value: &impl BorshSerialize) -> Self {
+        Self(encode(value).into())
+    }
+
+    pub fn decode_value<T: BorshDeserialize>(&self) -> Result<T, InvalidData> {
+        decode(&self.0)
+    }
+}
+
+impl From<Base64> for String {
+    fn from(bytes: Base64) -> Self {
+        BASE64_STANDARD.encode(bytes.0)
+    }
+}
+
+impl TryFrom<String> for Base64 {
+    type Error = InvalidData;
+
+    fn try_from(text: String) -> Result<Self, InvalidData> {
+        let bytes = BASE64_STANDARD
+            .decode(text)
+            .map_err(|error| InvalidData::malformed("Base64", error))?;
+        Ok(Self(bytes.into()))
+    }
+}
+
+/// Decodes the `proof` field of a reply.
+pub(super) fn decode_proof<T: BorshDeserialize>(proof: Option<&Base64>) -> Result<T, InvalidData> {
+    proof.ok_or_else(|| InvalidData::malformed("proof", "the reply has none"))?.decode_value()
+}

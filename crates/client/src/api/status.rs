@@ -1,0 +1,43 @@
+//! What a node reports about itself and its peers.
+
+use quorumsync_types::{AuthorityStatus, CheckpointNumber, Incident, LedgerId, NodeId, SyncStatus};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Base64;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StatusReply {
+    pub ledger_id: LedgerId,
+    pub node: NodeId,
+    pub zone: String,
+    pub version: String,
+    /// The checkpoint through which a mirror is provably complete. It never moves backward, so it
+    /// is null after every start until one freshness probe is satisfied. Null on an authority.
+    pub watermark: Option<CheckpointNumber>,
+    /// The last checkpoint on disk.
+    pub stored_through: CheckpointNumber,
+    pub sync: SyncStatus,
+    /// Absent on a mirror.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<AuthorityStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceReply {
+    pub ledger_id: LedgerId,
+    pub evidence: Vec<EvidenceRecord>,
+    /// Recent misbehavior that cannot be proved to others.
+    pub incidents: Vec<Incident>,
+}
+
+/// One saved proof of misbehavior.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceRecord {
+    pub offender: NodeId,
+    pub kind: String,
+    /// The evidence file, relative to the node's data directory.
+    pub path: String,
+    /// The content of that file.
+    pub content: Base64,
+}

@@ -1,0 +1,91 @@
+//! Reads of saved updates.
+
+use bytes::Bytes;
+use quorumsync_types::{
+    AccountId, CheckpointNumber, Committee, InclusionProof, InvalidData, Operation, Outcome,
+    PublicKey, UpdateDigest, UpdateId, UpdateView, require_match,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Amount, Base64, ReadContext, decode_proof};
+
+/// An update in a certified checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UpdateRecord {
+    pub id: UpdateId,
+    pub digest: UpdateDigest,
+    /// The checkpoint that holds the update.
+    pub checkpoint: CheckpointNumber,
+    pub outcome: Outcome,
+    pub payer: AccountId,
+    pub operation: OperationRecord,
+    pub memo: Base64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum OperationRecord {
+    Transfer { payee: AccountId, amount: Amount },
+    OpenAccount { key: PublicKey },
+}
+
+impl UpdateRecord {
+    pub fn new(update: UpdateView<'_>, checkpoint: CheckpointNumber, outcome: Outcome) -> Self {
+        let operation = match update.operation {
+            Operation::Transfer { payee, amount } => {
+                OperationRecord::Transfer { payee, amount: Amount(amount) }
+            }
+            Operation::OpenAccount { key } => OperationRecord::OpenAccount { key },
+        };
+        Self {
+            id: update.id,
+            digest: update.compute_digest(),
+            checkpoint,
+            outcome,
+            payer: update.id.payer,
+            operation,
+            memo: Base64(Bytes::copy_from_slice(update.memo)),
+        }
+    }
+}
+
+/// What became of an update ID, as of the reply's checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UpdateStatus {
+    Saved,
+    /// Not saved through this checkpoint. A later one may still admit it.
+    NotFound,
+    /// Not saved, and no later checkpoint can admit it: the payment can safely be issued again.
+    Expired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UpdateReply {
+    #[serde(flatten)]
+    pub context: ReadContext,
+    pub status: UpdateStatus,
+    /// Present when `status` is `saved`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub update: Option<UpdateRecord>,
+    /// An encoded `InclusionProof`. Only a saved update has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Base64>,
+}
+
+impl UpdateReply {
+    /// Returns the saved update if the proof supports each of its fields.
+    pub fn verify(&self, committee: &Committee) -> Result<&UpdateRecord, InvalidData> {
+        let claimed = self
+            .update
+            .as_ref()
+            .ok_or_else(|| InvalidData::malformed("update", "the reply has none"))?;
+        let (header, proven) =
+            decode_proof::<InclusionProof>(self.proof.as_ref())?.verify(committee)?;
+        let is_proven = proven.iter().any(|proven| {
+            UpdateRecord::new(proven.update.view(), header.number, proven.outcome) == *claimed
+        });
+        require_match(is_proven, "the reply's update", header.number).map(|()| claimed)
+    }
+}

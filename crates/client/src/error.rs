@@ -1,0 +1,47 @@
+//! Client errors.
+
+use quorumsync_types::{InvalidData, UpdateId};
+
+use crate::{
+    Receipt,
+    api::{ApiError, ErrorCode},
+};
+
+/// The failure of one request to one node.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The node refused the request.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    /// No well-formed reply arrived.
+    #[error(transparent)]
+    Http(#[from] reqwest::Error),
+    /// The node's reply is wrong.
+    #[error("the reply failed verification: {0}")]
+    Verification(#[from] InvalidData),
+}
+
+impl ClientError {
+    /// The node's error code, if it replied with one.
+    pub fn code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api(error) => Some(error.code),
+            Self::Http(_) | Self::Verification(_) => None,
+        }
+    }
+}
+
+/// Why [`crate::Client::submit`] has no receipt for an update.
+///
+/// Only `Conflict` proves that the update will never be saved. After the others, issue the payment
+/// again only once a mirror reports its ID as `expired`.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum SubmitError {
+    #[error("a different update with ID {} is saved in checkpoint {}", .0.id, .0.checkpoint)]
+    Conflict(Receipt),
+    /// More than f authorities, so at least one honest one, found the update invalid.
+    #[error("the update was rejected: {0}")]
+    Rejected(ApiError),
+    #[error("no receipt for update {id} arrived before the timeout; last failure: {last_failure}")]
+    TimedOut { id: UpdateId, last_failure: String },
+}

@@ -1,0 +1,158 @@
+//! Typed calls to the routes of one node.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumsync_types::{
+    AccountId, CheckpointNumber, ChunkPosition, Committee, UpdateId, require_match,
+};
+use reqwest::{Method, RequestBuilder, Response, Url};
+use serde::de::DeserializeOwned;
+
+use crate::{
+    ClientError,
+    api::{
+        ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64, CheckpointReply,
+        Consistency, EvidenceReply, ReadContext, ReadQuery, StatusReply, SubmitQuery, SubmitReply,
+        SubmitRequest, UpdateReply,
+    },
+};
+
+/// Longer than any wait of a healthy node.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A client of one node. It does not retry. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct NodeClient {
+    http: reqwest::Client,
+    url: Url,
+}
+
+/// Returns an HTTP client builder with this library's timeouts.
+pub fn create_http_builder() -> reqwest::ClientBuilder {
+    reqwest::Client::builder()
+        .connect_timeout(CONNECT_TIMEOUT)
+        .read_timeout(READ_TIMEOUT)
+        .redirect(reqwest::redirect::Policy::none())
+}
+
+impl NodeClient {
+    pub fn new(url: Url) -> Result<Self, ClientError> {
+        Ok(Self::with_http_client(url, create_http_builder().build()?))
+    }
+
+    /// Uses `http`, which several nodes may share.
+    pub fn with_http_client(url: Url, http: reqwest::Client) -> Self {
+        Self { http, url }
+    }
+
+    pub fn url(&self) -> &Url {
+        &self.url
+    }
+
+    /// Sends encoded updates to this authority once. [`crate::Client::submit`] adds retries and
+    /// verification.
+    pub async fn post_updates(
+        &self,
+        updates: Vec<Bytes>,
+        wait: bool,
+    ) -> Result<SubmitReply, ClientError> {
+        let body = SubmitRequest { updates: updates.into_iter().map(Base64).collect() };
+        fetch_json(
+            self.build_request(Method::POST, "v1/updates").query(&SubmitQuery { wait }).json(&body),
+        )
+        .await
+    }
+
+    pub async fn get_balance(
+        &self,
+        account: AccountId,
+        query: impl Into<ReadQuery>,
+    ) -> Result<BalanceReply, ClientError> {
+        fetch_json(
+            self.build_request(Method::GET, &format!("v1/accounts/{account}/balance"))
+                .query(&query.into()),
+        )
+        .await
+    }
+
+    pub async fn get_balances(
+        &self,
+        accounts: &[AccountId],
+        query: impl Into<ReadQuery>,
+    ) -> Result<BalancesReply, ClientError> {
+        let body = BalancesRequest { accounts: accounts.to_vec() };
+        fetch_json(self.build_request(Method::POST, "v1/balances").query(&query.into()).json(&body))
+            .await
+    }
+
+    /// Like [`Self::get_balances`], but trusts the mirror only for freshness: it verifies the proof,
+    /// and that the reply is for `accounts` at a checkpoint that `consistency` allows.
+    pub async fn get_verified_balances(
+        &self,
+        accounts: &[AccountId],
+        consistency: Consistency,
+        committee: &Committee,
+    ) -> Result<BalancesReply, ClientError> {
+        let query = consistency.with_proof();
+        let reply = self.get_balances(accounts, query).await?;
+        reply.verify(committee)?;
+        let ReadContext { checkpoint, .. } = reply.context;
+        let answers_request = reply.balances.iter().map(|entry| &entry.account).eq(accounts)
+            && query.at_least.is_none_or(|number| checkpoint.0 >= number)
+            && query.as_of.is_none_or(|number| checkpoint.0 == number);
+        require_match(answers_request, "the request", checkpoint)?;
+        Ok(reply)
+    }
+
+    pub async fn get_update(
+        &self,
+        id: UpdateId,
+        query: impl Into<ReadQuery>,
+    ) -> Result<UpdateReply, ClientError> {
+        fetch_json(
+            self.build_request(Method::GET, &format!("v1/updates/{id}")).query(&query.into()),
+        )
+        .await
+    }
+
+    pub async fn get_checkpoint(
+        &self,
+        number: CheckpointNumber,
+    ) -> Result<CheckpointReply, ClientError> {
+        fetch_json(self.build_request(Method::GET, &format!("v1/checkpoints/{number}"))).await
+    }
+
+    /// Returns a chunk in its wire format.
+    pub async fn get_chunk(&self, position: ChunkPosition) -> Result<Bytes, ClientError> {
+        let path = format!("v1/checkpoints/{}/chunks/{}", position.checkpoint, position.index);
+        Ok(send_request(self.build_request(Method::GET, &path)).await?.bytes().await?)
+    }
+
+    pub async fn get_status(&self) -> Result<StatusReply, ClientError> {
+        fetch_json(self.build_request(Method::GET, "v1/status")).await
+    }
+
+    pub async fn get_evidence(&self) -> Result<EvidenceReply, ClientError> {
+        fetch_json(self.build_request(Method::GET, "v1/evidence")).await
+    }
+
+    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}/{path}", self.url.as_str().trim_end_matches('/')))
+    }
+}
+
+async fn send_request(request: RequestBuilder) -> Result<Response, ClientError> {
+    let response = request.send().await?;
+    match response.error_for_status_ref() {
+        Ok(_) => Ok(response),
+        Err(status_error) => {
+            Err(response.json::<ApiError>().await.map_err(|_| status_error)?.into())
+        }
+    }
+}
+
+async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
+    Ok(send_request(request).await?.json().await?)
+}

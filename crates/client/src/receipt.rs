@@ -1,0 +1,40 @@
+//! Verified receipts.
+
+use std::sync::Arc;
+
+use quorumsync_types::{
+    CheckpointDigest, CheckpointNumber, Committee, InclusionProof, InvalidData, Outcome,
+    ProvenUpdate, UpdateDigest, UpdateId,
+};
+
+/// Shows that an update is in a certified checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub id: UpdateId,
+    pub digest: UpdateDigest,
+    pub checkpoint: CheckpointNumber,
+    pub checkpoint_digest: CheckpointDigest,
+    pub outcome: Outcome,
+    /// Shared by the updates of one batch that are in the same checkpoint.
+    pub proof: Arc<InclusionProof>,
+}
+
+impl Receipt {
+    /// Verifies `proof` and returns a receipt for each update that it reveals.
+    pub fn from_proof(
+        proof: InclusionProof,
+        committee: &Committee,
+    ) -> Result<Vec<Self>, InvalidData> {
+        let (header, updates) = proof.verify(committee)?;
+        let (checkpoint_digest, proof) = (header.compute_digest(), Arc::new(proof));
+        let to_receipt = |ProvenUpdate { update, outcome }| Self {
+            id: update.id(),
+            digest: update.compute_digest(),
+            checkpoint: header.number,
+            checkpoint_digest,
+            outcome,
+            proof: proof.clone(),
+        };
+        Ok(updates.into_iter().map(to_receipt).collect())
+    }
+}

@@ -1,0 +1,21 @@
+//! The operating system's clocks.
+
+use std::time::Duration;
+
+use quorumsync_types::{Now, read_unix_ms};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Reads both clocks. The monotonic one counts suspension, so a mirror that wakes from it does not
+/// mistake an old probe for a recent one.
+pub fn read_clock() -> Now {
+    let boot_time = clock_gettime(ClockId::Boottime);
+    Now {
+        monotonic: Duration::new(boot_time.tv_sec as u64, boot_time.tv_nsec as u32),
+        unix_ms: read_unix_ms(),
+    }
+}
+
+/// Completes when the monotonic clock reaches `deadline`.
+pub fn sleep_until(deadline: Duration) -> tokio::time::Sleep {
+    tokio::time::sleep(deadline.saturating_sub(read_clock().monotonic))
+}

@@ -1,0 +1,12 @@
+//! Errors that stop a node.
+
+use std::{io, net::SocketAddr, path::PathBuf};
+
+/// Why a node could not start or had to stop. The fault is never a peer's or a client's.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("{}: {error}", path.display())]
+    File { path: PathBuf, error: Box<dyn std::error::Error + Send + Sync> },
+    #[error("cannot listen on {setting} {address}: {error}")]
+    Listen { setting: &'static str, address: SocketAddr, error: io::Error },
+}

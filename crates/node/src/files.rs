@@ -1,0 +1,87 @@
+//! The files that an operator gives to a node: genesis, accounts, keys and certificates.
+
+use std::{
+    error::Error,
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::Path,
+};
+
+use quorumsync_types::{Genesis, GenesisAccounts, SecretKey};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::NodeError;
+
+/// Runs `operation`, and adds `path` to its error.
+pub fn access_file<T>(
+    path: &Path,
+    operation: impl FnOnce() -> Result<T, Box<dyn Error + Send + Sync>>,
+) -> Result<T, NodeError> {
+    operation().map_err(|error| NodeError::File { path: path.to_owned(), error })
+}
+
+/// Reads UTF-8 text, without its byte order mark.
+pub fn read_text(path: &Path) -> std::io::Result<String> {
+    Ok(fs::read_to_string(path)?.trim_start_matches('\u{feff}').to_owned())
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
+    access_file(path, || Ok(serde_json::from_str(&read_text(path)?)?))
+}
+
+/// Fails if `path` exists.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), NodeError> {
+    create_file(path, 0o644, |file| writeln!(file, "{}", serde_json::to_string_pretty(value)?))
+}
+
+pub fn read_genesis(path: &Path) -> Result<Genesis, NodeError> {
+    let genesis: Genesis = read_json(path)?;
+    access_file(path, || Ok(genesis.validate()?))?;
+    Ok(genesis)
+}
+
+pub fn read_accounts(path: &Path, genesis: &Genesis) -> Result<GenesisAccounts, NodeError> {
+    access_file(path, || Ok(GenesisAccounts::read(genesis, File::open(path)?)?))
+}
+
+/// Fails if `path` exists.
+pub fn write_accounts(
+    path: &Path,
+    genesis: &Genesis,
+    accounts: &GenesisAccounts,
+) -> Result<(), NodeError> {
+    create_file(path, 0o644, |file| accounts.write(genesis, file))
+}
+
+/// Reads a private key: its 32-byte seed in hexadecimal. Refuses a file that others can access.
+pub fn read_key(path: &Path) -> Result<SecretKey, NodeError> {
+    access_file(path, || {
+        let mode = fs::metadata(path)?.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            return Err(format!("a private key must have mode 600, not {mode:o}").into());
+        }
+        let mut seed = [0; 32];
+        hex::decode_to_slice(read_text(path)?.trim(), &mut seed)
+            .map_err(|_| "a private key must be 64 hexadecimal digits")?;
+        Ok(SecretKey::from_seed(seed))
+    })
+}
+
+/// Fails if `path` exists.
+pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), NodeError> {
+    create_file(path, 0o600, |file| writeln!(file, "{}", hex::encode(key.to_seed())))
+}
+
+/// Creates a new file with `mode`, fills it through `write`, and syncs it.
+pub fn create_file(
+    path: &Path,
+    mode: u32,
+    write: impl FnOnce(&mut File) -> std::io::Result<()>,
+) -> Result<(), NodeError> {
+    access_file(path, || {
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+        write(&mut file)?;
+        Ok(file.sync_all()?)
+    })
+}

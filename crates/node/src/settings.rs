@@ -1,0 +1,125 @@
+//! The settings file of one node.
+
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use quorumsync_types::InvalidData;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    NodeError,
+    files::{access_file, read_text},
+};
+
+const MAX_ZONE_BYTES: usize = 64;
+const MAX_ADDRESS_BYTES: usize = 255;
+
+/// What one node needs besides genesis. Relative paths start at the settings file's directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Settings {
+    pub genesis: PathBuf,
+    /// The genesis accounts file.
+    pub accounts: PathBuf,
+    /// This node's private key.
+    pub key: PathBuf,
+    /// The operator's certificate for `key`. A mirror has one, an authority does not.
+    pub certificate: Option<PathBuf>,
+    pub data_directory: PathBuf,
+    /// Nodes prefer peers with the same zone name.
+    pub zone: String,
+    /// Where this node listens for peers.
+    pub peer_address: SocketAddr,
+    /// The `host:port` at which peers reach this node, if not `peer_address`.
+    pub advertised_address: Option<String>,
+    /// The local address of outgoing peer connections, if not the operating system's choice.
+    pub source_address: Option<IpAddr>,
+    /// Where this node listens for clients.
+    pub http_address: SocketAddr,
+    /// The peer `host:port` of every authority, in the order of the keys in genesis.
+    pub authority_addresses: Vec<String>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            genesis: "genesis.json".into(),
+            accounts: "accounts.bin".into(),
+            key: "node.key".into(),
+            certificate: None,
+            data_directory: "data".into(),
+            zone: "default".into(),
+            peer_address: (Ipv4Addr::LOCALHOST, 7400).into(),
+            advertised_address: None,
+            source_address: None,
+            http_address: (Ipv4Addr::LOCALHOST, 7480).into(),
+            authority_addresses: Vec::new(),
+        }
+    }
+}
+
+impl Settings {
+    /// Reads and validates a settings file, and resolves its relative paths.
+    pub fn load(path: &Path) -> Result<Self, NodeError> {
+        access_file(path, || {
+            let mut settings: Self = toml::from_str(&read_text(path)?)?;
+            settings.validate()?;
+            settings.resolve_paths(path.parent().unwrap_or(path));
+            Ok(settings)
+        })
+    }
+
+    /// The `host:port` that this node tells its peers.
+    pub fn get_advertised_address(&self) -> String {
+        self.advertised_address.clone().unwrap_or_else(|| self.peer_address.to_string())
+    }
+
+    fn validate(&self) -> Result<(), InvalidData> {
+        if !(1..=MAX_ZONE_BYTES).contains(&self.zone.len()) {
+            return Err(InvalidData::malformed(
+                "zone",
+                format!("{:?} is not 1 to {MAX_ZONE_BYTES} bytes long", self.zone),
+            ));
+        }
+        if self.certificate.is_some()
+            && self.advertised_address.is_none()
+            && self.peer_address.ip().is_unspecified()
+        {
+            let detail = format!(
+                "required, because peers cannot connect to peer_address {}",
+                self.peer_address
+            );
+            return Err(InvalidData::malformed("advertised_address", detail));
+        }
+        self.advertised_address
+            .iter()
+            .try_for_each(|address| validate_address("advertised_address", address))?;
+        self.authority_addresses
+            .iter()
+            .try_for_each(|address| validate_address("authority_addresses", address))
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        let paths =
+            [&mut self.genesis, &mut self.accounts, &mut self.key, &mut self.data_directory];
+        for path in paths.into_iter().chain(&mut self.certificate) {
+            *path = directory.join(&path);
+        }
+    }
+}
+
+fn validate_address(field: &'static str, address: &str) -> Result<(), InvalidData> {
+    match address.rsplit_once(':') {
+        Some((host, port))
+            if !host.is_empty()
+                && !host.contains('/')
+                && port.parse::<u16>().is_ok()
+                && address.len() <= MAX_ADDRESS_BYTES =>
+        {
+            Ok(())
+        }
+        _ => Err(InvalidData::malformed(field, format!("{address:?} is not host:port"))),
+    }
+}
