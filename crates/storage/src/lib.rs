@@ -1,1 +1,30 @@
-//! The checkpoint log, history index and snapshots.
+//! A node's durable state.
+//!
+//! [`open_store`] opens the certified ledger, which is the same on authorities and mirrors: one
+//! [`StoreWriter`] adds verified data, and any number of [`StoreReader`]s answer from it. [`Wal`]
+//! and [`StateFile`] hold an authority's own state, and [`EvidenceStore`] proofs of misbehavior.
+//!
+//! Every call blocks, starts no thread and reads no clock. All I/O goes through a [`FileSystem`],
+//! so the same code runs on a disk and in a seeded simulation.
+
+mod directory;
+mod envelope;
+mod error;
+mod evidence;
+pub mod file_system;
+mod incident_log;
+mod record;
+mod state_file;
+mod store;
+mod wal;
+
+pub use directory::{DataDirectory, Origin};
+pub use error::StorageError;
+pub use evidence::{EvidenceStore, MAX_PROOFS_PER_OFFENDER, StoredEvidence};
+pub use file_system::{Corruption, DiskFileSystem, Fault, FileSystem, MemoryFileSystem};
+pub use state_file::{StateFile, Stored};
+pub use store::{
+    Balances, Damage, HistoryEntry, HistoryPage, SavedUpdate, StoreFlusher, StoreOptions,
+    StoreReader, StoreWriter, UpdateLocation, UpdateSearch, open_store,
+};
+pub use wal::{Wal, WalPosition, WalRecord, WalRecovery};

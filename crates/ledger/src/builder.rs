@@ -1,0 +1,127 @@
+//! Turns finalized cuts into checkpoints.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use quorumsync_types::{
+    CheckpointHeader, Chunk, Cut, Genesis, GenesisAccounts, Manifest, Outcome, PublicKey, Update,
+    compute_chunk_list_root, compute_outcomes_root, describe_chunks, pack_chunks,
+};
+
+use crate::{AdmissionView, Effects, LedgerError, LedgerState, admission::Admission};
+
+/// A checkpoint that awaits its certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BuiltCheckpoint {
+    pub manifest: Manifest,
+    pub chunks: Vec<Chunk>,
+    pub outcomes: Vec<Outcome>,
+}
+
+/// An authority's own copy of the ledger, which runs ahead of the certified one. Builders at the
+/// same header produce identical checkpoints from the same cut.
+pub struct CheckpointBuilder {
+    header: CheckpointHeader,
+    state: LedgerState,
+    admission: Arc<RwLock<Admission>>,
+}
+
+impl CheckpointBuilder {
+    /// Returns a builder at checkpoint 0.
+    pub fn from_genesis(genesis: &Genesis, accounts: GenesisAccounts) -> Result<Self, LedgerError> {
+        let header = genesis.to_header();
+        let state = LedgerState::from_columns(genesis, &header, accounts.balances, Vec::new())?;
+        Ok(Self::from_state(genesis, accounts.keys, header, state))
+    }
+
+    /// Returns a builder at `header` with an empty duplicate filter. Before it builds, pass every
+    /// chunk of the last `max_ttl_ms` of checkpoints to [`Self::restore_admitted_ids`].
+    pub fn from_state(
+        genesis: &Genesis,
+        genesis_keys: Vec<PublicKey>,
+        header: CheckpointHeader,
+        state: LedgerState,
+    ) -> Self {
+        let mut admission = Admission::new(genesis.parameters.max_ttl_ms, genesis_keys);
+        admission.record_keys(header.account_count, state.get_opened_keys());
+        Self { header, state, admission: Arc::new(RwLock::new(admission)) }
+    }
+
+    /// Adds the updates of an already executed `chunk` to the duplicate filter.
+    pub fn restore_admitted_ids(&mut self, chunk: &Chunk) -> Result<(), LedgerError> {
+        let ids: Vec<_> = chunk
+            .updates()
+            .map(|update| update.map(|update| update.id))
+            .collect::<Result<_, _>>()?;
+        self.admission.write().record_ids(self.header.timestamp_ms, &ids);
+        Ok(())
+    }
+
+    /// Returns the header of the last checkpoint that this builder built or advanced over.
+    pub fn get_header(&self) -> &CheckpointHeader {
+        &self.header
+    }
+
+    pub fn get_state(&self) -> &LedgerState {
+        &self.state
+    }
+
+    pub fn get_admission_view(&self) -> AdmissionView {
+        AdmissionView(self.admission.clone())
+    }
+
+    /// Builds the next checkpoint. `candidates` are the bodies of `cut`'s commitments, in any
+    /// order; the caller has verified their signatures.
+    pub fn build(
+        &mut self,
+        cut: Cut,
+        candidates: impl IntoIterator<Item = Update>,
+    ) -> BuiltCheckpoint {
+        let updates = self.admission.read().select_updates(cut.timestamp_ms, candidates);
+        let chunks = pack_chunks(&updates);
+        let descriptors = describe_chunks(&chunks);
+        let byte_count: u64 = descriptors.iter().map(|chunk| u64::from(chunk.byte_count)).sum();
+        let effects = self
+            .state
+            .execute_chunks(&chunks)
+            .expect("admitted updates parse and their payers exist");
+        let parent = self.header;
+        let header = CheckpointHeader {
+            format_version: parent.format_version,
+            ledger_id: parent.ledger_id,
+            number: parent.number.next(),
+            parent_digest: parent.compute_digest(),
+            cut_digest: cut.compute_digest(),
+            timestamp_ms: cut.timestamp_ms,
+            update_count: updates.len() as u32,
+            cumulative_update_count: parent.cumulative_update_count + updates.len() as u64,
+            cumulative_byte_count: parent.cumulative_byte_count + byte_count,
+            cumulative_chunk_count: parent.cumulative_chunk_count + chunks.len() as u64,
+            chunk_list_root: compute_chunk_list_root(&descriptors),
+            outcomes_root: compute_outcomes_root(&effects.outcomes),
+            account_count: self.state.balances.len() as u64,
+            state_root: self.state.update_state_root(),
+        };
+        self.record_checkpoint(header, &effects);
+        BuiltCheckpoint {
+            manifest: Manifest { header, chunks: descriptors, cut },
+            chunks,
+            outcomes: effects.outcomes,
+        }
+    }
+
+    /// Executes the next checkpoint, which others built and certified. `chunks` are verified.
+    pub fn advance(&mut self, manifest: &Manifest, chunks: &[Chunk]) -> Result<(), LedgerError> {
+        let effects = self.state.execute_checkpoint(&self.header, &manifest.header, chunks)?;
+        self.state.check_state_root(&manifest.header)?;
+        self.record_checkpoint(manifest.header, &effects);
+        Ok(())
+    }
+
+    fn record_checkpoint(&mut self, header: CheckpointHeader, effects: &Effects) {
+        let mut admission = self.admission.write();
+        admission.record_ids(header.timestamp_ms, &effects.ids);
+        admission.record_keys(header.account_count, self.state.get_opened_keys());
+        self.header = header;
+    }
+}

@@ -1,0 +1,119 @@
+//! The accounts at one checkpoint, and their root.
+
+use quorumsync_types::{
+    AccountId, BalanceProof, CheckpointHeader, CheckpointProof, Digest, Genesis, PublicKey,
+    SliceProof, compute_state_root, extend_keys_digest, get_element_range,
+};
+
+use crate::{Effects, LedgerError, balance_tree::BalanceTree};
+
+/// Every balance, and the keys of the accounts opened since genesis. Genesis keys enter the state
+/// root only through their digest, so a mirror never loads them.
+#[derive(Clone)]
+pub struct LedgerState {
+    pub(crate) registrar: AccountId,
+    pub(crate) balances: Vec<u64>,
+    pub(crate) tree: BalanceTree,
+    opened_keys: Vec<PublicKey>,
+    keys_digest: Digest,
+}
+
+/// A [`BalanceProof`] that still lacks the proof of its checkpoint.
+pub struct BalanceOpening {
+    balances_root: Digest,
+    keys_digest: Digest,
+    balances: SliceProof,
+}
+
+impl BalanceOpening {
+    pub fn into_proof(self, checkpoint: CheckpointProof) -> BalanceProof {
+        let Self { balances_root, keys_digest, balances } = self;
+        BalanceProof { checkpoint, balances_root, keys_digest, balances }
+    }
+}
+
+impl LedgerState {
+    /// Returns the state at `header`, or an error if the columns do not match its state root.
+    pub fn from_columns(
+        genesis: &Genesis,
+        header: &CheckpointHeader,
+        balances: Vec<u64>,
+        opened_keys: Vec<PublicKey>,
+    ) -> Result<Self, LedgerError> {
+        let mut state = Self {
+            registrar: genesis.registrar,
+            tree: BalanceTree::new(balances.len()),
+            keys_digest: opened_keys.chunks(1).fold(genesis.keys_digest, extend_keys_digest),
+            balances,
+            opened_keys,
+        };
+        state.check_state_root(header)?;
+        Ok(state)
+    }
+
+    /// Returns `None` if `account` does not exist.
+    #[inline]
+    pub fn get_balance(&self, account: AccountId) -> Option<u64> {
+        self.balances.get(usize::try_from(account.0).ok()?).copied()
+    }
+
+    pub fn get_balances(&self) -> &[u64] {
+        &self.balances
+    }
+
+    pub fn get_opened_keys(&self) -> &[PublicKey] {
+        &self.opened_keys
+    }
+
+    /// Fails unless this is the state at `header`. The cost is that of hashing each 16 KiB page
+    /// of balances that changed since the previous root.
+    pub fn check_state_root(&mut self, header: &CheckpointHeader) -> Result<(), LedgerError> {
+        LedgerError::check_match(
+            self.update_state_root() == header.state_root,
+            "state root",
+            header.number,
+        )
+    }
+
+    pub(crate) fn update_state_root(&mut self) -> Digest {
+        self.tree.update_root(&self.balances);
+        compute_state_root(self.tree.get_root(), self.keys_digest)
+    }
+
+    /// Opens the state root at `accounts`. Nothing may have executed since the last root check.
+    pub fn open_balances(&self, accounts: &[AccountId]) -> BalanceOpening {
+        let column = bytemuck::cast_slice(&self.balances);
+        let ranges: Vec<_> =
+            accounts.iter().map(|account| get_element_range::<u64>(account.0 as usize)).collect();
+        BalanceOpening {
+            balances_root: self.tree.get_root(),
+            keys_digest: self.keys_digest,
+            balances: SliceProof::build_with(column, &ranges, |range| {
+                self.tree.get_subtree_hash(column, range)
+            }),
+        }
+    }
+
+    /// Makes this state equal to `newer`, a former copy of it whose executions since had `effects`.
+    pub fn copy_changes<'a>(
+        &mut self,
+        newer: &Self,
+        effects: impl IntoIterator<Item = &'a Effects>,
+    ) {
+        self.balances.extend_from_slice(&newer.balances[self.balances.len()..]);
+        self.opened_keys.extend_from_slice(&newer.opened_keys[self.opened_keys.len()..]);
+        for posting in effects.into_iter().flat_map(|effects| &effects.postings) {
+            let index = posting.account.0 as usize;
+            self.balances[index] = newer.balances[index];
+        }
+        self.keys_digest = newer.keys_digest;
+        self.tree = newer.tree.clone();
+    }
+
+    pub(crate) fn append_account(&mut self, key: PublicKey) {
+        self.tree.mark_appended(self.balances.len());
+        self.balances.push(0);
+        self.opened_keys.push(key);
+        self.keys_digest = extend_keys_digest(self.keys_digest, &[key]);
+    }
+}

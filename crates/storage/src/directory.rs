@@ -1,0 +1,286 @@
+//! A locked data directory, and file access that maps I/O errors to [`StorageError`].
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumsync_types::LedgerId;
+
+use crate::{
+    StateFile, StorageError, Stored,
+    error::{Result, ignore_disk_full},
+    file_system::{AlignedBuffer, File, FileSystem, LockGuard, OpenMode, get_parent},
+};
+
+const IDENTITY_FILE: &str = "identity";
+const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// How a data directory came to exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Origin {
+    /// [`DataDirectory::create`] made it.
+    Initialized,
+    /// At this or an earlier start, its identity file was missing or damaged.
+    Recovered,
+}
+
+/// One node's files. The directory stays locked until the last clone is dropped.
+#[derive(Clone)]
+pub struct DataDirectory {
+    shared: Arc<Shared>,
+    origin: Origin,
+}
+
+struct Shared {
+    file_system: Arc<dyn FileSystem>,
+    ledger_id: LedgerId,
+    /// Makes every fsync after a failed one fail too, on whichever thread it runs.
+    has_failed_sync: AtomicBool,
+    _lock: LockGuard,
+}
+
+impl DataDirectory {
+    /// Initializes a directory that no node has used.
+    pub fn create(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId) -> Result<Self> {
+        let directory = Self::lock(file_system, ledger_id, Origin::Initialized)?;
+        let identity = StateFile::new(&directory, IDENTITY_FILE);
+        if identity.load()? != Stored::Missing {
+            return Err(StorageError::AlreadyInitialized { path: directory.describe_path("") });
+        }
+        identity.store(&directory.origin)?;
+        Ok(directory)
+    }
+
+    /// Opens a directory in any condition, an empty one included, unless it is another ledger's.
+    pub fn open(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId) -> Result<Self> {
+        let mut directory = Self::lock(file_system, ledger_id, Origin::Recovered)?;
+        directory.sync_directory("")?;
+        let identity = StateFile::new(&directory, IDENTITY_FILE);
+        match identity.load()? {
+            Stored::Present(origin) => directory.origin = origin,
+            Stored::Missing | Stored::Damaged => {
+                ignore_disk_full(identity.store(&directory.origin))?
+            }
+        }
+        Ok(directory)
+    }
+
+    fn lock(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId, origin: Origin) -> Result<Self> {
+        let path = file_system.to_string();
+        let lock =
+            file_system.try_lock().map_err(|error| StorageError::from_io(path.clone(), error))?;
+        let shared = Shared {
+            file_system,
+            ledger_id,
+            has_failed_sync: AtomicBool::new(false),
+            _lock: lock.ok_or(StorageError::Locked { path })?,
+        };
+        Ok(Self { shared: Arc::new(shared), origin })
+    }
+
+    pub fn get_origin(&self) -> Origin {
+        self.origin
+    }
+
+    pub fn get_ledger_id(&self) -> LedgerId {
+        self.shared.ledger_id
+    }
+
+    /// Returns the full location of the relative `path`, for messages.
+    pub fn describe_path(&self, path: &str) -> String {
+        format!("{}/{path}", self.shared.file_system)
+    }
+
+    pub(crate) fn generate_salt(&self) -> u32 {
+        self.shared.file_system.generate_salt()
+    }
+
+    /// Creates the subdirectory `path` if needed, and returns its file names, sorted. It removes
+    /// temporary files and syncs the entries, which a crashed process may have left unsynced.
+    pub(crate) fn open_subdirectory(&self, path: &str) -> Result<Vec<String>> {
+        let file_system = &self.shared.file_system;
+        self.check_io(path, file_system.create_directory(path))?;
+        let mut names = self.check_io(path, file_system.list_directory(path))?;
+        for name in names.extract_if(.., |name| name.ends_with(TEMPORARY_SUFFIX)) {
+            self.remove_file(&format!("{path}/{name}"))?;
+        }
+        self.sync_directory(path)?;
+        Ok(names)
+    }
+
+    /// Opens `path` for writing, and creates it if it is missing.
+    pub(crate) fn open_writable(&self, path: &str, mode: OpenMode) -> Result<DataFile> {
+        let file = self.check_io(path, self.shared.file_system.open_file(path, mode))?;
+        Ok(DataFile { directory: self.clone(), path: path.into(), file })
+    }
+
+    /// Opens `path` for reading; `None` if it is missing.
+    pub(crate) fn open_readable(&self, path: &str) -> Result<Option<DataFile>> {
+        let file =
+            self.check_read(path, self.shared.file_system.open_file(path, OpenMode::Read))?;
+        Ok(file.map(|file| DataFile { directory: self.clone(), path: path.into(), file }))
+    }
+
+    /// Reads all of `path`; `None` if it is missing.
+    pub(crate) fn read_file(&self, path: &str) -> Result<Option<Vec<u8>>> {
+        self.open_readable(path)?.map(|file| file.read_all()).transpose()
+    }
+
+    /// Reads part of `path`; `None` if the file is missing, too short or unreadable.
+    pub(crate) fn read_range(
+        &self,
+        path: &str,
+        offset: u64,
+        length: usize,
+    ) -> Result<Option<Vec<u8>>> {
+        match self.open_readable(path)? {
+            Some(file) => file.read_range(offset, length),
+            None => Ok(None),
+        }
+    }
+
+    /// Durably and atomically replaces `path` with the concatenation of `parts`.
+    pub(crate) fn replace_file(&self, path: &str, parts: &[&[u8]]) -> Result<()> {
+        let temporary_path = format!("{path}{TEMPORARY_SUFFIX}");
+        let file = self.open_writable(&temporary_path, OpenMode::Truncate)?;
+        let mut offset = 0;
+        for part in parts {
+            if let Err(error) = file.write_at(offset, part) {
+                // A partial file would occupy the last free space.
+                self.remove_file(&temporary_path)?;
+                return Err(error);
+            }
+            offset += part.len() as u64;
+        }
+        file.sync()?;
+        self.check_io(path, self.shared.file_system.rename_file(&temporary_path, path))?;
+        self.sync_directory(get_parent(path))
+    }
+
+    /// Removes `path` if it exists. The removal is not yet durable.
+    pub(crate) fn remove_file(&self, path: &str) -> Result<()> {
+        match self.shared.file_system.remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => self.check_io(path, result),
+        }
+    }
+
+    /// Syncs the content of `path` if it exists.
+    pub(crate) fn sync_file(&self, path: &str) -> Result<()> {
+        self.open_readable(path)?.map_or(Ok(()), |file| file.sync())
+    }
+
+    pub(crate) fn sync_directory(&self, path: &str) -> Result<()> {
+        self.check_sync(path, self.shared.file_system.sync_directory(path))
+    }
+
+    fn check_io<T>(&self, path: &str, result: io::Result<T>) -> Result<T> {
+        result.map_err(|error| StorageError::from_io(self.describe_path(path), error))
+    }
+
+    /// Maps the errors that mean lost data, which callers repair, to `None`.
+    fn check_read<T>(&self, path: &str, result: io::Result<T>) -> Result<Option<T>> {
+        use io::ErrorKind::{NotFound, UnexpectedEof};
+        match result {
+            Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(None),
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(None),
+            result => self.check_io(path, result).map(Some),
+        }
+    }
+
+    fn check_sync(&self, path: &str, result: io::Result<()>) -> Result<()> {
+        let had_failed = self.shared.has_failed_sync.fetch_or(result.is_err(), Ordering::SeqCst);
+        let source = match result {
+            Err(error) => error,
+            Ok(()) if had_failed => io::Error::other("an earlier fsync failed"),
+            Ok(()) => return Ok(()),
+        };
+        Err(StorageError::SyncFailed { path: self.describe_path(path), source })
+    }
+}
+
+/// An open file of a [`DataDirectory`].
+pub(crate) struct DataFile {
+    directory: DataDirectory,
+    path: String,
+    file: Arc<dyn File>,
+}
+
+impl DataFile {
+    /// Returns `None` if the file is too short or the device cannot read the range.
+    pub(crate) fn read_range(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>> {
+        let mut bytes = vec![0; length];
+        Ok(self.read_into(offset, &mut bytes)?.then_some(bytes))
+    }
+
+    /// Fills `buffer`, and tells whether the whole range was readable.
+    pub(crate) fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        Ok(self.directory.check_read(&self.path, self.file.read_at(offset, buffer))?.is_some())
+    }
+
+    /// An unreadable file is returned as empty, which no format accepts as intact.
+    pub(crate) fn read_all(&self) -> Result<Vec<u8>> {
+        Ok(self.read_range(0, self.get_length()? as usize)?.unwrap_or_default())
+    }
+
+    pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.directory.check_io(&self.path, self.file.write_at(offset, bytes))
+    }
+
+    pub(crate) fn write_blocks_at(&self, offset: u64, blocks: &AlignedBuffer) -> Result<()> {
+        self.directory.check_io(&self.path, self.file.write_blocks_at(offset, blocks))
+    }
+
+    pub(crate) fn get_length(&self) -> Result<u64> {
+        self.directory.check_io(&self.path, self.file.get_length())
+    }
+
+    pub(crate) fn sync(&self) -> Result<()> {
+        self.directory.check_sync(&self.path, self.file.sync())
+    }
+}
+
+/// The files of one subdirectory that were written since the last sync.
+#[derive(Default)]
+pub(crate) struct UnsyncedFiles {
+    /// The first descriptor of each path stays open, so that its fsync reports a write-back error.
+    files: BTreeMap<String, DataFile>,
+    is_directory_changed: bool,
+}
+
+impl UnsyncedFiles {
+    pub(crate) fn add_file(&mut self, file: DataFile) {
+        self.files.entry(file.path.clone()).or_insert(file);
+    }
+
+    pub(crate) fn mark_directory_changed(&mut self) {
+        self.is_directory_changed = true;
+    }
+
+    pub(crate) fn sync(&mut self) -> Result<()> {
+        self.files.values().try_for_each(DataFile::sync)?;
+        if let Some(file) = self.files.values().next().filter(|_| self.is_directory_changed) {
+            file.directory.sync_directory(get_parent(&file.path))?;
+            self.is_directory_changed = false;
+        }
+        self.files.clear();
+        Ok(())
+    }
+}
+
+/// Formats the path of a numbered file, so that name order is numeric order.
+pub(crate) fn format_numbered_path(directory: &str, number: u64, extension: &str) -> String {
+    format!("{directory}/{number:012}.{extension}")
+}
+
+/// Returns the numbers of the `names` that [`format_numbered_path`] produces for `extension`.
+pub(crate) fn parse_numbered_names(names: &[String], extension: &str) -> Vec<u64> {
+    let stems = names.iter().filter_map(|name| name.strip_suffix(extension)?.strip_suffix('.'));
+    stems.filter_map(|stem| stem.parse().ok()).collect()
+}

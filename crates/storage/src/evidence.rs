@@ -1,0 +1,90 @@
+//! Saved proofs of misbehavior, and the incidents that prove nothing.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use quorumsync_types::{Committee, Evidence, Incident, NodeId, VerifiedEvidence};
+
+use crate::{DataDirectory, error::Result, incident_log::IncidentLog};
+
+/// One proof suffices for a ban, so further ones only use disk space that an offender controls.
+pub const MAX_PROOFS_PER_OFFENDER: usize = 4;
+
+const DIRECTORY: &str = "evidence";
+
+/// A durable proof.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredEvidence {
+    /// The full location of the file, which can be verified offline.
+    pub path: String,
+    pub evidence: VerifiedEvidence,
+}
+
+/// Holds one file per proof, and a bounded log of incidents. Clones share one store.
+#[derive(Clone)]
+pub struct EvidenceStore {
+    directory: DataDirectory,
+    proofs: Arc<Mutex<BTreeMap<NodeId, Vec<StoredEvidence>>>>,
+    incidents: Arc<Mutex<IncidentLog>>,
+}
+
+impl EvidenceStore {
+    /// Loads and verifies every proof. A damaged file is skipped and left for the operator.
+    pub fn open(directory: &DataDirectory, committee: &Committee) -> Result<Self> {
+        let mut proofs = BTreeMap::<_, Vec<_>>::new();
+        for name in directory.open_subdirectory(DIRECTORY)? {
+            let path = format!("{DIRECTORY}/{name}");
+            let content = directory.read_file(&path)?.unwrap_or_default();
+            let path = directory.describe_path(&path);
+            match Evidence::verify_file(&content, committee) {
+                Ok(evidence) => proofs
+                    .entry(evidence.offender())
+                    .or_default()
+                    .push(StoredEvidence { path, evidence }),
+                Err(error) => tracing::warn!(path, %error, "ignoring an invalid evidence file"),
+            }
+        }
+        Ok(Self {
+            directory: directory.clone(),
+            proofs: Arc::new(Mutex::new(proofs)),
+            incidents: Arc::new(Mutex::new(IncidentLog::open(directory)?)),
+        })
+    }
+
+    /// Durably saves `evidence`. Returns `false` if it is already saved, or if its offender
+    /// already has [`MAX_PROOFS_PER_OFFENDER`] proofs.
+    pub fn save_evidence(&self, evidence: &VerifiedEvidence) -> Result<bool> {
+        let mut proofs = self.proofs.lock();
+        let offender = evidence.offender();
+        let saved = proofs.entry(offender).or_default();
+        if saved.len() >= MAX_PROOFS_PER_OFFENDER
+            || saved.iter().any(|stored| stored.evidence == *evidence)
+        {
+            return Ok(false);
+        }
+        let path = format!("{DIRECTORY}/{offender}-{:.16}.evidence", evidence.compute_digest());
+        self.directory
+            .replace_file(&path, &[&evidence.encode_file(self.directory.get_ledger_id())])?;
+        saved.push(StoredEvidence {
+            path: self.directory.describe_path(&path),
+            evidence: evidence.clone(),
+        });
+        Ok(true)
+    }
+
+    /// Returns every proof, ordered by offender.
+    pub fn list_evidence(&self) -> Vec<StoredEvidence> {
+        self.proofs.lock().values().flatten().cloned().collect()
+    }
+
+    /// Saves `incident` in place of the peer's previous one of the same kind. Peers control how
+    /// often this happens, so it costs one small write and no fsync.
+    pub fn save_incident(&self, incident: Incident) -> Result<()> {
+        self.incidents.lock().save_incident(incident)
+    }
+
+    /// Returns the latest incident of each peer and kind, oldest first.
+    pub fn list_incidents(&self) -> Vec<Incident> {
+        self.incidents.lock().list_incidents()
+    }
+}

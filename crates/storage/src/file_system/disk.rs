@@ -1,0 +1,139 @@
+//! A directory of the operating system's file system.
+
+use std::{
+    fmt,
+    fs::{self, OpenOptions, TryLockError},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+
+use super::{AlignedBuffer, File, FileSystem, LockGuard, OpenMode};
+
+/// A [`FileSystem`] rooted at a real directory.
+pub struct DiskFileSystem {
+    root: PathBuf,
+}
+
+impl DiskFileSystem {
+    /// Durably creates `root` and its missing ancestors.
+    pub fn new(root: impl AsRef<Path>) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        let missing_count = root.ancestors().take_while(|path| !path.exists()).count();
+        fs::create_dir_all(&root)?;
+        for parent in root.ancestors().skip(1).take(missing_count) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        Ok(Self { root })
+    }
+}
+
+impl fmt::Display for DiskFileSystem {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.root.display().fmt(formatter)
+    }
+}
+
+impl FileSystem for DiskFileSystem {
+    /// Locks the directory itself: a lock file could be deleted while it is held.
+    fn try_lock(&self) -> io::Result<Option<LockGuard>> {
+        let directory = fs::File::open(&self.root)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Some(Box::new(directory))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        let path = self.root.join(path);
+        let buffered = OpenOptions::new()
+            .read(true)
+            .write(mode != OpenMode::Read)
+            .create(mode != OpenMode::Read)
+            .truncate(mode == OpenMode::Truncate)
+            .open(&path)?;
+        Ok(Arc::new(DiskFile { path, buffered, direct: OnceLock::new() }))
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(path))
+    }
+
+    fn create_directory(&self, path: &str) -> io::Result<()> {
+        fs::create_dir_all(self.root.join(path))?;
+        self.sync_directory("")
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(self.root.join(path))? {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &str) -> io::Result<()> {
+        fs::File::open(self.root.join(path))?.sync_all()
+    }
+
+    fn generate_salt(&self) -> u32 {
+        rand::random()
+    }
+}
+
+struct DiskFile {
+    path: PathBuf,
+    buffered: fs::File,
+    /// A second descriptor, opened on first use; `None` where direct I/O is unsupported.
+    direct: OnceLock<Option<fs::File>>,
+}
+
+impl File for DiskFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.buffered.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.buffered.write_all_at(bytes, offset)
+    }
+
+    fn write_blocks_at(&self, offset: u64, blocks: &AlignedBuffer) -> io::Result<()> {
+        if let Some(direct) = self.direct.get_or_init(|| open_direct(&self.path)) {
+            match direct.write_all_at(blocks.as_slice(), offset) {
+                // The file system accepted the flag but requires a larger alignment.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                result => return result,
+            }
+        }
+        self.buffered.write_all_at(blocks.as_slice(), offset)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.buffered.metadata()?.len())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.buffered.sync_data()
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct(path: &Path) -> Option<fs::File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(path).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_path: &Path) -> Option<fs::File> {
+    None
+}

@@ -1,0 +1,75 @@
+//! The content of one simulated file, as the page cache and as the device hold it.
+
+use rand::{Rng, RngExt};
+
+/// The unit in which a power loss keeps or drops part of a write.
+const SECTOR_SIZE: usize = 512;
+
+#[derive(Clone)]
+pub(super) enum Modification {
+    Write { offset: usize, bytes: Vec<u8> },
+    Truncate,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Inode {
+    pub(super) content: Vec<u8>,
+    durable_content: Vec<u8>,
+    unsynced: Vec<Modification>,
+}
+
+impl Inode {
+    pub(super) fn modify(&mut self, modification: Modification) {
+        modification.apply(&mut self.content);
+        self.unsynced.push(modification);
+    }
+
+    pub(super) fn sync(&mut self) {
+        for modification in self.unsynced.drain(..) {
+            modification.apply(&mut self.durable_content);
+        }
+    }
+
+    /// Drops, keeps or tears each unsynced modification, independently of the others.
+    pub(super) fn lose_power(&mut self, random: &mut impl Rng) {
+        for modification in self.unsynced.drain(..) {
+            match (random.random_range(0..3), &modification) {
+                (0, _) => modification.apply(&mut self.durable_content),
+                (1, Modification::Write { offset, bytes }) => {
+                    for (index, sector) in bytes.chunks(SECTOR_SIZE).enumerate() {
+                        if random.random() {
+                            write_bytes(
+                                &mut self.durable_content,
+                                offset + index * SECTOR_SIZE,
+                                sector,
+                            );
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.content.clone_from(&self.durable_content);
+    }
+
+    /// Changes the cached and the durable content alike, as a media error does.
+    pub(super) fn corrupt(&mut self, change: impl Fn(&mut Vec<u8>)) {
+        change(&mut self.content);
+        change(&mut self.durable_content);
+    }
+}
+
+impl Modification {
+    fn apply(&self, content: &mut Vec<u8>) {
+        match self {
+            Self::Write { offset, bytes } => write_bytes(content, *offset, bytes),
+            Self::Truncate => content.clear(),
+        }
+    }
+}
+
+fn write_bytes(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    let end = offset + bytes.len();
+    content.resize(end.max(content.len()), 0);
+    content[offset..end].copy_from_slice(bytes);
+}

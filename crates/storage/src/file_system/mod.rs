@@ -1,0 +1,78 @@
+//! The file operations that storage needs, on a real disk or a simulated one.
+
+mod aligned;
+mod disk;
+mod memory;
+
+use std::{any::Any, fmt, io, sync::Arc};
+
+pub use aligned::{AlignedBuffer, BLOCK_SIZE};
+pub use disk::DiskFileSystem;
+pub use memory::{Corruption, Fault, MemoryFileSystem};
+
+/// Holds the exclusive lock of a file system until it is dropped.
+pub type LockGuard = Box<dyn Any + Send + Sync>;
+
+/// How [`FileSystem::open_file`] treats the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Read only. A missing file is [`io::ErrorKind::NotFound`].
+    Read,
+    /// Read and write. A missing file is created.
+    Write,
+    /// Like `Write`, and existing content is discarded.
+    Truncate,
+}
+
+/// One node's data directory. `Display` prints its location for error messages.
+///
+/// Paths are relative to the root and separated by `/`; the root itself is `""`. File content is
+/// durable after [`File::sync`]. A creation, rename or removal is durable after
+/// [`FileSystem::sync_directory`] on its parent.
+pub trait FileSystem: fmt::Display + Send + Sync {
+    /// Takes the exclusive lock, or returns `None` if it is already held.
+    fn try_lock(&self) -> io::Result<Option<LockGuard>>;
+
+    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn File>>;
+
+    /// Atomically replaces `to` with `from`. Both are in one directory.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+
+    fn remove_file(&self, path: &str) -> io::Result<()>;
+
+    /// Durably creates a directory directly under the root, unless it exists.
+    fn create_directory(&self, path: &str) -> io::Result<()>;
+
+    /// Returns the names of the files in a directory, sorted.
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
+
+    fn sync_directory(&self, path: &str) -> io::Result<()>;
+
+    /// Returns a checksum seed that peers and clients cannot predict. It comes from the file
+    /// system so that a simulated disk stays deterministic.
+    fn generate_salt(&self) -> u32;
+}
+
+/// An open file with positional reads and writes.
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`. A gap before `offset` reads as zeros.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Like `write_at`, but bypasses the page cache where the file system supports it. `offset`
+    /// and the length of `blocks` are multiples of [`BLOCK_SIZE`].
+    fn write_blocks_at(&self, offset: u64, blocks: &AlignedBuffer) -> io::Result<()> {
+        self.write_at(offset, blocks.as_slice())
+    }
+
+    fn get_length(&self) -> io::Result<u64>;
+
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Returns the directory that contains `path`.
+pub(crate) fn get_parent(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(parent, _)| parent)
+}

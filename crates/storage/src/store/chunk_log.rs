@@ -1,0 +1,268 @@
+//! Chunks in their wire format, at offsets that follow from certified headers.
+//!
+//! A chunk can therefore be written before its predecessors, which puts the reorder window on
+//! disk, and a repair overwrites it in place. Its certified digest is its checksum. Every chunk
+//! starts a block, so a direct write never touches a block of another chunk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use quorumsync_types::{
+    CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, Manifest, VerifiedChunk,
+};
+
+use super::cache::Cache;
+use crate::{
+    DataDirectory,
+    directory::{DataFile, UnsyncedFiles, format_numbered_path, parse_numbered_names},
+    envelope::FileKind,
+    error::Result,
+    file_system::{AlignedBuffer, BLOCK_SIZE, OpenMode},
+};
+
+const DIRECTORY: &str = "chunks";
+const EXTENSION: &str = "chunks";
+const KIND: FileKind = *b"QSCH";
+/// A chunk belongs to the 64 MiB segment in which it starts, and may extend past its end.
+const BLOCKS_PER_SEGMENT: u64 = 16_384;
+/// The size up to which adjacent chunks are coalesced into one write.
+const WRITE_BYTES: usize = 4 << 20;
+const MAX_STAGED_BYTES: usize = 4 * WRITE_BYTES;
+const CACHE_BYTES: usize = 8 << 20;
+
+/// The blocks of the log that are reserved for one chunk.
+#[derive(Clone, Copy)]
+pub(super) struct ChunkSlot {
+    pub(super) position: ChunkPosition,
+    pub(super) descriptor: ChunkDescriptor,
+    start_block: u64,
+    end_block: u64,
+}
+
+impl ChunkSlot {
+    /// A chunk starts at block `earlier bytes / BLOCK_SIZE + earlier chunks`.
+    pub(super) fn list_slots(manifest: &Manifest) -> impl Iterator<Item = Self> {
+        let own_byte_count: u64 =
+            manifest.chunks.iter().map(|chunk| u64::from(chunk.byte_count)).sum();
+        let mut byte_count = manifest.header.cumulative_byte_count - own_byte_count;
+        let first_chunk = manifest.header.cumulative_chunk_count - manifest.chunks.len() as u64;
+        manifest.positions().zip(first_chunk..).map(
+            move |((position, &descriptor), chunk_count)| {
+                let start_block = byte_count / BLOCK_SIZE as u64 + chunk_count;
+                byte_count += u64::from(descriptor.byte_count);
+                Self {
+                    position,
+                    descriptor,
+                    start_block,
+                    end_block: byte_count / BLOCK_SIZE as u64 + chunk_count + 1,
+                }
+            },
+        )
+    }
+
+    fn get_segment(&self) -> u64 {
+        self.start_block / BLOCKS_PER_SEGMENT
+    }
+
+    /// The first block of a file holds its header.
+    fn get_file_offset(&self) -> u64 {
+        (1 + self.start_block % BLOCKS_PER_SEGMENT) * BLOCK_SIZE as u64
+    }
+
+    fn get_padded_length(&self) -> usize {
+        (self.end_block - self.start_block) as usize * BLOCK_SIZE
+    }
+}
+
+/// Accepted chunks that are not yet written.
+#[derive(Default)]
+struct Staging {
+    chunks: BTreeMap<ChunkPosition, (ChunkSlot, VerifiedChunk)>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+struct Output {
+    buffer: AlignedBuffer,
+    unsynced: UnsyncedFiles,
+}
+
+pub(super) struct ChunkLog {
+    directory: DataDirectory,
+    /// The lengths of the segments at start-up, which bound where an earlier process wrote.
+    initial_segments: Mutex<BTreeMap<u64, Option<u64>>>,
+    /// The chunks held beyond the last published checkpoint.
+    pending: Mutex<BTreeSet<ChunkPosition>>,
+    staging: Mutex<Staging>,
+    /// Held during writes, so that a sync covers a flush that runs on another thread.
+    output: Mutex<Output>,
+    cache: Cache<ChunkPosition, VerifiedChunk>,
+}
+
+impl ChunkLog {
+    pub(super) fn open(directory: &DataDirectory) -> Result<Self> {
+        let segments = parse_numbered_names(&directory.open_subdirectory(DIRECTORY)?, EXTENSION);
+        Ok(Self {
+            directory: directory.clone(),
+            initial_segments: Mutex::new(
+                segments.into_iter().map(|segment| (segment, None)).collect(),
+            ),
+            pending: Mutex::default(),
+            staging: Mutex::default(),
+            output: Mutex::default(),
+            cache: Cache::new(CACHE_BYTES),
+        })
+    }
+
+    pub(super) fn is_pending(&self, position: ChunkPosition) -> bool {
+        self.pending.lock().contains(&position)
+    }
+
+    pub(super) fn mark_published(&self, stored_through: CheckpointNumber) {
+        let mut pending = self.pending.lock();
+        *pending =
+            pending.split_off(&ChunkPosition { checkpoint: stored_through.next(), index: 0 });
+    }
+
+    /// Accepts `chunk`, which is readable at once. If the staging area is full it is flushed
+    /// first, and on an error `chunk` is not accepted.
+    pub(super) fn stage_chunk(&self, slot: ChunkSlot, chunk: VerifiedChunk) -> Result<()> {
+        self.flush_if_at_least(MAX_STAGED_BYTES)?;
+        self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length());
+        let mut staging = self.staging.lock();
+        if staging.chunks.insert(slot.position, (slot, chunk)).is_none() {
+            staging.byte_count += slot.get_padded_length();
+        }
+        self.pending.lock().insert(slot.position);
+        Ok(())
+    }
+
+    /// Returns the chunk of `slot` if an earlier process wrote it, and then holds it as pending.
+    pub(super) fn recover_chunk(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
+        if slot.get_file_offset() >= self.get_initial_length(slot.get_segment())? {
+            return Ok(None);
+        }
+        let chunk = self.read_from_disk(slot)?;
+        if chunk.is_some() {
+            self.pending.lock().insert(slot.position);
+        }
+        Ok(chunk)
+    }
+
+    /// On the first call for `segment`, also syncs what a crashed process left unsynced in it.
+    fn get_initial_length(&self, segment: u64) -> Result<u64> {
+        let mut segments = self.initial_segments.lock();
+        let Some(length) = segments.get_mut(&segment) else { return Ok(0) };
+        if length.is_none()
+            && let Some(file) = self.directory.open_readable(&format_path(segment))?
+        {
+            file.sync()?;
+            *length = Some(file.get_length()?);
+        }
+        Ok(length.unwrap_or(0))
+    }
+
+    /// Returns `None` if the chunk is missing or damaged.
+    pub(super) fn read_chunk(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
+        if let Some(chunk) = self.cache.get(slot.position) {
+            return Ok(Some(chunk));
+        }
+        let chunk = self.read_uncached(slot)?;
+        Ok(chunk.inspect(|chunk| {
+            self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length())
+        }))
+    }
+
+    pub(super) fn read_uncached(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
+        if let Some((_, chunk)) = self.staging.lock().chunks.get(&slot.position) {
+            return Ok(Some(chunk.clone()));
+        }
+        self.read_from_disk(slot)
+    }
+
+    fn read_from_disk(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
+        let (path, length) = (format_path(slot.get_segment()), slot.descriptor.byte_count as usize);
+        let bytes = self.directory.read_range(&path, slot.get_file_offset(), length)?;
+        let chunk = bytes.and_then(|bytes| Chunk::parse(bytes.into()).ok());
+        Ok(chunk.and_then(|chunk| VerifiedChunk::new(slot.position, &slot.descriptor, chunk).ok()))
+    }
+
+    /// Tells whether enough is staged for a write of full size.
+    pub(super) fn is_flush_due(&self) -> bool {
+        self.staging.lock().byte_count >= WRITE_BYTES
+    }
+
+    pub(super) fn flush_if_due(&self) -> Result<()> {
+        self.flush_if_at_least(WRITE_BYTES)
+    }
+
+    /// Makes every accepted chunk durable.
+    pub(super) fn sync(&self) -> Result<()> {
+        let mut output = self.output.lock();
+        self.write_staged(&mut output)?;
+        output.unsynced.sync()
+    }
+
+    fn flush_if_at_least(&self, byte_count: usize) -> Result<()> {
+        let is_reached = || self.staging.lock().byte_count >= byte_count;
+        if is_reached() {
+            let mut output = self.output.lock();
+            // Another thread may have flushed while this one waited for the lock.
+            if is_reached() {
+                self.write_staged(&mut output)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A chunk leaves the staging area only after its write succeeded.
+    fn write_staged(&self, output: &mut Output) -> Result<()> {
+        let staged: Vec<_> = self.staging.lock().chunks.values().cloned().collect();
+        let get_write_index =
+            |slot: &ChunkSlot| slot.start_block / (WRITE_BYTES / BLOCK_SIZE) as u64;
+        let batches = staged.chunk_by(|(left, _), (right, _)| {
+            left.end_block == right.start_block && get_write_index(left) == get_write_index(right)
+        });
+        for batch in batches {
+            self.write_batch(output, batch)?;
+            let mut staging = self.staging.lock();
+            for (slot, _) in batch {
+                staging.chunks.remove(&slot.position);
+                staging.byte_count -= slot.get_padded_length();
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes adjacent chunks of one segment.
+    fn write_batch(&self, output: &mut Output, batch: &[(ChunkSlot, VerifiedChunk)]) -> Result<()> {
+        let first_slot = batch[0].0;
+        let file = self.open_for_writing(output, first_slot.get_segment())?;
+        output.buffer.reset(batch.iter().map(|(slot, _)| slot.get_padded_length()).sum());
+        for (slot, chunk) in batch {
+            output.buffer.append_padded(chunk.bytes(), slot.get_padded_length());
+        }
+        file.write_blocks_at(first_slot.get_file_offset(), &output.buffer)?;
+        output.unsynced.add_file(file);
+        Ok(())
+    }
+
+    /// Opens a segment, and writes its header if that is missing or damaged.
+    fn open_for_writing(&self, output: &mut Output, segment: u64) -> Result<DataFile> {
+        let path = format_path(segment);
+        let file = self.directory.open_writable(&path, OpenMode::Write)?;
+        let header = self.directory.encode_envelope(KIND, &segment);
+        let stored_header = file.read_range(0, header.len())?.unwrap_or_default();
+        if self.directory.decode_envelope(KIND, &path, &stored_header)? != Some(segment) {
+            output.unsynced.mark_directory_changed();
+            output.buffer.reset(BLOCK_SIZE);
+            output.buffer.append_padded(&header, BLOCK_SIZE);
+            file.write_blocks_at(0, &output.buffer)?;
+        }
+        Ok(file)
+    }
+}
+
+fn format_path(segment: u64) -> String {
+    format_numbered_path(DIRECTORY, segment, EXTENSION)
+}

@@ -1,0 +1,196 @@
+//! Queries that use the history index: earlier balances, update status and account history.
+
+use std::sync::Arc;
+
+use quorumsync_ledger::LedgerError;
+use quorumsync_types::{
+    AccountId, CheckpointHeader, CheckpointNumber, Manifest, Operation, Outcome, Update, UpdateId,
+    VerifiedChunk,
+};
+
+use super::{Balances, StoreReader, UpdateLocation, chunk_log::ChunkSlot, index::IndexView};
+use crate::{StorageError, error::Result};
+
+/// An update is verified by hashing its whole chunk, so this bounds the cost of a page.
+const MAX_CHUNKS_PER_PAGE: usize = 32;
+const MAX_ENTRIES_PER_PAGE: usize = 10_000;
+
+/// An update in a certified checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedUpdate {
+    pub checkpoint: CheckpointNumber,
+    /// The index within the checkpoint.
+    pub index: u32,
+    pub update: Update,
+    pub outcome: Outcome,
+}
+
+/// The result of a search of every checkpoint through `header`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UpdateSearch {
+    pub header: CheckpointHeader,
+    /// In the order of the request; `None` for an ID that is not saved through `header`.
+    pub updates: Vec<Option<SavedUpdate>>,
+}
+
+/// An update that the account paid, with any outcome, or an applied transfer that it received.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryEntry {
+    pub saved: SavedUpdate,
+    pub balance_after: u64,
+}
+
+/// Part of an account's history, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryPage {
+    pub header: CheckpointHeader,
+    pub entries: Vec<HistoryEntry>,
+    /// Where the next page starts; `None` if the history is complete through `header`.
+    pub next: Option<UpdateLocation>,
+}
+
+impl StoreReader {
+    /// Returns the balances at checkpoint `number`, which is at most `stored_through`.
+    pub fn read_balances_as_of(
+        &self,
+        number: CheckpointNumber,
+        accounts: &[AccountId],
+    ) -> Result<Balances> {
+        let (latest, index) = {
+            let published = self.shared.published.read();
+            (published.get_balances(accounts), published.index.clone())
+        };
+        if number == latest.header.number {
+            return Ok(latest);
+        }
+        if number > latest.header.number {
+            return Err(StorageError::NotStored { part: "balances", number });
+        }
+        let header = self.read_header(number)?;
+        let does_exist = |account: &AccountId| account.0 < header.account_count;
+        let existing = accounts.iter().copied().filter(does_exist).collect();
+        let earlier = index.find_earlier_balances(&self.shared.run_files, number, existing)?;
+        let select_balance = |(account, latest): (&AccountId, Option<u64>)| {
+            earlier.get(account).copied().or(latest).filter(|_| does_exist(account))
+        };
+        Ok(Balances {
+            header,
+            balances: accounts.iter().zip(latest.balances).map(select_balance).collect(),
+        })
+    }
+
+    /// Finds the saved updates with `ids`, reading each chunk once.
+    pub fn find_updates(&self, ids: &[UpdateId]) -> Result<UpdateSearch> {
+        let index = self.get_index();
+        let mut candidates = index.find_candidates(
+            &self.shared.run_files,
+            ids,
+            self.shared.genesis.parameters.max_ttl_ms,
+        )?;
+        candidates.sort_unstable();
+        let mut cursor = UpdateCursor::new(self, &index);
+        let mut updates = vec![None; ids.len()];
+        for (location, id_index) in candidates {
+            let saved = cursor.read_update(location)?;
+            if saved.update.id() == ids[id_index] {
+                updates[id_index] = Some(saved);
+            }
+        }
+        Ok(UpdateSearch { header: index.header, updates })
+    }
+
+    /// Returns at most `limit` entries of `account`'s history from `start` on. The work for a page
+    /// is bounded, so a page can be short or empty although [`HistoryPage::next`] is set.
+    pub fn read_history(
+        &self,
+        account: AccountId,
+        start: UpdateLocation,
+        limit: usize,
+    ) -> Result<HistoryPage> {
+        let index = self.get_index();
+        let mut page = HistoryPage { header: index.header, entries: Vec::new(), next: None };
+        if account.0 >= index.header.account_count {
+            return Ok(page);
+        }
+        let (postings, next) = index.find_postings(
+            &self.shared.run_files,
+            account,
+            start,
+            limit.min(MAX_ENTRIES_PER_PAGE),
+        )?;
+        let mut cursor = UpdateCursor::new(self, &index);
+        for posting in postings {
+            if cursor.chunk_read_count == MAX_CHUNKS_PER_PAGE {
+                return Ok(HistoryPage { next: Some(posting.location), ..page });
+            }
+            let saved = cursor.read_update(posting.location)?;
+            let balance_after = saved.compute_balance_after(account, posting.balance_before);
+            page.entries.push(HistoryEntry { saved, balance_after });
+        }
+        Ok(HistoryPage { next, ..page })
+    }
+}
+
+impl SavedUpdate {
+    fn compute_balance_after(&self, account: AccountId, balance_before: u64) -> u64 {
+        let update = self.update.view();
+        let (Operation::Transfer { payee, amount }, Outcome::Applied) =
+            (update.operation, self.outcome)
+        else {
+            return balance_before;
+        };
+        let get_amount_of = |party| if party == account { amount } else { 0 };
+        balance_before - get_amount_of(update.id.payer) + get_amount_of(payee)
+    }
+}
+
+/// Returns the slot of the chunk with update `index` of `manifest`, and the index within it.
+pub(super) fn find_update_slot(manifest: &Manifest, index: u32) -> Result<(ChunkSlot, u32)> {
+    let chunk_index = manifest
+        .chunks
+        .partition_point(|chunk| chunk.first_update_index + chunk.update_count <= index);
+    let slot = ChunkSlot::list_slots(manifest).nth(chunk_index);
+    let slot = slot
+        .ok_or(StorageError::NotStored { part: "update index", number: manifest.header.number })?;
+    Ok((slot, index - slot.descriptor.first_update_index))
+}
+
+/// Reads updates at ascending locations, and keeps the checkpoint and the chunk of the last one.
+struct UpdateCursor<'a> {
+    reader: &'a StoreReader,
+    index: &'a IndexView,
+    checkpoint: Option<(Arc<Manifest>, Vec<Outcome>)>,
+    chunk: Option<VerifiedChunk>,
+    chunk_read_count: usize,
+}
+
+impl<'a> UpdateCursor<'a> {
+    fn new(reader: &'a StoreReader, index: &'a IndexView) -> Self {
+        Self { reader, index, checkpoint: None, chunk: None, chunk_read_count: 0 }
+    }
+
+    fn read_update(
+        &mut self,
+        UpdateLocation { checkpoint, index }: UpdateLocation,
+    ) -> Result<SavedUpdate> {
+        let (manifest, outcomes) = match &mut self.checkpoint {
+            Some(current) if current.0.header.number == checkpoint => current,
+            other => other.insert((
+                self.reader.read_entry(checkpoint)?.manifest,
+                self.index.read_outcomes(&self.reader.shared.run_files, checkpoint)?,
+            )),
+        };
+        let (slot, index_in_chunk) = find_update_slot(manifest, index)?;
+        let chunk = match &mut self.chunk {
+            Some(current) if current.position() == slot.position => current,
+            other => {
+                self.chunk_read_count += 1;
+                other.insert(self.reader.read_slot(&slot)?)
+            }
+        };
+        // A copy, because a slice would keep the whole chunk in memory.
+        let bytes = chunk.bytes()[chunk.get_update_range(index_in_chunk as usize)].to_vec();
+        let update = Update::parse(bytes.into()).map_err(LedgerError::from)?;
+        Ok(SavedUpdate { checkpoint, index, update, outcome: outcomes[index as usize] })
+    }
+}

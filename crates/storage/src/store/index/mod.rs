@@ -1,0 +1,196 @@
+//! The history index: where each update is, its outcome, and each account's earlier balances.
+//!
+//! The newest checkpoints are indexed by their effects in memory, and older ones by immutable
+//! sorted runs on disk. A posting holds the balance *before* its update, so the balance as of
+//! checkpoint k is that of the account's first posting after k, or else the latest balance. A query
+//! thus reads nothing older than k: recent ones are the cheapest, and old runs can be pruned.
+
+mod run;
+mod run_files;
+mod section;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use quorumsync_ledger::Effects;
+use quorumsync_types::{AccountId, CheckpointHeader, CheckpointNumber, Outcome, UpdateId};
+pub(super) use run_files::{Run, RunFiles};
+
+use crate::{StorageError, error::Result};
+
+/// The most runs that one page of history searches.
+const MAX_RUNS_PER_PAGE: usize = 256;
+
+/// Names a saved update by its position in the ledger. The derived order is execution order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UpdateLocation {
+    pub checkpoint: CheckpointNumber,
+    /// The index within the checkpoint.
+    pub index: u32,
+}
+
+/// An update that involves a given account.
+pub(super) struct AccountPosting {
+    pub(super) location: UpdateLocation,
+    pub(super) balance_before: u64,
+}
+
+pub(super) struct ExecutedCheckpoint {
+    pub(super) number: CheckpointNumber,
+    pub(super) timestamp_ms: u64,
+    pub(super) effects: Effects,
+}
+
+/// An immutable index of checkpoints 1 through `header.number`: `runs`, then `recent`.
+#[derive(Clone)]
+pub(super) struct IndexView {
+    pub(super) header: CheckpointHeader,
+    pub(super) runs: Arc<[Arc<Run>]>,
+    pub(super) recent: Vec<Arc<ExecutedCheckpoint>>,
+}
+
+impl IndexView {
+    /// Returns the balances at checkpoint `number` of those `accounts` that have a later posting.
+    pub(super) fn find_earlier_balances(
+        &self,
+        run_files: &RunFiles,
+        number: CheckpointNumber,
+        mut accounts: Vec<AccountId>,
+    ) -> Result<BTreeMap<AccountId, u64>> {
+        let start = UpdateLocation { checkpoint: number.next(), index: 0 };
+        let mut balances = BTreeMap::new();
+        accounts.sort_unstable();
+        accounts.dedup();
+        for run in self.get_runs_from(start.checkpoint) {
+            if accounts.is_empty() {
+                break;
+            }
+            let run = run_files.open_run(run)?;
+            for &account in &accounts {
+                let postings = run.find_postings(account, start, 1)?;
+                balances.extend(postings.first().map(|posting| (account, posting.balance_before)));
+            }
+            accounts.retain(|account| !balances.contains_key(account));
+        }
+        for checkpoint in self.get_recent_from(start.checkpoint) {
+            let Some((&lowest, &highest)) = accounts.first().zip(accounts.last()) else { break };
+            let postings = checkpoint.effects.postings.iter();
+            for posting in postings
+                .filter(|posting| posting.account.0.wrapping_sub(lowest.0) <= highest.0 - lowest.0)
+            {
+                if let Ok(index) = accounts.binary_search(&posting.account) {
+                    balances.insert(accounts.remove(index), posting.balance_before);
+                }
+            }
+        }
+        Ok(balances)
+    }
+
+    /// Returns at most `limit` postings of `account` from `start` on, and where to continue unless
+    /// there are no more.
+    pub(super) fn find_postings(
+        &self,
+        run_files: &RunFiles,
+        account: AccountId,
+        start: UpdateLocation,
+        limit: usize,
+    ) -> Result<(Vec<AccountPosting>, Option<UpdateLocation>)> {
+        let mut postings = Vec::new();
+        let mut runs = self.get_runs_from(start.checkpoint).iter().enumerate();
+        while let Some((run_count, run)) = runs.next().filter(|_| postings.len() <= limit) {
+            if run_count == MAX_RUNS_PER_PAGE {
+                return Ok((
+                    postings,
+                    Some(UpdateLocation { checkpoint: run.span.first, index: 0 }),
+                ));
+            }
+            postings.extend(run_files.open_run(run)?.find_postings(
+                account,
+                start,
+                limit + 1 - postings.len(),
+            )?);
+        }
+        let recent = self
+            .get_recent_from(start.checkpoint)
+            .iter()
+            .flat_map(|checkpoint| checkpoint.find_postings(account));
+        postings.extend(
+            recent.filter(|posting| posting.location >= start).take(limit + 1 - postings.len()),
+        );
+        let next = postings.get(limit).map(|posting| posting.location);
+        postings.truncate(limit);
+        Ok((postings, next))
+    }
+
+    /// Returns pairs of a location and an index into `ids`, among which is every saved one of
+    /// `ids`. Runs hold hashes of IDs, so the caller compares each with the update in the log.
+    pub(super) fn find_candidates(
+        &self,
+        run_files: &RunFiles,
+        ids: &[UpdateId],
+        max_ttl_ms: u64,
+    ) -> Result<Vec<(UpdateLocation, usize)>> {
+        let mut candidates = Vec::new();
+        for (id_index, id) in ids.iter().enumerate() {
+            // Only a checkpoint with one of these timestamps can have admitted the update.
+            let (min_timestamp_ms, end_timestamp_ms) =
+                (id.expires_at_ms.saturating_sub(max_ttl_ms), id.expires_at_ms);
+            let mut recent = self
+                .recent
+                .iter()
+                .rev()
+                .take_while(|checkpoint| checkpoint.timestamp_ms >= min_timestamp_ms);
+            if let Some(location) = recent.find_map(|checkpoint| checkpoint.find_id(id)) {
+                candidates.push((location, id_index));
+                continue;
+            }
+            let runs = &self.runs
+                [self.runs.partition_point(|run| run.span.max_timestamp_ms < min_timestamp_ms)..];
+            for run in runs.iter().take_while(|run| run.span.min_timestamp_ms < end_timestamp_ms) {
+                let locations = run_files.open_run(run)?.find_candidates(id)?;
+                candidates.extend(locations.into_iter().map(|location| (location, id_index)));
+            }
+        }
+        Ok(candidates)
+    }
+
+    /// Returns the outcomes of all updates of checkpoint `number`.
+    pub(super) fn read_outcomes(
+        &self,
+        run_files: &RunFiles,
+        number: CheckpointNumber,
+    ) -> Result<Vec<Outcome>> {
+        match (self.get_runs_from(number), self.get_recent_from(number)) {
+            ([run, ..], _) if run.span.first <= number => {
+                run_files.open_run(run)?.read_outcomes(number)
+            }
+            (_, [checkpoint, ..]) if checkpoint.number == number => {
+                Ok(checkpoint.effects.outcomes.clone())
+            }
+            _ => Err(StorageError::NotStored { part: "outcomes", number }),
+        }
+    }
+
+    pub(super) fn get_runs_from(&self, number: CheckpointNumber) -> &[Arc<Run>] {
+        &self.runs[self.runs.partition_point(|run| run.span.last < number)..]
+    }
+
+    fn get_recent_from(&self, number: CheckpointNumber) -> &[Arc<ExecutedCheckpoint>] {
+        &self.recent[self.recent.partition_point(|checkpoint| checkpoint.number < number)..]
+    }
+}
+
+impl ExecutedCheckpoint {
+    fn find_id(&self, id: &UpdateId) -> Option<UpdateLocation> {
+        let index = self.effects.ids.binary_search(id).ok()?;
+        Some(UpdateLocation { checkpoint: self.number, index: index as u32 })
+    }
+
+    fn find_postings(&self, account: AccountId) -> impl Iterator<Item = AccountPosting> {
+        self.effects.postings.iter().filter(move |posting| posting.account == account).map(
+            |posting| AccountPosting {
+                location: UpdateLocation { checkpoint: self.number, index: posting.update_index },
+                balance_before: posting.balance_before,
+            },
+        )
+    }
+}

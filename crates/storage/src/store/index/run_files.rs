@@ -1,0 +1,162 @@
+//! The set of run files. A file's name states what it covers, so a start opens none of them.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumsync_types::{CheckpointDigest, CheckpointHeader, CheckpointNumber};
+
+use super::{
+    ExecutedCheckpoint,
+    run::{OpenRun, RunMetadata, read_metadata, write_run_file},
+};
+use crate::{DataDirectory, StorageError, error::Result, store::cache::Cache};
+
+const DIRECTORY: &str = "index";
+const SUFFIX: &str = ".run";
+const METADATA_CACHE_BYTES: usize = 32 << 20;
+
+/// Consecutive checkpoints, and bounds on their timestamps. All four bounds are inclusive.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RunSpan {
+    pub(crate) first: CheckpointNumber,
+    pub(crate) last: CheckpointNumber,
+    pub(super) min_timestamp_ms: u64,
+    pub(super) max_timestamp_ms: u64,
+}
+
+impl RunSpan {
+    pub(super) fn format_path(&self) -> String {
+        let Self { first, last, min_timestamp_ms, max_timestamp_ms } = self;
+        format!("{DIRECTORY}/{first:012}-{last:012}-{min_timestamp_ms}-{max_timestamp_ms}{SUFFIX}")
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let fields: Option<Vec<u64>> =
+            name.strip_suffix(SUFFIX)?.split('-').map(|field| field.parse().ok()).collect();
+        let [first, last, min_timestamp_ms, max_timestamp_ms] = fields?.try_into().ok()?;
+        Some(Self {
+            first: CheckpointNumber(first),
+            last: CheckpointNumber(last),
+            min_timestamp_ms,
+            max_timestamp_ms,
+        })
+    }
+}
+
+/// A part of the index that is on disk, or should be.
+pub(crate) struct Run {
+    pub(crate) span: RunSpan,
+    is_damaged: AtomicBool,
+}
+
+impl Run {
+    fn new(span: RunSpan, is_damaged: bool) -> Arc<Self> {
+        Arc::new(Self { span, is_damaged: AtomicBool::new(is_damaged) })
+    }
+
+    /// Returns a damaged run for the checkpoints after `previous` through `last`, if there are any.
+    fn find_gap(
+        previous: Option<&Arc<Self>>,
+        last: CheckpointNumber,
+        max_timestamp_ms: u64,
+    ) -> Option<Arc<Self>> {
+        let first = previous.map_or(CheckpointNumber::GENESIS, |run| run.span.last).next();
+        let min_timestamp_ms = previous.map_or(0, |run| run.span.max_timestamp_ms);
+        (first <= last)
+            .then(|| Self::new(RunSpan { first, last, min_timestamp_ms, max_timestamp_ms }, true))
+    }
+
+    /// Returns what is still missing of this damaged run after its first part is `rebuilt`.
+    pub(crate) fn find_remainder(&self, rebuilt: &Arc<Self>) -> Option<Arc<Self>> {
+        Self::find_gap(Some(rebuilt), self.span.last, self.span.max_timestamp_ms)
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    /// Marks the run for rebuilding and returns the error for the read that found the damage.
+    pub(super) fn report_damage(&self) -> StorageError {
+        self.is_damaged.store(true, Ordering::Relaxed);
+        StorageError::Unavailable { part: "history index", number: self.span.first }
+    }
+}
+
+pub(crate) struct RunFiles {
+    directory: DataDirectory,
+    metadata: Cache<RunSpan, Arc<RunMetadata>>,
+}
+
+impl RunFiles {
+    /// Returns runs that cover exactly the checkpoints through `snapshot`, with damaged ones in
+    /// place of missing files. Later runs are removed, because the replay writes them again.
+    pub(crate) fn open(
+        directory: &DataDirectory,
+        snapshot: &CheckpointHeader,
+    ) -> Result<(Self, Vec<Arc<Run>>)> {
+        let mut runs: Vec<Arc<Run>> = Vec::new();
+        for span in directory
+            .open_subdirectory(DIRECTORY)?
+            .iter()
+            .filter_map(|name| RunSpan::parse_name(name))
+        {
+            if span.last > snapshot.number
+                || runs.last().is_some_and(|previous| span.first <= previous.span.last)
+            {
+                directory.remove_file(&span.format_path())?;
+                continue;
+            }
+            runs.extend(Run::find_gap(runs.last(), span.first.previous(), span.min_timestamp_ms));
+            runs.push(Run::new(span, false));
+        }
+        runs.extend(Run::find_gap(runs.last(), snapshot.number, snapshot.timestamp_ms));
+        Ok((
+            Self { directory: directory.clone(), metadata: Cache::new(METADATA_CACHE_BYTES) },
+            runs,
+        ))
+    }
+
+    pub(crate) fn write_run(
+        &self,
+        checkpoints: &[Arc<ExecutedCheckpoint>],
+        last_digest: CheckpointDigest,
+    ) -> Result<Arc<Run>> {
+        let (first, last) = (&checkpoints[0], &checkpoints[checkpoints.len() - 1]);
+        let span = RunSpan {
+            first: first.number,
+            last: last.number,
+            min_timestamp_ms: first.timestamp_ms,
+            max_timestamp_ms: last.timestamp_ms,
+        };
+        write_run_file(&self.directory, span, checkpoints, last_digest)?;
+        Ok(Run::new(span, false))
+    }
+
+    pub(crate) fn remove_run(&self, run: &Run) -> Result<()> {
+        self.directory.remove_file(&run.span.format_path())
+    }
+
+    pub(super) fn open_run<'a>(&self, run: &'a Run) -> Result<OpenRun<'a>> {
+        let file = self
+            .directory
+            .open_readable(&run.span.format_path())?
+            .ok_or_else(|| run.report_damage())?;
+        if let Some(metadata) = self.metadata.get(run.span) {
+            return Ok(OpenRun { run, file, metadata });
+        }
+        let metadata = Arc::new(
+            read_metadata(&self.directory, run.span, &file)?.ok_or_else(|| run.report_damage())?,
+        );
+        self.metadata.insert(run.span, metadata.clone(), metadata.end_offset as usize);
+        Ok(OpenRun { run, file, metadata })
+    }
+
+    /// Reads and verifies the whole file of `run`.
+    pub(crate) fn verify_run(&self, run: &Run) -> Result<()> {
+        self.metadata.remove(run.span);
+        self.open_run(run)?.verify_blocks()
+    }
+}

@@ -1,0 +1,285 @@
+//! Manifests and certificates, in append-only segment files of 1,024 checkpoints.
+//!
+//! A segment is an unordered set of records, and a checkpoint's last intact record counts. So a
+//! repair is an append, and a torn tail is skipped like any other damage. Every record is verified
+//! data, so it does no harm if one that was never synced survives.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use borsh::BorshDeserialize;
+use parking_lot::Mutex;
+use quorumsync_types::{
+    AuthorityIndex, Certificate, CheckpointNumber, Manifest, Signature, VerifiedWindow, decode,
+    encode,
+};
+
+use super::cache::Cache;
+use crate::{
+    DataDirectory,
+    directory::{DataFile, UnsyncedFiles, format_numbered_path, parse_numbered_names},
+    envelope::{ENVELOPE_OVERHEAD, FileKind},
+    error::Result,
+    file_system::OpenMode,
+    record::RecordCodec,
+};
+
+const DIRECTORY: &str = "manifests";
+const EXTENSION: &str = "manifests";
+const KIND: FileKind = *b"QSMF";
+const HEADER_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<u32>();
+const CHECKPOINTS_PER_SEGMENT: u64 = 1024;
+const MAX_LOADED_SEGMENTS: usize = 256;
+const ENTRY_CACHE_BYTES: usize = 2 << 20;
+
+/// One record's payload.
+#[derive(Clone, BorshDeserialize)]
+pub(super) struct ManifestEntry {
+    pub(super) manifest: Arc<Manifest>,
+    /// Empty unless the checkpoint ended a window.
+    signatures: Arc<[(AuthorityIndex, Signature)]>,
+}
+
+impl ManifestEntry {
+    pub(super) fn to_certificate(&self) -> Option<Certificate> {
+        let header = self.manifest.header;
+        (!self.signatures.is_empty())
+            .then(|| Certificate { header, signatures: self.signatures.to_vec() })
+    }
+}
+
+#[derive(Clone, PartialEq)]
+struct RecordLocation {
+    range: Range<usize>,
+    has_certificate: bool,
+}
+
+/// The offsets of one segment's records.
+struct SegmentTable {
+    codec: RecordCodec,
+    has_header: bool,
+    locations: BTreeMap<CheckpointNumber, RecordLocation>,
+}
+
+pub(super) struct ManifestLog {
+    directory: DataDirectory,
+    last_number: AtomicU64,
+    /// Held while a segment is scanned or appended to, so a table never misses a record.
+    tables: Mutex<BTreeMap<u64, SegmentTable>>,
+    entries: Cache<CheckpointNumber, ManifestEntry>,
+    unsynced: Mutex<UnsyncedFiles>,
+}
+
+impl ManifestLog {
+    /// The log ends at its last certificate, or at `snapshot_number` if damage removed the later
+    /// ones. Only the segments from the last certificate on are read.
+    pub(super) fn open(
+        directory: &DataDirectory,
+        snapshot_number: CheckpointNumber,
+    ) -> Result<Self> {
+        let mut segments =
+            parse_numbered_names(&directory.open_subdirectory(DIRECTORY)?, EXTENSION);
+        segments.retain(|&segment| segment >= get_segment(snapshot_number));
+        let log = Self {
+            directory: directory.clone(),
+            last_number: AtomicU64::new(snapshot_number.0),
+            tables: Mutex::default(),
+            entries: Cache::new(ENTRY_CACHE_BYTES),
+            unsynced: Mutex::default(),
+        };
+        for &segment in segments.iter().rev() {
+            // A crashed process may have left records that are readable but not yet durable.
+            directory.sync_file(&format_path(segment))?;
+            if log.get_last_number() == snapshot_number {
+                let last_certified = log.with_table(segment, |table| {
+                    Ok(table
+                        .locations
+                        .iter()
+                        .rfind(|(_, location)| location.has_certificate)
+                        .map(|(number, _)| number.0))
+                })?;
+                log.last_number.fetch_max(last_certified.unwrap_or(0), Ordering::Release);
+            }
+        }
+        Ok(log)
+    }
+
+    pub(super) fn get_last_number(&self) -> CheckpointNumber {
+        CheckpointNumber(self.last_number.load(Ordering::Acquire))
+    }
+
+    /// Appends the manifests and the certificate of `window` that the log lacks.
+    pub(super) fn append_window(&self, window: &VerifiedWindow) -> Result<()> {
+        let get_manifest_segment = |manifest: &Manifest| get_segment(manifest.header.number);
+        for manifests in window
+            .manifests()
+            .chunk_by(|left, right| get_manifest_segment(left) == get_manifest_segment(right))
+        {
+            let segment = get_manifest_segment(&manifests[0]);
+            self.with_table(segment, |table| {
+                self.append_records(segment, table, manifests, window.certificate())
+            })?;
+        }
+        self.last_number.fetch_max(window.last_number().0, Ordering::Release);
+        Ok(())
+    }
+
+    pub(super) fn sync(&self) -> Result<()> {
+        self.unsynced.lock().sync()
+    }
+
+    /// Returns `None` if the record is missing or damaged.
+    pub(super) fn read_entry(&self, number: CheckpointNumber) -> Result<Option<ManifestEntry>> {
+        if let Some(entry) = self.entries.get(number) {
+            return Ok(Some(entry));
+        }
+        Ok(self.read_from_disk(number)?.map(|(entry, byte_count)| {
+            self.entries.insert(number, entry.clone(), byte_count);
+            entry
+        }))
+    }
+
+    /// Reads an entry and its size, bypassing the cache. A damaged record is forgotten, so that
+    /// the next window with its checkpoint appends it again.
+    pub(super) fn read_from_disk(
+        &self,
+        number: CheckpointNumber,
+    ) -> Result<Option<(ManifestEntry, usize)>> {
+        let segment = get_segment(number);
+        let (codec, location) = self.with_table(segment, |table| {
+            Ok((table.codec, table.locations.get(&number).cloned()))
+        })?;
+        let Some(RecordLocation { range, .. }) = &location else {
+            self.entries.remove(number);
+            return Ok(None);
+        };
+        let bytes =
+            self.directory.read_range(&format_path(segment), range.start as u64, range.len())?;
+        let entry = bytes.and_then(|bytes| {
+            decode::<ManifestEntry>(codec.decode_record(&bytes, 0)?.payload).ok()
+        });
+        if let Some(entry) = entry.filter(|entry| entry.manifest.header.number == number) {
+            return Ok(Some((entry, range.len())));
+        }
+        self.entries.remove(number);
+        self.with_table(segment, |table| {
+            if table.locations.get(&number) == location.as_ref() {
+                table.locations.remove(&number);
+            }
+            Ok(None)
+        })
+    }
+
+    /// If `number` is the first checkpoint of a segment, makes the next read scan that segment
+    /// again, which also checks its header.
+    pub(super) fn unload_segment_starting_at(&self, number: CheckpointNumber) {
+        if get_segment(number) * CHECKPOINTS_PER_SEGMENT + 1 == number.0 {
+            self.tables.lock().remove(&get_segment(number));
+        }
+    }
+
+    fn with_table<T>(
+        &self,
+        segment: u64,
+        access: impl FnOnce(&mut SegmentTable) -> Result<T>,
+    ) -> Result<T> {
+        let mut tables = self.tables.lock();
+        if let Some(table) = tables.get_mut(&segment) {
+            return access(table);
+        }
+        if tables.len() >= MAX_LOADED_SEGMENTS {
+            tables.pop_first();
+        }
+        access(tables.entry(segment).or_insert(self.scan_segment(segment)?))
+    }
+
+    fn scan_segment(&self, segment: u64) -> Result<SegmentTable> {
+        let path = format_path(segment);
+        let bytes = self.directory.read_file(&path)?.unwrap_or_default();
+        let salt = self.directory.decode_envelope(
+            KIND,
+            &path,
+            bytes.get(..HEADER_SIZE).unwrap_or_default(),
+        )?;
+        let codec = RecordCodec { salt: salt.unwrap_or_else(|| self.directory.generate_salt()) };
+        let mut table =
+            SegmentTable { codec, has_header: salt.is_some(), locations: BTreeMap::new() };
+        for record in codec.scan_records(&bytes, HEADER_SIZE) {
+            table.add_record(record.tag, record.range);
+        }
+        Ok(table)
+    }
+
+    fn append_records(
+        &self,
+        segment: u64,
+        table: &mut SegmentTable,
+        manifests: &[Manifest],
+        certificate: &Certificate,
+    ) -> Result<()> {
+        let file = self.open_for_append(segment, table)?;
+        let end = file.get_length()? as usize;
+        let (mut bytes, mut records) = (Vec::new(), Vec::new());
+        for manifest in manifests {
+            let number = manifest.header.number;
+            let has_certificate = number == certificate.header.number;
+            if table
+                .locations
+                .get(&number)
+                .is_some_and(|held| held.has_certificate || !has_certificate)
+            {
+                continue;
+            }
+            let signatures = if has_certificate { &certificate.signatures[..] } else { &[] };
+            let (tag, start) = (2 * number.0 + u64::from(has_certificate), end + bytes.len());
+            table.codec.encode_record(&mut bytes, tag, &encode(&(manifest, signatures)));
+            records.push((number, tag, start..end + bytes.len()));
+        }
+        let result = file.write_at(end as u64, &bytes);
+        // Even a failed write can leave whole records, which a later scan counts as held.
+        self.unsynced.lock().add_file(file);
+        result?;
+        for (number, tag, range) in records {
+            table.add_record(tag, range);
+            self.entries.remove(number);
+        }
+        Ok(())
+    }
+
+    /// Opens a segment, and writes its header if the file is new, damaged or was removed.
+    fn open_for_append(&self, segment: u64, table: &mut SegmentTable) -> Result<DataFile> {
+        let file = self.directory.open_writable(&format_path(segment), OpenMode::Write)?;
+        if !table.has_header || file.get_length()? < HEADER_SIZE as u64 {
+            table.has_header = false;
+            table.locations.clear();
+            self.unsynced.lock().mark_directory_changed();
+            file.write_at(0, &self.directory.encode_envelope(KIND, &table.codec.salt))?;
+            table.has_header = true;
+        }
+        Ok(file)
+    }
+}
+
+impl SegmentTable {
+    /// A record's `tag` is twice its checkpoint number, plus one if it has a certificate.
+    fn add_record(&mut self, tag: u64, range: Range<usize>) {
+        self.locations.insert(
+            CheckpointNumber(tag / 2),
+            RecordLocation { range, has_certificate: tag % 2 == 1 },
+        );
+    }
+}
+
+fn get_segment(number: CheckpointNumber) -> u64 {
+    number.previous().0 / CHECKPOINTS_PER_SEGMENT
+}
+
+fn format_path(segment: u64) -> String {
+    format_numbered_path(DIRECTORY, segment, EXTENSION)
+}

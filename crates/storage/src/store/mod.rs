@@ -1,0 +1,98 @@
+//! The certified ledger on disk.
+//!
+//! The manifest log and the chunk log are the only source of truth. Snapshots and the history
+//! index derive from them, and no file records the watermark: a start loads a snapshot and
+//! executes whatever the logs still prove.
+
+mod cache;
+mod chunk_log;
+mod damage;
+mod history;
+mod index;
+mod manifest_log;
+mod proofs;
+mod reader;
+mod rebuild;
+mod replay;
+mod restore;
+mod scrub;
+mod snapshot;
+mod writer;
+
+use std::{io, sync::Arc};
+
+pub use damage::Damage;
+pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
+pub use index::UpdateLocation;
+use parking_lot::RwLock;
+use quorumsync_ledger::LedgerState;
+use quorumsync_types::Genesis;
+pub use reader::{Balances, StoreReader};
+pub use writer::{StoreFlusher, StoreWriter};
+
+use self::{
+    chunk_log::ChunkLog,
+    damage::DamageReports,
+    index::{IndexView, RunFiles},
+    manifest_log::ManifestLog,
+    snapshot::Snapshots,
+};
+use crate::{DataDirectory, error::Result};
+
+/// Settings that can change between starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreOptions {
+    /// The log bytes that one index run covers, where each checkpoint counts as 32 KiB more than
+    /// its chunks; at most 1 GiB. It also bounds the work of a commit and the index in memory.
+    pub run_byte_count: u64,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self { run_byte_count: 128 << 20 }
+    }
+}
+
+/// What the writer and the readers share.
+struct Shared {
+    genesis: Genesis,
+    manifests: ManifestLog,
+    chunks: ChunkLog,
+    run_files: RunFiles,
+    damage: DamageReports,
+    published: RwLock<Published>,
+}
+
+/// The ledger at `stored_through`. The writer executes on its own copy of the state, so it holds
+/// the lock only to copy changed balances, never during hashing or I/O.
+struct Published {
+    state: LedgerState,
+    index: Arc<IndexView>,
+}
+
+/// Opens the store in `directory`, whether it is empty, intact or damaged.
+///
+/// `load_genesis_balances` is called only when no snapshot can be used: on a young ledger, after
+/// damage to the snapshots, and to rebuild an old part of the index.
+pub fn open_store(
+    directory: &DataDirectory,
+    genesis: &Genesis,
+    load_genesis_balances: impl Fn() -> io::Result<Vec<u64>> + Send + Sync + 'static,
+    options: StoreOptions,
+) -> Result<(StoreWriter, StoreReader)> {
+    let snapshots = Snapshots::open(directory, genesis, Box::new(load_genesis_balances))?;
+    let replay = snapshots.load_newest(..)?;
+    let (run_files, runs) = RunFiles::open(directory, &replay.header)?;
+    let index =
+        Arc::new(IndexView { header: replay.header, runs: runs.into(), recent: Vec::new() });
+    let shared = Arc::new(Shared {
+        genesis: genesis.clone(),
+        manifests: ManifestLog::open(directory, replay.header.number)?,
+        chunks: ChunkLog::open(directory)?,
+        run_files,
+        damage: DamageReports::default(),
+        published: RwLock::new(Published { state: replay.state.clone(), index }),
+    });
+    let reader = StoreReader { shared };
+    Ok((StoreWriter::recover(reader.clone(), snapshots, replay, options)?, reader))
+}

@@ -1,0 +1,187 @@
+//! Reads of the logs and of the latest balances.
+
+use std::sync::Arc;
+
+use quorumsync_types::{
+    AccountId, Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkPosition,
+    MAX_WINDOW_BYTES, MAX_WINDOW_MANIFESTS, Manifest, ManifestWindow, VerifiedChunk, encoded_len,
+};
+
+use super::{
+    Damage, Published, Shared, chunk_log::ChunkSlot, index::IndexView, manifest_log::ManifestEntry,
+};
+use crate::{StorageError, error::Result};
+
+/// Balances at one checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Balances {
+    pub header: CheckpointHeader,
+    /// In the order of the request; `None` for an account that does not exist at `header`.
+    pub balances: Vec<Option<u64>>,
+}
+
+/// Reads a store from any thread. Cloning is cheap.
+///
+/// Methods named `get_`, `has_` and `list_` do no I/O. Everything that is read from disk is
+/// checked first; a read that meets damage reports it for repair and fails with
+/// [`StorageError::Unavailable`].
+#[derive(Clone)]
+pub struct StoreReader {
+    pub(super) shared: Arc<Shared>,
+}
+
+impl StoreReader {
+    /// Returns the last checkpoint that is complete, executed and durable.
+    pub fn get_stored_through(&self) -> CheckpointNumber {
+        self.shared.published.read().index.header.number
+    }
+
+    /// Returns the header of [`Self::get_stored_through`].
+    pub fn get_stored_header(&self) -> CheckpointHeader {
+        self.shared.published.read().index.header
+    }
+
+    /// Returns the last checkpoint whose manifest was appended. It is at least `stored_through`.
+    pub fn get_manifests_through(&self) -> CheckpointNumber {
+        self.shared.manifests.get_last_number()
+    }
+
+    /// Tells whether the chunk at `position`, which a manifest lists, is held and not known to be
+    /// damaged.
+    pub fn has_chunk(&self, position: ChunkPosition) -> bool {
+        // A commit publishes before it forgets pending chunks, so this order cannot miss one.
+        let is_held = self.shared.chunks.is_pending(position)
+            || position.checkpoint <= self.get_stored_through();
+        is_held && !self.shared.damage.contains(Damage::Chunk(position))
+    }
+
+    /// Returns what must be fetched from peers again: manifests first, each kind oldest first.
+    pub fn list_damage(&self) -> Vec<Damage> {
+        self.shared.damage.to_vec()
+    }
+
+    /// Returns the balances at `stored_through`.
+    pub fn get_balances(&self, accounts: &[AccountId]) -> Balances {
+        self.shared.published.read().get_balances(accounts)
+    }
+
+    /// Returns `None` for genesis and beyond `manifests_through`.
+    pub fn read_manifest(&self, number: CheckpointNumber) -> Result<Option<Arc<Manifest>>> {
+        self.has_manifest(number).then(|| Ok(self.read_entry(number)?.manifest)).transpose()
+    }
+
+    /// Returns the header of any checkpoint from genesis through `manifests_through`.
+    pub fn read_header(&self, number: CheckpointNumber) -> Result<CheckpointHeader> {
+        if number == CheckpointNumber::GENESIS {
+            return Ok(self.shared.genesis.to_header());
+        }
+        Ok(self.read_entry(number)?.manifest.header)
+    }
+
+    /// Returns the longest window that starts at `first`; `None` for genesis and beyond
+    /// `manifests_through`.
+    pub fn read_window(&self, first: CheckpointNumber) -> Result<Option<ManifestWindow>> {
+        if !self.has_manifest(first) {
+            return Ok(None);
+        }
+        let mut entries = self.read_window_entries(first);
+        let (mut manifests, mut certificate) =
+            self.read_through_certificate(first, &mut entries)?;
+        let mut certified_count = manifests.len();
+        // Damage after the first certificate only shortens the window.
+        for entry in entries.map_while(Result::ok) {
+            if let Some(later_certificate) = entry.to_certificate() {
+                (certificate, certified_count) = (later_certificate, manifests.len() + 1);
+            }
+            manifests.push(entry.manifest);
+        }
+        let manifests =
+            manifests.into_iter().take(certified_count).map(Arc::unwrap_or_clone).collect();
+        Ok(Some(ManifestWindow { manifests, certificate }))
+    }
+
+    /// Returns a held chunk, also one beyond `stored_through`; `None` if it was never written.
+    pub fn read_chunk(&self, position: ChunkPosition) -> Result<Option<VerifiedChunk>> {
+        if !self.has_chunk(position) && !self.shared.damage.contains(Damage::Chunk(position)) {
+            return Ok(None);
+        }
+        self.find_slot(position)?.map(|slot| self.read_slot(&slot)).transpose()
+    }
+
+    /// Returns all chunks of `manifest`, which this store holds. It reports every damaged one
+    /// before it fails, so that they are repaired together.
+    pub(super) fn read_payload(&self, manifest: &Manifest) -> Result<Vec<Chunk>> {
+        let results: Vec<_> =
+            ChunkSlot::list_slots(manifest).map(|slot| self.read_slot(&slot)).collect();
+        results.into_iter().map(|result| result.map(VerifiedChunk::into_chunk)).collect()
+    }
+
+    pub(super) fn read_slot(&self, slot: &ChunkSlot) -> Result<VerifiedChunk> {
+        self.shared
+            .chunks
+            .read_chunk(slot)?
+            .ok_or_else(|| self.shared.damage.report(Damage::Chunk(slot.position)))
+    }
+
+    pub(super) fn find_slot(&self, position: ChunkPosition) -> Result<Option<ChunkSlot>> {
+        let manifest = self.read_manifest(position.checkpoint)?;
+        Ok(manifest
+            .and_then(|manifest| ChunkSlot::list_slots(&manifest).nth(position.index as usize)))
+    }
+
+    pub(super) fn read_entry(&self, number: CheckpointNumber) -> Result<ManifestEntry> {
+        if !self.has_manifest(number) {
+            return Err(StorageError::NotStored { part: "manifest", number });
+        }
+        self.shared
+            .manifests
+            .read_entry(number)?
+            .ok_or_else(|| self.shared.damage.report(Damage::Manifest(number)))
+    }
+
+    /// Yields the entries from `first` on that fit in one window.
+    pub(super) fn read_window_entries(
+        &self,
+        first: CheckpointNumber,
+    ) -> impl Iterator<Item = Result<ManifestEntry>> {
+        let numbers = (first.0..=self.get_manifests_through().0).take(MAX_WINDOW_MANIFESTS);
+        let mut byte_count = 0;
+        numbers.map(|number| self.read_entry(CheckpointNumber(number))).take_while(move |entry| {
+            byte_count += entry.as_ref().map_or(0, |entry| encoded_len(&entry.manifest));
+            byte_count <= MAX_WINDOW_BYTES
+        })
+    }
+
+    /// Consumes the window `entries` from `first` through the nearest certificate. `first` was
+    /// stored as part of a window, so if there is no such certificate, it was lost.
+    pub(super) fn read_through_certificate(
+        &self,
+        first: CheckpointNumber,
+        entries: impl Iterator<Item = Result<ManifestEntry>>,
+    ) -> Result<(Vec<Arc<Manifest>>, Certificate)> {
+        let mut manifests = Vec::new();
+        for entry in entries {
+            let entry = entry?;
+            manifests.push(entry.manifest.clone());
+            if let Some(certificate) = entry.to_certificate() {
+                return Ok((manifests, certificate));
+            }
+        }
+        Err(self.shared.damage.report(Damage::Manifest(first)))
+    }
+
+    pub(super) fn get_index(&self) -> Arc<IndexView> {
+        self.shared.published.read().index.clone()
+    }
+
+    pub(super) fn has_manifest(&self, number: CheckpointNumber) -> bool {
+        number != CheckpointNumber::GENESIS && number <= self.get_manifests_through()
+    }
+}
+
+impl Published {
+    pub(super) fn get_balances(&self, accounts: &[AccountId]) -> Balances {
+        let balances = accounts.iter().map(|&account| self.state.get_balance(account)).collect();
+        Balances { header: self.index.header, balances }
+    }
+}

@@ -1,0 +1,82 @@
+//! Recomputes damaged index runs from the log, in bounded steps.
+//!
+//! A run holds balances, so its rebuild replays the log from the newest earlier snapshot, or from
+//! genesis, on a state of its own. Meanwhile only the queries that need the run are unavailable.
+
+use std::sync::Arc;
+
+use super::{
+    StoreOptions, StoreReader,
+    index::Run,
+    replay::{Replay, get_replay_cost},
+    snapshot::Snapshots,
+};
+use crate::error::{Result, skip_unavailable};
+
+const STEP_BYTES: u64 = 32 << 20;
+
+#[derive(Default)]
+pub(super) struct IndexRebuilder {
+    /// The damaged run being rebuilt, and the replay that approaches it or is within it.
+    progress: Option<(Arc<Run>, Replay)>,
+}
+
+impl IndexRebuilder {
+    /// Works on the oldest damaged run. Returns `false` if there is none, or if the replay has to
+    /// wait for a repair of the log.
+    pub(super) fn run_step(
+        &mut self,
+        reader: &StoreReader,
+        snapshots: &Snapshots,
+        options: StoreOptions,
+    ) -> Result<bool> {
+        let Some(damaged) = reader.get_index().runs.iter().find(|run| run.is_damaged()).cloned()
+        else {
+            self.progress = None;
+            return Ok(false);
+        };
+        let (first, last) = (damaged.span.first, damaged.span.last);
+        let replay = match self.progress.take() {
+            Some((run, replay)) if Arc::ptr_eq(&run, &damaged) => replay,
+            Some((_, mut replay)) if replay.header.number < first => {
+                replay.clear_batch();
+                replay
+            }
+            _ => {
+                tracing::warn!(%first, %last, "rebuilding a damaged part of the history index");
+                snapshots.load_newest(..first)?
+            }
+        };
+        let (damaged, replay) = self.progress.insert((damaged, replay));
+        Ok(skip_unavailable(advance_rebuild(reader, damaged, replay, options))?.is_some())
+    }
+}
+
+fn advance_rebuild(
+    reader: &StoreReader,
+    damaged: &Arc<Run>,
+    replay: &mut Replay,
+    options: StoreOptions,
+) -> Result<()> {
+    let end_cost = get_replay_cost(&replay.header) + STEP_BYTES;
+    while replay.header.number < damaged.span.last && !replay.is_batch_full(options) {
+        if get_replay_cost(&replay.header) >= end_cost {
+            return Ok(());
+        }
+        let manifest = reader.read_entry(replay.header.number.next())?.manifest;
+        replay.execute_checkpoint(manifest.header, &reader.read_payload(&manifest)?)?;
+        if replay.header.number < damaged.span.first {
+            replay.clear_batch();
+        }
+    }
+    reader.shared.run_files.remove_run(damaged)?;
+    let rebuilt = replay.write_run(&reader.shared.run_files)?;
+    replay.clear_batch();
+
+    let mut runs = reader.get_index().runs.to_vec();
+    let position = runs.partition_point(|run| run.span.first < damaged.span.first);
+    let remainder = damaged.find_remainder(&rebuilt);
+    runs.splice(position..=position, [rebuilt].into_iter().chain(remainder));
+    Arc::make_mut(&mut reader.shared.published.write().index).runs = runs.into();
+    Ok(())
+}

@@ -1,0 +1,65 @@
+//! A ledger state that advances over certified checkpoints and collects their index entries.
+
+use std::sync::Arc;
+
+use quorumsync_ledger::LedgerState;
+use quorumsync_types::{CheckpointHeader, Chunk};
+
+use super::{
+    StoreOptions,
+    index::{ExecutedCheckpoint, Run, RunFiles},
+};
+use crate::error::Result;
+
+/// The chunk bytes that take about as long to replay as an empty checkpoint's manifest.
+const CHECKPOINT_COST_BYTES: u64 = 32 << 10;
+/// Keeps the number of updates in a run within the 24 bits that its keys reserve.
+const MAX_RUN_BYTES: u64 = 1 << 30;
+
+/// Returns the cost, in bytes, of replaying from genesis through `header`.
+pub(super) fn get_replay_cost(header: &CheckpointHeader) -> u64 {
+    header.cumulative_byte_count + header.number.0 * CHECKPOINT_COST_BYTES
+}
+
+pub(super) struct Replay {
+    /// The last executed checkpoint.
+    pub(super) header: CheckpointHeader,
+    pub(super) state: LedgerState,
+    /// The consecutive checkpoints, ending at `header`, that will form the next run.
+    pub(super) batch: Vec<Arc<ExecutedCheckpoint>>,
+    cost_before_batch: u64,
+}
+
+impl Replay {
+    pub(super) fn new(header: CheckpointHeader, state: LedgerState) -> Self {
+        Self { header, state, batch: Vec::new(), cost_before_batch: get_replay_cost(&header) }
+    }
+
+    pub(super) fn execute_checkpoint(
+        &mut self,
+        header: CheckpointHeader,
+        chunks: &[Chunk],
+    ) -> Result<()> {
+        let effects = self.state.execute_checkpoint(&self.header, &header, chunks)?;
+        let CheckpointHeader { number, timestamp_ms, .. } = header;
+        self.batch.push(Arc::new(ExecutedCheckpoint { number, timestamp_ms, effects }));
+        self.header = header;
+        Ok(())
+    }
+
+    pub(super) fn is_batch_full(&self, options: StoreOptions) -> bool {
+        get_replay_cost(&self.header) - self.cost_before_batch
+            >= options.run_byte_count.clamp(1, MAX_RUN_BYTES)
+    }
+
+    /// Checks the state root, and durably writes the batch, which is not empty, as a run.
+    pub(super) fn write_run(&mut self, run_files: &RunFiles) -> Result<Arc<Run>> {
+        self.state.check_state_root(&self.header)?;
+        run_files.write_run(&self.batch, self.header.compute_digest())
+    }
+
+    pub(super) fn clear_batch(&mut self) {
+        self.batch.clear();
+        self.cost_before_batch = get_replay_cost(&self.header);
+    }
+}

@@ -1,0 +1,49 @@
+//! Brings an authority's checkpoint builder up to the certified ledger.
+
+use quorumsync_ledger::CheckpointBuilder;
+use quorumsync_types::{CheckpointNumber, PublicKey};
+
+use super::StoreReader;
+use crate::error::Result;
+
+impl StoreReader {
+    /// Returns a builder at `stored_through`. Its duplicate filter needs the last `max_ttl_ms` of
+    /// the log, so this fails until any damage there is repaired.
+    pub fn restore_builder(&self, genesis_keys: Vec<PublicKey>) -> Result<CheckpointBuilder> {
+        let (header, state) = {
+            let published = self.shared.published.read();
+            (published.index.header, published.state.clone())
+        };
+        let mut builder =
+            CheckpointBuilder::from_state(&self.shared.genesis, genesis_keys, header, state);
+        let mut damage = None;
+        for number in (1..=header.number.0).rev() {
+            let manifest = self.read_entry(CheckpointNumber(number))?.manifest;
+            if manifest.header.timestamp_ms + self.shared.genesis.parameters.max_ttl_ms
+                <= header.timestamp_ms
+            {
+                break;
+            }
+            match self.read_payload(&manifest) {
+                Ok(chunks) => {
+                    chunks.iter().try_for_each(|chunk| builder.restore_admitted_ids(chunk))?
+                }
+                // Continuing reports all damage at once instead of one checkpoint per attempt.
+                Err(error) if !error.is_fatal() => damage = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        damage.map_or(Ok(builder), Err)
+    }
+
+    /// Advances `builder` over the next checkpoint, or returns `false` if that is not stored.
+    pub fn advance_builder(&self, builder: &mut CheckpointBuilder) -> Result<bool> {
+        let number = builder.get_header().number.next();
+        if number > self.get_stored_through() {
+            return Ok(false);
+        }
+        let manifest = self.read_entry(number)?.manifest;
+        builder.advance(&manifest, &self.read_payload(&manifest)?)?;
+        Ok(true)
+    }
+}

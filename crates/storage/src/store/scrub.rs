@@ -1,0 +1,63 @@
+//! Finds damage before a query or a peer needs the data.
+
+use quorumsync_types::CheckpointNumber;
+
+use super::{Damage, StoreReader, chunk_log::ChunkSlot};
+use crate::error::{Result, skip_unavailable};
+
+const MIN_STEP_BYTES: u64 = 2 << 20;
+const MAX_STEP_BYTES: u64 = 32 << 20;
+/// What a read is charged at least, so that a step over small or missing data is bounded too.
+const MIN_READ_BYTES: u64 = 4096;
+
+/// Cycles through the stored checkpoints and verifies their manifests, chunks and index runs.
+#[derive(Default)]
+pub(super) struct Scrubber {
+    last_verified: CheckpointNumber,
+    /// The size of the log at the previous step.
+    log_byte_count: u64,
+}
+
+impl Scrubber {
+    /// Verifies twice as much as the log grew since the previous step, so that a pass ends.
+    /// Returns `true` if it found new damage, since there is probably more next to it.
+    pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<bool> {
+        let index = reader.get_index();
+        let growth = index.header.cumulative_byte_count - self.log_byte_count;
+        self.log_byte_count += growth;
+        let mut budget = (MIN_STEP_BYTES + 2 * growth).min(MAX_STEP_BYTES);
+        let report_count = reader.shared.damage.len();
+        if self.last_verified == index.header.number {
+            self.last_verified = CheckpointNumber::GENESIS;
+        }
+        while budget > 0 && self.last_verified < index.header.number {
+            let number = self.last_verified.next();
+            budget = budget.saturating_sub(verify_checkpoint(reader, number)?);
+            if let Some(run) =
+                index.get_runs_from(number).first().filter(|run| run.span.first == number)
+            {
+                skip_unavailable(reader.shared.run_files.verify_run(run))?;
+            }
+            self.last_verified = number;
+        }
+        Ok(reader.shared.damage.len() > report_count)
+    }
+}
+
+/// Reports the damage in checkpoint `number`, and returns the number of bytes read.
+fn verify_checkpoint(reader: &StoreReader, number: CheckpointNumber) -> Result<u64> {
+    let shared = &reader.shared;
+    shared.manifests.unload_segment_starting_at(number);
+    let Some((entry, manifest_byte_count)) = shared.manifests.read_from_disk(number)? else {
+        shared.damage.report(Damage::Manifest(number));
+        return Ok(MIN_READ_BYTES);
+    };
+    let mut byte_count = MIN_READ_BYTES.max(manifest_byte_count as u64);
+    for slot in ChunkSlot::list_slots(&entry.manifest) {
+        byte_count += MIN_READ_BYTES.max(slot.descriptor.byte_count.into());
+        if shared.chunks.read_uncached(&slot)?.is_none() {
+            shared.damage.report(Damage::Chunk(slot.position));
+        }
+    }
+    Ok(byte_count)
+}

@@ -1,0 +1,272 @@
+//! The single writer of a store.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, Chunk, ChunkPosition, Manifest, VerifiedChunk,
+    VerifiedWindow,
+};
+
+use super::{
+    Damage, Shared, StoreOptions, StoreReader,
+    chunk_log::ChunkSlot,
+    index::{IndexView, Run},
+    rebuild::IndexRebuilder,
+    replay::Replay,
+    scrub::Scrubber,
+    snapshot::Snapshots,
+};
+use crate::{
+    StorageError,
+    error::{Result, skip_unavailable},
+};
+
+/// The most chunks (64 MiB) that await execution in memory. Later ones are read back from the log.
+const MAX_UNEXECUTED_CHUNKS: usize = 256;
+/// With at most this many checkpoints left to execute, latency matters more than throughput.
+const LIVE_CHECKPOINT_COUNT: u64 = 8;
+
+/// Adds verified manifests and chunks to a store, and publishes complete checkpoints.
+///
+/// After [`StorageError::DiskFull`] any call can be repeated. After a fatal error the process stops.
+pub struct StoreWriter {
+    reader: StoreReader,
+    options: StoreOptions,
+    /// Runs ahead of the published state by at most one run.
+    replay: Replay,
+    unexecuted: BTreeMap<ChunkPosition, Chunk>,
+    has_unsynced: bool,
+    snapshots: Snapshots,
+    last_snapshot: CheckpointHeader,
+    scrubber: Scrubber,
+    rebuilder: IndexRebuilder,
+}
+
+/// Writes a store's staged chunks from a second thread, so that disk writes overlap with
+/// execution. Using it is optional: the writer does the same when its staging area is full.
+#[derive(Clone)]
+pub struct StoreFlusher(Arc<Shared>);
+
+impl StoreFlusher {
+    /// Tells whether [`Self::flush`] would write anything.
+    pub fn is_flush_due(&self) -> bool {
+        self.0.chunks.is_flush_due()
+    }
+
+    /// Writes the staged chunks if they fill a large write. It does not sync them.
+    pub fn flush(&self) -> Result<()> {
+        self.0.chunks.flush_if_due()
+    }
+}
+
+impl StoreWriter {
+    /// Finds the chunks that follow the snapshot in `replay`, and commits the complete checkpoints.
+    pub(super) fn recover(
+        reader: StoreReader,
+        snapshots: Snapshots,
+        replay: Replay,
+        options: StoreOptions,
+    ) -> Result<Self> {
+        let last_snapshot = replay.header;
+        let mut writer = Self {
+            reader,
+            options,
+            replay,
+            unexecuted: BTreeMap::new(),
+            has_unsynced: false,
+            snapshots,
+            last_snapshot,
+            scrubber: Scrubber::default(),
+            rebuilder: IndexRebuilder::default(),
+        };
+        for number in last_snapshot.number.next().0..=writer.reader.get_manifests_through().0 {
+            if let Some(entry) =
+                skip_unavailable(writer.reader.read_entry(CheckpointNumber(number)))?
+            {
+                writer.recover_chunks(&entry.manifest)?;
+            }
+            writer.execute_complete_checkpoints()?;
+            writer.commit_while(|writer| writer.replay.is_batch_full(options))?;
+        }
+        writer.commit_while(Self::has_uncommitted)?;
+        Ok(writer)
+    }
+
+    /// A full disk does not prevent a start: the driver's later commits continue from here.
+    fn commit_while(&mut self, condition: impl Fn(&Self) -> bool) -> Result<()> {
+        while condition(self) {
+            match self.commit() {
+                Err(error) if error.is_disk_full() => break,
+                result => result?,
+            };
+        }
+        Ok(())
+    }
+
+    pub fn get_flusher(&self) -> StoreFlusher {
+        StoreFlusher(self.reader.shared.clone())
+    }
+
+    /// Stores the manifests and the certificate of `window`, which starts at or before
+    /// `manifests_through + 1`. Manifests that are already held are skipped unless damaged.
+    pub fn append_window(&mut self, window: &VerifiedWindow) -> Result<()> {
+        let previous_through = self.reader.get_manifests_through();
+        if window.first_number() > previous_through.next() {
+            return Err(StorageError::NotStored { part: "parent", number: window.first_number() });
+        }
+        self.has_unsynced = true;
+        self.reader.shared.manifests.append_window(window)?;
+        for manifest in window.manifests() {
+            let number = manifest.header.number;
+            let was_damaged = self.reader.shared.damage.remove(Damage::Manifest(number));
+            if number > self.replay.header.number && (was_damaged || number > previous_through) {
+                // The caller never learned which chunks a damaged manifest lacks.
+                for position in self.recover_chunks(manifest)?.into_iter().filter(|_| was_damaged) {
+                    self.reader.shared.damage.report(Damage::Chunk(position));
+                }
+            }
+        }
+        self.execute_complete_checkpoints()
+    }
+
+    /// Stores a chunk of an appended manifest, in any order, and executes the checkpoints that it
+    /// completes. A chunk that is already held is skipped unless damaged. On an error that is not
+    /// fatal, the chunk was not accepted.
+    pub fn write_chunk(&mut self, chunk: VerifiedChunk) -> Result<()> {
+        let position = chunk.position();
+        if self.reader.has_chunk(position) {
+            return Ok(());
+        }
+        let slot = self
+            .reader
+            .find_slot(position)?
+            .filter(|slot| slot.descriptor.digest == chunk.digest());
+        let slot = slot.ok_or(StorageError::NotStored {
+            part: "chunk descriptor",
+            number: position.checkpoint,
+        })?;
+        self.has_unsynced = true;
+        self.reader.shared.chunks.stage_chunk(slot, chunk.clone())?;
+        self.reader.shared.damage.remove(Damage::Chunk(position));
+        self.keep_for_execution(chunk);
+        self.execute_complete_checkpoints()
+    }
+
+    /// Tells whether [`Self::commit`] has anything to sync or to publish.
+    pub fn has_uncommitted(&self) -> bool {
+        self.has_unsynced || self.has_unpublished()
+    }
+
+    /// Tells whether to commit now rather than on a timer. A commit has a fixed cost (a state root
+    /// and two fsyncs), so far behind the newest manifest it is due only when execution has to
+    /// wait for it.
+    pub fn is_commit_due(&self) -> bool {
+        let unexecuted_count = self.reader.get_manifests_through().0 - self.replay.header.number.0;
+        self.has_unpublished()
+            && (unexecuted_count <= LIVE_CHECKPOINT_COUNT
+                || self.replay.is_batch_full(self.options))
+    }
+
+    /// Makes everything written so far durable, publishes the executed checkpoints, and returns
+    /// `stored_through`. One call publishes at most one run; see [`Self::has_uncommitted`].
+    pub fn commit(&mut self) -> Result<CheckpointNumber> {
+        // The logs are durable before anything that derives from them is written or shown.
+        self.reader.shared.chunks.sync()?;
+        self.reader.shared.manifests.sync()?;
+        self.has_unsynced = false;
+        if self.replay.is_batch_full(self.options) {
+            let run = self.replay.write_run(&self.reader.shared.run_files)?;
+            self.publish_executed(Some(run))?;
+            self.replay.clear_batch();
+            // Only here does the index in memory hold nothing that a restart would have to replay.
+            if self.snapshots.write_if_due(&self.replay, &self.last_snapshot)? {
+                self.last_snapshot = self.replay.header;
+            }
+            self.execute_complete_checkpoints()?;
+        } else if self.has_unpublished() {
+            self.publish_executed(None)?;
+        }
+        Ok(self.reader.get_stored_through())
+    }
+
+    /// Does one bounded step of index rebuilding or scrubbing. Call it about once a second, and
+    /// again without delay whenever it returns `true`.
+    pub fn run_maintenance(&mut self) -> Result<bool> {
+        Ok(self.rebuilder.run_step(&self.reader, &self.snapshots, self.options)?
+            || self.scrubber.run_step(&self.reader)?)
+    }
+
+    fn has_unpublished(&self) -> bool {
+        self.replay.header.number > self.reader.get_stored_through()
+    }
+
+    /// Shows readers the executed checkpoints, which are durable. `run` holds the whole batch.
+    fn publish_executed(&mut self, run: Option<Arc<Run>>) -> Result<()> {
+        let Replay { header, state, batch, .. } = &mut self.replay;
+        state.check_state_root(header)?;
+        // Holding the previous view keeps its deallocation outside the lock.
+        let previous = self.reader.get_index();
+        let (runs, recent) = match run {
+            Some(run) => (previous.runs.iter().cloned().chain([run]).collect(), Vec::new()),
+            None => (previous.runs.clone(), batch.clone()),
+        };
+        let unpublished = &batch
+            [batch.partition_point(|checkpoint| checkpoint.number <= previous.header.number)..];
+        let mut published = self.reader.shared.published.write();
+        published
+            .state
+            .copy_changes(state, unpublished.iter().map(|checkpoint| &checkpoint.effects));
+        published.index = Arc::new(IndexView { header: *header, runs, recent });
+        drop(published);
+        self.reader.shared.chunks.mark_published(header.number);
+        Ok(())
+    }
+
+    /// Adopts the chunks of `manifest` that an earlier process wrote, and returns the others.
+    fn recover_chunks(&mut self, manifest: &Manifest) -> Result<Vec<ChunkPosition>> {
+        let mut missing = Vec::new();
+        for slot in ChunkSlot::list_slots(manifest) {
+            if !self.reader.has_chunk(slot.position) {
+                match self.reader.shared.chunks.recover_chunk(&slot)? {
+                    Some(chunk) => self.keep_for_execution(chunk),
+                    None => missing.push(slot.position),
+                }
+            }
+        }
+        Ok(missing)
+    }
+
+    fn keep_for_execution(&mut self, chunk: VerifiedChunk) {
+        if chunk.position().checkpoint > self.replay.header.number {
+            self.unexecuted.insert(chunk.position(), chunk.into_chunk());
+        }
+        if self.unexecuted.len() > MAX_UNEXECUTED_CHUNKS {
+            self.unexecuted.pop_last();
+        }
+    }
+
+    /// Executes until a checkpoint is incomplete or damaged, or the batch is full.
+    fn execute_complete_checkpoints(&mut self) -> Result<()> {
+        while !self.replay.is_batch_full(self.options)
+            && skip_unavailable(self.execute_next_checkpoint())? == Some(true)
+        {}
+        Ok(())
+    }
+
+    fn execute_next_checkpoint(&mut self) -> Result<bool> {
+        let manifest = self.reader.read_manifest(self.replay.header.number.next())?;
+        let is_complete = |manifest: &Arc<Manifest>| {
+            manifest.positions().all(|(position, _)| self.reader.has_chunk(position))
+        };
+        let Some(manifest) = manifest.filter(is_complete) else { return Ok(false) };
+        let chunks = ChunkSlot::list_slots(&manifest).map(|slot| {
+            match self.unexecuted.remove(&slot.position) {
+                Some(chunk) => Ok(chunk),
+                None => self.reader.read_slot(&slot).map(VerifiedChunk::into_chunk),
+            }
+        });
+        let chunks = chunks.collect::<Result<Vec<_>>>()?;
+        self.replay.execute_checkpoint(manifest.header, &chunks)?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,218 @@
+//! A segmented write-ahead log that tells a torn tail from damage.
+//!
+//! Bytes are damaged, not torn, if anything shows that they had been synced. Three things do:
+//! a segment's header holds the length of its predecessor; each record's tag is the synced length
+//! of its segment when it was appended; and the `head` file is overwritten after each fsync. The
+//! head is itself not synced, so a group of records costs one fsync. It is a lower bound, and only
+//! damage to the very last group together with a power loss can pass for a torn tail.
+
+mod recovery;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+pub use recovery::{WalRecord, WalRecovery};
+
+use crate::{
+    DataDirectory,
+    directory::{DataFile, format_numbered_path},
+    envelope::{ENVELOPE_OVERHEAD, FileKind},
+    error::{Result, ignore_disk_full},
+    file_system::OpenMode,
+    record::RecordCodec,
+};
+
+const SEGMENT_KIND: FileKind = *b"QSWL";
+const SEGMENT_EXTENSION: &str = "wal";
+const SEGMENT_HEADER_SIZE: usize = ENVELOPE_OVERHEAD + 12;
+const MAX_SEGMENT_SIZE: usize = 16 << 20;
+const HEAD_KIND: FileKind = *b"QSWH";
+
+/// The location of a record. Positions compare in append order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WalPosition {
+    pub segment: u64,
+    offset: usize,
+    length: usize,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SegmentHeader {
+    salt: u32,
+    previous_length: u64,
+}
+
+/// Every segment from `first_segment` to `last_segment` exists, the last with `last_length` bytes.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Head {
+    first_segment: u64,
+    last_segment: u64,
+    last_length: u64,
+}
+
+/// A segment that this process appends to.
+struct OpenSegment {
+    number: u64,
+    codec: RecordCodec,
+    file: Option<DataFile>,
+    synced_length: usize,
+    unsynced: Vec<u8>,
+}
+
+/// A log of opaque records in one subdirectory.
+pub struct Wal {
+    directory: DataDirectory,
+    name: String,
+    head: Head,
+    /// Every segment that is not pruned; `None` if its header is damaged.
+    codecs: BTreeMap<u64, Option<RecordCodec>>,
+    /// Segments that were replaced as the active one and still have unsynced records.
+    sealed: VecDeque<OpenSegment>,
+    active: OpenSegment,
+}
+
+impl Wal {
+    /// Opens or creates the log in the subdirectory `name`. The returned records are durable.
+    /// Appends go to a new segment, so a torn tail is never overwritten.
+    pub fn open(directory: &DataDirectory, name: &str) -> Result<(Self, WalRecovery)> {
+        let (recovery, head, mut codecs) = recovery::recover_log(directory, name)?;
+        let active = OpenSegment::new(directory, head.last_segment + 1, head.last_length);
+        codecs.insert(active.number, Some(active.codec));
+        let (directory, name) = (directory.clone(), name.into());
+        Ok((Self { directory, name, head, codecs, sealed: VecDeque::new(), active }, recovery))
+    }
+
+    /// Buffers a record in memory until [`Wal::sync`]. The caller bounds the unsynced bytes.
+    pub fn append(&mut self, payload: &[u8]) -> WalPosition {
+        if self.active.get_length() >= MAX_SEGMENT_SIZE {
+            self.start_segment();
+        }
+        let segment = &mut self.active;
+        let offset = segment.get_length();
+        let tag = segment.synced_length as u64;
+        let length = segment.codec.encode_record(&mut segment.unsynced, tag, payload);
+        WalPosition { segment: segment.number, offset, length }
+    }
+
+    /// Makes every appended record durable. On a full disk the records stay buffered, and a later
+    /// call writes them.
+    pub fn sync(&mut self) -> Result<()> {
+        // A header states its predecessor's length, so the predecessor must be durable first.
+        while let Some(segment) = self.sealed.front_mut() {
+            segment.sync(&self.directory, &self.name)?;
+            self.sealed.pop_front();
+        }
+        if self.active.unsynced.is_empty() {
+            return Ok(());
+        }
+        self.active.sync(&self.directory, &self.name)?;
+        self.head.last_segment = self.active.number;
+        self.head.last_length = self.active.synced_length as u64;
+        ignore_disk_full(self.write_head().map(drop))
+    }
+
+    /// Reads a record, synced or not; `None` if it is pruned or damaged.
+    pub fn read(&self, position: WalPosition) -> Result<Option<Bytes>> {
+        let Some(&Some(codec)) = self.codecs.get(&position.segment) else {
+            return Ok(None);
+        };
+        let decode_payload = |bytes: &[u8], offset| {
+            let record = codec.decode_record(bytes, offset)?;
+            Some(Bytes::copy_from_slice(record.payload))
+        };
+        for segment in self.sealed.iter().chain([&self.active]) {
+            if segment.number == position.segment && position.offset >= segment.synced_length {
+                return Ok(decode_payload(
+                    &segment.unsynced,
+                    position.offset - segment.synced_length,
+                ));
+            }
+        }
+        let path = format_segment_path(&self.name, position.segment);
+        let bytes = self.directory.read_range(&path, position.offset as u64, position.length)?;
+        Ok(bytes.and_then(|bytes| decode_payload(&bytes, 0)))
+    }
+
+    /// Returns the segment that received the latest append.
+    pub fn get_active_segment(&self) -> u64 {
+        self.active.number
+    }
+
+    /// Directs later appends to a new segment, and returns its number.
+    pub fn start_segment(&mut self) -> u64 {
+        let previous_length = self.active.get_length() as u64;
+        let next = OpenSegment::new(&self.directory, self.active.number + 1, previous_length);
+        self.codecs.insert(next.number, Some(next.codec));
+        self.sealed.push_back(std::mem::replace(&mut self.active, next));
+        self.active.number
+    }
+
+    /// Removes the segments numbered below `segment`, but never the active one. It syncs first, so
+    /// records that the caller appended again in order to keep them are safe.
+    pub fn prune_before(&mut self, segment: u64) -> Result<()> {
+        let first_segment = segment.min(self.active.number);
+        if self.codecs.range(..first_segment).next().is_none() {
+            return Ok(());
+        }
+        self.sync()?;
+        // The head must be durable before the removals, or they would be reported as damage.
+        self.head.first_segment = self.head.first_segment.max(first_segment);
+        self.write_head()?.sync()?;
+        self.directory.sync_directory(&self.name)?;
+        while let Some(entry) =
+            self.codecs.first_entry().filter(|entry| *entry.key() < first_segment)
+        {
+            self.directory.remove_file(&format_segment_path(&self.name, *entry.key()))?;
+            entry.remove();
+        }
+        self.directory.sync_directory(&self.name)
+    }
+
+    fn write_head(&self) -> Result<DataFile> {
+        let file = self.directory.open_writable(&format_head_path(&self.name), OpenMode::Write)?;
+        file.write_at(0, &self.directory.encode_envelope(HEAD_KIND, &self.head))?;
+        Ok(file)
+    }
+}
+
+impl OpenSegment {
+    fn new(directory: &DataDirectory, number: u64, previous_length: u64) -> Self {
+        let salt = directory.generate_salt();
+        let unsynced =
+            directory.encode_envelope(SEGMENT_KIND, &SegmentHeader { salt, previous_length });
+        Self { number, codec: RecordCodec { salt }, file: None, synced_length: 0, unsynced }
+    }
+
+    fn get_length(&self) -> usize {
+        self.synced_length + self.unsynced.len()
+    }
+
+    fn sync(&mut self, directory: &DataDirectory, name: &str) -> Result<()> {
+        if self.unsynced.is_empty() {
+            return Ok(());
+        }
+        let file = match &mut self.file {
+            Some(file) => file,
+            unopened => {
+                let path = format_segment_path(name, self.number);
+                unopened.insert(directory.open_writable(&path, OpenMode::Write)?)
+            }
+        };
+        file.write_at(self.synced_length as u64, &self.unsynced)?;
+        file.sync()?;
+        if self.synced_length == 0 {
+            directory.sync_directory(name)?;
+        }
+        self.synced_length += std::mem::take(&mut self.unsynced).len();
+        Ok(())
+    }
+}
+
+fn format_segment_path(name: &str, number: u64) -> String {
+    format_numbered_path(name, number, SEGMENT_EXTENSION)
+}
+
+fn format_head_path(name: &str) -> String {
+    format!("{name}/head")
+}

@@ -1,0 +1,114 @@
+//! Reads a write-ahead log at start-up.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{
+    HEAD_KIND, Head, SEGMENT_EXTENSION, SEGMENT_HEADER_SIZE, SEGMENT_KIND, SegmentHeader,
+    WalPosition, format_head_path, format_segment_path,
+};
+use crate::{DataDirectory, directory::parse_numbered_names, error::Result, record::RecordCodec};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WalRecord {
+    pub position: WalPosition,
+    pub payload: Bytes,
+}
+
+/// The content of a log when it was opened.
+#[derive(Debug, Default)]
+pub struct WalRecovery {
+    /// Every intact record in append order, including those after a damaged one. Without damage,
+    /// this is a prefix of the unpruned appends that contains every synced record.
+    pub records: Vec<WalRecord>,
+    /// Synced bytes are lost. Every later start reports this too, until their segment is pruned.
+    pub is_damaged: bool,
+}
+
+type Codecs = BTreeMap<u64, Option<RecordCodec>>;
+
+/// Returns the records, the log's true extent, and each segment's codec.
+pub(super) fn recover_log(
+    directory: &DataDirectory,
+    name: &str,
+) -> Result<(WalRecovery, Head, Codecs)> {
+    let numbers = parse_numbered_names(&directory.open_subdirectory(name)?, SEGMENT_EXTENSION);
+    let stored_head = read_head(directory, name, &numbers)?;
+    let last_segment = stored_head.last_segment.max(numbers.last().copied().unwrap_or(0));
+    let mut head = Head { last_segment, ..stored_head };
+    let mut codecs: Codecs = numbers.iter().map(|&number| (number, None)).collect();
+    let mut recovery = WalRecovery::default();
+    // A crashed process may have left records that are readable but not yet durable.
+    directory.sync_file(&format_segment_path(name, last_segment))?;
+
+    for number in head.first_segment..=last_segment {
+        let codec =
+            read_header(directory, name, number)?.map(|header| RecordCodec { salt: header.salt });
+        let sealed_length =
+            read_header(directory, name, number + 1)?.map(|next| next.previous_length);
+        let head_length = (number == stored_head.last_segment).then_some(stored_head.last_length);
+        let mut bytes =
+            directory.read_file(&format_segment_path(name, number))?.unwrap_or_default();
+        bytes.truncate(sealed_length.map_or(usize::MAX, |length| length as usize));
+        let synced_length = sealed_length.or(head_length).unwrap_or(0) as usize;
+        head.last_length = recovery.add_segment(number, codec, &bytes, synced_length) as u64;
+        codecs.insert(number, codec);
+    }
+    Ok((recovery, head, codecs))
+}
+
+impl WalRecovery {
+    /// Adds the records of a segment whose first `synced_length` bytes are known to have been
+    /// synced, and returns the segment's length without its torn tail.
+    fn add_segment(
+        &mut self,
+        segment: u64,
+        codec: Option<RecordCodec>,
+        bytes: &[u8],
+        synced_length: usize,
+    ) -> usize {
+        let Some(codec) = codec else {
+            self.is_damaged |= synced_length > 0;
+            return synced_length;
+        };
+        let records: Vec<_> = codec.scan_records(bytes, SEGMENT_HEADER_SIZE).collect();
+        let synced_length =
+            synced_length.max(records.last().map_or(0, |record| record.tag as usize));
+        let mut end = SEGMENT_HEADER_SIZE;
+        for record in records {
+            if record.range.start > end {
+                if end >= synced_length {
+                    break;
+                }
+                self.is_damaged = true;
+            }
+            end = record.range.end;
+            let position =
+                WalPosition { segment, offset: record.range.start, length: record.range.len() };
+            self.records
+                .push(WalRecord { position, payload: Bytes::copy_from_slice(record.payload) });
+        }
+        self.is_damaged |= end < synced_length;
+        end.max(synced_length)
+    }
+}
+
+/// Without an intact head, the log begins at its oldest segment and no length is known.
+fn read_head(directory: &DataDirectory, name: &str, numbers: &[u64]) -> Result<Head> {
+    let path = format_head_path(name);
+    let bytes = directory.read_file(&path)?.unwrap_or_default();
+    let first_segment = numbers.first().copied().unwrap_or(1);
+    let unknown = Head { first_segment, last_segment: 0, last_length: 0 };
+    Ok(directory.decode_envelope(HEAD_KIND, &path, &bytes)?.unwrap_or(unknown))
+}
+
+fn read_header(
+    directory: &DataDirectory,
+    name: &str,
+    number: u64,
+) -> Result<Option<SegmentHeader>> {
+    let path = format_segment_path(name, number);
+    let bytes = directory.read_range(&path, 0, SEGMENT_HEADER_SIZE)?.unwrap_or_default();
+    directory.decode_envelope(SEGMENT_KIND, &path, &bytes)
+}
