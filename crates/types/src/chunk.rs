@@ -19,7 +19,16 @@ const OFFSET_BYTES: usize = size_of::<u32>();
 
 /// Names one chunk of the ledger. The derived order is the order in the log.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize
 )]
 pub struct ChunkPosition {
     pub checkpoint: CheckpointNumber,
@@ -42,7 +51,7 @@ impl fmt::Display for ChunkPosition {
     BorshSerialize,
     BorshDeserialize,
     bytemuck::Pod,
-    bytemuck::Zeroable,
+    bytemuck::Zeroable
 )]
 #[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 #[repr(C)]

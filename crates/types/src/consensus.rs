@@ -19,7 +19,7 @@ use crate::{AuthorityIndex, CutDigest};
     Ord,
     Hash,
     BorshSerialize,
-    BorshDeserialize,
+    BorshDeserialize
 )]
 pub struct Round {
     pub epoch: u64,

@@ -22,7 +22,7 @@ const _: () = assert!(cfg!(target_endian = "little"), "formats require a little-
     BorshDeserialize,
     Serialize,
     Deserialize,
-    utoipa::ToSchema,
+    utoipa::ToSchema
 )]
 pub struct CheckpointHeader {
     pub format_version: u16,

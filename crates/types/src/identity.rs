@@ -10,7 +10,15 @@ use crate::{
 
 /// The operator's statement that `key` belongs to mirror `id`.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize
 )]
 #[serde(deny_unknown_fields)]
 pub struct MirrorCertificate {

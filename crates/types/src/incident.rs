@@ -8,7 +8,15 @@ use crate::NodeId;
 
 /// A local record of misbehavior. It causes back-off, never a ban.
 #[derive(
-    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema
 )]
 pub struct Incident {
     pub peer: NodeId,
@@ -29,7 +37,7 @@ pub struct Incident {
     BorshDeserialize,
     Serialize,
     Deserialize,
-    ToSchema,
+    ToSchema
 )]
 #[serde(rename_all = "snake_case")]
 pub enum IncidentKind {

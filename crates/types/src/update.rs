@@ -42,7 +42,7 @@ pub enum Operation {
     Deserialize,
     bytemuck::NoUninit,
     bytemuck::CheckedBitPattern,
-    utoipa::ToSchema,
+    utoipa::ToSchema
 )]
 #[serde(rename_all = "snake_case")]
 #[repr(u8)]

@@ -39,7 +39,16 @@ impl Message {
 
 /// A class of traffic with its own connection, so that it never waits behind another class.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize
 )]
 pub enum Lane {
     /// Votes, probes and other small, urgent messages.

@@ -1,0 +1,6 @@
+mod certificates;
+mod encodings;
+mod evidence;
+mod fixture;
+mod proofs;
+mod scheduling;
