@@ -217,10 +217,7 @@ impl Sketch {
             let offset = (index_bits >> (16 * subtable)) as usize & (subtable_size - 1);
             subtable * subtable_size + offset
         });
-        ElementHash {
-            checksum,
-            cell_indexes,
-        }
+        ElementHash { checksum, cell_indexes }
     }
 
     fn add_element(&mut self, element: &Element, hash: &ElementHash, count: i32) {

@@ -39,10 +39,7 @@ fn reconcile_sets(seed: u64, missing_count: usize, extra_count: usize, size: Cel
 fn largest_sketch_decodes_ten_thousand_differences() {
     assert_eq!(CellCount::for_differences(10_000), Some(CellCount::MAX));
     for seed in 0..10 {
-        assert!(
-            reconcile_sets(seed, 7_000, 3_000, CellCount::MAX),
-            "seed {seed}"
-        );
+        assert!(reconcile_sets(seed, 7_000, 3_000, CellCount::MAX), "seed {seed}");
     }
 }
 
@@ -50,13 +47,9 @@ fn largest_sketch_decodes_ten_thousand_differences() {
 fn recommended_size_decodes_at_least_97_percent_at_capacity() {
     for difference_count in [0, 1, 5, 25, 65, 145, 305, 625] {
         let size = CellCount::for_differences(difference_count).unwrap();
-        let decoded_count = (0..300)
-            .filter(|&seed| reconcile_sets(seed, difference_count, 0, size))
-            .count();
-        assert!(
-            decoded_count >= 291,
-            "{decoded_count} of 300 at {difference_count} differences"
-        );
+        let decoded_count =
+            (0..300).filter(|&seed| reconcile_sets(seed, difference_count, 0, size)).count();
+        assert!(decoded_count >= 291, "{decoded_count} of 300 at {difference_count} differences");
     }
 }
 
@@ -83,10 +76,7 @@ fn invalid_sizes_are_rejected() {
     let read_error = |length| Sketch::from_bytes(KEY, &vec![0; length]).unwrap_err();
     assert_eq!(read_error(45), SketchError::InvalidLength(45));
     for cell_count in [0, 16, 33, 32_768] {
-        assert_eq!(
-            read_error(44 * cell_count),
-            SketchError::InvalidCellCount(cell_count)
-        );
+        assert_eq!(read_error(44 * cell_count), SketchError::InvalidCellCount(cell_count));
     }
 }
 

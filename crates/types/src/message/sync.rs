@@ -1,16 +1,166 @@
 //! Messages of the sync protocol.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
-use crate::{Certificate, Lane};
+use crate::{
+    CheckpointNumber, ChunkPosition, CommitmentDigest, Domain, Evidence, Lane, ManifestWindow,
+    MirrorId, NodeId, Signable, Signed, SignedClaim, Update, UpdateDigest,
+};
 
+/// A message between two replicas, of either role.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SyncMessage {
-    Certificate(Box<Certificate>),
+    /// Adds the sending mirror to an authority's directory.
+    Register(Contact),
+    /// Asks an authority for random mirrors: mostly of `zone` if given, otherwise uniformly.
+    PeersRequest {
+        zone: Option<String>,
+    },
+    Peers(Vec<(MirrorId, Contact)>),
+
+    /// Asks for a [`PollReply`], and starts or ends the push of [`Holdings`] changes.
+    Poll {
+        follow: bool,
+    },
+    PollReply(PollReply),
+    Holdings(Holdings),
+
+    Request(DataRequest),
+    /// The server does not have what the request names.
+    Refusal(DataRequest),
+    /// A reply, or a new checkpoint that a feed parent pushes.
+    Window(Box<ManifestWindow>),
+    Chunk(Box<ChunkReply>),
+    /// The encoded IBLT of a checkpoint's update digests.
+    Sketch {
+        checkpoint: CheckpointNumber,
+        cells: Bytes,
+    },
+    Updates(Box<UpdatesReply>),
+    Evidence(Box<Evidence>),
+
+    /// Asks to become a feed child. The reply is a `FeedPath`.
+    Subscribe,
+    Unsubscribe,
+    /// The relays from the root authority to the sender. An empty path ends the subscription.
+    FeedPath(Vec<NodeId>),
+    Feed(Arc<Signed<FeedFrame>>),
 }
 
 impl SyncMessage {
+    /// A reply uses the lane of its request, because a server may not know the client's address.
     pub fn lane(&self) -> Lane {
-        Lane::Control
+        match self {
+            Self::Register(_)
+            | Self::PeersRequest { .. }
+            | Self::Peers(_)
+            | Self::Poll { .. }
+            | Self::PollReply(_)
+            | Self::Holdings(_) => Lane::Control,
+            Self::Request(request) | Self::Refusal(request) => request.lane(),
+            Self::Window(_)
+            | Self::Sketch { .. }
+            | Self::Updates(_)
+            | Self::Subscribe
+            | Self::Unsubscribe
+            | Self::FeedPath(_)
+            | Self::Feed(_) => Lane::Live,
+            Self::Chunk(_) | Self::Evidence(_) => Lane::Bulk,
+        }
+    }
+}
+
+/// Where a mirror says that it can be reached.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Contact {
+    pub address: String,
+    pub zone: String,
+}
+
+impl Contact {
+    /// The longest address or zone name that a peer accepts.
+    pub const MAX_FIELD_BYTES: usize = 260;
+
+    pub fn is_within_limits(&self) -> bool {
+        self.address.len().max(self.zone.len()) <= Self::MAX_FIELD_BYTES
+    }
+}
+
+/// What a replica says that it can serve. It only guides the choice of a source.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holdings {
+    pub stored_through: CheckpointNumber,
+    pub manifests_through: CheckpointNumber,
+    /// The sender's distance from its feed root, if it accepts another feed child.
+    pub feed_depth: Option<u8>,
+    /// Chunks beyond `stored_through` that were not yet announced to this follower.
+    pub new_chunks: Vec<ChunkPosition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PollReply {
+    pub zone: String,
+    pub holdings: Holdings,
+    /// Nodes against which the sender holds evidence.
+    pub offenders: Vec<NodeId>,
+}
+
+/// A request that the server answers from its disk, in fair order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DataRequest {
+    Window { first: CheckpointNumber },
+    Chunk(ChunkPosition),
+    Sketch { checkpoint: CheckpointNumber, cell_count: u32 },
+    Updates { checkpoint: CheckpointNumber, digests: Vec<UpdateDigest> },
+    Evidence { offender: NodeId },
+}
+
+impl DataRequest {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Window { .. } | Self::Sketch { .. } | Self::Updates { .. } => Lane::Live,
+            Self::Chunk(_) | Self::Evidence { .. } => Lane::Bulk,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkReply {
+    pub position: ChunkPosition,
+    pub claim: SignedClaim,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpdatesReply {
+    pub checkpoint: CheckpointNumber,
+    pub claim: SignedClaim,
+    /// In the order of the requested digests.
+    pub bodies: Vec<Bytes>,
+}
+
+/// Updates that an authority expects upcoming checkpoints to admit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedFrame {
+    pub batches: Vec<FeedBatch>,
+}
+
+impl Signable for FeedFrame {
+    const DOMAIN: Domain = Domain::new("sign-feed");
+}
+
+/// The admissible updates of one commitment that no earlier batch held.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedBatch {
+    pub commitment: CommitmentDigest,
+    pub updates: Vec<Update>,
+}
+
+impl FeedBatch {
+    pub fn count_bytes(&self) -> usize {
+        self.updates.iter().map(|update| update.bytes().len()).sum()
     }
 }

@@ -1,7 +1,95 @@
 //! The sync state machine's part of a node's status.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::{CheckpointNumber, NodeId};
+
+/// A replica's progress.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-pub struct SyncStatus {}
+pub struct SyncStatus {
+    /// Absent on a mirror until a freshness probe of this process has been satisfied.
+    pub watermark: Option<CheckpointNumber>,
+    /// The last checkpoint that is verified and durable. It is lower after a disk is restored.
+    pub stored_through: CheckpointNumber,
+    /// The highest checkpoint that is certified, or that f + 1 authorities have reported.
+    pub target: CheckpointNumber,
+    /// Why `current` reads fail; absent when they succeed.
+    pub behind: Option<BehindCause>,
+    /// Bytes to download through `target`; an estimate while its header is unknown.
+    pub missing_bytes: u64,
+    /// The recent rate of verified chunk bytes.
+    pub bytes_per_second: u64,
+    /// Peers that answer and are neither banned nor in back-off.
+    pub usable_peer_count: u64,
+    pub feed_parent: Option<NodeId>,
+    pub feed_child_count: u64,
+    /// Nodes against which this node holds evidence.
+    pub banned_peers: Vec<NodeId>,
+    /// Damaged chunks and manifests that await repair.
+    pub damaged_item_count: u64,
+    pub counters: SyncCounters,
+}
+
+/// Why a replica is not current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BehindCause {
+    NoQuorum,
+    CatchingUp,
+    NotGaining,
+    DiskFull,
+}
+
+impl fmt::Display for BehindCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::NoQuorum => "fewer than a quorum of authorities answer freshness probes",
+            Self::CatchingUp => "catching up",
+            Self::NotGaining => "peers deliver checkpoints too slowly to catch up",
+            Self::DiskFull => "the disk is full",
+        })
+    }
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SyncCounters {
+    /// Update bytes received: the sum of the four `update_bytes_by_*` counters.
+    pub update_bytes: u64,
+    pub update_bytes_from_authorities: u64,
+    pub update_bytes_from_other_zones: u64,
+    pub update_bytes_by_feed: u64,
+    pub update_bytes_by_digest: u64,
+    pub update_bytes_by_range: u64,
+    pub update_bytes_by_audit: u64,
+    /// Bytes of replies to data requests.
+    pub bytes_served: u64,
+
+    /// Non-empty checkpoints that equalled the guess from the feed.
+    pub checkpoints_from_feed: u64,
+    /// Checkpoints that were completed through a sketch.
+    pub checkpoints_from_sketch: u64,
+    /// Non-empty checkpoints that were left to the range path, fallbacks included.
+    pub checkpoints_from_chunks: u64,
+    /// Checkpoints that were left to the range path after a sketch was requested.
+    pub fallbacks_to_chunks: u64,
+    pub sketches_decoded: u64,
+    pub sketches_failed: u64,
+    /// Updates of `checkpoints_from_sketch` that the guess lacked.
+    pub updates_missing_from_guess: u64,
+    /// Of those, the ones pulled by digest. The feed had delivered the rest under another tag.
+    pub updates_recovered_by_sketch: u64,
+    /// Updates in the guesses for `checkpoints_from_sketch` that were not certified there.
+    pub extra_updates_in_guess: u64,
+
+    pub feed_parents_replaced: u64,
+    pub chunk_requests_overdue: u64,
+    pub messages_rate_limited: u64,
+    pub probes_sent: u64,
+    pub audits_passed: u64,
+    pub chunks_repaired: u64,
+    pub incidents: u64,
+}
