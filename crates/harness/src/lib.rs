@@ -1,1 +1,16 @@
 //! Scenarios, Byzantine nodes, the history checker and benchmarks.
+//!
+//! A run has three stages. [`scenario`] parses the file. The nodes run as processes while clients
+//! drive them and fill a [`record::Record`]. Then [`checker`], [`metrics`] and [`report`] judge
+//! the record alone, without touching a node.
+
+pub mod byzantine_plan;
+pub mod checker;
+pub mod disk;
+pub mod ledger_spec;
+pub mod metrics;
+pub mod power_loss;
+pub mod proxy;
+pub mod record;
+pub mod report;
+pub mod scenario;

@@ -1,0 +1,120 @@
+//! Checks a [`Record`] against the promises, with one validator for each.
+//!
+//! The checker shares encodings, hashes and signature verification with the product. The quorum
+//! size, admission and execution are its own.
+
+mod completeness;
+mod durability;
+mod evidence;
+mod fairness;
+mod freshness;
+mod model;
+mod monotonicity;
+mod validity;
+
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, NodeId};
+use serde::Serialize;
+
+pub use self::model::LedgerModel;
+use self::model::Replay;
+use crate::record::{Frontier, Record};
+use crate::scenario::{ClusterState, Scenario};
+
+/// One bug usually spoils thousands of answers; the report lists this many for each promise.
+const MAX_VIOLATIONS_PER_PROMISE: usize = 20;
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, strum::Display)]
+pub enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+    P6,
+    P7,
+}
+
+/// Returns a description of each violation.
+type Validator = fn(&Checker) -> Vec<String>;
+
+const VALIDATORS: [(Promise, Validator); 7] = [
+    (Promise::P1, completeness::validate_completeness),
+    (Promise::P2, durability::validate_durability),
+    (Promise::P3, monotonicity::validate_monotonicity),
+    (Promise::P4, freshness::validate_freshness),
+    (Promise::P5, evidence::validate_evidence),
+    (Promise::P6, validity::validate_saved_updates),
+    (Promise::P7, fairness::validate_fairness),
+];
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+/// A record together with what the validators and the metrics derive from it.
+pub struct Checker<'a> {
+    pub scenario: &'a Scenario,
+    pub record: &'a Record,
+    pub frontier: Frontier,
+    pub replay: Replay,
+    genesis: &'a Genesis,
+    genesis_header: CheckpointHeader,
+    /// The honest nodes that reach an honest quorum after the last fault.
+    live_nodes: Vec<NodeId>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(scenario: &'a Scenario, genesis: &'a Genesis, record: &'a Record) -> Self {
+        Self {
+            scenario,
+            record,
+            frontier: Frontier::new(record),
+            replay: Replay::new(genesis, record),
+            genesis,
+            genesis_header: genesis.to_header(),
+            live_nodes: ClusterState::list_finally_live_nodes(scenario),
+        }
+    }
+
+    pub fn find_violations(&self) -> Vec<Violation> {
+        let mut violations = Vec::new();
+        for (promise, validate) in VALIDATORS {
+            let mut details = validate(self);
+            if details.len() > MAX_VIOLATIONS_PER_PROMISE {
+                let omitted_count = details.split_off(MAX_VIOLATIONS_PER_PROMISE).len();
+                details.push(format!("{omitted_count} more violations are not listed"));
+            }
+            violations.extend(details.into_iter().map(|detail| Violation { promise, detail }));
+        }
+        violations
+    }
+
+    /// The number of answers that were compared with the model.
+    pub fn count_checked_answers(&self) -> usize {
+        let answers = self.record.queries.iter().filter_map(|query| query.answer);
+        answers.filter(|answer| self.get_header(answer.checkpoint).is_some()).count()
+    }
+
+    /// Whether the query with this index got an answer that is both correct and fresh enough.
+    pub fn has_right_answer(&self, query_index: usize) -> bool {
+        let query = &self.record.queries[query_index];
+        query.answer.is_some()
+            && completeness::check_answer(self, query_index).is_none()
+            && freshness::check_answer(self, query).is_none()
+    }
+
+    pub fn get_header(&self, number: CheckpointNumber) -> Option<&CheckpointHeader> {
+        if number == CheckpointNumber::GENESIS {
+            return Some(&self.genesis_header);
+        }
+        self.record.get_checkpoint(number).map(|checkpoint| &checkpoint.header)
+    }
+
+    /// Without a final quorum, the newest checkpoints may exist only on stopped nodes, so a
+    /// checkpoint's absence from the history proves nothing.
+    fn has_final_quorum(&self) -> bool {
+        !self.live_nodes.is_empty()
+    }
+}

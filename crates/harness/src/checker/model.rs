@@ -1,0 +1,102 @@
+//! The checker's own ledger, and the result of running the certified history through it.
+
+use std::collections::HashMap;
+
+use quorumsync_types::testing::INITIAL_BALANCE;
+use quorumsync_types::{
+    AccountId, CheckpointNumber, Digest, Genesis, Operation, Outcome, UpdateDigest, UpdateId,
+    compute_balances_root, compute_outcomes_root, compute_state_root,
+};
+
+use crate::record::{Inclusion, Record, SavedUpdate, Subject};
+
+/// Balances alone. No scenario lets the registrar open an account, so the set of accounts is fixed.
+pub struct LedgerModel {
+    balances: Vec<u64>,
+    keys_digest: Digest,
+}
+
+impl LedgerModel {
+    pub fn new(genesis: &Genesis) -> Self {
+        let balances = vec![INITIAL_BALANCE; genesis.account_count as usize];
+        Self { balances, keys_digest: genesis.keys_digest }
+    }
+
+    pub fn get_balance(&self, account: AccountId) -> Option<u64> {
+        self.balances.get(account.0 as usize).copied()
+    }
+
+    /// Never changes the sum of the balances.
+    pub fn execute_update(&mut self, update: &SavedUpdate) -> Outcome {
+        let Operation::Transfer { payee, amount } = update.operation else {
+            return Outcome::NotRegistrar;
+        };
+        if self.get_balance(payee).is_none() {
+            return Outcome::UnknownPayee;
+        }
+        if self.get_balance(update.id.payer).is_none_or(|balance| balance < amount) {
+            return Outcome::InsufficientFunds;
+        }
+        self.balances[update.id.payer.0 as usize] -= amount;
+        self.balances[payee.0 as usize] += amount;
+        Outcome::Applied
+    }
+
+    pub fn compute_state_root(&self) -> Digest {
+        compute_state_root(compute_balances_root(&self.balances), self.keys_digest)
+    }
+}
+
+pub struct Replay {
+    /// The first update in the history under each ID.
+    pub saved_updates: HashMap<UpdateId, (UpdateDigest, Inclusion)>,
+    /// By query index: the queried account's balance at the checkpoint that the answer names.
+    pub(super) expected_balances: Vec<Option<u64>>,
+    /// By index into the history.
+    pub(super) outcomes_roots: Vec<Digest>,
+    pub(super) model: LedgerModel,
+}
+
+impl Replay {
+    pub(super) fn new(genesis: &Genesis, record: &Record) -> Self {
+        let mut replay = Self {
+            saved_updates: HashMap::new(),
+            expected_balances: vec![None; record.queries.len()],
+            outcomes_roots: Vec::new(),
+            model: LedgerModel::new(genesis),
+        };
+        for (number, reads) in (0..).map(CheckpointNumber).zip(group_balance_reads(record)) {
+            if let Some(checkpoint) = record.get_checkpoint(number) {
+                replay.execute_checkpoint(number, &checkpoint.updates);
+            }
+            for (query_index, account) in reads {
+                replay.expected_balances[query_index] = replay.model.get_balance(account);
+            }
+        }
+        replay
+    }
+
+    fn execute_checkpoint(&mut self, checkpoint: CheckpointNumber, updates: &[SavedUpdate]) {
+        let outcomes: Vec<_> =
+            updates.iter().map(|update| self.model.execute_update(update)).collect();
+        for (update, &outcome) in updates.iter().zip(&outcomes) {
+            let saved = (update.digest, Inclusion { checkpoint, outcome });
+            self.saved_updates.entry(update.id).or_insert(saved);
+        }
+        self.outcomes_roots.push(compute_outcomes_root(&outcomes));
+    }
+}
+
+/// For genesis and each checkpoint of the history, the query index and the account of every
+/// balance that was answered at it.
+fn group_balance_reads(record: &Record) -> Vec<Vec<(usize, AccountId)>> {
+    let mut groups = vec![Vec::new(); record.history.len() + 1];
+    for (query_index, query) in record.queries.iter().enumerate() {
+        if let (Subject::Balance(account), Some(answer)) = (query.subject, query.answer)
+            && let Some(group) = groups.get_mut(answer.checkpoint.0 as usize)
+        {
+            group.push((query_index, account));
+        }
+    }
+    groups
+}

@@ -1,0 +1,235 @@
+//! Computes the metrics of a checked record. A value of `None` means that there are no samples;
+//! an infinite value means that a request or a mirror never succeeded.
+
+mod catch_up;
+mod resources;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorumsync_types::NodeId;
+
+pub use self::resources::{list_received_increments, list_rss_peaks};
+use crate::checker::Checker;
+use crate::record::{Query, SubmissionKind};
+use crate::scenario::{Expectation, Metric, Scenario, Selection, is_mirror};
+
+/// The nodes and the time window that a metric covers.
+#[derive(Clone, Debug)]
+pub struct Scope {
+    authorities: BTreeSet<NodeId>,
+    mirrors: BTreeSet<NodeId>,
+    /// The nodes that the expectation names, Byzantine ones included.
+    named_nodes: Vec<NodeId>,
+    from_s: f64,
+    until_s: f64,
+}
+
+impl Scope {
+    pub fn for_whole_run(scenario: &Scenario) -> Self {
+        Self::select_nodes(scenario, &None, &None)
+    }
+
+    pub fn for_expectation(scenario: &Scenario, expectation: &Expectation) -> Self {
+        Self {
+            from_s: expectation.from_s,
+            until_s: expectation.until_s.unwrap_or(f64::INFINITY).min(scenario.duration_s),
+            ..Self::select_nodes(scenario, &expectation.authorities, &expectation.mirrors)
+        }
+    }
+
+    fn select_nodes(
+        scenario: &Scenario,
+        authorities: &Option<Selection>,
+        mirrors: &Option<Selection>,
+    ) -> Self {
+        let named_nodes = scenario.cluster.select_nodes(authorities, mirrors);
+        let [authorities, mirrors] =
+            [authorities, mirrors].map(|selection| selection.clone().or(Some(Selection::All)));
+        let (mirrors, authorities) = (scenario.cluster.select_nodes(&authorities, &mirrors))
+            .into_iter()
+            .filter(|&node| scenario.is_honest(node))
+            .partition(is_mirror);
+        Self { authorities, mirrors, named_nodes, from_s: 0.0, until_s: scenario.duration_s }
+    }
+
+    fn contains_time(&self, time_s: f64) -> bool {
+        (self.from_s..self.until_s).contains(&time_s)
+    }
+}
+
+/// The sets of mirrors for which visibility is sampled: all honest ones, then each different
+/// selection of an expectation. Sampling each apart gives a small selection enough samples.
+pub fn list_visibility_groups(scenario: &Scenario) -> Vec<BTreeSet<NodeId>> {
+    let mut groups = vec![Scope::for_whole_run(scenario).mirrors];
+    for expectation in &scenario.expectations {
+        let mirrors = Scope::for_expectation(scenario, expectation).mirrors;
+        let is_visibility =
+            matches!(expectation.metric, Metric::VisibleP99Ms | Metric::VisibleMaxMs);
+        if is_visibility && !groups.contains(&mirrors) {
+            groups.push(mirrors);
+        }
+    }
+    groups
+}
+
+/// A query of the scenario's load with the checker's verdict.
+#[derive(Clone, Copy)]
+pub struct CheckedQuery<'a> {
+    pub query: &'a Query,
+    pub is_right: bool,
+}
+
+impl CheckedQuery<'_> {
+    pub fn get_latency_ms(&self) -> f64 {
+        let latency_ms = (self.query.replied_s - self.query.scheduled_s) * 1000.0;
+        if self.is_right { latency_ms } else { f64::INFINITY }
+    }
+}
+
+pub struct Metrics<'a> {
+    checker: &'a Checker<'a>,
+    /// By mirror, in order of scheduled time.
+    queries: BTreeMap<NodeId, Vec<CheckedQuery<'a>>>,
+    link_mbit_s: Option<f64>,
+}
+
+impl<'a> Metrics<'a> {
+    /// `measured_link_mbit_s` replaces the scenario's `node_mbit_s` in the catch-up floor.
+    pub fn new(checker: &'a Checker<'a>, measured_link_mbit_s: Option<f64>) -> Self {
+        let mut queries: BTreeMap<NodeId, Vec<CheckedQuery>> = BTreeMap::new();
+        for (index, query) in checker.record.queries.iter().enumerate() {
+            if query.is_in_mix {
+                let checked = CheckedQuery { query, is_right: checker.has_right_answer(index) };
+                queries.entry(query.mirror).or_default().push(checked);
+            }
+        }
+        for list in queries.values_mut() {
+            list.sort_by(|left, right| left.query.scheduled_s.total_cmp(&right.query.scheduled_s));
+        }
+        let link_mbit_s = measured_link_mbit_s.or(checker.scenario.network.node_mbit_s);
+        Self { checker, queries, link_mbit_s }
+    }
+
+    pub fn compute_metric(&self, metric: Metric, scope: &Scope) -> Option<f64> {
+        let record = self.checker.record;
+        let mirrors = scope.mirrors.iter().copied();
+        match metric {
+            Metric::TimeToCurrentMaxS => {
+                find_max(mirrors.filter_map(|mirror| self.compute_time_to_current(mirror, scope)))
+            }
+            Metric::CatchUpFloorRatio => {
+                find_max(mirrors.filter_map(|mirror| self.compute_floor_ratio(mirror, scope)))
+            }
+            Metric::CurrentShare => {
+                compute_share(self.list_current_reads(scope).map(|read| read.is_right))
+            }
+            Metric::WorstCurrentShare => mirrors
+                .map(|mirror| self.list_current_reads_of(mirror, scope))
+                .filter_map(|reads| compute_share(reads.map(|read| read.is_right)))
+                .reduce(f64::min),
+            Metric::SavedShare => self.compute_saved_share(scope),
+            Metric::VisibleP99Ms => compute_quantile(self.list_visibility_ms(scope), 0.99),
+            Metric::VisibleMaxMs => find_max(self.list_visibility_ms(scope)),
+            Metric::CurrentReadP99Ms => compute_quantile(
+                self.list_current_reads(scope).map(|read| read.get_latency_ms()),
+                0.99,
+            ),
+            Metric::CheckpointGapMaxMs => self.compute_checkpoint_gap_ms(scope),
+            Metric::AuthorityByteShare => {
+                resources::compute_byte_share(record, scope, |bytes| bytes.from_authorities)
+            }
+            Metric::CrossZoneByteShare => {
+                resources::compute_byte_share(record, scope, |bytes| bytes.from_other_zones)
+            }
+            Metric::AuthorityEgressMaxMbitS => resources::compute_max_egress(record, scope),
+            Metric::ProvenPeerCount => Some(self.count_proven_peers(scope) as f64),
+            Metric::MirrorRssMaxMib => resources::compute_max_rss(record, scope, &scope.mirrors),
+            Metric::AuthorityRssMaxMib => {
+                resources::compute_max_rss(record, scope, &scope.authorities)
+            }
+            Metric::HostRestartCount => {
+                let times = record.host_restart_times_s.iter();
+                Some(times.filter(|&&time_s| scope.contains_time(time_s)).count() as f64)
+            }
+        }
+    }
+
+    pub fn list_current_reads(&self, scope: &Scope) -> impl Iterator<Item = CheckedQuery<'a>> {
+        scope.mirrors.iter().flat_map(|&mirror| self.list_current_reads_of(mirror, scope))
+    }
+
+    fn list_current_reads_of(
+        &self,
+        mirror: NodeId,
+        scope: &Scope,
+    ) -> impl Iterator<Item = CheckedQuery<'a>> {
+        self.queries.get(&mirror).into_iter().flatten().copied().filter(|checked| {
+            checked.query.is_current_balance() && scope.contains_time(checked.query.scheduled_s)
+        })
+    }
+
+    fn compute_saved_share(&self, scope: &Scope) -> Option<f64> {
+        compute_share(
+            (self.checker.record.submissions.iter())
+                .filter(|submission| submission.kind == SubmissionKind::Original)
+                .filter(|submission| scope.contains_time(submission.scheduled_s))
+                .map(|submission| self.checker.replay.saved_updates.contains_key(&submission.id)),
+        )
+    }
+
+    fn list_visibility_ms(&self, scope: &Scope) -> impl Iterator<Item = f64> {
+        let groups = list_visibility_groups(self.checker.scenario);
+        let group_index = groups.iter().position(|group| *group == scope.mirrors);
+        (self.checker.record.visibility_samples.iter())
+            .filter(move |sample| Some(sample.group_index) == group_index)
+            .filter(|sample| scope.contains_time(sample.scheduled_s))
+            .map(|sample| (sample.visible_s - sample.scheduled_s) * 1000.0)
+    }
+
+    /// The window's edges count as checkpoints, so a stall that crosses one is not missed.
+    fn compute_checkpoint_gap_ms(&self, scope: &Scope) -> Option<f64> {
+        let mut times_s = vec![scope.from_s];
+        let step_times_s = self.checker.frontier.list_step_times();
+        times_s.extend(step_times_s.filter(|&time_s| scope.contains_time(time_s)));
+        times_s.push(scope.until_s);
+        find_max(times_s.windows(2).map(|pair| (pair[1] - pair[0]) * 1000.0))
+    }
+
+    /// Honest nodes that the scope names restrict the holders; Byzantine ones, the offenders.
+    fn count_proven_peers(&self, scope: &Scope) -> usize {
+        let scenario = self.checker.scenario;
+        let (holders, offenders): (Vec<NodeId>, Vec<NodeId>) =
+            scope.named_nodes.iter().partition(|&&node| scenario.is_honest(node));
+        let proven_peers: BTreeSet<_> = (self.checker.record.evidence.iter())
+            .filter(|evidence| evidence.verification_error.is_none())
+            .filter(|evidence| evidence.first_seen_s.min(scenario.duration_s) <= scope.until_s)
+            .filter(|evidence| holders.is_empty() || holders.contains(&evidence.holder))
+            .filter(|evidence| offenders.is_empty() || offenders.contains(&evidence.offender))
+            .map(|evidence| evidence.offender)
+            .collect();
+        proven_peers.len()
+    }
+}
+
+fn find_max(values: impl Iterator<Item = f64>) -> Option<f64> {
+    values.reduce(f64::max)
+}
+
+/// The share of `flags` that are true.
+fn compute_share(flags: impl Iterator<Item = bool>) -> Option<f64> {
+    compute_ratio(flags.map(|flag| (f64::from(flag), 1.0)))
+}
+
+/// The sum of the numerators divided by the sum of the denominators.
+fn compute_ratio(fractions: impl Iterator<Item = (f64, f64)>) -> Option<f64> {
+    let (numerator, denominator) =
+        fractions.fold((0.0, 0.0), |sum, fraction| (sum.0 + fraction.0, sum.1 + fraction.1));
+    (denominator > 0.0).then(|| numerator / denominator)
+}
+
+/// The nearest-rank quantile, which is always one of `values`.
+fn compute_quantile(values: impl IntoIterator<Item = f64>, quantile: f64) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    let index = ((values.len() as f64 * quantile).ceil() as usize).checked_sub(1)?;
+    Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
+}

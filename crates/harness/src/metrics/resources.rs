@@ -1,0 +1,99 @@
+//! Metrics of memory and traffic, from periodic samples of counters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorumsync_types::NodeId;
+
+use super::{Scope, compute_ratio, find_max};
+use crate::record::{ReceivedBytes, Record, ResourceSample, StatusSample};
+use crate::scenario::{Action, BYTES_PER_MBIT};
+
+/// Pairs each sample with the previous one of the same node.
+fn pair_samples<T>(
+    samples: &[T],
+    get_node: fn(&T) -> NodeId,
+) -> impl Iterator<Item = (Option<&T>, &T)> {
+    let mut latest = BTreeMap::new();
+    samples.iter().map(move |sample| (latest.insert(get_node(sample), sample), sample))
+}
+
+/// For each status sample, the bytes that its node received since the previous one.
+pub fn list_received_increments(
+    record: &Record,
+) -> impl Iterator<Item = (&StatusSample, ReceivedBytes)> {
+    pair_samples(&record.statuses, |status| status.node).map(|(previous, status)| {
+        let is_same_process = |previous: &&StatusSample| {
+            let has_restarted = record.faults.iter().any(|event| {
+                event.action == Action::Restart
+                    && (previous.replied_s..status.sent_s).contains(&event.at_s)
+                    && event.affects(status.node)
+            });
+            !has_restarted && previous.received.total <= status.received.total
+        };
+        let base =
+            previous.filter(is_same_process).map(|previous| previous.received).unwrap_or_default();
+        let received = status.received;
+        let increment = ReceivedBytes {
+            total: received.total - base.total,
+            from_authorities: received.from_authorities.saturating_sub(base.from_authorities),
+            from_other_zones: received.from_other_zones.saturating_sub(base.from_other_zones),
+        };
+        (status, increment)
+    })
+}
+
+pub(super) fn compute_byte_share(
+    record: &Record,
+    scope: &Scope,
+    get_part: fn(&ReceivedBytes) -> u64,
+) -> Option<f64> {
+    compute_ratio(
+        list_received_increments(record)
+            .filter(|(status, _)| scope.mirrors.contains(&status.node))
+            .filter(|(status, _)| scope.contains_time(status.replied_s))
+            .map(|(_, increment)| (get_part(&increment) as f64, increment.total as f64)),
+    )
+}
+
+pub(super) fn compute_max_egress(record: &Record, scope: &Scope) -> Option<f64> {
+    let mut intervals: BTreeMap<NodeId, Vec<(f64, f64)>> = BTreeMap::new();
+    for (previous, sample) in pair_samples(&record.resources, |sample| sample.node) {
+        if let Some(previous) = previous
+            && let Some((earlier, later)) =
+                previous.usage.egress_bytes.zip(sample.usage.egress_bytes)
+            && scope.authorities.contains(&sample.node)
+            && scope.contains_time(previous.time_s.midpoint(sample.time_s))
+        {
+            // The counter restarts with its host.
+            let mbit = later.checked_sub(earlier).unwrap_or(later) as f64 / BYTES_PER_MBIT;
+            intervals.entry(sample.node).or_default().push((mbit, sample.time_s - previous.time_s));
+        }
+    }
+    find_max(intervals.into_values().filter_map(|intervals| compute_ratio(intervals.into_iter())))
+}
+
+/// For each sample of a running node, its highest known resident memory since the previous one.
+/// A change of the kernel's high-water mark reveals a peak between two samples.
+pub fn list_rss_peaks(record: &Record) -> impl Iterator<Item = (&ResourceSample, f64)> {
+    pair_samples(&record.resources, |sample| sample.node).filter_map(|(previous, sample)| {
+        let usage = sample.usage;
+        let has_new_peak =
+            previous.is_none_or(|previous| previous.usage.peak_rss_mib != usage.peak_rss_mib);
+        let rss_mib = if has_new_peak { usage.peak_rss_mib } else { usage.rss_mib };
+        (rss_mib > 0.0).then_some((sample, rss_mib))
+    })
+}
+
+pub(super) fn compute_max_rss(
+    record: &Record,
+    scope: &Scope,
+    nodes: &BTreeSet<NodeId>,
+) -> Option<f64> {
+    find_max(
+        list_rss_peaks(record)
+            .filter(|(sample, _)| {
+                nodes.contains(&sample.node) && scope.contains_time(sample.time_s)
+            })
+            .map(|(_, rss_mib)| rss_mib),
+    )
+}

@@ -1,0 +1,220 @@
+//! A user-space network between the nodes: zone delays, bandwidth caps and partitions.
+//!
+//! Each node advertises a loopback port of the proxy, which identifies a connection's target,
+//! and dials from its own loopback address, which identifies the source. On several machines
+//! every host's proxy listens on the advertised ports of all nodes, and relays a connection for
+//! a remote node to that node's proxy. Each proxy applies the caps of its own nodes.
+
+mod flow;
+mod link;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use quorumsync_types::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use self::flow::Flow;
+use self::link::Link;
+use crate::scenario::{FaultEvent, Network, Partitions};
+
+/// Keeps the kernel from queueing megabytes in front of a capped link.
+const RECEIVE_BUFFER_SIZE: usize = 128 << 10;
+
+/// How the proxy reaches a node.
+#[derive(Clone, Debug)]
+pub enum Route {
+    /// The node runs on this host and listens on this address.
+    Local(SocketAddr),
+    /// The `host:port` of the relay listener on the node's host.
+    Relay(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    pub node: NodeId,
+    pub zone_index: usize,
+    pub source_address: IpAddr,
+    pub route: Route,
+}
+
+impl Endpoint {
+    fn is_local(&self) -> bool {
+        matches!(self.route, Route::Local(_))
+    }
+}
+
+/// Whose connections a listener accepts.
+#[derive(Clone, Copy, Debug)]
+pub enum ListenerKind {
+    /// Local nodes that dial the endpoint with this index.
+    Advertised(usize),
+    /// Other hosts' proxies, which first send the source's and the target's endpoint index.
+    Relay,
+}
+
+/// The network interface of a local node.
+struct Interface {
+    uplink: Option<Link>,
+    downlink: Option<Link>,
+    egress_bytes: AtomicU64,
+}
+
+pub struct Proxy {
+    endpoints: Vec<Endpoint>,
+    interfaces: BTreeMap<NodeId, Interface>,
+    /// Keyed by the sender's and the receiver's zone index.
+    zone_links: BTreeMap<(usize, usize), Link>,
+    zone_delay: Duration,
+    partitions: watch::Sender<Partitions>,
+}
+
+impl Proxy {
+    /// `endpoints` must have the same order on every host.
+    pub fn new(network: Network, endpoints: Vec<Endpoint>) -> Arc<Self> {
+        let create_interface = || Interface {
+            uplink: network.node_mbit_s.map(Link::new),
+            downlink: network.node_mbit_s.map(Link::new),
+            egress_bytes: AtomicU64::new(0),
+        };
+        let local_endpoints = endpoints.iter().filter(|endpoint| endpoint.is_local());
+        let zone_links = network.zone_mbit_s.map(|mbit_s| create_zone_links(mbit_s, &endpoints));
+        Arc::new(Self {
+            interfaces: local_endpoints
+                .map(|endpoint| (endpoint.node, create_interface()))
+                .collect(),
+            zone_links: zone_links.unwrap_or_default(),
+            zone_delay: Duration::from_secs_f64(network.zone_rtt_ms / 2000.0),
+            partitions: watch::Sender::default(),
+            endpoints,
+        })
+    }
+
+    /// Applies a `partition` or `heal`; ignores other events.
+    pub fn apply_event(&self, event: &FaultEvent) {
+        self.partitions.send_modify(|partitions| partitions.apply_event(event));
+    }
+
+    /// The bytes that the local `node` has sent to its peers.
+    pub fn get_egress_bytes(&self, node: NodeId) -> Option<u64> {
+        Some(self.interfaces.get(&node)?.egress_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Returns only on an error of the listener. Dropping the future closes its connections.
+    pub async fn serve_listener(
+        self: Arc<Self>,
+        listener: TcpListener,
+        kind: ListenerKind,
+    ) -> io::Result<()> {
+        let mut connections = JoinSet::new();
+        loop {
+            let (stream, _) = listener.accept().await?;
+            connections.spawn(self.clone().serve_connection(stream, kind));
+            // A connection fails whenever one of its nodes is down, which is no error of the proxy.
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
+    /// A partition closes new connections at once, and stalls established ones until it heals.
+    async fn serve_connection(
+        self: Arc<Self>,
+        mut inbound: TcpStream,
+        kind: ListenerKind,
+    ) -> io::Result<()> {
+        let indexes = self.identify_endpoints(&mut inbound, kind).await?;
+        let [Some(source), Some(target)] = indexes.map(|index| self.endpoints.get(index)) else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        if !self.partitions.borrow().are_connected(source.node, target.node) {
+            return Err(io::ErrorKind::HostUnreachable.into());
+        }
+        let mut outbound = connect_route(&target.route, indexes).await?;
+        for stream in [&inbound, &outbound] {
+            stream.set_nodelay(true)?;
+            socket2::SockRef::from(stream).set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
+        }
+        let (inbound_reader, inbound_writer) = inbound.split();
+        let (outbound_reader, outbound_writer) = outbound.split();
+        let (request, reply) = (self.create_flow(source, target), self.create_flow(target, source));
+        tokio::try_join!(
+            request.forward_bytes(inbound_reader, outbound_writer),
+            reply.forward_bytes(outbound_reader, inbound_writer),
+        )?;
+        Ok(())
+    }
+
+    /// The endpoint indexes of the source and the target of `stream`.
+    async fn identify_endpoints(
+        &self,
+        stream: &mut TcpStream,
+        kind: ListenerKind,
+    ) -> io::Result<[usize; 2]> {
+        match kind {
+            ListenerKind::Relay => {
+                Ok([stream.read_u32().await? as usize, stream.read_u32().await? as usize])
+            }
+            ListenerKind::Advertised(target_index) => {
+                let address = stream.peer_addr()?.ip();
+                let source_index = (self.endpoints.iter())
+                    .position(|endpoint| endpoint.source_address == address)
+                    .ok_or(io::ErrorKind::AddrNotAvailable)?;
+                Ok([source_index, target_index])
+            }
+        }
+    }
+
+    /// The sender's proxy applies the uplink, the zone link and the delay; the receiver's proxy
+    /// applies the downlink.
+    fn create_flow(&self, sender: &Endpoint, receiver: &Endpoint) -> Flow<'_> {
+        let sender_interface = self.interfaces.get(&sender.node);
+        let receiver_interface = self.interfaces.get(&receiver.node);
+        let leaves_zone = sender.is_local() && sender.zone_index != receiver.zone_index;
+        let links = [
+            sender_interface.and_then(|interface| interface.uplink.as_ref()),
+            self.zone_links.get(&(sender.zone_index, receiver.zone_index)).filter(|_| leaves_zone),
+            receiver_interface.and_then(|interface| interface.downlink.as_ref()),
+        ];
+        Flow {
+            sender: sender.node,
+            receiver: receiver.node,
+            links: links.into_iter().flatten().collect(),
+            delay: if leaves_zone { self.zone_delay } else { Duration::ZERO },
+            egress_counter: sender_interface.map(|interface| &interface.egress_bytes),
+            partitions: &self.partitions,
+        }
+    }
+}
+
+async fn connect_route(route: &Route, endpoint_indexes: [usize; 2]) -> io::Result<TcpStream> {
+    match route {
+        Route::Local(address) => TcpStream::connect(address).await,
+        Route::Relay(address) => {
+            let mut stream = TcpStream::connect(address).await?;
+            let preamble = endpoint_indexes.map(|index| (index as u32).to_be_bytes());
+            stream.write_all(preamble.as_flattened()).await?;
+            Ok(stream)
+        }
+    }
+}
+
+/// A zone that spans several hosts divides its cap among them by their node counts.
+fn create_zone_links(mbit_s: f64, endpoints: &[Endpoint]) -> BTreeMap<(usize, usize), Link> {
+    let mut zones: BTreeMap<usize, Vec<&Endpoint>> = BTreeMap::new();
+    for endpoint in endpoints {
+        zones.entry(endpoint.zone_index).or_default().push(endpoint);
+    }
+    let mut links = BTreeMap::new();
+    for (&sender_zone, members) in &zones {
+        let local_count = members.iter().filter(|endpoint| endpoint.is_local()).count();
+        let local_mbit_s = mbit_s * local_count as f64 / members.len() as f64;
+        links.extend(zones.keys().map(|&zone| ((sender_zone, zone), Link::new(local_mbit_s))));
+    }
+    links
+}

@@ -1,0 +1,38 @@
+//! The highest checkpoint known to be certified, as a function of time.
+
+use quorumsync_types::CheckpointNumber;
+
+use super::Record;
+
+/// A lower bound on the true height: a checkpoint counts from the first reply that names it.
+pub struct Frontier {
+    /// Ascending in both time and checkpoint.
+    steps: Vec<(f64, CheckpointNumber)>,
+}
+
+impl Frontier {
+    pub fn new(record: &Record) -> Self {
+        let receipts = (record.submissions.iter().filter_map(|submission| submission.receipt))
+            .map(|receipt| (receipt.received_s, receipt.inclusion.checkpoint));
+        let answers = (record.queries.iter())
+            .filter_map(|query| Some((query.replied_s, query.answer?.checkpoint)));
+        let statuses =
+            record.statuses.iter().map(|status| (status.replied_s, status.stored_through));
+        let mut steps: Vec<_> = receipts.chain(answers).chain(statuses).collect();
+        steps.sort_by(|left, right| left.0.total_cmp(&right.0));
+        steps.dedup_by(|later, earlier| later.1 <= earlier.1);
+        steps.shrink_to_fit();
+        Self { steps }
+    }
+
+    /// The highest checkpoint that a reply named strictly before `time_s`.
+    pub fn get_checkpoint_before(&self, time_s: f64) -> CheckpointNumber {
+        let count = self.steps.partition_point(|&(step_s, _)| step_s < time_s);
+        self.steps[..count].last().map_or(CheckpointNumber::GENESIS, |&(_, number)| number)
+    }
+
+    /// The times at which the height rose.
+    pub fn list_step_times(&self) -> impl Iterator<Item = f64> {
+        self.steps.iter().map(|&(time_s, _)| time_s)
+    }
+}

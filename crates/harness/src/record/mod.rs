@@ -1,0 +1,232 @@
+//! Everything that the harness observed in a run: the only input of the checker and the metrics.
+//!
+//! Times are seconds from the start of the load on one monotonic clock. A request's time is read
+//! before it is sent and a reply's after it has arrived, so the true order of two operations is
+//! known whenever one's reply precedes the other's request. Replies come from honest nodes only,
+//! apart from receipts, which the client library has verified.
+
+mod frontier;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use quorumsync_types::{
+    AccountId, CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation, Outcome,
+    UpdateDigest, UpdateId,
+};
+use serde::{Deserialize, Serialize};
+
+pub use frontier::Frontier;
+
+use crate::byzantine_plan::ActionCounts;
+use crate::scenario::FaultEvent;
+
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub submissions: Vec<Submission>,
+    pub queries: Vec<Query>,
+    pub visibility_samples: Vec<VisibilitySample>,
+    pub statuses: Vec<StatusSample>,
+    pub resources: Vec<ResourceSample>,
+    /// Checkpoints 1, 2 and so on, each fetched soon after its certification.
+    pub history: Vec<CertifiedCheckpoint>,
+    /// The newest header of each node that answered after the load.
+    pub final_headers: BTreeMap<NodeId, CheckpointHeader>,
+    pub evidence: Vec<SavedEvidence>,
+    pub action_counts: BTreeMap<NodeId, ActionCounts>,
+    pub crashes: BTreeSet<Crash>,
+    /// The scheduled faults, and those inferred from restarts of whole hosts, in time order.
+    pub faults: Vec<FaultEvent>,
+    pub host_restart_times_s: Vec<f64>,
+}
+
+impl Record {
+    /// `None` for genesis and for checkpoints beyond the history.
+    pub fn get_checkpoint(&self, number: CheckpointNumber) -> Option<&CertifiedCheckpoint> {
+        self.history.get(number.0.checked_sub(1)? as usize)
+    }
+
+    pub fn get_last_checkpoint_number(&self) -> CheckpointNumber {
+        CheckpointNumber(self.history.len() as u64)
+    }
+}
+
+/// One update handed to the client library.
+#[derive(Clone, Copy, Debug)]
+pub struct Submission {
+    pub id: UpdateId,
+    pub digest: UpdateDigest,
+    pub kind: SubmissionKind,
+    pub scheduled_s: f64,
+    pub receipt: Option<Receipt>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum SubmissionKind {
+    /// The first valid update under its ID. It may be an overdraft.
+    Original,
+    Duplicate,
+    /// A second valid update under an ID. Either of the two may be saved.
+    Conflict,
+    Invalid(Defect),
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::VariantArray)]
+pub enum Defect {
+    BadSignature,
+    WrongKey,
+    WrongLedger,
+    Expired,
+    Truncated,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Receipt {
+    pub received_s: f64,
+    pub inclusion: Inclusion,
+}
+
+/// Where an update is saved, and what it did.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Inclusion {
+    pub checkpoint: CheckpointNumber,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Query {
+    pub mirror: NodeId,
+    pub subject: Subject,
+    pub consistency: Consistency,
+    /// False for the harness's own polling, which is checked but left out of the metrics.
+    pub is_in_mix: bool,
+    pub scheduled_s: f64,
+    pub sent_s: f64,
+    pub replied_s: f64,
+    /// `None` for `behind`, any other error, and no reply.
+    pub answer: Option<Answer>,
+}
+
+impl Query {
+    /// Whether this is a query of the kind `current` in the scenario's mix.
+    pub fn is_current_balance(&self) -> bool {
+        self.consistency == Consistency::Current && matches!(self.subject, Subject::Balance(_))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Subject {
+    Balance(AccountId),
+    Update(UpdateId),
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Consistency {
+    Current,
+    Bounded { max_staleness_ms: u64 },
+    AtLeast(CheckpointNumber),
+    AsOf(CheckpointNumber),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    pub checkpoint: CheckpointNumber,
+    pub is_labelled_current: bool,
+    pub value: Value,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Value {
+    Balance(u64),
+    Saved(Inclusion),
+    NotFound,
+    Expired,
+}
+
+/// The wait for one sampled update to appear on one mirror.
+#[derive(Clone, Copy, Debug)]
+pub struct VisibilitySample {
+    /// The index in [`crate::metrics::list_visibility_groups`] of the mirrors drawn from.
+    pub group_index: usize,
+    pub scheduled_s: f64,
+    /// Infinite while the mirror has not reported the update as saved.
+    pub visible_s: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StatusSample {
+    pub node: NodeId,
+    pub sent_s: f64,
+    pub replied_s: f64,
+    pub watermark: Option<CheckpointNumber>,
+    pub stored_through: CheckpointNumber,
+    /// Counted from the start of the node's process.
+    pub received: ReceivedBytes,
+}
+
+/// Update bytes that a node received.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ReceivedBytes {
+    pub total: u64,
+    pub from_authorities: u64,
+    pub from_other_zones: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ResourceSample {
+    pub node: NodeId,
+    pub time_s: f64,
+    pub usage: ResourceUsage,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct ResourceUsage {
+    /// Zero while the node is stopped.
+    pub rss_mib: f64,
+    /// The highest `rss_mib` since the start of the process.
+    pub peak_rss_mib: f64,
+    /// Bytes sent to peers since the start of the proxy, if the run has one.
+    pub egress_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct CertifiedCheckpoint {
+    pub header: CheckpointHeader,
+    /// Distinct authorities with a valid signature on this header or on a descendant.
+    pub signer_count: usize,
+    /// Whether `cut_entries` and `updates` hash to the roots in `header`.
+    pub matches_roots: bool,
+    pub cut_entries: Vec<CutEntry>,
+    pub updates: Vec<SavedUpdate>,
+    pub update_byte_count: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SavedUpdate {
+    pub id: UpdateId,
+    pub digest: UpdateDigest,
+    pub operation: Operation,
+    /// Whether the payer is reserved for `flood_updates` and has signed the update. Any other
+    /// update is valid only if it equals a valid submission.
+    pub is_valid_flood: bool,
+}
+
+/// A proof that an honest node holds.
+#[derive(Clone, Debug, Serialize)]
+pub struct SavedEvidence {
+    pub holder: NodeId,
+    pub offender: NodeId,
+    pub kind: String,
+    pub first_seen_s: f64,
+    /// The file on the holder's host.
+    pub path: PathBuf,
+    /// Why the proof fails to verify against genesis alone, if it does.
+    pub verification_error: Option<String>,
+}
+
+/// The exit of a node that no fault caused.
+#[derive(Clone, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Crash {
+    pub node: NodeId,
+    pub detail: String,
+}

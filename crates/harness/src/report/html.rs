@@ -1,0 +1,91 @@
+//! The report as one HTML page with inline SVG charts and no scripts or external resources.
+
+use std::fmt::Write;
+
+use html_escape::encode_text;
+use plotters::coord::types::RangedCoordf64;
+use plotters::prelude::*;
+
+use super::Summary;
+use super::charts::Chart;
+use crate::scenario::FaultEvent;
+
+const CHART_SIZE: (u32, u32) = (1100, 280);
+
+/// Beyond these counts, labels would cover the plot.
+const MAX_LEGEND_ENTRIES: usize = 8;
+const MAX_FAULT_LABELS: usize = 24;
+
+type Plot<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
+
+pub fn render_html(summary: &Summary, charts: &[Chart], duration_s: f64) -> anyhow::Result<String> {
+    let faults = &summary.report.faults;
+    let name = encode_text(&summary.report.name);
+    let mut page = format!(
+        "<!DOCTYPE html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>{name}</title>\n\
+         <style>body {{ font-family: sans-serif; max-width: 1100px; margin: 2em auto }} \
+         h2 {{ font-size: 1.1em }} pre {{ white-space: pre-wrap }} td {{ padding-right: 1em }}</style>\n\
+         <h1>{name}</h1>\n<pre>{}</pre>\n",
+        encode_text(&summary.to_string())
+    );
+    for chart in charts {
+        writeln!(page, "<h2>{}</h2>\n{}", chart.title, render_chart(chart, faults, duration_s)?)?;
+    }
+    writeln!(page, "<h2>Faults (the vertical lines)</h2>\n<table>")?;
+    for FaultEvent { at_s, action, nodes, .. } in faults {
+        let nodes: Vec<_> = nodes.iter().map(ToString::to_string).collect();
+        writeln!(page, "<tr><td>{at_s:.1}&nbsp;s<td>{action}<td>{}", nodes.join(", "))?;
+    }
+    Ok(page + "</table></html>\n")
+}
+
+fn render_chart(chart: &Chart, faults: &[FaultEvent], duration_s: f64) -> anyhow::Result<String> {
+    let values = chart.series.iter().flat_map(|(_, points)| points).map(|&(_, value)| value);
+    let max_value = values.filter(|&value| value > 0.0).reduce(f64::max).unwrap_or(1.0) * 1.15;
+    let mut svg = String::new();
+    {
+        let area = SVGBackend::with_string(&mut svg, CHART_SIZE).into_drawing_area();
+        let mut plot = ChartBuilder::on(&area)
+            .margin(12)
+            .x_label_area_size(36)
+            .y_label_area_size(56)
+            .build_cartesian_2d(0.0..duration_s, 0.0..max_value)?;
+        plot.configure_mesh().max_light_lines(0).y_labels(6).x_desc("seconds").draw()?;
+        draw_faults(&mut plot, faults, max_value)?;
+        draw_series(&mut plot, chart)?;
+        area.present()?;
+    }
+    Ok(svg)
+}
+
+fn draw_faults(plot: &mut Plot, faults: &[FaultEvent], max_value: f64) -> anyhow::Result<()> {
+    plot.draw_series(faults.iter().map(|fault| {
+        PathElement::new([(fault.at_s, 0.0), (fault.at_s, max_value)], RED.mix(0.4))
+    }))?;
+    if faults.len() <= MAX_FAULT_LABELS {
+        let heights = [1.0, 0.94, 0.88].into_iter().cycle();
+        plot.draw_series(faults.iter().zip(heights).map(|(fault, height)| {
+            Text::new(
+                fault.action.to_string(),
+                (fault.at_s, max_value * height),
+                ("sans-serif", 14),
+            )
+        }))?;
+    }
+    Ok(())
+}
+
+fn draw_series<'a, 'b: 'a>(plot: &mut Plot<'a, 'b>, chart: &Chart) -> anyhow::Result<()> {
+    for (index, (name, points)) in chart.series.iter().enumerate() {
+        let color = Palette99::pick(index).to_rgba();
+        let segments =
+            points.chunk_by(|earlier, later| later.0 - earlier.0 < 1.5 * chart.interval_s);
+        plot.draw_series(segments.map(|segment| PathElement::new(segment, color)))?
+            .label(name)
+            .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], color));
+    }
+    if (1..=MAX_LEGEND_ENTRIES).contains(&chart.series.len()) {
+        plot.configure_series_labels().background_style(WHITE.mix(0.8)).draw()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! The result of a run, as JSON, as an HTML page and as a summary for the terminal.
+
+mod charts;
+mod html;
+mod summary;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use strum::VariantArray;
+
+pub use self::charts::create_charts;
+pub use self::html::render_html;
+pub use self::summary::Summary;
+use crate::checker::{Checker, Violation};
+use crate::metrics::{Metrics, Scope, list_rss_peaks};
+use crate::record::SavedEvidence;
+use crate::scenario::{Behavior, Expectation, FaultEvent, Metric};
+
+/// The number of intervals in [`Report::memory`].
+const MEMORY_INTERVAL_COUNT: usize = 30;
+
+/// The process's exit status.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Verdict {
+    Passed = 0,
+    PromiseViolated = 1,
+    SetUpFailed = 2,
+    ExpectationMissed = 3,
+}
+
+/// JSON has no infinity, so both an infinite value and one without samples are written as `null`.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub violations: Vec<Violation>,
+    pub checked_answers: usize,
+    pub metrics: BTreeMap<Metric, Option<f64>>,
+    pub expectations: Vec<ExpectationResult>,
+    pub seed: u64,
+    pub submitted_updates: usize,
+    pub checked_receipts: usize,
+    pub saved_updates: usize,
+    pub checkpoints: usize,
+    /// The actions of each behavior of the scenario, summed over its nodes. Zero fails the run.
+    pub attacks: BTreeMap<Behavior, u64>,
+    /// The first proof against each offender.
+    pub evidence: Vec<SavedEvidence>,
+    pub faults: Vec<FaultEvent>,
+    pub memory: Vec<MemoryInterval>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ExpectationResult {
+    pub metric: Metric,
+    pub value: Option<f64>,
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+    pub passed: bool,
+}
+
+/// The peak resident memory of the largest honest node of each role, from `from_s` to the start
+/// of the next interval.
+#[derive(Debug, Default, Serialize)]
+pub struct MemoryInterval {
+    pub from_s: f64,
+    pub authority_rss_max_mib: f64,
+    pub mirror_rss_max_mib: f64,
+}
+
+impl Report {
+    pub fn new(checker: &Checker, metrics: &Metrics) -> Self {
+        let Checker { scenario, record, .. } = checker;
+        let whole_run = Scope::for_whole_run(scenario);
+        let evaluate_expectation = |expectation: &Expectation| {
+            let Expectation { metric, min, max, .. } = *expectation;
+            let value =
+                metrics.compute_metric(metric, &Scope::for_expectation(scenario, expectation));
+            ExpectationResult { metric, value, min, max, passed: expectation.is_met_by(value) }
+        };
+        let mut evidence = record.evidence.clone();
+        evidence.sort_by_key(|evidence| evidence.offender);
+        evidence.dedup_by_key(|evidence| evidence.offender);
+        Self {
+            name: scenario.name.clone(),
+            violations: checker.find_violations(),
+            checked_answers: checker.count_checked_answers(),
+            metrics: (Metric::VARIANTS.iter())
+                .map(|&metric| (metric, metrics.compute_metric(metric, &whole_run)))
+                .collect(),
+            expectations: scenario.expectations.iter().map(evaluate_expectation).collect(),
+            seed: scenario.seed,
+            submitted_updates: record.submissions.len(),
+            checked_receipts: record
+                .submissions
+                .iter()
+                .flat_map(|submission| submission.receipt)
+                .count(),
+            saved_updates: checker.replay.saved_updates.len(),
+            checkpoints: record.history.len(),
+            attacks: count_attack_actions(checker),
+            evidence,
+            faults: record.faults.clone(),
+            memory: list_memory_intervals(checker),
+        }
+    }
+
+    pub fn get_verdict(&self) -> Verdict {
+        let has_missing_attack = self.attacks.values().any(|&action_count| action_count == 0);
+        if !self.violations.is_empty() {
+            Verdict::PromiseViolated
+        } else if has_missing_attack || self.expectations.iter().any(|result| !result.passed) {
+            Verdict::ExpectationMissed
+        } else {
+            Verdict::Passed
+        }
+    }
+}
+
+fn count_attack_actions(checker: &Checker) -> BTreeMap<Behavior, u64> {
+    let count_actions = |behavior| {
+        let counts = checker.record.action_counts.values();
+        counts.filter_map(|counts| counts.by_behavior.get(&behavior)).sum()
+    };
+    (checker.scenario.byzantine_nodes.iter())
+        .flat_map(|&node| checker.scenario.list_behavior_windows(node))
+        .map(|window| (window.behavior, count_actions(window.behavior)))
+        .collect()
+}
+
+fn list_memory_intervals(checker: &Checker) -> Vec<MemoryInterval> {
+    let duration_s = checker.scenario.duration_s;
+    let interval_s = (duration_s / MEMORY_INTERVAL_COUNT as f64).ceil();
+    let mut intervals: Vec<_> = (0..(duration_s / interval_s).ceil() as usize)
+        .map(|index| MemoryInterval { from_s: index as f64 * interval_s, ..Default::default() })
+        .collect();
+    for (sample, rss_mib) in list_rss_peaks(checker.record) {
+        if checker.scenario.is_honest(sample.node)
+            && let Some(interval) = intervals.get_mut((sample.time_s / interval_s) as usize)
+        {
+            let peak_mib = if sample.node.is_authority() {
+                &mut interval.authority_rss_max_mib
+            } else {
+                &mut interval.mirror_rss_max_mib
+            };
+            *peak_mib = peak_mib.max(rss_mib);
+        }
+    }
+    intervals
+}

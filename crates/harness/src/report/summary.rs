@@ -1,0 +1,89 @@
+//! The report as plain text.
+
+use std::fmt::{self, Display, Formatter};
+use std::path::Path;
+
+use super::{Report, Verdict};
+use crate::scenario::Metric;
+
+pub struct Summary<'a> {
+    pub report: &'a Report,
+    /// The `quorumsync` binary and the genesis file, for the command that verifies evidence.
+    pub product_binary: &'a Path,
+    pub genesis_path: &'a Path,
+}
+
+impl Display for Summary<'_> {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let report = self.report;
+        writeln!(output, "Scenario {:?}, seed {}\n", report.name, report.seed)?;
+        self.write_metrics(output)?;
+        self.write_expectations(output)?;
+        self.write_totals(output)?;
+        self.write_evidence(output)?;
+        for violation in &report.violations {
+            writeln!(output, "VIOLATION of {}: {}", violation.promise, violation.detail)?;
+        }
+        output.write_str(match report.get_verdict() {
+            Verdict::Passed => "\nPASSED: promises P1 to P7 and all expectations hold",
+            Verdict::ExpectationMissed => {
+                "\nFAILED: the promises hold, but an expectation is missed"
+            }
+            Verdict::PromiseViolated => "\nFAILED: a promise is violated",
+            Verdict::SetUpFailed => "\nFAILED: the set-up failed",
+        })
+    }
+}
+
+impl Summary<'_> {
+    fn write_metrics(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(output, "Metrics of the whole run, outages included")?;
+        for (metric, &value) in self.report.metrics.iter().filter(|(_, value)| value.is_some()) {
+            writeln!(output, "  {metric:<28} {}", format_value(value))?;
+        }
+        writeln!(output)
+    }
+
+    fn write_expectations(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let format_result = |passed| if passed { "ok    " } else { "MISSED" };
+        writeln!(output, "Expectations")?;
+        for result in &self.report.expectations {
+            let (label, value) = (format_result(result.passed), format_value(result.value));
+            write!(output, "  {label} {} = {value}", result.metric)?;
+            result.min.iter().try_for_each(|min| write!(output, ", min {min}"))?;
+            result.max.iter().try_for_each(|max| write!(output, ", max {max}"))?;
+            writeln!(output)?;
+        }
+        for (behavior, &count) in &self.report.attacks {
+            writeln!(output, "  {} {behavior} actions = {count}, min 1", format_result(count > 0))?;
+        }
+        writeln!(output)
+    }
+
+    fn write_totals(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let Report { checked_answers, checked_receipts, saved_updates, checkpoints, .. } =
+            self.report;
+        match self.report.metrics[&Metric::TimeToCurrentMaxS] {
+            Some(time_s) if time_s.is_finite() => {
+                writeln!(output, "Time to current:  {time_s:.2} s (slowest mirror)")?;
+            }
+            _ => writeln!(output, "Time to current:  not every mirror was current for 10 s")?,
+        }
+        writeln!(output, "Answers checked:  {checked_answers}, and {checked_receipts} receipts")?;
+        writeln!(output, "Updates saved:    {saved_updates} in {checkpoints} checkpoints")
+    }
+
+    fn write_evidence(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let (binary, genesis) = (self.product_binary.display(), self.genesis_path.display());
+        for evidence in &self.report.evidence {
+            let path = evidence.path.display();
+            writeln!(output, "Evidence against {} ({}): {path}", evidence.offender, evidence.kind)?;
+            writeln!(output, "  Verify it: {binary} evidence verify --genesis {genesis} {path}")?;
+        }
+        Ok(())
+    }
+}
+
+fn format_value(value: Option<f64>) -> String {
+    value.map_or("no samples".to_owned(), |value| ((value * 1e4).round() / 1e4).to_string())
+}

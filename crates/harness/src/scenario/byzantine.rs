@@ -1,0 +1,88 @@
+//! The `[[byzantine]]` table.
+
+use serde::{Deserialize, Serialize};
+
+use super::Selection;
+
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, strum::Display,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Behavior {
+    /// Keeps connections open and sends nothing.
+    Silent,
+    /// Answers data requests just fast enough to avoid a timeout.
+    Drip,
+    /// Accepts clients' updates and drops them.
+    SwallowUpdates,
+    /// As leader proposes nothing or too late, and never votes for others.
+    WithholdProposals,
+    /// Sends its commitments, bodies and signatures to only some honest peers.
+    SelectiveSend,
+    /// Serves altered data and signs it.
+    WrongBytes,
+    /// Serves incomplete data and signs it.
+    OmitUpdates,
+    /// Serves altered data under a signature that does not cover it.
+    UnsignedGarbage,
+    /// Advertises checkpoints far above or below the real one.
+    FalseHeight,
+    /// Tells clients that an update is saved when it is not.
+    FalseReceipt,
+    /// Serves malformed, looping or misleading sketches.
+    BadSketch,
+    /// Answers with earlier valid messages.
+    ReplayOld,
+    /// Commits to updates that are already saved or already in other streams.
+    ReplayCommitments,
+    /// Fills its stream with new, valid transfers among its own accounts.
+    FloodUpdates,
+    /// Requests data, sketches and freshness replies without pause.
+    FloodRequests,
+    /// Signs different commitments, proposals or checkpoints at one position.
+    Equivocate,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ByzantineEntry {
+    pub behavior: Behavior,
+    pub authorities: Option<Selection>,
+    pub mirrors: Option<Selection>,
+    #[serde(default)]
+    pub from_s: f64,
+    pub until_s: Option<f64>,
+    pub share: Option<f64>,
+    pub rate_multiple: Option<f64>,
+}
+
+impl ByzantineEntry {
+    pub(super) fn to_window(&self, duration_s: f64) -> BehaviorWindow {
+        BehaviorWindow {
+            behavior: self.behavior,
+            from_s: self.from_s,
+            until_s: self.until_s.unwrap_or(duration_s),
+            share: self.share.unwrap_or(1.0),
+            rate_multiple: self.rate_multiple.unwrap_or(1.0),
+        }
+    }
+}
+
+/// One behavior of one node during `from_s..until_s`, in seconds from the start of the load.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct BehaviorWindow {
+    pub behavior: Behavior,
+    pub from_s: f64,
+    pub until_s: f64,
+    /// The share of the node's messages that the behavior applies to.
+    pub share: f64,
+    /// The rate of floods and replays, as a multiple of the fair rate.
+    pub rate_multiple: f64,
+}
+
+impl BehaviorWindow {
+    pub fn contains(&self, time_s: f64) -> bool {
+        (self.from_s..self.until_s).contains(&time_s)
+    }
+}

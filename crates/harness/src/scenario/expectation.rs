@@ -1,0 +1,62 @@
+//! The `[[expect]]` table.
+
+use serde::{Deserialize, Serialize};
+
+use super::Selection;
+
+/// `docs/scenarios.md` defines each metric.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Deserialize,
+    Eq,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Metric {
+    TimeToCurrentMaxS,
+    CatchUpFloorRatio,
+    CurrentShare,
+    WorstCurrentShare,
+    SavedShare,
+    VisibleP99Ms,
+    VisibleMaxMs,
+    CurrentReadP99Ms,
+    CheckpointGapMaxMs,
+    AuthorityByteShare,
+    CrossZoneByteShare,
+    AuthorityEgressMaxMbitS,
+    ProvenPeerCount,
+    MirrorRssMaxMib,
+    AuthorityRssMaxMib,
+    HostRestartCount,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expectation {
+    pub metric: Metric,
+    pub authorities: Option<Selection>,
+    pub mirrors: Option<Selection>,
+    #[serde(default)]
+    pub from_s: f64,
+    pub until_s: Option<f64>,
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}
+
+impl Expectation {
+    /// A `value` of `None` means that the metric has no samples, which fails.
+    pub fn is_met_by(&self, value: Option<f64>) -> bool {
+        value.is_some_and(|value| {
+            self.min.is_none_or(|min| value >= min) && self.max.is_none_or(|max| value <= max)
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! The scenario file: a cluster, its traffic, its faults and the figures expected of it.
+//!
+//! [`Scenario::parse`] is the only constructor, and it validates the whole file, so the rest of
+//! the harness relies on indexes being in range and on the fault schedule being executable.
+
+mod byzantine;
+mod expectation;
+mod fault;
+mod random_faults;
+mod selection;
+mod state;
+mod traffic;
+mod validate;
+
+use std::collections::BTreeSet;
+
+use quorumsync_types::NodeId;
+use serde::Deserialize;
+
+pub use byzantine::{Behavior, BehaviorWindow, ByzantineEntry};
+pub use expectation::{Expectation, Metric};
+pub use fault::{Action, Corruption, CorruptionMode, Fault, FaultEvent};
+pub use random_faults::{RandomFaultKind, RandomFaults};
+pub use selection::{Cluster, Selection, is_authority, is_mirror};
+pub use state::{ClusterState, Partitions, ProcessState};
+pub use traffic::{Load, Queries, QueryMix};
+
+/// Why a scenario file was refused. The file is at fault in every case.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("{field}: {reason}")]
+    Invalid { field: String, reason: String },
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    #[serde(default)]
+    pub seed: u64,
+    pub duration_s: f64,
+    /// How long after the load a mirror that reaches a quorum may stay behind without progress.
+    #[serde(default = "get_default_recovery_timeout_s")]
+    pub recovery_timeout_s: f64,
+    pub cluster: Cluster,
+    #[serde(default, rename = "zone")]
+    pub zones: Vec<Zone>,
+    #[serde(default)]
+    pub network: Network,
+    #[serde(default)]
+    pub load: Load,
+    #[serde(default)]
+    pub queries: Queries,
+    #[serde(default, rename = "fault")]
+    faults: Vec<Fault>,
+    random_faults: Option<RandomFaults>,
+    #[serde(default)]
+    byzantine: Vec<ByzantineEntry>,
+    #[serde(default, rename = "expect")]
+    pub expectations: Vec<Expectation>,
+    /// The listed and the random faults in time order; simultaneous ones are in file order.
+    #[serde(skip)]
+    pub schedule: Vec<FaultEvent>,
+    /// Nodes with a Byzantine behavior at any time. They never count as honest.
+    #[serde(skip)]
+    pub byzantine_nodes: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Zone {
+    pub name: String,
+    pub authorities: Option<Selection>,
+    pub mirrors: Option<Selection>,
+    /// Indexes into `--hosts` of the machines that run this zone. Ignored on one machine.
+    pub hosts: Option<Selection>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    pub node_mbit_s: Option<f64>,
+    pub zone_rtt_ms: f64,
+    pub zone_mbit_s: Option<f64>,
+}
+
+pub const BYTES_PER_MBIT: f64 = 125_000.0;
+
+fn get_default_recovery_timeout_s() -> f64 {
+    60.0
+}
+
+impl Scenario {
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        let mut scenario: Self = toml::from_str(text)?;
+        validate::validate_fields(&scenario)?;
+        scenario.byzantine_nodes = (scenario.byzantine.iter())
+            .flat_map(|entry| scenario.cluster.select_nodes(&entry.authorities, &entry.mirrors))
+            .collect();
+        scenario.schedule = scenario.build_schedule();
+        validate::validate_schedule(&scenario.schedule)?;
+        Ok(scenario)
+    }
+
+    fn build_schedule(&self) -> Vec<FaultEvent> {
+        let listed = self.faults.iter().flat_map(|fault| fault.list_events(&self.cluster));
+        let random = self.random_faults.iter().flat_map(|faults| faults.draw_events(self));
+        let mut schedule: Vec<_> = listed.chain(random).collect();
+        schedule.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+        schedule
+    }
+
+    pub fn is_honest(&self, node: NodeId) -> bool {
+        !self.byzantine_nodes.contains(&node)
+    }
+
+    pub fn list_honest_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.cluster.list_nodes().filter(|&node| self.is_honest(node))
+    }
+
+    /// The Byzantine behaviors of `node`, in file order.
+    pub fn list_behavior_windows(&self, node: NodeId) -> Vec<BehaviorWindow> {
+        (self.byzantine.iter())
+            .filter(|entry| selection::is_selected(node, &entry.authorities, &entry.mirrors))
+            .map(|entry| entry.to_window(self.duration_s))
+            .collect()
+    }
+
+    /// The index into `zones` of the zone of `node`. Nodes that no zone lists share the default
+    /// zone, whose index is `zones.len()`.
+    pub fn get_zone_index(&self, node: NodeId) -> usize {
+        (self.zones.iter())
+            .position(|zone| selection::is_selected(node, &zone.authorities, &zone.mirrors))
+            .unwrap_or(self.zones.len())
+    }
+
+    pub fn get_zone_name(&self, node: NodeId) -> &str {
+        self.zones.get(self.get_zone_index(node)).map_or("default", |zone| &zone.name)
+    }
+
+    /// Digests per second that each authority may commit to.
+    pub fn get_stream_rate(&self) -> u32 {
+        // Genesis needs a positive rate also when the load is zero.
+        const MIN_DEFAULT_RATE: u32 = 10;
+        let default_rate = 2.0 * self.load.get_peak_rate() / f64::from(self.cluster.authorities);
+        (self.cluster.stream_rate).unwrap_or((default_rate.ceil() as u32).max(MIN_DEFAULT_RATE))
+    }
+
+    /// Whether the schedule ever applies `action` to `node`.
+    pub fn has_fault(&self, node: NodeId, action: Action) -> bool {
+        self.schedule.iter().any(|event| event.action == action && event.affects(node))
+    }
+}

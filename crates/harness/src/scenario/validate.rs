@@ -1,0 +1,242 @@
+//! Checks of a scenario that its types cannot express. Each error names the field and the value.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use super::{
+    Action, ByzantineEntry, ClusterState, Expectation, Fault, FaultEvent, Load, ProcessState,
+    RandomFaults, Scenario, ScenarioError, Selection,
+};
+
+type Validation = Result<(), ScenarioError>;
+
+const MAX_DURATION_S: f64 = 7.0 * 86_400.0;
+const MAX_RATE: f64 = 10_000_000.0;
+
+/// A table of the file, which prefixes the field names in errors.
+struct Table<'a> {
+    prefix: String,
+    scenario: &'a Scenario,
+}
+
+pub(super) fn validate_fields(scenario: &Scenario) -> Validation {
+    let open_table = |prefix: &str| Table { prefix: prefix.to_owned(), scenario };
+    open_table("").validate_root()?;
+    open_table("load.").validate_load(&scenario.load)?;
+    for index in 0..scenario.zones.len() {
+        open_table(&format!("zone[{index}].")).validate_zone(index)?;
+    }
+    for (index, fault) in scenario.faults.iter().enumerate() {
+        open_table(&format!("fault[{index}].")).validate_fault(fault)?;
+    }
+    if let Some(random_faults) = &scenario.random_faults {
+        open_table("random_faults.").validate_random_faults(random_faults)?;
+    }
+    for (index, entry) in scenario.byzantine.iter().enumerate() {
+        open_table(&format!("byzantine[{index}].")).validate_byzantine(entry)?;
+    }
+    for (index, expectation) in scenario.expectations.iter().enumerate() {
+        open_table(&format!("expect[{index}].")).validate_expectation(expectation)?;
+    }
+    Ok(())
+}
+
+/// Checks that each disk action finds its node in the state that it needs.
+pub(super) fn validate_schedule(schedule: &[FaultEvent]) -> Validation {
+    let mut state = ClusterState::default();
+    let mut backed_up_nodes = BTreeSet::new();
+    for event in schedule {
+        for &node in &event.nodes {
+            let is_stopped = state.get_process_state(node) == ProcessState::Stopped;
+            let problem = match event.action {
+                Action::BackupDisk => {
+                    backed_up_nodes.insert(node);
+                    continue;
+                }
+                Action::WipeDisk | Action::RestoreDisk if !is_stopped => "is not stopped",
+                Action::RestoreDisk if !backed_up_nodes.contains(&node) => {
+                    "has no earlier backup_disk"
+                }
+                _ => continue,
+            };
+            return Err(ScenarioError::Invalid {
+                field: format!("fault {} with at_s = {}", event.action, event.at_s),
+                reason: format!("{node} {problem}"),
+            });
+        }
+        state.apply_event(event);
+    }
+    Ok(())
+}
+
+impl Table<'_> {
+    fn validate_root(&self) -> Validation {
+        let Scenario { cluster, network, queries, .. } = self.scenario;
+        self.require_duration("duration_s", self.scenario.duration_s)?;
+        self.require_duration("recovery_timeout_s", self.scenario.recovery_timeout_s)?;
+        self.require_range(
+            "cluster.authorities",
+            f64::from(cluster.authorities),
+            1.0,
+            quorumsync_types::MAX_AUTHORITIES as f64,
+        )?;
+        self.require_range("cluster.mirrors", f64::from(cluster.mirrors), 0.0, 10_000.0)?;
+        self.require_range(
+            "cluster.stream_rate",
+            cluster.stream_rate.map(f64::from),
+            1.0,
+            MAX_RATE,
+        )?;
+        self.require_range("network.node_mbit_s", network.node_mbit_s, 0.001, MAX_RATE)?;
+        self.require_range("network.zone_mbit_s", network.zone_mbit_s, 0.001, MAX_RATE)?;
+        self.require_range("network.zone_rtt_ms", network.zone_rtt_ms, 0.0, 600_000.0)?;
+        self.require_range("queries.rate_per_mirror", queries.rate_per_mirror, 0.0, MAX_RATE)?;
+        self.require_weights("queries.mix", &queries.mix.to_weights())
+    }
+
+    fn validate_load(&self, load: &Load) -> Validation {
+        for &(from_s, rate) in &load.rate {
+            self.require_range("rate", from_s, 0.0, MAX_DURATION_S)?;
+            self.require_range("rate", rate, 0.0, MAX_RATE)?;
+        }
+        let is_ascending = load.rate.is_sorted_by(|left, right| left.0 < right.0);
+        self.require("rate", is_ascending, format!("from_s does not ascend in {:?}", load.rate))?;
+        self.require_range("accounts", load.accounts as f64, 2.0, 1e9)?;
+        self.require_range("zipf", load.zipf, 0.0, 100.0)?;
+        self.require_range("authority_zipf", load.authority_zipf, 0.0, 100.0)?;
+        self.require_duration("hot_set_shift_s", load.hot_set_shift_s)?;
+        for &(size, _) in &load.sizes {
+            self.require_range("sizes", size as f64, 256.0, 4096.0)?;
+        }
+        let size_shares: Vec<_> = load.sizes.iter().map(|&(_, share)| share).collect();
+        self.require_weights("sizes", &size_shares)?;
+        [
+            ("hot_account_share", load.hot_account_share),
+            ("duplicate_share", load.duplicate_share),
+            ("conflict_share", load.conflict_share),
+            ("overdraft_share", load.overdraft_share),
+            ("invalid_share", load.invalid_share),
+        ]
+        .into_iter()
+        .try_for_each(|(field, share)| self.require_range(field, share, 0.0, 1.0))
+    }
+
+    fn validate_zone(&self, index: usize) -> Validation {
+        let Scenario { zones, cluster, .. } = self.scenario;
+        let zone = &zones[index];
+        let is_unique = zones[..index].iter().all(|other| other.name != zone.name);
+        self.require("name", is_unique, format!("{:?} names two zones", zone.name))?;
+        self.require_known_nodes(&zone.authorities, &zone.mirrors)?;
+        for node in cluster.select_nodes(&zone.authorities, &zone.mirrors) {
+            let reason =
+                format!("{node} is already in zone {:?}", self.scenario.get_zone_name(node));
+            let field = if super::is_mirror(&node) { "mirrors" } else { "authorities" };
+            self.require(field, self.scenario.get_zone_index(node) == index, reason)?;
+        }
+        Ok(())
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> Validation {
+        self.require_range("at_s", fault.at_s, 0.0, self.scenario.duration_s)?;
+        self.require_range("spread_s", fault.spread_s, 0.0, self.scenario.duration_s - fault.at_s)?;
+        self.require_known_nodes(&fault.authorities, &fault.mirrors)?;
+        if fault.action != Action::Heal {
+            self.require_selection(&fault.authorities, &fault.mirrors)?;
+        }
+        if fault.action != Action::CorruptDisk {
+            let reason = format!("applies to corrupt_disk only, not to {}", fault.action);
+            self.require("mode", fault.mode.is_none(), &reason)?;
+            self.require("count", fault.count.is_none(), &reason)?;
+        }
+        self.require_range("count", fault.count.map(f64::from), 1.0, 1e6)
+    }
+
+    fn validate_random_faults(&self, faults: &RandomFaults) -> Validation {
+        self.require_window(faults.from_s, faults.until_s)?;
+        self.require_duration("mean_gap_s", faults.mean_gap_s)?;
+        self.require_duration("max_outage_s", faults.max_outage_s)?;
+        self.require_known_nodes(&faults.authorities, &faults.mirrors)?;
+        self.require("actions", !faults.actions.is_empty(), "the list is empty")
+    }
+
+    fn validate_byzantine(&self, entry: &ByzantineEntry) -> Validation {
+        self.require_selection(&entry.authorities, &entry.mirrors)?;
+        self.require_known_nodes(&entry.authorities, &entry.mirrors)?;
+        self.require_window(entry.from_s, entry.until_s)?;
+        self.require_range("share", entry.share, 0.0, 1.0)?;
+        self.require_range("rate_multiple", entry.rate_multiple, 0.0, 10_000.0)
+    }
+
+    fn validate_expectation(&self, expectation: &Expectation) -> Validation {
+        self.require_known_nodes(&expectation.authorities, &expectation.mirrors)?;
+        self.require_window(expectation.from_s, expectation.until_s)?;
+        let has_bound = expectation.min.is_some() || expectation.max.is_some();
+        self.require("max", has_bound, "an expectation needs min, max or both")?;
+        let min = expectation.min.unwrap_or(f64::NEG_INFINITY);
+        self.require_range("max", expectation.max, min, f64::INFINITY)
+    }
+
+    fn require(&self, field: &str, condition: bool, reason: impl Display) -> Validation {
+        if condition {
+            return Ok(());
+        }
+        let field = format!("{}{field}", self.prefix);
+        Err(ScenarioError::Invalid { field, reason: reason.to_string() })
+    }
+
+    /// An absent `value` is valid.
+    fn require_range(
+        &self,
+        field: &str,
+        value: impl Into<Option<f64>>,
+        min: f64,
+        max: f64,
+    ) -> Validation {
+        value.into().map_or(Ok(()), |value| {
+            let reason = format!("{value} is outside the range {min} to {max}");
+            self.require(field, (min..=max).contains(&value), reason)
+        })
+    }
+
+    fn require_duration(&self, field: &str, seconds: impl Into<Option<f64>>) -> Validation {
+        self.require_range(field, seconds, 0.1, MAX_DURATION_S)
+    }
+
+    fn require_weights(&self, field: &str, weights: &[f64]) -> Validation {
+        weights.iter().try_for_each(|&weight| self.require_range(field, weight, 0.0, 1e6))?;
+        self.require(field, weights.iter().any(|&weight| weight > 0.0), "no share is above 0")
+    }
+
+    fn require_window(&self, from_s: f64, until_s: Option<f64>) -> Validation {
+        self.require_range("from_s", from_s, 0.0, self.scenario.duration_s)?;
+        self.require_range("until_s", until_s, from_s, MAX_DURATION_S)
+    }
+
+    fn require_selection(
+        &self,
+        authorities: &Option<Selection>,
+        mirrors: &Option<Selection>,
+    ) -> Validation {
+        let has_selection = authorities.is_some() || mirrors.is_some();
+        self.require("mirrors", has_selection, "select authorities, mirrors or both")
+    }
+
+    fn require_known_nodes(
+        &self,
+        authorities: &Option<Selection>,
+        mirrors: &Option<Selection>,
+    ) -> Validation {
+        let cluster = &self.scenario.cluster;
+        let selections = [
+            ("authorities", authorities, u32::from(cluster.authorities)),
+            ("mirrors", mirrors, cluster.mirrors),
+        ];
+        for (field, selection, count) in selections {
+            if let Some(index) = selection.as_ref().and_then(Selection::get_max_index) {
+                let reason = format!("index {index} is out of range for cluster.{field} = {count}");
+                self.require(field, index < count, reason)?;
+            }
+        }
+        Ok(())
+    }
+}
