@@ -61,14 +61,20 @@ impl DataDirectory {
     pub fn open(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId) -> Result<Self> {
         let mut directory = Self::lock(file_system, ledger_id, Origin::Recovered)?;
         directory.sync_directory("")?;
-        let identity = StateFile::new(&directory, IDENTITY_FILE);
-        match identity.load()? {
-            Stored::Present(origin) => directory.origin = origin,
-            Stored::Missing | Stored::Damaged => {
-                ignore_disk_full(identity.store(&directory.origin))?
-            }
+        if let Stored::Present(origin) = StateFile::new(&directory, IDENTITY_FILE).load()? {
+            directory.origin = origin;
         }
         Ok(directory)
+    }
+
+    /// Writes the identity file if it is lost. Call it only after other files have shown that they
+    /// belong to this ledger, or one start with the wrong genesis would lock out the right one.
+    pub(crate) fn restore_identity(&self) -> Result<()> {
+        let identity = StateFile::new(self, IDENTITY_FILE);
+        match identity.load()? {
+            Stored::Present(_) => Ok(()),
+            Stored::Missing | Stored::Damaged => ignore_disk_full(identity.store(&self.origin)),
+        }
     }
 
     fn lock(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId, origin: Origin) -> Result<Self> {

@@ -93,6 +93,7 @@ pub fn open_store(
         damage: DamageReports::default(),
         published: RwLock::new(Published { state: replay.state.clone(), index }),
     });
+    directory.restore_identity()?;
     let reader = StoreReader { shared };
     Ok((StoreWriter::recover(reader.clone(), snapshots, replay, options)?, reader))
 }

@@ -6,13 +6,18 @@ use std::sync::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use quorumsync_types::{CheckpointDigest, CheckpointHeader, CheckpointNumber};
 
 use super::{
     ExecutedCheckpoint,
     run::{OpenRun, RunMetadata, read_metadata, write_run_file},
 };
-use crate::{DataDirectory, StorageError, error::Result, store::cache::Cache};
+use crate::{
+    DataDirectory, StorageError,
+    error::{Result, skip_unavailable},
+    store::cache::Cache,
+};
 
 const DIRECTORY: &str = "index";
 const SUFFIX: &str = ".run";
@@ -88,24 +93,23 @@ impl Run {
 pub(crate) struct RunFiles {
     directory: DataDirectory,
     metadata: Cache<RunSpan, Arc<RunMetadata>>,
+    /// Files that extend beyond the snapshot, until the replay reaches them.
+    unreplayed: Mutex<Vec<RunSpan>>,
 }
 
 impl RunFiles {
     /// Returns runs that cover exactly the checkpoints through `snapshot`, with damaged ones in
-    /// place of missing files. Later runs are removed, because the replay writes them again.
+    /// place of missing files.
     pub(crate) fn open(
         directory: &DataDirectory,
         snapshot: &CheckpointHeader,
     ) -> Result<(Self, Vec<Arc<Run>>)> {
+        let names = directory.open_subdirectory(DIRECTORY)?;
+        let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
+        let (spans, unreplayed): (Vec<_>, _) = spans.partition(|span| span.last <= snapshot.number);
         let mut runs: Vec<Arc<Run>> = Vec::new();
-        for span in directory
-            .open_subdirectory(DIRECTORY)?
-            .iter()
-            .filter_map(|name| RunSpan::parse_name(name))
-        {
-            if span.last > snapshot.number
-                || runs.last().is_some_and(|previous| span.first <= previous.span.last)
-            {
+        for span in spans {
+            if runs.last().is_some_and(|previous| span.first <= previous.span.last) {
                 directory.remove_file(&span.format_path())?;
                 continue;
             }
@@ -113,12 +117,16 @@ impl RunFiles {
             runs.push(Run::new(span, false));
         }
         runs.extend(Run::find_gap(runs.last(), snapshot.number, snapshot.timestamp_ms));
-        Ok((
-            Self { directory: directory.clone(), metadata: Cache::new(METADATA_CACHE_BYTES) },
-            runs,
-        ))
+        let files = Self {
+            directory: directory.clone(),
+            metadata: Cache::new(METADATA_CACHE_BYTES),
+            unreplayed: Mutex::new(unreplayed),
+        };
+        Ok((files, runs))
     }
 
+    /// Makes the run of `checkpoints` durable. It reuses an intact file of an earlier process, so
+    /// that a restart reaches its former watermark without sorting, and on a full disk too.
     pub(crate) fn write_run(
         &self,
         checkpoints: &[Arc<ExecutedCheckpoint>],
@@ -131,7 +139,18 @@ impl RunFiles {
             min_timestamp_ms: first.timestamp_ms,
             max_timestamp_ms: last.timestamp_ms,
         };
-        write_run_file(&self.directory, span, checkpoints, last_digest)?;
+        let run = Run::new(span, false);
+        let mut is_on_disk = false;
+        for earlier in self.unreplayed.lock().extract_if(.., |other| other.first <= span.last) {
+            if earlier == span && skip_unavailable(self.verify_run(&run))?.is_some() {
+                is_on_disk = true;
+            } else {
+                self.directory.remove_file(&earlier.format_path())?;
+            }
+        }
+        if !is_on_disk {
+            write_run_file(&self.directory, span, checkpoints, last_digest)?;
+        }
         Ok(Run::new(span, false))
     }
 

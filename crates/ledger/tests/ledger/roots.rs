@@ -1,0 +1,56 @@
+use quorumsync_ledger::LedgerError;
+use quorumsync_types::{
+    AccountId, CheckpointHeader, CheckpointProof, Operation, PublicKey, compute_balances_root,
+};
+
+use crate::{Fixture, make_id};
+
+/// The counts lie around the boundaries of BLAKE3 leaves, of cached pages and of tree levels.
+#[test]
+fn the_cached_tree_matches_a_flat_hash_as_accounts_change_and_grow() {
+    for account_count in [1, 127, 2_047, 4_095, 6_143, 8_191, 10_300, 16_383, 22_600] {
+        let mut fixture = Fixture::new(account_count);
+        for step in 0..3 {
+            let newest = account_count + step;
+            let operation = Operation::OpenAccount { key: PublicKey([1; 32]) };
+            let updates = [
+                fixture.ledger.sign_update(make_id(100, 0, step), operation, b""),
+                fixture.sign_transfer(make_id(101, account_count / 2, step), newest, 7),
+            ];
+            let header = fixture.build_at(step + 1, &updates).manifest.header;
+
+            let state = fixture.builder.get_state();
+            for account in [0, account_count / 2, newest, newest + 1, u64::MAX].map(AccountId) {
+                let checkpoint = CheckpointProof {
+                    ancestors: Vec::new(),
+                    certificate: fixture.ledger.certify(header),
+                };
+                let proof = state.open_balances(&[account]).into_proof(checkpoint);
+                assert_eq!(proof.balances_root, compute_balances_root(state.get_balances()));
+                let proven = proof.verify(&fixture.ledger.committee, &[account]);
+                assert_eq!(
+                    proven,
+                    Ok((header, vec![state.get_balance(account)])),
+                    "{account_count} accounts"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_header_that_contradicts_execution_is_refused() {
+    let mut leader = Fixture::new(3);
+    let update = leader.sign_transfer(make_id(100, 1, 0), 2, 5);
+    let mut checkpoint = leader.build_at(1, &[update]);
+    let header = checkpoint.manifest.header;
+    for (field, wrong_header) in [
+        ("parent digest", CheckpointHeader { parent_digest: Default::default(), ..header }),
+        ("outcomes root", CheckpointHeader { outcomes_root: Default::default(), ..header }),
+        ("state root", CheckpointHeader { state_root: Default::default(), ..header }),
+    ] {
+        checkpoint.manifest.header = wrong_header;
+        let result = Fixture::new(3).builder.advance(&checkpoint.manifest, &checkpoint.chunks);
+        assert_eq!(result, Err(LedgerError::Mismatch { field, number: header.number }));
+    }
+}

@@ -1,0 +1,100 @@
+//! Flipped, truncated and deleted files of every kind.
+
+use quorumsync_storage::{Corruption, Damage, MemoryFileSystem};
+use quorumsync_types::CheckpointNumber;
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    CORRUPTIONS,
+    history::{History, Shape},
+    node::Node,
+};
+
+/// Repairs by scrubbing, and reads after a power loss so that no cache can hide damage.
+fn assert_repairs(mut node: Node<'_>, disk: &MemoryFileSystem) {
+    node.scrub_and_repair(1).unwrap();
+    node.sync_all().unwrap();
+    node.scrub_and_repair(4).unwrap();
+    node.assert_all_reads_correct();
+    disk.lose_power();
+    let node = Node::open(disk, node.history).unwrap();
+    assert_eq!(node.reader.get_stored_through(), node.history.get_last_number());
+    node.assert_all_reads_correct();
+}
+
+#[test]
+fn damage_to_any_file_gives_no_wrong_answer_and_the_scrub_repairs_it() {
+    let mut unavailable_count = 0;
+    for seed in 0..6 {
+        let (history, intact_disk) =
+            (History::generate(seed, Shape::SMALL), MemoryFileSystem::new(seed));
+        Node::open_synced(&intact_disk, &history);
+        for path in intact_disk.list_files() {
+            for corruption in CORRUPTIONS {
+                println!("seed {seed}, {corruption:?} of {path}");
+                let disk = intact_disk.create_backup();
+                let running_node = Node::open(&disk, &history).unwrap();
+                disk.corrupt_file(&path, corruption).unwrap();
+                let stopped_disk = disk.create_backup();
+                unavailable_count +=
+                    Node::open(&disk.create_backup(), &history).unwrap().count_unavailable_reads();
+                assert_repairs(running_node, &disk);
+                assert_repairs(Node::open(&stopped_disk, &history).unwrap(), &stopped_disk);
+            }
+        }
+    }
+    assert!(unavailable_count > 0);
+}
+
+#[test]
+fn repeated_damage_during_a_sync_gives_no_wrong_answer() {
+    for seed in 0..150 {
+        println!("seed {seed}");
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (history, disk) = (History::generate(seed, Shape::SMALL), MemoryFileSystem::new(seed));
+        let mut node = Node::open(&disk, &history).unwrap();
+        for window in &history.windows {
+            assert!(
+                node.sync_through(window.last_number()).err().is_none_or(|error| !error.is_fatal())
+            );
+            let file_count = random.random_range(0..4);
+            for path in disk.list_files().sample(&mut random, file_count) {
+                disk.corrupt_file(path, *CORRUPTIONS.choose(&mut random).unwrap()).unwrap();
+            }
+            if random.random() {
+                disk.lose_power();
+                node = Node::open(&disk, &history).unwrap();
+            }
+            node.scrub_and_repair(random.random_range(0..2)).unwrap();
+            node.count_unavailable_reads();
+        }
+        assert_repairs(node, &disk);
+    }
+}
+
+#[test]
+fn a_lost_manifest_segment_is_one_report_and_later_checkpoints_stay_available() {
+    let shape =
+        Shape { checkpoint_count: 2_600, max_update_count: 0, window_length: 250, ..Shape::SMALL };
+    let (history, disk) = (History::generate(1, shape), MemoryFileSystem::new(1));
+    Node::open_synced(&disk, &history);
+    disk.corrupt_file("manifests/000000000000.manifests", Corruption::Delete).unwrap();
+
+    let mut node = Node::open(&disk, &history).unwrap();
+    assert_eq!(node.reader.get_stored_through(), history.get_last_number());
+    while node.writer.run_maintenance().unwrap() {}
+    assert_eq!(node.reader.list_damage(), [Damage::Manifest(CheckpointNumber(1))]);
+    assert_eq!(
+        node.reader.read_window(CheckpointNumber(2_001)).unwrap(),
+        Some(history.windows[8].to_window())
+    );
+
+    node.scrub_and_repair(1).unwrap();
+    for window in &history.windows {
+        assert_eq!(
+            node.reader.read_window(window.first_number()).unwrap(),
+            Some(window.to_window())
+        );
+    }
+}

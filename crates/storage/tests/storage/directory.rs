@@ -1,0 +1,101 @@
+use std::sync::Arc;
+
+use quorumsync_storage::{
+    Corruption, DataDirectory, DiskFileSystem, Fault, MemoryFileSystem, Origin, StateFile,
+    StorageError, Stored,
+};
+use quorumsync_types::LedgerId;
+
+use crate::{
+    CORRUPTIONS,
+    history::{History, Shape},
+    node::Node,
+    open_directory,
+};
+
+const LEDGER_ID: LedgerId = LedgerId([1; 32]);
+
+#[test]
+fn a_directory_is_locked_and_initialized_once() {
+    let root = tempfile::tempdir().unwrap();
+    let file_system = Arc::new(DiskFileSystem::new(root.path().join("nested/data")).unwrap());
+    let directory = DataDirectory::create(file_system.clone(), LEDGER_ID).unwrap();
+    assert!(matches!(
+        DataDirectory::open(file_system.clone(), LEDGER_ID),
+        Err(StorageError::Locked { .. })
+    ));
+    drop(directory);
+    assert!(matches!(
+        DataDirectory::create(file_system.clone(), LEDGER_ID),
+        Err(StorageError::AlreadyInitialized { .. })
+    ));
+    assert_eq!(
+        DataDirectory::open(file_system, LEDGER_ID).unwrap().get_origin(),
+        Origin::Initialized
+    );
+}
+
+#[test]
+fn an_empty_directory_stays_recovered_across_starts() {
+    let disk = MemoryFileSystem::new(0);
+    for _ in 0..2 {
+        assert_eq!(open_directory(&disk, LEDGER_ID).unwrap().get_origin(), Origin::Recovered);
+    }
+}
+
+#[test]
+fn another_ledgers_directory_is_refused_with_both_ids_and_left_usable() {
+    let [own, other] = [1, 2].map(|seed| History::generate(seed, Shape::SMALL));
+    for is_identity_deleted in [false, true] {
+        let disk = MemoryFileSystem::new(0);
+        Node::open_synced(&disk, &own);
+        if is_identity_deleted {
+            disk.corrupt_file("identity", Corruption::Delete).unwrap();
+        }
+        let message = Node::open(&disk, &other).err().unwrap().to_string();
+        for history in [&own, &other] {
+            assert!(
+                message.contains(&history.ledger.committee.ledger_id().to_string()),
+                "{message}"
+            );
+        }
+        assert_eq!(
+            Node::open(&disk, &own).unwrap().reader.get_stored_through(),
+            own.get_last_number()
+        );
+    }
+}
+
+fn open_state_file(disk: &MemoryFileSystem) -> StateFile<Vec<u8>> {
+    StateFile::new(&open_directory(disk, LEDGER_ID).unwrap(), "state")
+}
+
+#[test]
+fn a_state_file_holds_the_old_or_the_new_value_after_power_loss() {
+    let (old, new) = (vec![1; 3_000], vec![2; 2_000]);
+    for seed in 0..120 {
+        let disk = MemoryFileSystem::new(seed);
+        let file = open_state_file(&disk);
+        file.store(&old).unwrap();
+        disk.fail_after(seed % 6, Fault::Crash);
+        let is_confirmed = file.store(&new).is_ok();
+        disk.lose_power();
+        let Stored::Present(actual) = open_state_file(&disk).load().unwrap() else {
+            panic!("seed {seed}")
+        };
+        assert!(actual == new || (actual == old && !is_confirmed), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_damaged_state_file_is_not_mistaken_for_a_missing_one() {
+    for (corruption, expected) in
+        CORRUPTIONS.into_iter().zip([Stored::Damaged, Stored::Damaged, Stored::Missing])
+    {
+        let disk = MemoryFileSystem::new(0);
+        let file = open_state_file(&disk);
+        file.store(&vec![1; 10]).unwrap();
+        disk.corrupt_file("state", corruption).unwrap();
+        assert_eq!(file.load().unwrap(), expected);
+    }
+}

@@ -1,0 +1,69 @@
+use quorumsync_storage::{Corruption, EvidenceStore, MAX_PROOFS_PER_OFFENDER, MemoryFileSystem};
+use quorumsync_types::{
+    AuthorityIndex, CheckpointDigest, CheckpointNumber, CheckpointVote, Evidence, Incident,
+    IncidentKind, MirrorId, VerifiedEvidence, testing::TestLedger,
+};
+
+use crate::open_directory;
+
+fn open_after_restart(disk: &MemoryFileSystem, ledger: &TestLedger) -> EvidenceStore {
+    EvidenceStore::open(
+        &open_directory(disk, ledger.committee.ledger_id()).unwrap(),
+        &ledger.committee,
+    )
+    .unwrap()
+}
+
+fn create_evidence(ledger: &TestLedger, offender: u16, number: u64) -> VerifiedEvidence {
+    let votes = [1, 2].map(|byte| CheckpointVote {
+        number: CheckpointNumber(number),
+        digest: CheckpointDigest([byte; 32]),
+    });
+    let signed_votes = votes.map(|vote| ledger.sign_as_authority(AuthorityIndex(offender), vote));
+    Evidence::ConflictingHeaders(signed_votes).verify(&ledger.committee).unwrap()
+}
+
+#[test]
+fn proofs_are_durable_and_bounded_per_offender() {
+    let (disk, ledger) = (MemoryFileSystem::new(0), TestLedger::new(1, 4, 1));
+    let store = open_after_restart(&disk, &ledger);
+    for number in 0..10 {
+        let is_new = store.save_evidence(&create_evidence(&ledger, 1, number)).unwrap();
+        assert_eq!(is_new, number < MAX_PROOFS_PER_OFFENDER as u64);
+        assert_eq!(store.save_evidence(&create_evidence(&ledger, 2, 0)).unwrap(), number == 0);
+    }
+    disk.lose_power();
+    assert_eq!(
+        open_after_restart(&disk, &ledger).list_evidence().len(),
+        MAX_PROOFS_PER_OFFENDER + 1
+    );
+
+    let path = disk
+        .list_files()
+        .into_iter()
+        .find(|path| path.starts_with("evidence/authority-2-"))
+        .unwrap();
+    disk.corrupt_file(&path, Corruption::Flip).unwrap();
+    assert_eq!(open_after_restart(&disk, &ledger).list_evidence().len(), MAX_PROOFS_PER_OFFENDER);
+}
+
+#[test]
+fn one_peers_incidents_do_not_displace_those_of_another() {
+    let (disk, ledger) = (MemoryFileSystem::new(0), TestLedger::new(1, 4, 1));
+    let store = open_after_restart(&disk, &ledger);
+    for unix_ms in 0..5_000 {
+        let peer = MirrorId(u32::from(unix_ms > 0)).into();
+        store
+            .save_incident(Incident {
+                peer,
+                kind: IncidentKind::BadSketch,
+                unix_ms,
+                detail: "€".repeat(300),
+            })
+            .unwrap();
+    }
+    let incidents = store.list_incidents();
+    assert_eq!(incidents.iter().map(|incident| incident.unix_ms).collect::<Vec<_>>(), [0, 4_999]);
+    drop(store);
+    assert_eq!(open_after_restart(&disk, &ledger).list_incidents(), incidents);
+}

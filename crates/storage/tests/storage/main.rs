@@ -1,0 +1,24 @@
+//! Storage under power loss, full disks and damaged files, checked against a naive model.
+
+mod crashes;
+mod damage;
+mod directory;
+mod evidence;
+mod history;
+mod node;
+mod oracle;
+mod store;
+mod wal;
+
+use std::sync::Arc;
+
+use quorumsync_storage::{Corruption, DataDirectory, MemoryFileSystem, StorageError};
+use quorumsync_types::LedgerId;
+
+type Result<T> = std::result::Result<T, StorageError>;
+
+const CORRUPTIONS: [Corruption; 3] = [Corruption::Flip, Corruption::Truncate, Corruption::Delete];
+
+fn open_directory(disk: &MemoryFileSystem, ledger_id: LedgerId) -> Result<DataDirectory> {
+    DataDirectory::open(Arc::new(disk.clone()), ledger_id)
+}

@@ -1,0 +1,104 @@
+//! Drives a store as the sync task does, with a [`History`] in place of peers.
+
+use quorumsync_storage::{
+    Damage, DataDirectory, MemoryFileSystem, StoreOptions, StoreReader, StoreWriter, open_store,
+};
+use quorumsync_types::CheckpointNumber;
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Result, history::History, open_directory};
+
+pub struct Node<'a> {
+    pub history: &'a History,
+    pub writer: StoreWriter,
+    pub reader: StoreReader,
+}
+
+impl<'a> Node<'a> {
+    pub fn open(disk: &MemoryFileSystem, history: &'a History) -> Result<Self> {
+        Self::open_in(&open_directory(disk, history.ledger.committee.ledger_id())?, history)
+    }
+
+    /// Sizes runs so that the whole history has three of them, and a rest in memory.
+    pub fn open_in(directory: &DataDirectory, history: &'a History) -> Result<Self> {
+        let header = history.get_checkpoint(history.get_last_number()).manifest.header;
+        let run_byte_count = (header.cumulative_byte_count + (header.number.0 << 15)) * 26 / 100;
+        let balances = history.balances[0].clone();
+        let (writer, reader) = open_store(
+            directory,
+            &history.ledger.genesis,
+            move || Ok(balances.clone()),
+            StoreOptions { run_byte_count },
+        )?;
+        Ok(Self { history, writer, reader })
+    }
+
+    pub fn open_synced(disk: &MemoryFileSystem, history: &'a History) -> Self {
+        let mut node = Self::open(disk, history).unwrap();
+        node.sync_all().unwrap();
+        node
+    }
+
+    pub fn sync_all(&mut self) -> Result<()> {
+        self.sync_through(self.history.get_last_number())?;
+        assert_eq!(self.reader.get_stored_through(), self.history.get_last_number());
+        Ok(())
+    }
+
+    /// Sends only what the store says it lacks: window by window, each with its chunks shuffled.
+    pub fn sync_through(&mut self, last: CheckpointNumber) -> Result<()> {
+        let mut positions = self.history.list_positions();
+        positions.shuffle(&mut ChaCha8Rng::seed_from_u64(last.0));
+        self.repair_reported_damage()?;
+        for window in self.history.windows.iter().take_while(|window| window.first_number() <= last)
+        {
+            if window.last_number() > self.reader.get_manifests_through() {
+                self.writer.append_window(window)?;
+            }
+            for &position in &positions {
+                if position.checkpoint <= window.last_number() && !self.reader.has_chunk(position) {
+                    self.writer.write_chunk(self.history.get_chunk(position))?;
+                }
+            }
+            self.commit_all()?;
+        }
+        Ok(())
+    }
+
+    pub fn append_all_windows(&mut self) {
+        self.history.windows.iter().for_each(|window| self.writer.append_window(window).unwrap());
+    }
+
+    pub fn commit_all(&mut self) -> Result<()> {
+        while self.writer.has_uncommitted() {
+            self.writer.commit()?;
+        }
+        Ok(())
+    }
+
+    /// Runs `step_count` idle steps of maintenance, and repairs what each finds.
+    pub fn scrub_and_repair(&mut self, step_count: usize) -> Result<()> {
+        for _ in 0..step_count {
+            while self.writer.run_maintenance()? {}
+            self.repair_reported_damage()?;
+        }
+        self.commit_all()
+    }
+
+    fn repair_reported_damage(&mut self) -> Result<()> {
+        while let Some(&damage) = self.reader.list_damage().first() {
+            match damage {
+                Damage::Manifest(number) => {
+                    let window =
+                        self.history.windows.iter().find(|window| window.last_number() >= number);
+                    self.writer.append_window(window.unwrap())?;
+                }
+                Damage::Chunk(position) => {
+                    self.writer.write_chunk(self.history.get_chunk(position))?
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+//! Compares every kind of read with the naive ledger.
+
+use std::fmt::Debug;
+
+use quorumsync_storage::{HistoryEntry, StorageError, StoreReader, UpdateLocation};
+use quorumsync_types::{AccountId, CheckpointNumber, ProvenUpdate};
+
+use crate::{Result, history::History, node::Node};
+
+impl Node<'_> {
+    /// Panics on a wrong answer, and returns the number of reads that were unavailable.
+    pub fn count_unavailable_reads(&self) -> usize {
+        let through = self.reader.get_stored_through();
+        let account_count = self.history.balances.last().unwrap().len() as u64;
+        let accounts: Vec<_> = (0..=account_count).chain([0, u64::MAX]).map(AccountId).collect();
+        let mut oracle =
+            Oracle { reader: &self.reader, history: self.history, through, unavailable_count: 0 };
+        oracle.check_balances(&accounts);
+        oracle.check_update_status();
+        accounts.iter().for_each(|&account| oracle.check_account_history(account));
+        (1..=through.0).for_each(|number| oracle.check_checkpoint(CheckpointNumber(number)));
+        oracle.unavailable_count
+    }
+
+    #[track_caller]
+    pub fn assert_all_reads_correct(&self) {
+        assert_eq!(self.count_unavailable_reads(), 0, "damage: {:?}", self.reader.list_damage());
+    }
+}
+
+struct Oracle<'a> {
+    reader: &'a StoreReader,
+    history: &'a History,
+    through: CheckpointNumber,
+    unavailable_count: usize,
+}
+
+impl Oracle<'_> {
+    #[track_caller]
+    fn compare<T: PartialEq + Debug>(&mut self, actual: Result<T>, expected: T) {
+        match actual {
+            Err(StorageError::Unavailable { .. }) => self.unavailable_count += 1,
+            actual => assert_eq!(actual.unwrap(), expected),
+        }
+    }
+
+    fn check_balances(&mut self, accounts: &[AccountId]) {
+        let history = self.history;
+        let get_expected = |number: u64| -> Vec<_> {
+            accounts
+                .iter()
+                .map(|account| history.balances[number as usize].get(account.0 as usize).copied())
+                .collect()
+        };
+        for number in 0..=self.through.0 {
+            let actual = self.reader.read_balances_as_of(CheckpointNumber(number), accounts);
+            self.compare(
+                actual.map(|actual| (actual.header.number.0, actual.balances)),
+                (number, get_expected(number)),
+            );
+        }
+        if self.through > CheckpointNumber::GENESIS {
+            let proof = self.reader.prove_balances(accounts);
+            let proven = proof
+                .map(|(_, proof)| proof.verify(&history.ledger.committee, accounts).unwrap().1);
+            self.compare(proven, get_expected(self.through.0));
+        }
+    }
+
+    fn check_update_status(&mut self) {
+        let updates = self.history.updates.iter();
+        let (ids, expected): (Vec<_>, _) = updates
+            .map(|saved| {
+                (saved.update.id(), (saved.checkpoint <= self.through).then(|| saved.clone()))
+            })
+            .unzip();
+        self.compare(self.reader.find_updates(&ids).map(|search| search.updates), expected);
+    }
+
+    fn check_account_history(&mut self, account: AccountId) {
+        let entries =
+            self.history.entries.iter().filter(|(owner, entry)| {
+                *owner == account && entry.saved.checkpoint <= self.through
+            });
+        let expected: Vec<_> = entries.map(|(_, entry)| entry.clone()).collect();
+        self.compare(self.read_all_pages(account, 1 + expected.len() / 4), expected);
+    }
+
+    fn read_all_pages(&self, account: AccountId, limit: usize) -> Result<Vec<HistoryEntry>> {
+        let (mut entries, mut next) = (Vec::new(), Some(UpdateLocation::default()));
+        while let Some(start) = next {
+            let page = self.reader.read_history(account, start, limit)?;
+            assert!(page.entries.len() <= limit);
+            entries.extend(page.entries);
+            next = page.next;
+        }
+        Ok(entries)
+    }
+
+    fn check_checkpoint(&mut self, number: CheckpointNumber) {
+        let (history, committee) = (self.history, &self.history.ledger.committee);
+        let manifest = &history.get_checkpoint(number).manifest;
+        let window = self
+            .reader
+            .read_window(number)
+            .map(|window| window.unwrap().verify(committee).unwrap());
+        self.compare(window.map(|window| window.manifests()[0].clone()), manifest.clone());
+        for (position, _) in manifest.positions() {
+            self.compare(self.reader.read_chunk(position), Some(history.get_chunk(position)));
+        }
+        let sample = history.updates.iter().filter(|saved| saved.checkpoint == number).step_by(5);
+        let (indexes, expected): (Vec<_>, _) = sample
+            .map(|saved| {
+                (saved.index, ProvenUpdate { update: saved.update.clone(), outcome: saved.outcome })
+            })
+            .unzip();
+        let proven = self
+            .reader
+            .prove_inclusion(number, &indexes)
+            .map(|proof| proof.verify(committee).unwrap());
+        self.compare(proven, (manifest.header, expected));
+    }
+}

@@ -1,0 +1,140 @@
+use quorumsync_storage::{Fault, MemoryFileSystem, StorageError, Wal, WalRecord, WalRecovery};
+use quorumsync_types::LedgerId;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{CORRUPTIONS, Result, open_directory};
+
+fn open_wal(disk: &MemoryFileSystem) -> Result<(Wal, WalRecovery)> {
+    Wal::open(&open_directory(disk, LedgerId([1; 32]))?, "wal")
+}
+
+/// What a log must contain.
+#[derive(Default)]
+struct Model {
+    records: Vec<WalRecord>,
+    synced_count: usize,
+    first_segment: u64,
+}
+
+impl Model {
+    fn run_random_operations(&mut self, wal: &mut Wal, random: &mut ChaCha8Rng) -> Result<()> {
+        for _ in 0..40 {
+            match random.random_range(0..12) {
+                0 => assert_eq!(wal.start_segment(), wal.get_active_segment()),
+                1 => {
+                    self.first_segment =
+                        self.first_segment.max(wal.get_active_segment().saturating_sub(2));
+                    wal.prune_before(self.first_segment)?;
+                }
+                2..5 => self.sync_wal(wal)?,
+                _ => {
+                    let payload = vec![random.random(); random.random_range(0..1_500)];
+                    self.records.push(WalRecord {
+                        position: wal.append(&payload),
+                        payload: payload.into(),
+                    });
+                }
+            }
+        }
+        self.sync_wal(wal)
+    }
+
+    fn sync_wal(&mut self, wal: &mut Wal) -> Result<()> {
+        for record in self.select_unpruned(&self.records) {
+            assert_eq!(wal.read(record.position)?, Some(record.payload));
+        }
+        wal.sync()?;
+        self.synced_count = self.records.len();
+        Ok(())
+    }
+
+    fn select_unpruned(&self, records: &[WalRecord]) -> Vec<WalRecord> {
+        records
+            .iter()
+            .filter(|record| record.position.segment >= self.first_segment)
+            .cloned()
+            .collect()
+    }
+
+    fn check_and_adopt(&mut self, recovery: WalRecovery) {
+        assert!(!recovery.is_damaged);
+        let recovered = self.select_unpruned(&recovery.records);
+        assert!(recovered.starts_with(&self.select_unpruned(&self.records[..self.synced_count])));
+        assert!(self.select_unpruned(&self.records).starts_with(&recovered));
+        (self.synced_count, self.records) = (recovered.len(), recovered);
+    }
+}
+
+#[test]
+fn crashes_keep_every_synced_record_and_are_never_reported_as_damage() {
+    for seed in 0..400 {
+        println!("seed {seed}");
+        let (disk, mut random) = (MemoryFileSystem::new(seed), ChaCha8Rng::seed_from_u64(seed));
+        let mut model = Model::default();
+        for _ in 0..8 {
+            let (mut wal, recovery) = open_wal(&disk).unwrap();
+            model.check_and_adopt(recovery);
+            disk.fail_after(
+                random.random_range(0..30),
+                if random.random() { Fault::Crash } else { Fault::DiskFull },
+            );
+            let result = model.run_random_operations(&mut wal, &mut random);
+            disk.clear_faults();
+            if result.is_err_and(|error| error.is_disk_full()) && random.random() {
+                model.sync_wal(&mut wal).unwrap();
+            }
+            if random.random() {
+                disk.lose_power();
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_to_any_segment_is_reported_until_it_is_pruned() {
+    for seed in 0..40 {
+        let (intact_disk, mut model) = (MemoryFileSystem::new(seed), Model::default());
+        let mut write_log = |disk: &MemoryFileSystem| {
+            model = Model::default();
+            model
+                .run_random_operations(
+                    &mut open_wal(disk).unwrap().0,
+                    &mut ChaCha8Rng::seed_from_u64(seed),
+                )
+                .unwrap();
+            model.select_unpruned(&model.records)
+        };
+        let records = write_log(&intact_disk);
+        for path in intact_disk.list_files() {
+            for corruption in CORRUPTIONS {
+                println!("seed {seed}, {corruption:?} of {path}");
+                let disk = MemoryFileSystem::new(seed);
+                write_log(&disk);
+                disk.corrupt_file(&path, corruption).unwrap();
+                for _ in 0..2 {
+                    let (mut wal, recovery) = open_wal(&disk).unwrap();
+                    assert_eq!(recovery.is_damaged, path.ends_with(".wal"));
+                    assert!(recovery.records.iter().all(|record| records.contains(record)));
+                    assert!(recovery.is_damaged || recovery.records == records);
+                    wal.sync().unwrap();
+                }
+                open_wal(&disk).unwrap().0.prune_before(u64::MAX).unwrap();
+                assert!(!open_wal(&disk).unwrap().1.is_damaged);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_failed_fsync_is_fatal_and_never_succeeds_on_retry() {
+    let disk = MemoryFileSystem::new(0);
+    let (mut wal, _) = open_wal(&disk).unwrap();
+    wal.sync().unwrap();
+    wal.append(b"record");
+    disk.fail_after(1, Fault::IoError);
+    for _ in 0..2 {
+        let error = wal.sync().unwrap_err();
+        assert!(error.is_fatal() && matches!(error, StorageError::SyncFailed { .. }));
+    }
+}
