@@ -8,13 +8,8 @@ use quorumsync_types::{
 };
 
 use super::{
-    Damage, Shared, StoreOptions, StoreReader,
-    chunk_log::ChunkSlot,
-    index::{IndexView, Run},
-    rebuild::IndexRebuilder,
-    replay::Replay,
-    scrub::Scrubber,
-    snapshot::Snapshots,
+    Damage, Shared, StoreOptions, StoreReader, chunk_log::ChunkSlot, index::IndexView,
+    rebuild::IndexRebuilder, replay::Replay, scrub::Scrubber, snapshot::Snapshots,
 };
 use crate::{
     StorageError,
@@ -86,7 +81,7 @@ impl StoreWriter {
                 writer.recover_chunks(&entry.manifest)?;
             }
             writer.execute_complete_checkpoints()?;
-            writer.commit_while(|writer| writer.replay.is_batch_full(options))?;
+            writer.commit_while(Self::is_batch_full)?;
         }
         writer.commit_while(Self::has_uncommitted)?;
         Ok(writer)
@@ -154,7 +149,7 @@ impl StoreWriter {
 
     /// Tells whether [`Self::commit`] has anything to sync or to publish.
     pub fn has_uncommitted(&self) -> bool {
-        self.has_unsynced || self.has_unpublished()
+        self.has_unsynced || self.has_unpublished() || self.is_batch_full()
     }
 
     /// Tells whether to commit now rather than on a timer. A commit has a fixed cost (a state root
@@ -163,28 +158,23 @@ impl StoreWriter {
     pub fn is_commit_due(&self) -> bool {
         let unexecuted_count = self.reader.get_manifests_through().0 - self.replay.header.number.0;
         self.has_unpublished()
-            && (unexecuted_count <= LIVE_CHECKPOINT_COUNT
-                || self.replay.is_batch_full(self.options))
+            && (unexecuted_count <= LIVE_CHECKPOINT_COUNT || self.is_batch_full())
     }
 
     /// Makes everything written so far durable, publishes the executed checkpoints, and returns
     /// `stored_through`. One call publishes at most one run; see [`Self::has_uncommitted`].
+    /// If the disk fills while the index is written, the call fails after it has published.
     pub fn commit(&mut self) -> Result<CheckpointNumber> {
         // The logs are durable before anything that derives from them is written or shown.
         self.reader.shared.chunks.sync()?;
         self.reader.shared.manifests.sync()?;
         self.has_unsynced = false;
-        if self.replay.is_batch_full(self.options) {
-            let run = self.replay.write_run(&self.reader.shared.run_files)?;
-            self.publish_executed(Some(run))?;
-            self.replay.clear_batch();
-            // Only here does the index in memory hold nothing that a restart would have to replay.
-            if self.snapshots.write_if_due(&self.replay, &self.last_snapshot)? {
-                self.last_snapshot = self.replay.header;
-            }
+        if self.has_unpublished() {
+            self.publish_executed()?;
+        }
+        if self.is_batch_full() {
+            self.move_batch_to_run()?;
             self.execute_complete_checkpoints()?;
-        } else if self.has_unpublished() {
-            self.publish_executed(None)?;
         }
         Ok(self.reader.get_stored_through())
     }
@@ -200,16 +190,30 @@ impl StoreWriter {
         self.replay.header.number > self.reader.get_stored_through()
     }
 
-    /// Shows readers the executed checkpoints, which are durable. `run` holds the whole batch.
-    fn publish_executed(&mut self, run: Option<Arc<Run>>) -> Result<()> {
+    fn is_batch_full(&self) -> bool {
+        self.replay.is_batch_full(self.options)
+    }
+
+    /// Replaces the index in memory, all of which is published, with a run on disk.
+    fn move_batch_to_run(&mut self) -> Result<()> {
+        let run = self.replay.write_run(&self.reader.shared.run_files)?;
+        let runs = self.reader.get_index().runs.iter().cloned().chain([run]).collect();
+        let index = Arc::new(IndexView { header: self.replay.header, runs, recent: Vec::new() });
+        self.reader.shared.published.write().index = index;
+        self.replay.clear_batch();
+        // Only here does the index in memory hold nothing that a restart would have to replay.
+        if self.snapshots.write_if_due(&self.replay, &self.last_snapshot)? {
+            self.last_snapshot = self.replay.header;
+        }
+        Ok(())
+    }
+
+    /// Shows readers the executed checkpoints, which are durable.
+    fn publish_executed(&mut self) -> Result<()> {
         let Replay { header, state, batch, .. } = &mut self.replay;
         state.check_state_root(header)?;
-        // Holding the previous view keeps its deallocation outside the lock.
         let previous = self.reader.get_index();
-        let (runs, recent) = match run {
-            Some(run) => (previous.runs.iter().cloned().chain([run]).collect(), Vec::new()),
-            None => (previous.runs.clone(), batch.clone()),
-        };
+        let (runs, recent) = (previous.runs.clone(), batch.clone());
         let unpublished = &batch
             [batch.partition_point(|checkpoint| checkpoint.number <= previous.header.number)..];
         let mut published = self.reader.shared.published.write();
@@ -247,7 +251,7 @@ impl StoreWriter {
 
     /// Executes until a checkpoint is incomplete or damaged, or the batch is full.
     fn execute_complete_checkpoints(&mut self) -> Result<()> {
-        while !self.replay.is_batch_full(self.options)
+        while !self.is_batch_full()
             && skip_unavailable(self.execute_next_checkpoint())? == Some(true)
         {}
         Ok(())
