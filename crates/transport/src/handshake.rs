@@ -1,0 +1,116 @@
+//! Turns a TCP stream into an authenticated connection: TLS, then one hello in each direction.
+
+use std::{io, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumsync_types::{
+    Committee, Credential, FORMAT_VERSION, Identity, Lane, LedgerId, NodeId, decode, encode,
+};
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::{
+    ConnectionError,
+    frame::{Frame, read_body, read_length},
+    socket::Socket,
+    tls,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HELLO_BYTES: usize = 512;
+
+pub(crate) type Stream = TlsStream<Socket>;
+
+/// The first frame. Its layout is the same in every version, so that a mismatch can be named.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Hello {
+    format_version: u16,
+    ledger_id: LedgerId,
+    /// The encoding of (`Lane`, `Credential`).
+    body: Vec<u8>,
+}
+
+pub(crate) struct Authenticator {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    credential: Credential,
+    committee: Arc<Committee>,
+}
+
+impl Authenticator {
+    pub fn new(identity: &Identity, committee: Arc<Committee>) -> Result<Self, rustls::Error> {
+        let (client, server) = tls::create_configs(identity.key())?;
+        Ok(Self {
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            credential: identity.credential(),
+            committee,
+        })
+    }
+
+    /// Runs the dialer's side, and fails unless the other side is `expected`.
+    pub async fn connect(
+        &self,
+        stream: TcpStream,
+        expected: NodeId,
+        lane: Lane,
+    ) -> Result<Stream, ConnectionError> {
+        let handshake = async {
+            let server_name = stream.peer_addr()?.ip().into();
+            let mut stream =
+                self.connector.connect(server_name, Socket::new(stream)?).await?.into();
+            self.write_hello(&mut stream, lane).await?;
+            match self.read_hello(&mut stream).await? {
+                (actual, _) if actual == expected => Ok(stream),
+                (actual, _) => Err(ConnectionError::WrongPeer { expected, actual }),
+            }
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+    }
+
+    /// Runs the listener's side, and returns the dialer with the lane that it chose.
+    pub async fn accept(
+        &self,
+        stream: TcpStream,
+    ) -> Result<(Stream, NodeId, Lane), ConnectionError> {
+        let handshake = async {
+            let mut stream = self.acceptor.accept(Socket::new(stream)?).await?.into();
+            // Written first, so that a dialer of another ledger learns why it is refused.
+            // The dialer ignores the lane in it.
+            self.write_hello(&mut stream, Lane::Control).await?;
+            let (peer, lane) = self.read_hello(&mut stream).await?;
+            Ok((stream, peer, lane))
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+    }
+
+    async fn write_hello(&self, stream: &mut Stream, lane: Lane) -> io::Result<()> {
+        let hello = Hello {
+            format_version: FORMAT_VERSION,
+            ledger_id: self.committee.ledger_id(),
+            body: encode(&(lane, self.credential)),
+        };
+        stream.write_all(Frame::encode(&hello).as_bytes()).await?;
+        stream.flush().await
+    }
+
+    async fn read_hello(&self, stream: &mut Stream) -> Result<(NodeId, Lane), ConnectionError> {
+        let byte_count = read_length(stream, MAX_HELLO_BYTES).await?;
+        let Hello { format_version, ledger_id, body } = read_body(stream, byte_count).await?;
+        if format_version != FORMAT_VERSION {
+            return Err(ConnectionError::WrongVersion {
+                local: FORMAT_VERSION,
+                remote: format_version,
+            });
+        }
+        let local = self.committee.ledger_id();
+        if ledger_id != local {
+            return Err(ConnectionError::WrongLedger { local, remote: ledger_id });
+        }
+        let (lane, credential): (Lane, Credential) = decode(&body)?;
+        if tls::get_peer_key(stream.get_ref().1) != Some(credential.verify(&self.committee)?) {
+            return Err(ConnectionError::WrongKey { claimed: credential.node_id() });
+        }
+        Ok((credential.node_id(), lane))
+    }
+}

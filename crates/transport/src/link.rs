@@ -1,0 +1,223 @@
+//! The state of one lane to one peer, which outlives its connections.
+
+use std::{collections::VecDeque, mem, sync::Arc, time::Instant};
+
+use parking_lot::Mutex;
+use quorumsync_types::{Lane, Lease, NetworkEvent, NodeId, TokenBucket};
+use tokio::sync::{Notify, Semaphore};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Inbound, LaneLimits, frame::Frame};
+
+/// Each new connection makes the node resend its state, so a peer may open only so many.
+const ACCEPTS_PER_SECOND: u64 = 5;
+const ACCEPT_BURST: u64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Dialed,
+    Accepted,
+}
+
+/// A link's means of signalling the task of one connection.
+pub(crate) struct ConnectionHandle {
+    direction: Direction,
+    pub frames_queued: Notify,
+    pub closed: CancellationToken,
+}
+
+pub(crate) struct QueuedFrame {
+    pub frame: Frame,
+    pub _lease: Lease,
+}
+
+/// One lane to one peer.
+///
+/// A link has at most one connection in each direction. When both sides dial at once, both
+/// connections stay open and are read, so no frame is lost. Only the newer one is written to,
+/// because the older one may be a remnant of the peer's previous process.
+pub(crate) struct Link {
+    pub peer: NodeId,
+    pub lane: Lane,
+    pub receive_limits: LaneLimits,
+    /// Permits are held by the leases of received messages, so reconnecting gains a peer nothing.
+    pub receive_budget: Arc<Semaphore>,
+    /// Tells the dialer that [`Self::needs_connection`] may have become true.
+    pub dial_requested: Notify,
+    send_limits: LaneLimits,
+    /// Whether to reconnect with nothing to send, which prompts both sides to resend.
+    is_permanent: bool,
+    created_at: Instant,
+    state: Mutex<LinkState>,
+    /// Keeps connection events in order. Unlike `state`, it is held while `Inbound` runs, which
+    /// may send.
+    event_order: Mutex<()>,
+}
+
+struct LinkState {
+    queue: VecDeque<QueuedFrame>,
+    queued_cost: usize,
+    /// Oldest first.
+    connections: Vec<Arc<ConnectionHandle>>,
+    address: Option<String>,
+    has_dialer: bool,
+    accept_limit: TokenBucket,
+}
+
+impl Link {
+    pub fn new(local: NodeId, peer: NodeId, lane: Lane) -> Self {
+        let receive_limits = LaneLimits::new(peer, lane);
+        Self {
+            peer,
+            lane,
+            receive_limits,
+            receive_budget: Arc::new(Semaphore::new(receive_limits.receive_budget)),
+            dial_requested: Notify::new(),
+            send_limits: LaneLimits::new(local, lane),
+            is_permanent: local.is_authority() && peer.is_authority(),
+            created_at: Instant::now(),
+            state: Mutex::new(LinkState {
+                queue: VecDeque::new(),
+                queued_cost: 0,
+                connections: Vec::new(),
+                address: None,
+                has_dialer: false,
+                accept_limit: TokenBucket::new(ACCEPTS_PER_SECOND, ACCEPT_BURST),
+            }),
+            event_order: Mutex::new(()),
+        }
+    }
+
+    pub fn set_address(&self, address: String) {
+        self.state.lock().address = Some(address);
+        self.dial_requested.notify_one();
+    }
+
+    pub fn get_address(&self) -> Option<String> {
+        self.state.lock().address.clone()
+    }
+
+    /// Returns true once, to the caller that must start the link's dialer.
+    pub fn claim_dialer(&self) -> bool {
+        let mut state = self.state.lock();
+        state.address.is_some() && !mem::replace(&mut state.has_dialer, true)
+    }
+
+    pub fn needs_connection(&self) -> bool {
+        let state = self.state.lock();
+        state.connections.is_empty() && (self.is_permanent || !state.queue.is_empty())
+    }
+
+    /// Queues `frame`, or drops it if it is too large, the queue is full or the peer unreachable.
+    pub fn enqueue_frame(&self, frame: Frame, lease: Lease) {
+        let (byte_count, limit) = (frame.body_len(), self.send_limits.max_message_bytes);
+        if byte_count > limit {
+            tracing::error!(lane = ?self.lane, byte_count, limit, "dropped an oversized message");
+            return;
+        }
+        let mut state = self.state.lock();
+        if state.queued_cost >= self.send_limits.send_budget {
+            return;
+        }
+        match state.connections.last() {
+            Some(connection) => connection.frames_queued.notify_one(),
+            None if state.address.is_some() => self.dial_requested.notify_one(),
+            None => return,
+        }
+        state.queued_cost += LaneLimits::compute_send_cost(byte_count);
+        state.queue.push_back(QueuedFrame { frame, _lease: lease });
+    }
+
+    /// Dequeues frames until their cost reaches `target_cost`, if `connection` is the newest.
+    pub fn take_frames(
+        &self,
+        connection: &Arc<ConnectionHandle>,
+        target_cost: usize,
+    ) -> Vec<QueuedFrame> {
+        let mut state = self.state.lock();
+        let (mut frames, mut cost) = (Vec::new(), 0);
+        while cost < target_cost
+            && state.is_newest(connection)
+            && let Some(queued) = state.queue.pop_front()
+        {
+            cost += LaneLimits::compute_send_cost(queued.frame.body_len());
+            frames.push(queued);
+        }
+        state.queued_cost -= cost;
+        frames
+    }
+
+    /// Drops the queued frames, unless a connection can carry them.
+    pub fn discard_undeliverable_frames(&self) {
+        let mut state = self.state.lock();
+        if state.connections.iter().all(|connection| connection.closed.is_cancelled()) {
+            state.queued_cost = 0;
+            let frames = mem::take(&mut state.queue);
+            // Dropping a lease runs its issuer's code, which may send.
+            drop(state);
+            drop(frames);
+        }
+    }
+
+    pub fn disconnect(&self) {
+        self.state.lock().connections.iter().for_each(|connection| connection.closed.cancel());
+        self.discard_undeliverable_frames();
+    }
+
+    /// Makes a new connection the one that is written to, and closes its predecessor in the same
+    /// direction. Returns `None` if the peer connects too often.
+    pub fn add_connection(
+        &self,
+        direction: Direction,
+        inbound: &dyn Inbound,
+    ) -> Option<Arc<ConnectionHandle>> {
+        let _event_order = self.event_order.lock();
+        let mut state = self.state.lock();
+        let now = self.created_at.elapsed();
+        if direction == Direction::Accepted && !state.accept_limit.try_charge(now, 1) {
+            return None;
+        }
+        for replaced in state.connections.extract_if(.., |other| other.direction == direction) {
+            replaced.closed.cancel();
+        }
+        let connection = Arc::new(ConnectionHandle {
+            direction,
+            frames_queued: Notify::new(),
+            closed: CancellationToken::new(),
+        });
+        state.connections.push(connection.clone());
+        drop(state);
+        inbound.deliver(NetworkEvent::Connected { peer: self.peer, lane: self.lane });
+        Some(connection)
+    }
+
+    /// Forgets an ended connection. If it was the newest, the remaining one takes over.
+    pub fn remove_connection(&self, connection: &Arc<ConnectionHandle>, inbound: &dyn Inbound) {
+        let _event_order = self.event_order.lock();
+        let mut state = self.state.lock();
+        let was_newest = state.is_newest(connection);
+        state.connections.retain(|other| !Arc::ptr_eq(other, connection));
+        let successor = state.connections.last().cloned();
+        drop(state);
+        if !was_newest {
+            return;
+        }
+        let (peer, lane) = (self.peer, self.lane);
+        if let Some(successor) = successor {
+            successor.frames_queued.notify_one();
+            inbound.deliver(NetworkEvent::Connected { peer, lane });
+        } else {
+            self.dial_requested.notify_one();
+            inbound.deliver(NetworkEvent::Disconnected { peer, lane });
+            if self.get_address().is_none() {
+                self.discard_undeliverable_frames();
+            }
+        }
+    }
+}
+
+impl LinkState {
+    fn is_newest(&self, connection: &Arc<ConnectionHandle>) -> bool {
+        self.connections.last().is_some_and(|newest| Arc::ptr_eq(newest, connection))
+    }
+}
