@@ -38,19 +38,3 @@ pub enum Rejection {
     )]
     Unavailable,
 }
-
-impl Rejection {
-    /// Returns the stable error code of the HTTP API.
-    pub fn get_code(&self) -> &'static str {
-        match self {
-            Self::Malformed(_) => "malformed_update",
-            Self::InvalidSignature => "invalid_signature",
-            Self::UnknownPayer { .. } => "unknown_payer",
-            Self::WrongKey { .. } => "wrong_key",
-            Self::Expired { .. } => "expired",
-            Self::ExpiryTooLate { .. } => "expiry_too_late",
-            Self::RateLimited => "rate_limited",
-            Self::Unavailable => "unavailable",
-        }
-    }
-}

@@ -1,5 +1,39 @@
-//! The authority's state machine: streams, rate limits, cuts and certification.
+//! The authority's state machine: streams, rate limits, cuts, certification and recovery.
+//!
+//! [`Authority`] has no sockets, files, threads or clock. Its driver passes each input to a
+//! `handle_*` method, performs the [`Action`]s that [`Authority::poll_action`] returns, and calls
+//! [`Authority::handle_timeout`] at [`Authority::get_deadline`]. Disk writes, signature checks of
+//! updates and checkpoint building are [`Job`]s whose [`Completion`]s the driver passes back.
+//!
+//! docs/protocol.md describes the protocol and gives its safety arguments.
 
+mod action;
+mod authority_set;
+mod budget;
+mod certifier;
+mod chain;
+mod check;
 mod client;
+mod clock;
+mod cut_rules;
+mod durable;
+mod ingress;
+mod intake;
+mod leaders;
+mod limits;
+mod machine;
+mod peer;
+mod pool;
+mod pull;
+mod recent;
+mod stream;
 
+pub use action::{Action, BuildJob, Completion, Job};
+pub use check::{CheckedCommitments, CheckedSubmissions, CommitmentCheck, SubmissionCheck};
 pub use client::{ClientId, Rejection};
+pub use cut_rules::{CutRules, InvalidCut};
+pub use durable::{FenceState, LogRecord, RecoveredState, SigningState, WriteBatch, WriteId};
+pub use intake::{SubmissionId, SubmissionResults};
+pub use leaders::compute_leader_schedule;
+pub use limits::{CUT_INTERVAL, Limits, MAX_CUT_ENTRIES};
+pub use machine::{Authority, AuthorityConfig};

@@ -1,0 +1,91 @@
+//! What the state machine asks of its driver, and what the driver reports back.
+
+use std::sync::Arc;
+
+use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
+use quorumsync_types::{
+    Certificate, CommitmentBatch, CommitmentDigest, ConsensusCommand, Cut, Incident, Lease,
+    Message, NodeId, Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+};
+
+use crate::{
+    CheckedCommitments, CheckedSubmissions, CommitmentCheck, SubmissionCheck, SubmissionId,
+    SubmissionResults, WriteBatch,
+};
+
+/// An output of [`crate::Authority::poll_action`].
+#[derive(Debug)]
+pub enum Action {
+    Send(NodeId, Message),
+    /// Sends to all other authorities.
+    Broadcast(Message),
+    /// Passes a command to consensus, which drops the lease once it has handled the command.
+    Consensus(ConsensusCommand, Lease),
+    /// Runs a job, and passes its result to [`crate::Authority::handle_completion`].
+    Execute(Job),
+    AnswerSubmission(SubmissionId, SubmissionResults),
+    /// Gives certified checkpoints to sync, which owns the store. It is repeated until they are stored.
+    StoreCheckpoints(VerifiedWindow, Vec<VerifiedChunk>),
+    /// Tells sync of a certified checkpoint that it has to fetch from peers.
+    ObserveCertificate(VerifiedCertificate),
+    /// Gives sync the admissible, not yet published updates of a commitment that is likely to be ordered.
+    PublishFeed(CommitmentDigest, Vec<Update>),
+    ReportEvidence(VerifiedEvidence),
+    ReportIncident(Incident),
+}
+
+/// Blocking work. Jobs may run concurrently and finish in any order: the state machine keeps at most
+/// one `Write`, and at most one `Build` or `Replay`, in flight.
+#[derive(Debug)]
+pub enum Job {
+    /// Issued only after the first `Replay` has loaded the builder, like the next two.
+    CheckSubmissions(SubmissionCheck),
+    CheckCommitments(CommitmentCheck),
+    Build(BuildJob),
+    /// Loads the builder from the store or, once loaded, advances it over some stored checkpoints.
+    Replay,
+    Write(Arc<WriteBatch>),
+}
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub enum Completion {
+    SubmissionsChecked(CheckedSubmissions),
+    CommitmentsChecked(CheckedCommitments),
+    Built(Box<BuiltCheckpoint>),
+    Replayed {
+        /// Consecutive cuts that end at the builder's checkpoint. After a load, they reach back
+        /// `max_ttl_ms`, or to checkpoint 1.
+        cuts: Vec<Arc<Cut>>,
+        /// A certificate that covers the last of `cuts`.
+        certificate: Option<Box<Certificate>>,
+    },
+    /// The store is damaged or lacks a checkpoint. `Replay` is retried while sync repairs it.
+    ReplayUnavailable,
+    Written,
+    /// The `Write` is retried.
+    DiskFull,
+}
+
+/// The next finalized cut with its verified commitments.
+#[derive(Debug)]
+pub struct BuildJob {
+    pub(crate) cut: Arc<Cut>,
+    pub(crate) batches: Vec<Arc<CommitmentBatch>>,
+}
+
+impl BuildJob {
+    pub fn run(self, builder: &mut CheckpointBuilder) -> Completion {
+        // Signing a header on another parent would be evidence against this authority.
+        assert_eq!(
+            self.cut.parent_digest,
+            builder.get_header().cut_digest,
+            "cut must extend the builder"
+        );
+        let bodies = self.batches.iter().flat_map(|batch| &batch.bodies);
+        let updates = bodies.map(|body| {
+            Update::parse(body.clone()).expect("verified commitments hold valid updates")
+        });
+        Completion::Built(Box::new(builder.build(Cut::clone(&self.cut), updates)))
+    }
+}

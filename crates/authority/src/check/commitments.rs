@@ -1,0 +1,141 @@
+//! The check of commitments from peers, and the attribution of what fails it.
+
+use std::sync::Arc;
+
+use quorumsync_ledger::AdmissionView;
+use quorumsync_types::{
+    AuthorityIndex, CommitmentBatch, Committee, CutEntry, Evidence, IncidentKind, InvalidData,
+    SignatureCheck, SignedClaim, Update, UpdateDigest, UpdateView, VerifiedEvidence, verify_batch,
+};
+
+use super::{CheckedUpdate, SIGNATURE_BATCH_SIZE, check_admission};
+use crate::Completion;
+
+/// A commitment from its owner's stream, or from a pull.
+#[derive(Debug)]
+pub(crate) struct ReceivedCommitment {
+    pub sender: AuthorityIndex,
+    pub entry: CutEntry,
+    pub batch: Arc<CommitmentBatch>,
+    /// Present exactly if the commitment was pulled.
+    pub claim: Option<Box<SignedClaim>>,
+}
+
+/// What a failed check shows.
+#[derive(Debug)]
+pub(crate) enum Fault {
+    Proven(VerifiedEvidence),
+    /// The sender is at fault, but no signature shows it.
+    Unproven(IncidentKind, InvalidData),
+}
+
+/// Commitments from peers whose bodies and signatures need checking.
+#[derive(Debug)]
+pub struct CommitmentCheck(pub(crate) Vec<ReceivedCommitment>);
+
+/// The verdicts of a [`CommitmentCheck`]. A valid commitment comes with its admissible updates.
+#[derive(Debug)]
+pub struct CheckedCommitments(
+    pub(crate) Vec<(ReceivedCommitment, Result<Vec<CheckedUpdate>, Fault>)>,
+);
+
+impl CommitmentCheck {
+    pub fn run(self, committee: &Committee, admission: &AdmissionView) -> Completion {
+        let mut verdicts = Vec::with_capacity(self.0.len());
+        let mut remaining = self.0.into_iter();
+        while remaining.len() > 0 {
+            // Small commitments share a signature batch.
+            let (first_index, mut checks) = (verdicts.len(), Vec::new());
+            while checks.len() < SIGNATURE_BATCH_SIZE
+                && let Some(received) = remaining.next()
+            {
+                let verdict = parse_commitment(&received, committee, &mut checks);
+                verdicts.push((received, verdict));
+            }
+            if verify_batch(&checks).is_err() {
+                for (received, verdict) in
+                    verdicts[first_index..].iter_mut().filter(|(_, verdict)| verdict.is_ok())
+                {
+                    if let Err(fault) = verify_signatures_singly(&received.batch, committee) {
+                        *verdict = Err(fault);
+                    }
+                }
+            }
+        }
+        for updates in verdicts.iter_mut().filter_map(|(_, verdict)| verdict.as_mut().ok()) {
+            updates.retain(|checked| check_admission(&checked.update, admission) == Ok(true));
+        }
+        Completion::CommitmentsChecked(CheckedCommitments(verdicts))
+    }
+}
+
+/// Checks everything but the signatures, which it appends to `checks`.
+fn parse_commitment(
+    received: &ReceivedCommitment,
+    committee: &Committee,
+    checks: &mut Vec<SignatureCheck>,
+) -> Result<Vec<CheckedUpdate>, Fault> {
+    check_bodies_match(received, committee)?;
+    let CommitmentBatch { commitment, bodies } = &*received.batch;
+    let to_invalid_message = |error| Fault::Unproven(IncidentKind::InvalidMessage, error);
+    let parsed: Result<Vec<_>, _> = bodies.iter().cloned().map(Update::parse).collect();
+    let updates = parsed.or_else(|error| {
+        verify_signatures_singly(&received.batch, committee)?;
+        Err(to_invalid_message(error))
+    })?;
+    check_totals(&received.entry, &updates).map_err(to_invalid_message)?;
+    checks.push(commitment.to_signature_check(committee).map_err(to_invalid_message)?);
+    checks.extend(
+        updates.iter().map(|update| update.view().to_signature_check(committee.ledger_id())),
+    );
+    let digests = commitment.body.update_digests.iter();
+    Ok(digests.zip(updates).map(|(&digest, update)| CheckedUpdate { digest, update }).collect())
+}
+
+fn check_bodies_match(received: &ReceivedCommitment, committee: &Committee) -> Result<(), Fault> {
+    let CommitmentBatch { commitment, bodies } = &*received.batch;
+    let actual_digests = bodies.iter().map(|body| UpdateDigest::compute(body));
+    if actual_digests.eq(commitment.body.update_digests.iter().copied()) {
+        return Ok(());
+    }
+    let evidence = received
+        .claim
+        .as_deref()
+        .and_then(|&claim| Evidence::WrongUpdates { claim }.verify(committee).ok());
+    Err(evidence.map_or_else(
+        || {
+            let detail = format!("they do not match commitment {}", received.entry.digest);
+            Fault::Unproven(IncidentKind::UnsignedGarbage, InvalidData::malformed("bodies", detail))
+        },
+        Fault::Proven,
+    ))
+}
+
+/// Allowances and caps are charged from these two fields, so they must be exact.
+fn check_totals(entry: &CutEntry, updates: &[Update]) -> Result<(), InvalidData> {
+    let byte_count: usize = updates.iter().map(|update| update.bytes().len()).sum();
+    let latest_expiry = updates.iter().map(|update| update.id().expires_at_ms).max();
+    if byte_count == entry.byte_count as usize && latest_expiry == Some(entry.expires_at_ms) {
+        return Ok(());
+    }
+    let detail = format!(
+        "byte_count {} and expires_at_ms {} differ from the bodies' {byte_count} and {latest_expiry:?}",
+        entry.byte_count, entry.expires_at_ms
+    );
+    Err(InvalidData::malformed("commitment", detail))
+}
+
+/// Finds an invalid signature of the owner, or a body with an invalid encoding or signature.
+fn verify_signatures_singly(batch: &CommitmentBatch, committee: &Committee) -> Result<(), Fault> {
+    let to_unsigned_garbage = |error| Fault::Unproven(IncidentKind::UnsignedGarbage, error);
+    batch.commitment.verify(committee).map_err(to_unsigned_garbage)?;
+    let invalid_body = batch.bodies.iter().find(|body| {
+        UpdateView::parse(body)
+            .and_then(|view| view.to_signature_check(committee.ledger_id()).verify())
+            .is_err()
+    });
+    let Some(body) = invalid_body else { return Ok(()) };
+    let evidence =
+        Evidence::InvalidUpdate { commitment: batch.commitment.clone(), body: body.clone() };
+    Err(evidence.verify(committee).map_or_else(to_unsigned_garbage, Fault::Proven))
+}

@@ -1,0 +1,194 @@
+//! The third rate-limit layer: which cuts are valid, and how an honest leader fills one.
+//!
+//! Validity is a function of a cut and its ancestors alone, so all honest authorities agree on it.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use quorumsync_types::{
+    Allowance, AuthorityIndex, ClockReading, CommitmentDigest, Committee, Cut, CutEntry,
+    FenceNonce, InvalidData, ProposalContext, Signable, SignatureCheck, Signed, verify_batch,
+};
+
+use crate::{Limits, MAX_CUT_ENTRIES};
+
+/// The rule that a proposal breaks. Its leader is at fault.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidCut {
+    #[error("{0} does not follow from the parent cut and the proposal's round")]
+    WrongField(&'static str),
+    #[error("cut has {actual} clock readings, expected {expected}")]
+    ClockReadingCount { actual: usize, expected: usize },
+    #[error("signers of {0} are not strictly ascending")]
+    UnsortedSigners(&'static str),
+    #[error("commitment {0} is already in this cut or an ancestor")]
+    RepeatedCommitment(CommitmentDigest),
+    #[error(
+        "expires_at_ms {expires_at_ms} is not within max_ttl_ms after timestamp_ms {timestamp_ms}"
+    )]
+    ExpiryOutOfRange { expires_at_ms: u64, timestamp_ms: u64 },
+    #[error("commitment {0} is empty or exceeds the size limits of a commitment")]
+    CommitmentSize(CommitmentDigest),
+    #[error("entries overdraw the allowance of authority {0}")]
+    Overdrawn(AuthorityIndex),
+    #[error("cut exceeds {MAX_CUT_ENTRIES} entries or {max_cut_bytes} update bytes")]
+    TooLarge { max_cut_bytes: u64 },
+    #[error("commitment {0} contradicts its entry")]
+    WrongEntry(CommitmentDigest),
+    #[error(transparent)]
+    Invalid(#[from] InvalidData),
+}
+
+/// The rules for the child of `parent` in one round.
+pub struct CutRules<'a> {
+    pub committee: &'a Committee,
+    pub limits: &'a Limits,
+    pub context: ProposalContext,
+    pub parent: &'a Cut,
+    /// Whether `parent` or one of its ancestors names the commitment of an entry.
+    pub is_in_ancestor: &'a dyn Fn(&CutEntry) -> bool,
+}
+
+/// What the entries of a cut have used so far.
+struct Usage {
+    timestamp_ms: u64,
+    allowances: Vec<Allowance>,
+    byte_count: u64,
+    digests: BTreeSet<CommitmentDigest>,
+}
+
+/// The number of clock readings in a cut. Their lowest is the cut's timestamp, so only a majority
+/// of the committee can move time forward.
+pub(crate) fn count_required_readings(committee: &Committee) -> usize {
+    committee.size() / 2 + 1
+}
+
+impl CutRules<'_> {
+    /// Builds a valid cut. It takes one entry from each of `streams` in turn, and stops taking from a
+    /// stream at the first entry that does not fit, so that small commitments cannot starve large ones.
+    ///
+    /// `clock_readings` and `fences` must be verified and sorted by signer.
+    pub fn create_cut(
+        &self,
+        clock_readings: Vec<Signed<ClockReading>>,
+        fences: Vec<Signed<FenceNonce>>,
+        streams: impl IntoIterator<Item = impl Iterator<Item = CutEntry>>,
+    ) -> Cut {
+        let mut usage = self.create_usage(&clock_readings);
+        let mut entries = Vec::new();
+        let mut rotation: VecDeque<_> = streams.into_iter().collect();
+        while let Some(mut stream) = rotation.pop_front() {
+            let next_entry = stream.find(|entry| self.check_eligible(&usage, entry).is_ok());
+            if let Some(entry) =
+                next_entry.filter(|entry| self.charge_entry(&mut usage, entry).is_ok())
+            {
+                entries.push(entry);
+                rotation.push_back(stream);
+            }
+        }
+        Cut {
+            number: self.parent.number.next(),
+            epoch: self.context.round.epoch,
+            view: self.context.round.view,
+            parent_digest: self.context.parent,
+            timestamp_ms: usage.timestamp_ms,
+            clock_readings,
+            entries,
+            allowances: usage.allowances,
+            fences,
+        }
+    }
+
+    /// Checks every rule that needs no commitment. Each entry must still match its commitment.
+    pub fn validate_cut(&self, cut: &Cut) -> Result<(), InvalidCut> {
+        let require =
+            |is_right, field| if is_right { Ok(()) } else { Err(InvalidCut::WrongField(field)) };
+        require(cut.number == self.parent.number.next(), "number")?;
+        require(cut.epoch == self.context.round.epoch, "epoch")?;
+        require(cut.view == self.context.round.view, "view")?;
+        require(cut.parent_digest == self.context.parent, "parent_digest")?;
+        let (actual, expected) =
+            (cut.clock_readings.len(), count_required_readings(self.committee));
+        if actual != expected {
+            return Err(InvalidCut::ClockReadingCount { actual, expected });
+        }
+        let mut usage = self.create_usage(&cut.clock_readings);
+        require(cut.timestamp_ms == usage.timestamp_ms, "timestamp_ms")?;
+        for entry in &cut.entries {
+            self.check_eligible(&usage, entry)?;
+            self.charge_entry(&mut usage, entry)?;
+        }
+        require(cut.allowances == usage.allowances, "allowances")?;
+        let mut checks = self.collect_signature_checks(&cut.clock_readings, "clock_readings")?;
+        checks.extend(self.collect_signature_checks(&cut.fences, "fences")?);
+        Ok(verify_batch(&checks)?)
+    }
+
+    fn create_usage(&self, clock_readings: &[Signed<ClockReading>]) -> Usage {
+        let parent_ms = self.parent.timestamp_ms;
+        let lowest_reading = clock_readings.iter().map(|reading| reading.body.unix_ms).min();
+        let timestamp_ms = lowest_reading.unwrap_or(0).max(parent_ms.saturating_add(1));
+        // A difference of totals, so that rounding loses nothing over a run of short intervals.
+        let refill = |remaining: u64, rate: u64, burst: u64| {
+            let compute_total = |time_ms| u128::from(time_ms) * u128::from(rate) / 1000;
+            let earned = compute_total(timestamp_ms) - compute_total(parent_ms);
+            (u128::from(remaining) + earned).min(burst.into()) as u64
+        };
+        let Limits { stream_rate: rate, stream_burst: burst, .. } = self.limits;
+        let allowances = (0..self.committee.size())
+            .map(|owner| self.parent.allowances.get(owner).copied().unwrap_or_default())
+            .map(|remaining| Allowance {
+                update_count: refill(remaining.update_count, rate.update_count, burst.update_count),
+                byte_count: refill(remaining.byte_count, rate.byte_count, burst.byte_count),
+            })
+            .collect();
+        Usage { timestamp_ms, allowances, byte_count: 0, digests: BTreeSet::new() }
+    }
+
+    fn check_eligible(&self, usage: &Usage, entry: &CutEntry) -> Result<(), InvalidCut> {
+        let (expires_at_ms, timestamp_ms) = (entry.expires_at_ms, usage.timestamp_ms);
+        if expires_at_ms <= timestamp_ms
+            || expires_at_ms > self.limits.compute_max_expiry(timestamp_ms)
+        {
+            return Err(InvalidCut::ExpiryOutOfRange { expires_at_ms, timestamp_ms });
+        }
+        if !self.limits.allows_commitment(entry) {
+            return Err(InvalidCut::CommitmentSize(entry.digest));
+        }
+        if usage.digests.contains(&entry.digest) || (self.is_in_ancestor)(entry) {
+            return Err(InvalidCut::RepeatedCommitment(entry.digest));
+        }
+        Ok(())
+    }
+
+    /// Leaves `usage` unchanged on failure.
+    fn charge_entry(&self, usage: &mut Usage, entry: &CutEntry) -> Result<(), InvalidCut> {
+        let max_cut_bytes = self.limits.max_cut_bytes;
+        let cut_byte_count = usage.byte_count + u64::from(entry.byte_count);
+        if usage.digests.len() == MAX_CUT_ENTRIES || cut_byte_count > max_cut_bytes {
+            return Err(InvalidCut::TooLarge { max_cut_bytes });
+        }
+        let allowance = usage
+            .allowances
+            .get_mut(entry.owner.as_usize())
+            .ok_or(InvalidData::UnknownAuthority(entry.owner))?;
+        let update_count = allowance.update_count.checked_sub(entry.update_count.into());
+        let byte_count = allowance.byte_count.checked_sub(entry.byte_count.into());
+        let (update_count, byte_count) =
+            update_count.zip(byte_count).ok_or(InvalidCut::Overdrawn(entry.owner))?;
+        *allowance = Allowance { update_count, byte_count };
+        usage.byte_count = cut_byte_count;
+        usage.digests.insert(entry.digest);
+        Ok(())
+    }
+
+    fn collect_signature_checks<T: Signable>(
+        &self,
+        messages: &[Signed<T>],
+        field: &'static str,
+    ) -> Result<Vec<SignatureCheck>, InvalidCut> {
+        if !messages.is_sorted_by(|left, right| left.signer < right.signer) {
+            return Err(InvalidCut::UnsortedSigners(field));
+        }
+        messages.iter().map(|message| Ok(message.to_signature_check(self.committee)?)).collect()
+    }
+}

@@ -1,0 +1,168 @@
+//! What an authority keeps on disk beside its store, and the queue of writes to it.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumsync_types::{
+    AuthorityIndex, CheckpointNumber, CommitmentBatch, Cut, Finalization, NewestVotes, encoded_len,
+};
+
+/// The log is rewritten when it has grown to this multiple of its last snapshot.
+const COMPACTION_FACTOR: usize = 8;
+const MIN_COMPACTION_BYTES: usize = 4 << 20;
+const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// A record of the authority's log. Peers can replace all of them, so losing one needs no fence.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LogRecord {
+    /// A verified commitment.
+    Commitment(Arc<CommitmentBatch>),
+    /// A cut that this authority voted for or is about to sign. Its commitments precede it.
+    Cut(Arc<Cut>),
+    /// What this authority answers to a peer's start check.
+    PeerVotes(AuthorityIndex, Box<NewestVotes>),
+}
+
+/// With the consensus journal, the state whose loss fences an authority.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SigningState {
+    pub fence: FenceState,
+    /// No signature for a later checkpoint has left this authority.
+    pub signed_through: CheckpointNumber,
+    /// Finalizes the cut of `signed_through` or a descendant. Consensus restarts from it.
+    pub finalization: Option<Finalization>,
+}
+
+/// Whether the signing state can be trusted to cover every earlier vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FenceState {
+    /// Trusted, if the start check agrees.
+    Clear,
+    Fenced,
+    /// An operator has lifted the fence: the next start resumes without a start check.
+    Overridden,
+}
+
+impl SigningState {
+    /// Returns a state that records no signature.
+    pub fn new(fence: FenceState) -> Self {
+        Self { fence, signed_through: CheckpointNumber::GENESIS, finalization: None }
+    }
+}
+
+/// What an authority found on disk at start-up.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveredState {
+    /// `None` if it is missing or damaged.
+    pub signing_state: Option<SigningState>,
+    /// The readable records, oldest first.
+    pub records: Vec<LogRecord>,
+    pub stored_through: CheckpointNumber,
+}
+
+/// Numbers the writes of one process in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteId(u64);
+
+/// One group commit. After a full disk it is retried unchanged, under the same `id`.
+#[derive(Debug)]
+pub struct WriteBatch {
+    pub id: WriteId,
+    pub records: Vec<LogRecord>,
+    /// Whether `records`, once durable, replace all earlier records.
+    pub is_snapshot: bool,
+    /// Must become durable after `records`, which hold the payload that it allows signing.
+    pub signing_state: Option<SigningState>,
+}
+
+/// Collects writes while one batch is in flight. Batches become durable in order.
+pub(crate) struct WriteQueue {
+    open_batch: WriteBatch,
+    batch_in_flight: Option<Arc<WriteBatch>>,
+    /// When to retry `batch_in_flight` after it found the disk full.
+    retry_time: Option<Duration>,
+    is_disk_full: bool,
+    durable_through: WriteId,
+    /// Zero at start-up, so that the first snapshot discards any damaged part of the log.
+    bytes_until_compaction: usize,
+}
+
+impl WriteQueue {
+    pub fn new() -> Self {
+        Self {
+            open_batch: create_empty_batch(WriteId(1)),
+            batch_in_flight: None,
+            retry_time: None,
+            is_disk_full: false,
+            durable_through: WriteId::default(),
+            bytes_until_compaction: 0,
+        }
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
+    }
+
+    /// Whether the write `id`, and so every earlier one, is durable.
+    pub fn is_durable(&self, id: WriteId) -> bool {
+        id <= self.durable_through
+    }
+
+    pub fn append_record(&mut self, record: LogRecord) -> WriteId {
+        self.bytes_until_compaction =
+            self.bytes_until_compaction.saturating_sub(encoded_len(&record));
+        self.open_batch.records.push(record);
+        self.open_batch.id
+    }
+
+    pub fn store_signing_state(&mut self, state: &SigningState) {
+        self.open_batch.signing_state = Some(state.clone());
+    }
+
+    pub fn is_compaction_due(&self) -> bool {
+        self.bytes_until_compaction == 0
+    }
+
+    /// Replaces the log, and the queued records, by the `records` that are still needed.
+    pub fn replace_log(&mut self, records: Vec<LogRecord>) {
+        self.bytes_until_compaction =
+            (COMPACTION_FACTOR * encoded_len(&records)).max(MIN_COMPACTION_BYTES);
+        self.open_batch.records = records;
+        self.open_batch.is_snapshot = true;
+    }
+
+    /// Returns the batch to write now, if there is one and no other is being written.
+    pub fn start_write(&mut self, now: Duration) -> Option<Arc<WriteBatch>> {
+        if self.batch_in_flight.is_some() {
+            self.retry_time.take_if(|retry_time| *retry_time <= now)?;
+            return self.batch_in_flight.clone();
+        }
+        let batch = &self.open_batch;
+        if !batch.records.is_empty() || batch.is_snapshot || batch.signing_state.is_some() {
+            let next_batch = create_empty_batch(WriteId(batch.id.0 + 1));
+            self.batch_in_flight = Some(Arc::new(mem::replace(&mut self.open_batch, next_batch)));
+        }
+        self.batch_in_flight.clone()
+    }
+
+    /// Marks the batch in flight as durable, and returns it.
+    pub fn finish_write(&mut self) -> Option<Arc<WriteBatch>> {
+        let batch = self.batch_in_flight.take()?;
+        self.durable_through = batch.id;
+        self.is_disk_full = false;
+        Some(batch)
+    }
+
+    pub fn schedule_retry(&mut self, now: Duration) {
+        self.is_disk_full = true;
+        self.retry_time = Some(now + DISK_FULL_RETRY_DELAY);
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.retry_time
+    }
+}
+
+fn create_empty_batch(id: WriteId) -> WriteBatch {
+    WriteBatch { id, records: Vec::new(), is_snapshot: false, signing_state: None }
+}

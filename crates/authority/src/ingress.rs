@@ -1,0 +1,155 @@
+//! The first rate-limit layer: token buckets per authenticated sender and traffic class.
+//!
+//! A message is charged from its sizes alone, before any hashing or signature check, so duplicates
+//! and invalid messages cost their sender as much as useful ones. Buckets outlive connections.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumsync_types::{AuthorityMessage, Envelope, MAX_HAVE_DIGESTS, Message, NodeId};
+
+use crate::{
+    Limits,
+    budget::{Budget, Cost},
+    limits::RECEIVER_BACKLOG_SECONDS,
+    pull::PULL_RATE_MULTIPLE,
+};
+
+/// What a receiver allows a stream, as a percentage of the rate that its owner uses.
+const RECEIVER_RATE_PERCENT: u64 = 125;
+/// The messages that a message counts as if handling it takes signature checks.
+const SIGNED_MESSAGE_WEIGHT: u64 = 50;
+/// Delayed messages keep their leases, so the transport stops reading from their sender well
+/// before these bounds. Beyond them, a message is dropped.
+const MAX_DELAYED_MESSAGES: usize = 8192;
+const MAX_DELAYED_BYTES: usize = 32 << 20;
+
+/// Traffic with its own budget, so that a sender's excess in one class does not delay another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum TrafficClass {
+    /// Votes, `Have`s, proposals and requests.
+    Control,
+    Stream,
+    PullReply,
+    /// Freshness probes, and anything else that a mirror sends.
+    Probe,
+}
+
+struct SenderAccount {
+    budget: Budget,
+    delayed_message_count: usize,
+    delayed_byte_count: usize,
+}
+
+/// Delays each message until its sender's budget is out of debt, keeping each class in order.
+pub(crate) struct Ingress {
+    limits: Limits,
+    authority_count: u64,
+    accounts: BTreeMap<(NodeId, TrafficClass), SenderAccount>,
+    /// By release time and arrival order.
+    delayed: BTreeMap<(Duration, u64), Envelope>,
+    next_sequence: u64,
+}
+
+impl Ingress {
+    pub fn new(limits: Limits, authority_count: usize) -> Self {
+        Self {
+            limits,
+            authority_count: authority_count as u64,
+            accounts: BTreeMap::new(),
+            delayed: BTreeMap::new(),
+            next_sequence: 0,
+        }
+    }
+
+    /// Charges `envelope`, and returns it if it may be handled at once.
+    pub fn admit_message(&mut self, now: Duration, envelope: Envelope) -> Option<Envelope> {
+        let class = classify_message(&envelope);
+        let account =
+            self.accounts.entry((envelope.sender, class)).or_insert_with(|| SenderAccount {
+                budget: create_budget(class, &self.limits, self.authority_count),
+                delayed_message_count: 0,
+                delayed_byte_count: 0,
+            });
+        if account.delayed_message_count >= MAX_DELAYED_MESSAGES
+            || account.delayed_byte_count >= MAX_DELAYED_BYTES
+        {
+            return None;
+        }
+        let release_time = account.budget.get_ready_time().max(now);
+        account.budget.charge(now, compute_cost(&envelope));
+        if release_time == now && account.delayed_message_count == 0 {
+            return Some(envelope);
+        }
+        account.delayed_message_count += 1;
+        account.delayed_byte_count += envelope.byte_count;
+        self.delayed.insert((release_time, self.next_sequence), envelope);
+        self.next_sequence += 1;
+        None
+    }
+
+    /// Returns the next delayed message whose release time has come.
+    pub fn release_message(&mut self, now: Duration) -> Option<Envelope> {
+        let envelope = self.delayed.first_entry().filter(|entry| entry.key().0 <= now)?.remove();
+        let account = self.accounts.get_mut(&(envelope.sender, classify_message(&envelope)))?;
+        account.delayed_message_count -= 1;
+        account.delayed_byte_count -= envelope.byte_count;
+        Some(envelope)
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.delayed.keys().next().map(|(release_time, _)| *release_time)
+    }
+}
+
+fn classify_message(envelope: &Envelope) -> TrafficClass {
+    match (envelope.sender, &envelope.message) {
+        (NodeId::Mirror(_), _) | (_, Message::Probe { .. }) => TrafficClass::Probe,
+        (_, Message::Authority(AuthorityMessage::Commitment(_))) => TrafficClass::Stream,
+        (_, Message::Authority(AuthorityMessage::PulledCommitment { .. })) => {
+            TrafficClass::PullReply
+        }
+        _ => TrafficClass::Control,
+    }
+}
+
+fn compute_cost(envelope: &Envelope) -> Cost {
+    use AuthorityMessage::{Certificate, Commitment, Fence, Finalization, Have, PulledCommitment};
+    let (message_count, digest_count) = match &envelope.message {
+        Message::Authority(Commitment(batch) | PulledCommitment { batch, .. }) => {
+            (1, batch.commitment.body.update_digests.len().max(batch.bodies.len()))
+        }
+        Message::Authority(Have(have)) => (1, have.digests.len()),
+        Message::Authority(Finalization(_) | Certificate(_) | Fence(_)) => {
+            (SIGNED_MESSAGE_WEIGHT, 0)
+        }
+        _ => (1, 0),
+    };
+    Cost {
+        message_count,
+        digest_count: digest_count as u64,
+        byte_count: envelope.byte_count as u64,
+    }
+}
+
+/// Each burst covers the backlog that an honest sender has after this node was paused for seconds.
+fn create_budget(class: TrafficClass, limits: &Limits, authority_count: u64) -> Budget {
+    let stream_rate =
+        limits.compute_stream_cost().add_encoding_overhead().scale_percent(RECEIVER_RATE_PERCENT);
+    match class {
+        TrafficClass::Control => {
+            // A peer announces every stream's commitments, and repeats some after a reconnect.
+            let digest_count =
+                4 * authority_count * stream_rate.message_count + MAX_HAVE_DIGESTS as u64;
+            let byte_count = (256 << 10) + 32 * digest_count;
+            Budget::new(Cost { message_count: 1000, digest_count, byte_count }, 4)
+        }
+        TrafficClass::Stream => Budget::new(stream_rate, RECEIVER_BACKLOG_SECONDS),
+        // The burst holds a whole cut, which is at most one second of every stream.
+        TrafficClass::PullReply => {
+            Budget::new(stream_rate.multiply(PULL_RATE_MULTIPLE), authority_count)
+        }
+        TrafficClass::Probe => {
+            Budget::new(Cost { message_count: 100, digest_count: 100, byte_count: 16 << 10 }, 10)
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Clients' updates on their way into the stream, shared fairly between clients.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use quorumsync_types::{FairQueue, FairQueueLimits, Update};
+
+use crate::{ClientId, Rejection};
+
+const CLIENT_LIMITS: FairQueueLimits =
+    FairQueueLimits { max_items: 16_384, max_cost: 8 << 20, quantum: 1024 };
+/// The bound on all clients' queues together. Beyond either bound, an update is rate limited.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// How long an update waits for a full stream. A client below its fair share is served within it.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Chosen by the caller of [`crate::Authority::handle_submission`], and unique per call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SubmissionId(pub u64);
+
+/// Identifies one update of one submission.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ResultSlot {
+    submission: SubmissionId,
+    index: usize,
+}
+
+/// One result per submitted update, in order.
+pub type SubmissionResults = Vec<Result<(), Rejection>>;
+
+struct QueuedUpdate {
+    slot: ResultSlot,
+    update: Update,
+    deadline: Duration,
+}
+
+struct OpenSubmission {
+    results: SubmissionResults,
+    unresolved_count: usize,
+}
+
+/// Queues updates per client, and collects each submission's results.
+pub(crate) struct Intake {
+    queue: FairQueue<ClientId, QueuedUpdate>,
+    queued_byte_count: usize,
+    open_submissions: BTreeMap<SubmissionId, OpenSubmission>,
+    finished_submissions: VecDeque<(SubmissionId, SubmissionResults)>,
+}
+
+impl Intake {
+    pub fn new() -> Self {
+        Self {
+            queue: FairQueue::new(CLIENT_LIMITS),
+            queued_byte_count: 0,
+            open_submissions: BTreeMap::new(),
+            finished_submissions: VecDeque::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn add_submission(
+        &mut self,
+        now: Duration,
+        submission: SubmissionId,
+        client: ClientId,
+        bodies: Vec<Bytes>,
+    ) {
+        let results: SubmissionResults = bodies
+            .into_iter()
+            .enumerate()
+            .map(|(index, body)| {
+                self.enqueue_update(now, client, ResultSlot { submission, index }, body)
+            })
+            .collect();
+        match results.iter().filter(|result| result.is_ok()).count() {
+            0 => self.finished_submissions.push_back((submission, results)),
+            unresolved_count => {
+                self.open_submissions
+                    .insert(submission, OpenSubmission { results, unresolved_count });
+            }
+        }
+    }
+
+    fn enqueue_update(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        slot: ResultSlot,
+        body: Bytes,
+    ) -> Result<(), Rejection> {
+        let byte_count = body.len();
+        let update = Update::parse(body).map_err(Rejection::Malformed)?;
+        if self.queued_byte_count + byte_count > MAX_QUEUED_BYTES {
+            return Err(Rejection::RateLimited);
+        }
+        let queued = QueuedUpdate { slot, update, deadline: now + QUEUE_TIMEOUT };
+        self.queue.push(client, byte_count as u64, queued).map_err(|_| Rejection::RateLimited)?;
+        self.queued_byte_count += byte_count;
+        Ok(())
+    }
+
+    /// Dequeues by deficit round robin over the clients. The caller must resolve the slot.
+    pub fn pop_update(&mut self) -> Option<(ResultSlot, Update)> {
+        let (_, QueuedUpdate { slot, update, .. }) = self.queue.pop()?;
+        self.queued_byte_count -= update.bytes().len();
+        Some((slot, update))
+    }
+
+    /// Rate limits the updates that have been queued for longer than [`QUEUE_TIMEOUT`].
+    pub fn reject_overdue(&mut self, now: Duration) {
+        let clients: Vec<_> = self.queue.senders().map(|(client, _)| *client).collect();
+        let mut overdue_slots = Vec::new();
+        for client in clients {
+            self.queue.retain(&client, |queued| {
+                let is_overdue = queued.deadline <= now;
+                if is_overdue {
+                    self.queued_byte_count -= queued.update.bytes().len();
+                    overdue_slots.push(queued.slot);
+                }
+                !is_overdue
+            });
+        }
+        for slot in overdue_slots {
+            self.resolve_slot(slot, Err(Rejection::RateLimited));
+        }
+    }
+
+    pub fn reject_all(&mut self, rejection: &Rejection) {
+        while let Some((slot, _)) = self.pop_update() {
+            self.resolve_slot(slot, Err(rejection.clone()));
+        }
+    }
+
+    pub fn resolve_slot(&mut self, slot: ResultSlot, result: Result<(), Rejection>) {
+        let Some(open) = self.open_submissions.get_mut(&slot.submission) else { return };
+        open.results[slot.index] = result;
+        open.unresolved_count -= 1;
+        if open.unresolved_count == 0
+            && let Some(finished) = self.open_submissions.remove(&slot.submission)
+        {
+            self.finished_submissions.push_back((slot.submission, finished.results));
+        }
+    }
+
+    /// Returns a submission all of whose updates have a result.
+    pub fn pop_finished(&mut self) -> Option<(SubmissionId, SubmissionResults)> {
+        self.finished_submissions.pop_front()
+    }
+}

@@ -1,0 +1,77 @@
+//! The limits of streams and cuts, which every authority derives identically from genesis.
+
+use std::time::Duration;
+
+use quorumsync_types::{Allowance, CutEntry, Genesis};
+
+use crate::budget::Cost;
+
+/// The most entries in a cut.
+pub const MAX_CUT_ENTRIES: usize = 1024;
+/// The least time between one proposal and an honest leader's next.
+pub const CUT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The seconds of its rate that an owner may have sent and not yet seen ordered.
+pub(crate) const OWNER_BACKLOG_SECONDS: u64 = 4;
+/// The same cap at a receiver, which may learn of a finalization later than the owner.
+pub(crate) const RECEIVER_BACKLOG_SECONDS: u64 = 8;
+
+/// Bounds on what one stream and one cut may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub max_ttl_ms: u64,
+    /// What a stream may order per second.
+    pub stream_rate: Allowance,
+    /// The most that a stream's allowance accumulates: one second of its rate, which exceeds the
+    /// base view timeout, for each of f + 1 consecutive leaders.
+    pub stream_burst: Allowance,
+    /// The least time between an owner's commitments, unless one is full.
+    pub batch_interval: Duration,
+    pub max_commitment_updates: u64,
+    pub max_commitment_bytes: u64,
+    pub max_cut_bytes: u64,
+}
+
+impl Limits {
+    pub fn new(genesis: &Genesis) -> Self {
+        let committee = genesis.to_committee();
+        let authority_count = committee.size() as u64;
+        let burst_seconds = committee.max_faulty() as u64 + 1;
+        let (update_count, byte_count) =
+            (genesis.parameters.stream_rate, genesis.parameters.stream_byte_rate);
+        Self {
+            max_ttl_ms: genesis.parameters.max_ttl_ms,
+            stream_rate: Allowance { update_count, byte_count },
+            stream_burst: Allowance {
+                update_count: update_count * burst_seconds,
+                byte_count: byte_count * burst_seconds,
+            },
+            batch_interval: Duration::from_millis((authority_count * 5 / 2).clamp(50, 100)),
+            max_commitment_updates: update_count.min(1024),
+            max_commitment_bytes: byte_count.min(256 << 10),
+            max_cut_bytes: (byte_count * authority_count).min(256 << 20),
+        }
+    }
+
+    /// The most that an honest stream produces per second.
+    pub(crate) fn compute_stream_cost(&self) -> Cost {
+        let Allowance { update_count, byte_count } = self.stream_rate;
+        // A commitment closes on the timer, on its update count or on its size. In the last case
+        // it and its successor together exceed `max_commitment_bytes`.
+        let message_count = 1000_u64.div_ceil(self.batch_interval.as_millis() as u64)
+            + update_count.div_ceil(self.max_commitment_updates)
+            + (2 * byte_count).div_ceil(self.max_commitment_bytes);
+        Cost { message_count, digest_count: update_count, byte_count }
+    }
+
+    /// Whether the commitment of `entry` has a size that an honest owner can produce.
+    pub(crate) fn allows_commitment(&self, entry: &CutEntry) -> bool {
+        (1..=self.max_commitment_updates).contains(&entry.update_count.into())
+            && u64::from(entry.byte_count) <= self.max_commitment_bytes
+    }
+
+    /// The latest expiry that a cut or an update may have at ledger time `timestamp_ms`.
+    pub(crate) fn compute_max_expiry(&self, timestamp_ms: u64) -> u64 {
+        timestamp_ms.saturating_add(self.max_ttl_ms)
+    }
+}

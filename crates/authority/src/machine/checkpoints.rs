@@ -1,0 +1,331 @@
+//! From finalized cuts to stored checkpoints: build, sign, certify, store.
+
+use std::sync::Arc;
+
+use quorumsync_ledger::BuiltCheckpoint;
+use quorumsync_types::{
+    AuthorityIndex, AuthorityMessage, AuthorityProgress, Certificate, CheckpointNumber,
+    CheckpointVote, Cut, IncidentKind, Message, NodeId, Now, Signed, VerifiedCertificate,
+};
+
+use super::Authority;
+use crate::{Action, BuildJob, Job, LogRecord, chain::HashedCut};
+
+/// A builder that is further behind the certified height is too stale for intake.
+const MAX_BUILDER_LAG: u64 = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum BuilderActivity {
+    #[default]
+    Idle,
+    Building,
+    Replaying,
+    /// The last replay failed, and the next waits for the retry timer.
+    Deferred,
+}
+
+/// How far each stage has come.
+#[derive(Default)]
+pub(super) struct Heights {
+    pub built_through: CheckpointNumber,
+    /// The durable `signed_through` of the signing state.
+    pub signable_through: CheckpointNumber,
+    /// An upper bound on the signatures that have left this authority, in any incarnation.
+    pub signed_through: CheckpointNumber,
+    pub stored_through: CheckpointNumber,
+    pub certified_time_ms: u64,
+    /// The last signature of this incarnation. A restart signs its uncertified checkpoints again.
+    voted_through: CheckpointNumber,
+    /// The last checkpoint that was given to sync.
+    submitted_through: CheckpointNumber,
+    newest_certificate: Option<VerifiedCertificate>,
+    activity: BuilderActivity,
+    is_builder_loaded: bool,
+    /// The state at the previous retry. Whatever is still behind it has stalled.
+    previous_progress: AuthorityProgress,
+    previous_stored_through: CheckpointNumber,
+}
+
+impl Heights {
+    pub fn new(stored_through: CheckpointNumber, signed_through: CheckpointNumber) -> Self {
+        Self { stored_through, signed_through, signable_through: signed_through, ..Self::default() }
+    }
+
+    pub fn is_builder_loaded(&self) -> bool {
+        self.is_builder_loaded
+    }
+
+    pub fn is_ledger_current(&self) -> bool {
+        self.is_builder_loaded
+            && self.built_through.0 + MAX_BUILDER_LAG >= self.get_certified_through().0
+    }
+
+    pub fn defer_replay(&mut self) {
+        self.activity = BuilderActivity::Deferred;
+    }
+
+    pub fn get_certified_through(&self) -> CheckpointNumber {
+        self.get_certificate_number().max(self.stored_through)
+    }
+
+    /// The last checkpoint that both the store and the builder have reached.
+    pub fn get_settled_through(&self) -> CheckpointNumber {
+        self.stored_through.min(self.built_through)
+    }
+
+    fn get_certificate_number(&self) -> CheckpointNumber {
+        self.newest_certificate
+            .as_ref()
+            .map(|certificate| certificate.header.number)
+            .unwrap_or_default()
+    }
+}
+
+impl Authority {
+    /// Reports that the store durably holds every checkpoint through `stored_through`.
+    pub fn handle_stored_through(&mut self, now: Now, stored_through: CheckpointNumber) {
+        self.now = now;
+        self.raise_stored_through(stored_through);
+        self.advance_chain();
+        self.start_jobs();
+    }
+
+    fn raise_stored_through(&mut self, stored_through: CheckpointNumber) {
+        self.heights.stored_through = self.heights.stored_through.max(stored_through);
+        let dissenting_votes = self.certifier.prune(self.heights.stored_through);
+        self.relay_dissenting_vote(dissenting_votes);
+        self.prune_history();
+    }
+
+    pub(super) fn raise_certified_time(&mut self, timestamp_ms: u64) {
+        self.heights.certified_time_ms = self.heights.certified_time_ms.max(timestamp_ms);
+        self.acknowledge_commitments();
+    }
+
+    pub(super) fn get_progress(&self) -> AuthorityProgress {
+        AuthorityProgress {
+            finalized_round: self.get_finalized_round(),
+            certified_through: self.heights.get_certified_through(),
+        }
+    }
+
+    /// Any certificate has an honest signer among any quorum of replies, whose height covers it.
+    pub(super) fn answer_probe(&mut self, sender: NodeId, nonce: u64) {
+        if self.is_active() {
+            let height = self.heights.signed_through.max(self.heights.get_certified_through());
+            self.actions.push_back(Action::Send(sender, Message::ProbeReply { nonce, height }));
+        }
+    }
+
+    /// Advances the builder: from the store if that is ahead, else from the next finalized cut.
+    pub(super) fn start_ledger_job(&mut self) {
+        if self.heights.activity != BuilderActivity::Idle {
+            return;
+        }
+        if !self.heights.is_builder_loaded
+            || self.heights.built_through < self.heights.stored_through
+        {
+            self.heights.activity = BuilderActivity::Replaying;
+            self.actions.push_back(Action::Execute(Job::Replay));
+        } else if let Some(job) = self.create_build_job() {
+            self.heights.activity = BuilderActivity::Building;
+            // This authority may not have voted for the cut, and its signature needs it in the log.
+            self.writes.append_record(LogRecord::Cut(job.cut.clone()));
+            self.actions.push_back(Action::Execute(Job::Build(job)));
+        }
+    }
+
+    fn create_build_job(&self) -> Option<BuildJob> {
+        let cut = self.chain.get_finalized(self.heights.built_through.next())?.cut.clone();
+        let batches =
+            cut.entries.iter().map(|entry| Some(self.pool.get(&entry.digest)?.batch.clone()));
+        Some(BuildJob { batches: batches.collect::<Option<_>>()?, cut })
+    }
+
+    pub(super) fn handle_built(&mut self, checkpoint: BuiltCheckpoint) {
+        self.heights.activity = BuilderActivity::Idle;
+        self.heights.built_through = checkpoint.manifest.header.number;
+        self.certifier.add_checkpoint(checkpoint);
+    }
+
+    pub(super) fn handle_replayed(
+        &mut self,
+        cuts: Vec<Arc<Cut>>,
+        certificate: Option<Box<Certificate>>,
+    ) {
+        self.heights.activity = BuilderActivity::Idle;
+        self.heights.is_builder_loaded = true;
+        for cut in cuts {
+            self.heights.built_through = cut.number;
+            if cut.number > self.chain.get_head().number {
+                self.append_finalized_cut(HashedCut::new(cut));
+            }
+        }
+        self.raise_stored_through(self.heights.built_through);
+        let newer = certificate.filter(|certificate| {
+            certificate.header.number > self.heights.get_certificate_number()
+        });
+        if let Some(certificate) =
+            newer.and_then(|certificate| certificate.verify(&self.committee).ok())
+        {
+            self.record_certificate(certificate);
+        }
+    }
+
+    /// Signs each built checkpoint once its payload and its number are durable.
+    ///
+    /// The payload is durable as the finalization, the cut and its commitments, from which a restart
+    /// builds the same header. None of them depends on the build, so their fsync overlaps with it.
+    pub(super) fn sign_checkpoints(&mut self) {
+        if !self.is_active() {
+            return;
+        }
+        let Heights { built_through, activity, signable_through, voted_through, .. } = self.heights;
+        let certified_through = self.heights.get_certified_through();
+        let logged_through = if activity == BuilderActivity::Building {
+            built_through.next()
+        } else {
+            built_through
+        };
+        if logged_through > self.signing_state.signed_through.max(certified_through) {
+            self.signing_state.signed_through = logged_through;
+            self.writes.store_signing_state(&self.signing_state);
+        }
+        let unsigned = self.certifier.iter_built(voted_through.max(certified_through));
+        let votes: Vec<_> = unsigned.take_while(|vote| vote.number <= signable_through).collect();
+        for vote in votes {
+            self.heights.voted_through = vote.number;
+            self.heights.signed_through = self.heights.signed_through.max(vote.number);
+            let vote = self.sign(vote);
+            self.certifier.add_vote(vote);
+            self.broadcast_message(AuthorityMessage::CheckpointVote(vote));
+        }
+    }
+
+    pub(super) fn receive_checkpoint_vote(
+        &mut self,
+        sender: AuthorityIndex,
+        vote: Signed<CheckpointVote>,
+    ) {
+        if let Some(evidence) = self.certifier.find_conflict(&vote) {
+            self.report_evidence(evidence);
+        }
+        // Votes are recorded unverified, so only the signer's own connection may supply one.
+        if vote.signer == sender {
+            self.peers.entry(sender).and_modify(|peer| peer.record_checkpoint_vote(vote));
+            self.certifier.add_vote(vote);
+            if self.certify_checkpoints() {
+                self.advance_chain();
+            }
+        }
+    }
+
+    pub(super) fn receive_certificate(&mut self, sender: AuthorityIndex, certificate: Certificate) {
+        if certificate.header.number <= self.heights.get_certified_through() {
+            return;
+        }
+        match certificate.verify(&self.committee) {
+            Ok(certificate) => {
+                if certificate.header.number > self.heights.built_through {
+                    self.actions.push_back(Action::ObserveCertificate(certificate.clone()));
+                }
+                self.record_certificate(certificate);
+                self.advance_chain();
+            }
+            Err(error) => self.report_incident(sender, IncidentKind::InvalidMessage, error),
+        }
+    }
+
+    fn record_certificate(&mut self, certificate: VerifiedCertificate) {
+        if certificate.header.number > self.heights.get_certificate_number() {
+            self.raise_certified_time(certificate.header.timestamp_ms);
+            self.heights.newest_certificate = Some(certificate);
+        }
+    }
+
+    /// Stores the built checkpoints through the newest that has a certificate. Returns whether
+    /// there were any.
+    pub(super) fn certify_checkpoints(&mut self) -> bool {
+        let after = self.heights.submitted_through.max(self.heights.stored_through);
+        let mut numbers =
+            (after.next().0..=self.heights.built_through.0).rev().map(CheckpointNumber);
+        let Some(certificate) = numbers.find_map(|number| self.find_certificate(number)) else {
+            return false;
+        };
+        self.heights.submitted_through = certificate.header.number;
+        self.record_certificate(certificate.clone());
+        match self.certifier.create_window(after, certificate) {
+            Ok((window, chunks)) => {
+                self.actions.push_back(Action::StoreCheckpoints(window, chunks))
+            }
+            // Building is deterministic, so this takes faulty memory or more than f faults.
+            Err(error) => panic!("the built checkpoints contradict their certificate: {error}"),
+        }
+        true
+    }
+
+    fn find_certificate(&mut self, number: CheckpointNumber) -> Option<VerifiedCertificate> {
+        let known = self
+            .heights
+            .newest_certificate
+            .clone()
+            .filter(|certificate| certificate.header.number == number);
+        known.or_else(|| self.certifier.assemble_certificate(number, &self.committee))
+    }
+
+    pub(super) fn retry_checkpoints(&mut self) {
+        if self.heights.activity == BuilderActivity::Deferred {
+            self.heights.activity = BuilderActivity::Idle;
+        }
+        let (previous, current) = (self.heights.previous_progress, self.get_progress());
+        if current.certified_through == previous.certified_through {
+            let votes: Vec<_> =
+                self.certifier.iter_votes(self.index, current.certified_through).collect();
+            for vote in votes {
+                self.broadcast_message(AuthorityMessage::CheckpointVote(vote));
+            }
+        }
+        self.retry_storing();
+        self.update_lagging_peers();
+        self.heights.previous_progress = current;
+        self.heights.previous_stored_through = self.heights.stored_through;
+    }
+
+    /// Sync drops checkpoints when its disk is full, and it fetches those that were not built here.
+    fn retry_storing(&mut self) {
+        let heights = &mut self.heights;
+        if heights.stored_through >= heights.previous_progress.certified_through {
+            return;
+        }
+        if heights.stored_through == heights.previous_stored_through {
+            heights.submitted_through = heights.stored_through;
+        }
+        self.actions.extend(heights.newest_certificate.clone().map(Action::ObserveCertificate));
+    }
+
+    /// Byzantine authorities may complete a quorum for some honest ones only. Those pass the
+    /// result on unasked, so the others need not guess whom to ask.
+    fn update_lagging_peers(&mut self) {
+        let previous = self.heights.previous_progress;
+        let mut updates = Vec::new();
+        for (&index, peer) in &self.peers {
+            let Some(progress) = peer.get_recent_progress(self.now.monotonic) else { continue };
+            if progress.finalized_round < previous.finalized_round
+                && let Some(finalization) = &self.signing_state.finalization
+            {
+                updates.push((index, AuthorityMessage::Finalization(finalization.clone())));
+            }
+            if progress.certified_through < previous.certified_through
+                && let Some(certificate) = &self.heights.newest_certificate
+            {
+                updates.push((
+                    index,
+                    AuthorityMessage::Certificate(Box::new(certificate.to_certificate())),
+                ));
+            }
+        }
+        for (recipient, message) in updates {
+            self.send_message(recipient, message);
+        }
+    }
+}

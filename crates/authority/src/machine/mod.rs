@@ -1,0 +1,297 @@
+//! [`Authority`]: its state, its inputs and its outputs. Each submodule adds one part of the protocol.
+
+mod checkpoints;
+mod network;
+mod ordering;
+mod proposals;
+mod pulls;
+mod receiving;
+mod recovery;
+mod reporting;
+mod sending;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use quorumsync_types::{
+    AuthorityCounters, AuthorityIndex, Committee, ConsensusVerifier, FenceNonce, Genesis, Identity,
+    NodeId, Now, Signable, Signed,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use self::{
+    checkpoints::Heights, proposals::Proposal, receiving::Reception, recovery::Phase,
+    sending::IntakeSchedule,
+};
+use crate::{
+    Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
+    certifier::Certifier,
+    chain::{CutChain, HashedCut},
+    clock::ClockReadings,
+    durable::WriteQueue,
+    ingress::Ingress,
+    intake::Intake,
+    peer::Peer,
+    pool::{CommitmentPool, Retention},
+    pull::Puller,
+    recent::RecentUpdates,
+    stream::OwnStream,
+};
+
+/// The period of everything that is repeated until it takes effect.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct AuthorityConfig {
+    pub genesis: Arc<Genesis>,
+    /// Must be an authority's.
+    pub identity: Arc<Identity>,
+    pub verifier: Arc<dyn ConsensusVerifier>,
+    /// Must differ at every start and must not come from the disk: the stream's incarnation and
+    /// the fence nonce derive from it.
+    pub seed: [u8; 32],
+}
+
+/// One authority's part of the protocol. See the [crate documentation](crate) for how to drive it.
+pub struct Authority {
+    index: AuthorityIndex,
+    identity: Arc<Identity>,
+    committee: Committee,
+    limits: Limits,
+    verifier: Arc<dyn ConsensusVerifier>,
+    rng: ChaCha20Rng,
+    /// The time of the input that is being handled.
+    now: Now,
+    next_retry_time: Duration,
+    actions: VecDeque<Action>,
+
+    phase: Phase,
+    /// The latest value, which may not be durable yet.
+    signing_state: SigningState,
+    writes: WriteQueue,
+
+    ingress: Ingress,
+    /// All authorities but this one.
+    peers: BTreeMap<AuthorityIndex, Peer>,
+
+    intake: Intake,
+    intake_schedule: IntakeSchedule,
+    stream: OwnStream,
+    reception: Reception,
+    pool: CommitmentPool,
+    recent_updates: RecentUpdates,
+
+    clock_readings: ClockReadings,
+    /// The verified nonces of fenced peers that no finalized cut holds yet.
+    fence_requests: BTreeMap<AuthorityIndex, Signed<FenceNonce>>,
+    chain: CutChain,
+    /// The open request of consensus.
+    proposal: Option<Proposal>,
+    next_proposal_time: Duration,
+    puller: Puller,
+
+    heights: Heights,
+    certifier: Certifier,
+
+    /// By offender and kind of evidence. One proof of each is reported per process.
+    proven_offences: BTreeSet<(NodeId, &'static str)>,
+    counters: AuthorityCounters,
+}
+
+impl Authority {
+    /// Panics if `config.identity` is a mirror's.
+    pub fn new(config: AuthorityConfig, recovered: RecoveredState, now: Now) -> Self {
+        let AuthorityConfig { genesis, identity, verifier, seed } = config;
+        let index = identity.node_id().as_authority().expect("identity must be an authority's");
+        let (committee, limits) = (genesis.to_committee(), Limits::new(&genesis));
+        let size = committee.size();
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        // An authority without signing state is recovering, never new.
+        let signing_state =
+            recovered.signing_state.unwrap_or(SigningState::new(FenceState::Fenced));
+        let others = committee.indexes().filter(|&other| other != index);
+        let mut authority = Self {
+            phase: Phase::OpeningJournal,
+            writes: WriteQueue::new(),
+            ingress: Ingress::new(limits, size),
+            peers: others.map(|other| (other, Peer::new(&limits, size))).collect(),
+            intake: Intake::new(),
+            intake_schedule: IntakeSchedule::default(),
+            stream: OwnStream::new(limits, rng.random()),
+            reception: Reception::new(&limits),
+            pool: CommitmentPool::new(&limits, size),
+            recent_updates: RecentUpdates::default(),
+            clock_readings: ClockReadings::default(),
+            fence_requests: BTreeMap::new(),
+            chain: CutChain::new(&genesis),
+            proposal: None,
+            next_proposal_time: Duration::ZERO,
+            puller: Puller::default(),
+            heights: Heights::new(recovered.stored_through, signing_state.signed_through),
+            certifier: Certifier::default(),
+            proven_offences: BTreeSet::new(),
+            counters: AuthorityCounters::default(),
+            next_retry_time: now.monotonic + RETRY_INTERVAL,
+            actions: VecDeque::new(),
+            index,
+            identity,
+            committee,
+            limits,
+            verifier,
+            rng,
+            now,
+            signing_state,
+        };
+        authority.restore_records(recovered.records);
+        authority.advance_chain();
+        authority.start_jobs();
+        authority
+    }
+
+    pub fn handle_completion(&mut self, now: Now, completion: Completion) {
+        self.now = now;
+        match completion {
+            Completion::SubmissionsChecked(checked) => self.handle_checked_submissions(checked),
+            Completion::CommitmentsChecked(checked) => self.handle_checked_commitments(checked),
+            Completion::Built(checkpoint) => self.handle_built(*checkpoint),
+            Completion::Replayed { cuts, certificate } => self.handle_replayed(cuts, certificate),
+            Completion::ReplayUnavailable => self.heights.defer_replay(),
+            Completion::Written => self.handle_written(),
+            Completion::DiskFull => self.writes.schedule_retry(now.monotonic),
+        }
+        self.advance_chain();
+        self.start_jobs();
+    }
+
+    /// The monotonic time at which [`Self::handle_timeout`] is due. Any input may change it.
+    pub fn get_deadline(&self) -> Duration {
+        let deadlines = [
+            self.ingress.get_deadline(),
+            self.get_intake_deadline(),
+            self.stream.get_deadline(),
+            self.reception.get_check_deadline(),
+            Some(self.get_have_deadline()),
+            self.get_proposal_deadline(),
+            self.puller.get_deadline(),
+            self.writes.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().fold(self.next_retry_time, Duration::min)
+    }
+
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.now = now;
+        while let Some(envelope) = self.ingress.release_message(now.monotonic) {
+            self.dispatch_message(envelope);
+        }
+        if self.stream.get_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+            self.publish_commitment();
+        }
+        if self.get_have_deadline() <= now.monotonic {
+            self.broadcast_have();
+        }
+        if self.next_retry_time <= now.monotonic {
+            self.next_retry_time = now.monotonic + RETRY_INTERVAL;
+            self.run_retries();
+        }
+        self.advance_chain();
+        self.send_due_pulls();
+        self.start_jobs();
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front().or_else(|| self.poll_submission_answer())
+    }
+
+    /// Repairs the effect of any lost message or failed job.
+    fn run_retries(&mut self) {
+        self.send_recovery_requests();
+        self.log_peer_votes();
+        self.recent_updates.remove_expired(self.now.monotonic);
+        self.retry_checkpoints();
+        if self.heights.is_ledger_current() {
+            self.resend_commitments();
+            self.repeat_haves();
+        }
+    }
+
+    /// Takes every step from finalization to storage whose inputs are present.
+    fn advance_chain(&mut self) {
+        if self.heights.is_builder_loaded() {
+            let mut missing = self.extend_finalized_chain();
+            missing.extend(self.advance_proposal());
+            missing.extend(self.list_missing_ordered_commitments());
+            self.puller.set_targets(self.now.monotonic, missing);
+        }
+        self.lift_fence();
+        self.start_ledger_job();
+        self.sign_checkpoints();
+        self.certify_checkpoints();
+    }
+
+    /// Ends every input, so that all writes that it caused share one fsync.
+    fn start_jobs(&mut self) {
+        self.start_submission_check();
+        self.start_commitment_checks();
+        if self.writes.is_compaction_due() && self.heights.is_builder_loaded() {
+            self.writes.replace_log(self.collect_needed_records());
+        }
+        if let Some(batch) = self.writes.start_write(self.now.monotonic) {
+            self.actions.push_back(Action::Execute(Job::Write(batch)));
+        }
+    }
+
+    fn handle_written(&mut self) {
+        if let Some(batch) = self.writes.finish_write()
+            && let Some(state) = &batch.signing_state
+        {
+            self.heights.signable_through = state.signed_through;
+        }
+        self.acknowledge_commitments();
+    }
+
+    fn restore_records(&mut self, records: Vec<LogRecord>) {
+        for record in records {
+            match record {
+                // Over the owner's cap too: a vote may depend on it. Loading the ledger drops the
+                // ones that are ordered.
+                LogRecord::Commitment(batch) => {
+                    if self.pool.get(&batch.commitment.compute_digest()).is_none() {
+                        let digest = self.pool.insert(
+                            self.now.monotonic,
+                            batch,
+                            Retention::Unordered,
+                            Vec::new(),
+                        );
+                        self.reception.await_write(WriteId::default(), digest);
+                    }
+                }
+                LogRecord::Cut(cut) => self.chain.add_candidate(HashedCut::new(cut)),
+                LogRecord::PeerVotes(index, votes) => {
+                    self.peers.entry(index).and_modify(|peer| peer.newest_votes = *votes);
+                }
+            }
+        }
+    }
+
+    /// Returns the records from which a restart recovers everything that the store does not hold.
+    fn collect_needed_records(&self) -> Vec<LogRecord> {
+        let stored_through = self.heights.stored_through;
+        let unstored =
+            self.pool.iter().filter(|held| !matches!(held.retention, Retention::Ordered(number) if number <= stored_through));
+        let commitments = unstored.map(|held| LogRecord::Commitment(held.batch.clone()));
+        let cuts =
+            self.chain.iter_unstored(stored_through).map(|cut| LogRecord::Cut(cut.cut.clone()));
+        let votes = self
+            .peers
+            .iter()
+            .map(|(&index, peer)| LogRecord::PeerVotes(index, Box::new(peer.newest_votes.clone())));
+        commitments.chain(cuts).chain(votes).collect()
+    }
+
+    fn sign<T: Signable>(&self, body: T) -> Signed<T> {
+        Signed::new(body, self.index, self.identity.key(), self.committee.ledger_id())
+    }
+}

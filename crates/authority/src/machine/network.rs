@@ -1,0 +1,99 @@
+//! Routes network events through the ingress limits to their handlers.
+
+use quorumsync_types::{
+    AuthorityIndex, AuthorityMessage, ConsensusCommand, ConsensusMessage, Envelope, Lane, Lease,
+    Message, NetworkEvent, NodeId, Now,
+};
+
+use super::Authority;
+use crate::Action;
+
+impl Authority {
+    /// Handles consensus, authority and probe messages and connection events, and ignores the rest.
+    pub fn handle_network_event(&mut self, now: Now, event: NetworkEvent) {
+        self.now = now;
+        match event {
+            NetworkEvent::Received(envelope) => {
+                match self.ingress.admit_message(now.monotonic, envelope) {
+                    Some(envelope) => self.dispatch_message(envelope),
+                    None => self.counters.messages_throttled += 1,
+                }
+            }
+            NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Control } => {
+                self.peers.entry(index).and_modify(|peer| peer.needs_haves = true);
+            }
+            NetworkEvent::Connected { .. } | NetworkEvent::Disconnected { .. } => {}
+        }
+        self.start_jobs();
+    }
+
+    pub(super) fn dispatch_message(&mut self, Envelope { sender, message, lease, .. }: Envelope) {
+        let peer_index = sender.as_authority().filter(|index| self.peers.contains_key(index));
+        match (message, peer_index) {
+            (Message::Probe { nonce }, _) => self.answer_probe(sender, nonce),
+            (Message::Consensus(message), Some(sender)) => {
+                self.deliver_consensus_message(sender, message, lease)
+            }
+            (Message::Authority(message), Some(sender)) => {
+                self.dispatch_authority_message(sender, message, lease)
+            }
+            _ => {}
+        }
+    }
+
+    fn deliver_consensus_message(
+        &mut self,
+        sender: AuthorityIndex,
+        message: ConsensusMessage,
+        lease: Lease,
+    ) {
+        self.peers.entry(sender).and_modify(|peer| peer.record_consensus_message(&message));
+        if self.is_active() {
+            self.actions
+                .push_back(Action::Consensus(ConsensusCommand::Deliver { sender, message }, lease));
+        }
+    }
+
+    fn dispatch_authority_message(
+        &mut self,
+        sender: AuthorityIndex,
+        message: AuthorityMessage,
+        lease: Lease,
+    ) {
+        match message {
+            AuthorityMessage::Commitment(batch) => {
+                self.receive_commitment(sender, batch, None, lease)
+            }
+            AuthorityMessage::PulledCommitment { batch, claim } => {
+                self.receive_commitment(sender, batch, Some(claim), lease)
+            }
+            AuthorityMessage::Have(have) => self.receive_have(sender, have),
+            AuthorityMessage::Cut(cut) => self.receive_cut(sender, cut),
+            AuthorityMessage::Pull(target) => self.serve_pull(sender, target),
+            AuthorityMessage::CheckpointVote(vote) => self.receive_checkpoint_vote(sender, vote),
+            AuthorityMessage::Finalization(finalization) => {
+                self.receive_finalization(sender, finalization)
+            }
+            AuthorityMessage::Certificate(certificate) => {
+                self.receive_certificate(sender, *certificate)
+            }
+            AuthorityMessage::Fence(nonce) => self.receive_fence_request(sender, nonce),
+            AuthorityMessage::StartCheck { nonce } => self.answer_start_check(sender, nonce),
+            AuthorityMessage::StartCheckReply { nonce, votes } => {
+                self.receive_start_check_reply(sender, nonce, &votes)
+            }
+        }
+    }
+
+    pub(super) fn send_message(&mut self, recipient: AuthorityIndex, message: AuthorityMessage) {
+        self.actions.push_back(Action::Send(recipient.into(), Message::Authority(message)));
+    }
+
+    pub(super) fn broadcast_message(&mut self, message: AuthorityMessage) {
+        self.actions.push_back(Action::Broadcast(Message::Authority(message)));
+    }
+
+    pub(super) fn send_consensus_command(&mut self, command: ConsensusCommand) {
+        self.actions.push_back(Action::Consensus(command, Lease::default()));
+    }
+}

@@ -1,0 +1,154 @@
+//! Events from consensus, and the chain of finalized cuts that follows from them.
+
+use std::sync::Arc;
+
+use quorumsync_types::{
+    AuthorityIndex, CheckpointNumber, ConsensusEvent, Cut, Finalization, IncidentKind, Message,
+    Now, PullTarget, Round,
+};
+
+use super::{Authority, pulls::MissingData};
+use crate::{
+    Action, MAX_CUT_ENTRIES,
+    chain::{Ancestry, HashedCut, MAX_UNSTORED_CUTS},
+};
+
+/// Stored cuts and their commitments stay available to pulls for this many checkpoints. A peer that
+/// is further behind catches up through sync.
+const RETAINED_CUTS: u64 = 8;
+
+impl Authority {
+    pub fn handle_consensus_event(&mut self, now: Now, event: ConsensusEvent) {
+        self.now = now;
+        match event {
+            ConsensusEvent::JournalOpened(journal) => self.begin_recovery(journal),
+            ConsensusEvent::Propose(context) => self.open_proposal(context, None),
+            ConsensusEvent::Verify { context, digest } => self.open_proposal(context, Some(digest)),
+            ConsensusEvent::Finalized(finalization) => self.record_finalization(finalization),
+            ConsensusEvent::Misbehavior { offender } => {
+                self.report_incident(
+                    offender,
+                    IncidentKind::ConflictingVotes,
+                    "invalid or conflicting consensus votes",
+                );
+            }
+            ConsensusEvent::Send { recipient, message } => {
+                let message = Message::Consensus(message);
+                return self.actions.push_back(match recipient {
+                    Some(recipient) => Action::Send(recipient.into(), message),
+                    None => Action::Broadcast(message),
+                });
+            }
+        }
+        self.advance_chain();
+        self.start_jobs();
+    }
+
+    pub(super) fn get_finalized_round(&self) -> Round {
+        self.signing_state
+            .finalization
+            .as_ref()
+            .map(|finalization| finalization.round)
+            .unwrap_or_default()
+    }
+
+    pub(super) fn receive_finalization(
+        &mut self,
+        sender: AuthorityIndex,
+        finalization: Finalization,
+    ) {
+        if finalization.round <= self.get_finalized_round() {
+            return;
+        }
+        if !self.verifier.verify_finalization(&finalization) {
+            let detail =
+                format!("finalization of view {} does not verify", finalization.round.view);
+            return self.report_incident(sender, IncidentKind::InvalidMessage, detail);
+        }
+        self.record_finalization(finalization);
+        self.advance_chain();
+    }
+
+    fn record_finalization(&mut self, finalization: Finalization) {
+        if finalization.round > self.get_finalized_round() {
+            self.signing_state.finalization = Some(finalization);
+        }
+    }
+
+    pub(super) fn receive_cut(&mut self, sender: AuthorityIndex, cut: Arc<Cut>) {
+        let per_authority_lengths =
+            [cut.clock_readings.len(), cut.allowances.len(), cut.fences.len()];
+        if cut.entries.len() > MAX_CUT_ENTRIES
+            || per_authority_lengths.iter().any(|&length| length > self.committee.size())
+        {
+            return self.report_incident(
+                sender,
+                IncidentKind::InvalidMessage,
+                "cut exceeds the size of any valid cut",
+            );
+        }
+        let cut = HashedCut::new(cut);
+        if let Some(leader) = self.find_proposer(cut.digest) {
+            self.chain.add_announced(leader, cut);
+        } else if self.puller.is_missing(PullTarget::Cut(cut.digest)) {
+            self.chain.add_candidate(cut);
+        } else if self.chain.find_cut(&cut.digest).is_none() {
+            self.chain.add_announced(sender, cut);
+        }
+        self.advance_chain();
+    }
+
+    /// Moves the head toward the newest finalization. Returns the cut that it lacks for that.
+    pub(super) fn extend_finalized_chain(&mut self) -> MissingData {
+        let head_view = self.chain.get_head().view;
+        let finalization = self.signing_state.finalization.as_ref();
+        let Some(finalization) =
+            finalization.filter(|finalization| finalization.round.view > head_view)
+        else {
+            return Vec::new();
+        };
+        match self.chain.trace_ancestry(finalization.digest) {
+            Ancestry::Missing(digest) => return vec![(PullTarget::Cut(digest), None)],
+            Ancestry::Complete(cuts) => {
+                let max_number = self.heights.get_settled_through().0 + MAX_UNSTORED_CUTS;
+                for cut in cuts.into_iter().take_while(|cut| cut.number.0 <= max_number) {
+                    self.append_finalized_cut(cut);
+                }
+            }
+            // Two finalized chains need more than f faults. The authority follows neither further.
+            Ancestry::Obsolete => {}
+        }
+        Vec::new()
+    }
+
+    pub(super) fn append_finalized_cut(&mut self, cut: HashedCut) {
+        for entry in &cut.entries {
+            self.pool.mark_ordered(&entry.digest, cut.number);
+            if cut.number > self.heights.stored_through {
+                self.publish_to_feed(entry.digest);
+            }
+        }
+        self.record_ordered_fences(&cut);
+        self.chain.append_finalized(cut);
+    }
+
+    /// Releases what no unstored cut can need any more.
+    pub(super) fn prune_history(&mut self) {
+        self.chain.prune_candidates(self.heights.get_certified_through());
+        let settled_through = self.heights.get_settled_through();
+        let Some(settled_cut) = self.chain.get_finalized(settled_through) else { return };
+        // Every later cut has a later timestamp, so none names a commitment that has expired by then.
+        let settled_time_ms = settled_cut.timestamp_ms;
+        let released_through = CheckpointNumber(settled_through.0.saturating_sub(RETAINED_CUTS));
+        self.chain.prune_finalized(released_through, settled_time_ms);
+        let removed = self.pool.prune(
+            released_through,
+            settled_time_ms,
+            &self.chain.collect_candidate_commitments(),
+        );
+        for held in removed.iter().filter(|held| held.entry.owner == self.index) {
+            self.stream.release_commitment(&held.batch.commitment.body);
+        }
+        self.raise_certified_time(settled_time_ms);
+    }
+}

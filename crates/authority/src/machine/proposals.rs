@@ -1,0 +1,233 @@
+//! Answers to consensus: this authority's own proposals, and its verdicts on those of others.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumsync_types::{
+    AuthorityIndex, AuthorityMessage, ConsensusCommand, CutDigest, CutEntry, IncidentKind,
+    ProposalContext, PullTarget,
+};
+
+use super::{Authority, pulls::MissingData};
+use crate::{
+    CUT_INTERVAL, CutRules, InvalidCut, LogRecord, WriteId,
+    chain::{Ancestry, HashedCut, collect_commitments},
+};
+
+/// Voting pauses while more finalized cuts than this lack a certificate, so that ordering cannot
+/// outrun building.
+const MAX_UNCERTIFIED_CUTS: u64 = 4;
+
+pub(super) struct Proposal {
+    context: ProposalContext,
+    /// Whether consensus asked for a proposal, not for a verdict.
+    is_own: bool,
+    stage: Stage,
+}
+
+enum Stage {
+    /// This authority leads, and the previous proposal is less than [`CUT_INTERVAL`] old.
+    Pacing,
+    /// This authority leads, and has no cut yet.
+    Creating,
+    /// The leader's cut is missing or not validated.
+    Validating(CutDigest),
+    /// The cut passes the validity rules, and some of its commitments are missing.
+    Collecting(HashedCut),
+    /// The cut follows all its commitments in the log.
+    Persisting(CutDigest, WriteId),
+}
+
+/// The outcome of one attempt to advance a proposal.
+enum Step {
+    Continue(Stage),
+    Wait(MissingData),
+    Accept(CutDigest),
+    Reject(CutDigest, InvalidCut),
+}
+
+impl Authority {
+    /// Replaces the open request: consensus has left its view. `digest` is `None` for the leader.
+    pub(super) fn open_proposal(&mut self, context: ProposalContext, digest: Option<CutDigest>) {
+        if digest.is_some() {
+            self.next_proposal_time = self.now.monotonic + CUT_INTERVAL;
+        }
+        let stage = digest.map_or(Stage::Pacing, Stage::Validating);
+        self.proposal = Some(Proposal { context, is_own: digest.is_none(), stage });
+    }
+
+    /// Returns the leader of the open proposal, if it waits for the cut `digest`.
+    pub(super) fn find_proposer(&self, digest: CutDigest) -> Option<AuthorityIndex> {
+        let proposal = self.proposal.as_ref()?;
+        matches!(proposal.stage, Stage::Validating(proposed) if proposed == digest)
+            .then_some(proposal.context.leader)
+    }
+
+    pub(super) fn get_proposal_deadline(&self) -> Option<Duration> {
+        let is_paced = matches!(self.proposal.as_ref()?.stage, Stage::Pacing);
+        is_paced.then_some(self.next_proposal_time)
+    }
+
+    /// Returns the data for which the open proposal waits.
+    pub(super) fn advance_proposal(&mut self) -> MissingData {
+        while let Some(proposal) = self.proposal.take() {
+            let (round, leader) = (proposal.context.round, proposal.context.leader);
+            if round <= self.get_finalized_round() {
+                break;
+            }
+            match self.run_stage(&proposal) {
+                Step::Continue(stage) => self.proposal = Some(Proposal { stage, ..proposal }),
+                Step::Wait(missing) => {
+                    self.proposal = Some(proposal);
+                    return missing;
+                }
+                Step::Accept(digest) if proposal.is_own => {
+                    self.counters.cuts_proposed += 1;
+                    self.send_consensus_command(ConsensusCommand::Proposed {
+                        round,
+                        digest: Some(digest),
+                    });
+                }
+                Step::Accept(digest) => self.send_consensus_command(ConsensusCommand::Verified {
+                    round,
+                    digest,
+                    valid: true,
+                }),
+                Step::Reject(digest, error) => {
+                    self.counters.cuts_rejected += 1;
+                    self.report_incident(
+                        leader,
+                        IncidentKind::InvalidMessage,
+                        format!("view {}: {error}", round.view),
+                    );
+                    self.send_consensus_command(ConsensusCommand::Verified {
+                        round,
+                        digest,
+                        valid: false,
+                    });
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    fn run_stage(&mut self, Proposal { context, stage, .. }: &Proposal) -> Step {
+        match *stage {
+            Stage::Pacing if self.now.monotonic < self.next_proposal_time => Step::Wait(Vec::new()),
+            Stage::Pacing => Step::Continue(Stage::Creating),
+            Stage::Creating | Stage::Validating(_) if self.is_voting_paused() => {
+                Step::Wait(Vec::new())
+            }
+            Stage::Creating => self.create_proposal(*context).unwrap_or_else(Step::Wait),
+            Stage::Validating(digest) => {
+                self.validate_proposal(*context, digest).unwrap_or_else(Step::Wait)
+            }
+            Stage::Collecting(ref cut) => self.collect_commitments(context.leader, cut),
+            Stage::Persisting(digest, write) if self.writes.is_durable(write) => {
+                Step::Accept(digest)
+            }
+            Stage::Persisting(..) => Step::Wait(Vec::new()),
+        }
+    }
+
+    fn is_voting_paused(&self) -> bool {
+        self.chain.get_head().number.0
+            > self.heights.get_certified_through().0 + MAX_UNCERTIFIED_CUTS
+    }
+
+    fn create_proposal(&mut self, context: ProposalContext) -> Result<Step, MissingData> {
+        let ancestors = self.collect_ancestors(context)?;
+        let clock_readings =
+            self.clock_readings.select_readings(&self.committee).ok_or_else(Vec::new)?;
+        let fences = self.fence_requests.values().copied().collect();
+        // The first owner rotates, so that a full cut does not always favor the same streams.
+        let (size, quorum) = (self.committee.size(), self.committee.quorum());
+        let owners = self
+            .committee
+            .indexes()
+            .cycle()
+            .skip((context.round.view % size as u64) as usize)
+            .take(size);
+        let streams = owners.map(|owner| {
+            self.pool
+                .iter_unordered(owner)
+                .filter(|held| held.holders.len() >= quorum)
+                .map(|held| held.entry)
+        });
+        let cut = self.apply_rules(context, &ancestors, |rules| {
+            rules.create_cut(clock_readings, fences, streams)
+        });
+        let cut = HashedCut::new(Arc::new(cut));
+        self.broadcast_message(AuthorityMessage::Cut(cut.cut.clone()));
+        self.chain.add_candidate(cut.clone());
+        self.next_proposal_time = self.now.monotonic + CUT_INTERVAL;
+        Ok(Step::Continue(Stage::Collecting(cut)))
+    }
+
+    fn validate_proposal(
+        &mut self,
+        context: ProposalContext,
+        digest: CutDigest,
+    ) -> Result<Step, MissingData> {
+        let ancestors = self.collect_ancestors(context);
+        let Some(cut) = self.chain.find_cut(&digest).cloned() else {
+            let mut missing = ancestors.err().unwrap_or_default();
+            missing.push((PullTarget::Cut(digest), Some(context.leader)));
+            return Err(missing);
+        };
+        if let Err(error) = self.apply_rules(context, &ancestors?, |rules| rules.validate_cut(&cut))
+        {
+            return Ok(Step::Reject(digest, error));
+        }
+        self.chain.add_candidate(cut.clone());
+        Ok(Step::Continue(Stage::Collecting(cut)))
+    }
+
+    fn collect_commitments(&mut self, leader: AuthorityIndex, cut: &HashedCut) -> Step {
+        let is_wrong = |entry: &&CutEntry| {
+            self.pool.get(&entry.digest).is_some_and(|held| held.entry != **entry)
+        };
+        if let Some(entry) = cut.entries.iter().find(is_wrong) {
+            return Step::Reject(cut.digest, InvalidCut::WrongEntry(entry.digest));
+        }
+        let missing = self.list_missing_commitments(cut, Some(leader));
+        if !missing.is_empty() || self.writes.is_disk_full() {
+            return Step::Wait(missing);
+        }
+        let write = self.writes.append_record(LogRecord::Cut(cut.cut.clone()));
+        Step::Continue(Stage::Persisting(cut.digest, write))
+    }
+
+    /// Returns the cuts between the finalized head and the proposal, oldest first.
+    fn collect_ancestors(
+        &mut self,
+        context: ProposalContext,
+    ) -> Result<Vec<HashedCut>, MissingData> {
+        // A proposal that skips the head can never be finalized.
+        if context.parent_view < self.chain.get_head().view {
+            return Err(Vec::new());
+        }
+        match self.chain.trace_ancestry(context.parent) {
+            Ancestry::Complete(cuts) => Ok(cuts),
+            Ancestry::Missing(digest) => Err(vec![(PullTarget::Cut(digest), None)]),
+            Ancestry::Obsolete => Err(Vec::new()),
+        }
+    }
+
+    fn apply_rules<T>(
+        &self,
+        context: ProposalContext,
+        ancestors: &[HashedCut],
+        apply: impl FnOnce(CutRules) -> T,
+    ) -> T {
+        let unfinalized = collect_commitments(ancestors);
+        apply(CutRules {
+            committee: &self.committee,
+            limits: &self.limits,
+            context,
+            parent: ancestors.last().unwrap_or(self.chain.get_head()),
+            is_in_ancestor: &|entry| {
+                unfinalized.contains(&entry.digest) || self.chain.find_ordered(entry).is_some()
+            },
+        })
+    }
+}

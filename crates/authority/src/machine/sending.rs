@@ -1,0 +1,183 @@
+//! From clients' updates to this authority's commitments, which it sends until they are ordered.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use quorumsync_types::{AuthorityMessage, CommitmentBatch, Now};
+
+use super::Authority;
+use crate::{
+    Action, CheckedSubmissions, ClientId, Job, Rejection, SubmissionCheck, SubmissionId,
+    budget::Cost, check::CheckedUpdate, limits::OWNER_BACKLOG_SECONDS, pool::Retention,
+};
+
+const MAX_UPDATES_PER_CHECK: usize = 256;
+/// The wait after a check that was not full, so that signatures are verified in batches.
+const CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// How often overdue updates are rejected while the stream is full.
+const REJECTION_INTERVAL: Duration = Duration::from_millis(25);
+/// A peer that has not acknowledged a commitment for this long gets it again.
+const RESEND_DELAY: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(super) struct IntakeSchedule {
+    /// One check runs at a time, so the stream's budget needs no reservations.
+    is_check_running: bool,
+    next_check_time: Duration,
+    next_rejection_time: Duration,
+}
+
+impl Authority {
+    /// Takes encoded updates from a client. Exactly one [`Action::AnswerSubmission`] follows, in
+    /// which `Ok` means that the update is pending or that its ID is already saved.
+    pub fn handle_submission(
+        &mut self,
+        now: Now,
+        id: SubmissionId,
+        client: ClientId,
+        bodies: Vec<Bytes>,
+    ) {
+        self.now = now;
+        self.intake.add_submission(now.monotonic, id, client, bodies);
+        self.start_jobs();
+    }
+
+    pub(super) fn poll_submission_answer(&mut self) -> Option<Action> {
+        let (id, results) = self.intake.pop_finished()?;
+        for rejection in results.iter().filter_map(|result| result.as_ref().err()) {
+            match rejection {
+                Rejection::RateLimited => self.counters.updates_rate_limited += 1,
+                _ => self.counters.updates_rejected += 1,
+            }
+        }
+        Some(Action::AnswerSubmission(id, results))
+    }
+
+    pub(super) fn get_intake_deadline(&self) -> Option<Duration> {
+        let is_waiting = !self.intake.is_empty() && !self.intake_schedule.is_check_running;
+        is_waiting.then_some(self.intake_schedule.next_check_time)
+    }
+
+    /// Checks as many queued updates as the stream could take.
+    pub(super) fn start_submission_check(&mut self) {
+        let now = self.now.monotonic;
+        if self.get_intake_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        if !self.is_active() || !self.heights.is_ledger_current() || self.writes.is_disk_full() {
+            return self.intake.reject_all(&Rejection::Unavailable);
+        }
+        let backlog_cap = self.limits.compute_stream_cost().multiply(OWNER_BACKLOG_SECONDS);
+        let has_backlog_room = self.pool.compute_unordered_cost(self.index).is_within(backlog_cap);
+        let mut budget = self.stream.get_budget().clone();
+        let mut updates = Vec::new();
+        while has_backlog_room
+            && budget.is_ready(now)
+            && updates.len() < MAX_UPDATES_PER_CHECK
+            && let Some((slot, update)) = self.intake.pop_update()
+        {
+            budget.charge(now, Cost::from_update(update.bytes()));
+            updates.push((slot, update));
+        }
+        let schedule = &mut self.intake_schedule;
+        if updates.len() < MAX_UPDATES_PER_CHECK {
+            schedule.next_check_time = now + CHECK_INTERVAL;
+            if schedule.next_rejection_time <= now {
+                schedule.next_rejection_time = now + REJECTION_INTERVAL;
+                self.intake.reject_overdue(now);
+            }
+        }
+        if !updates.is_empty() {
+            schedule.is_check_running = true;
+            self.actions
+                .push_back(Action::Execute(Job::CheckSubmissions(SubmissionCheck(updates))));
+        }
+    }
+
+    pub(super) fn handle_checked_submissions(
+        &mut self,
+        CheckedSubmissions(verdicts): CheckedSubmissions,
+    ) {
+        self.intake_schedule.is_check_running = false;
+        for (slot, verdict) in verdicts {
+            let result = verdict.and_then(|checked| self.commit_update(checked));
+            self.intake.resolve_slot(slot, result);
+        }
+    }
+
+    /// Only an update that enters the stream is charged to it.
+    fn commit_update(&mut self, checked: Option<CheckedUpdate>) -> Result<(), Rejection> {
+        let now = self.now.monotonic;
+        let is_pending = |digest| {
+            self.stream.contains_update(&digest) || self.recent_updates.is_suppressed(now, &digest)
+        };
+        let Some(checked) = checked.filter(|checked| !is_pending(checked.digest)) else {
+            self.counters.updates_duplicate += 1;
+            return Ok(());
+        };
+        self.check_expiry(checked.update.id().expires_at_ms)?;
+        if !self.stream.has_room(checked.update.bytes().len()) {
+            self.publish_commitment();
+        }
+        self.stream.append_update(now, checked);
+        self.counters.updates_committed += 1;
+        Ok(())
+    }
+
+    fn check_expiry(&self, expires_at_ms: u64) -> Result<(), Rejection> {
+        let certified_time_ms = self.heights.certified_time_ms;
+        let max_expires_at_ms = self.limits.compute_max_expiry(certified_time_ms);
+        if expires_at_ms <= certified_time_ms {
+            Err(Rejection::Expired { expires_at_ms, certified_time_ms })
+        } else if expires_at_ms <= max_expires_at_ms {
+            Ok(())
+        } else if expires_at_ms <= self.limits.compute_max_expiry(self.now.unix_ms) {
+            // The local clock only picks the error: certified time lags, so the client should retry.
+            Err(Rejection::Unavailable)
+        } else {
+            Err(Rejection::ExpiryTooLate { expires_at_ms, max_expires_at_ms })
+        }
+    }
+
+    /// Signs and broadcasts the open commitment. No fsync precedes this, because a restart begins a
+    /// new incarnation and so cannot sign at the same position again.
+    pub(super) fn publish_commitment(&mut self) {
+        let (commitment, updates) = self.stream.close_commitment(self.now.monotonic);
+        let bodies = updates.iter().map(|checked| checked.update.bytes().clone()).collect();
+        let batch = Arc::new(CommitmentBatch { commitment: self.sign(commitment), bodies });
+        let cost = Cost::from_entry(&batch.commitment.to_cut_entry());
+        for peer in self.peers.values_mut() {
+            peer.stream_budget.charge(self.now.monotonic, cost);
+        }
+        self.broadcast_message(AuthorityMessage::Commitment(batch.clone()));
+        self.hold_commitment(batch, Retention::Unordered, updates);
+    }
+
+    /// Sends each responsive peer the unordered commitments that it has not acknowledged, of earlier
+    /// incarnations too. This covers reconnects, restarts and commitments that a peer had to drop.
+    pub(super) fn resend_commitments(&mut self) {
+        let now = self.now.monotonic;
+        let overdue: Vec<_> = self
+            .pool
+            .iter_unordered(self.index)
+            .filter(|held| held.arrival_time + RESEND_DELAY <= now)
+            .collect();
+        let mut resends = Vec::new();
+        for (&index, peer) in &mut self.peers {
+            if peer.get_recent_progress(now).is_none() || now < peer.next_resend_time {
+                continue;
+            }
+            for held in overdue.iter().filter(|held| !held.holders.contains(index)) {
+                if peer.stream_budget.is_ready(now) {
+                    peer.stream_budget.charge(now, Cost::from_entry(&held.entry));
+                    peer.next_resend_time = now + RESEND_DELAY;
+                    resends.push((index, held.batch.clone()));
+                }
+            }
+        }
+        for (recipient, batch) in resends {
+            self.counters.commitments_resent += 1;
+            self.send_message(recipient, AuthorityMessage::Commitment(batch));
+        }
+    }
+}

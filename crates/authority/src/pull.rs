@@ -1,0 +1,81 @@
+//! When, and from how many peers, missing cuts and commitments are requested.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumsync_types::{AuthorityIndex, PullTarget};
+use rand::{Rng, seq::IndexedRandom};
+
+/// What one peer may pull from another, as a multiple of one stream's rate.
+pub(crate) const PULL_RATE_MULTIPLE: u64 = 2;
+
+/// Missing data is most often already in flight.
+const FIRST_PULL_DELAY: Duration = Duration::from_millis(40);
+const RETRY_STEP: Duration = Duration::from_millis(150);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// At least a third of the committee is honest and holds any notarized cut and its commitments.
+const MAX_FAN_OUT: u32 = 4;
+
+struct Pull {
+    /// The leader that proposed the target, which holds it if it is honest.
+    leader: Option<AuthorityIndex>,
+    attempt_count: u32,
+    deadline: Duration,
+}
+
+/// The open pulls. The validity rules bound their number, since only valid cuts name targets.
+#[derive(Default)]
+pub(crate) struct Puller {
+    pulls: BTreeMap<PullTarget, Pull>,
+}
+
+impl Puller {
+    pub fn is_empty(&self) -> bool {
+        self.pulls.is_empty()
+    }
+
+    pub fn is_missing(&self, target: PullTarget) -> bool {
+        self.pulls.contains_key(&target)
+    }
+
+    /// Replaces the targets, each given with its leader if known. Open pulls keep their schedules.
+    pub fn set_targets(
+        &mut self,
+        now: Duration,
+        targets: Vec<(PullTarget, Option<AuthorityIndex>)>,
+    ) {
+        let mut previous = std::mem::take(&mut self.pulls);
+        for (target, leader) in targets {
+            let new_pull = Pull { leader, attempt_count: 0, deadline: now + FIRST_PULL_DELAY };
+            self.pulls
+                .entry(target)
+                .or_insert_with(|| previous.remove(&target).unwrap_or(new_pull));
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.pulls.values().map(|pull| pull.deadline).min()
+    }
+
+    /// Returns the requests that are due. The first goes to the leader, and retries go to a growing
+    /// random sample of `peers`: `Have`s are no guide, since Byzantine peers may have sent most of them.
+    pub fn collect_due_requests(
+        &mut self,
+        now: Duration,
+        peers: &[AuthorityIndex],
+        rng: &mut impl Rng,
+    ) -> Vec<(AuthorityIndex, PullTarget)> {
+        let mut requests = Vec::new();
+        for (&target, pull) in self.pulls.iter_mut().filter(|(_, pull)| pull.deadline <= now) {
+            pull.attempt_count = pull.attempt_count.saturating_add(1);
+            pull.deadline = now + (RETRY_STEP * pull.attempt_count).min(MAX_RETRY_DELAY);
+            match pull.leader.take().filter(|leader| peers.contains(leader)) {
+                Some(leader) => requests.push((leader, target)),
+                None => {
+                    let fan_out = pull.attempt_count.clamp(2, MAX_FAN_OUT) as usize;
+                    requests.extend(peers.sample(rng, fan_out).map(|&peer| (peer, target)));
+                }
+            }
+        }
+        requests
+    }
+}

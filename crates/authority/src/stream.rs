@@ -1,0 +1,93 @@
+//! This authority's own commitment stream.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use quorumsync_types::{Commitment, UpdateDigest};
+
+use crate::{
+    Limits,
+    budget::{Budget, Cost},
+    check::CheckedUpdate,
+};
+
+/// Batches accepted updates into commitments, and measures them against the stream's rate.
+pub(crate) struct OwnStream {
+    limits: Limits,
+    budget: Budget,
+    /// The commitment that is being filled, and its updates.
+    open_commitment: Commitment,
+    open_updates: Vec<CheckedUpdate>,
+    next_close_time: Duration,
+    /// The updates of this incarnation that are not yet in a stored checkpoint's cut or expired.
+    pending_digests: BTreeSet<UpdateDigest>,
+}
+
+impl OwnStream {
+    pub fn new(limits: Limits, incarnation: u64) -> Self {
+        Self {
+            limits,
+            budget: Budget::new(limits.compute_stream_cost(), 1),
+            open_commitment: create_empty_commitment(incarnation, 0),
+            open_updates: Vec::new(),
+            next_close_time: Duration::ZERO,
+            pending_digests: BTreeSet::new(),
+        }
+    }
+
+    pub fn get_budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    pub fn contains_update(&self, digest: &UpdateDigest) -> bool {
+        self.pending_digests.contains(digest)
+    }
+
+    /// Whether the open commitment can take one more update of `byte_count` bytes.
+    pub fn has_room(&self, byte_count: usize) -> bool {
+        (self.open_updates.len() as u64) < self.limits.max_commitment_updates
+            && u64::from(self.open_commitment.byte_count) + byte_count as u64
+                <= self.limits.max_commitment_bytes
+    }
+
+    /// Adds an update to the open commitment, which must have room for it.
+    pub fn append_update(&mut self, now: Duration, checked: CheckedUpdate) {
+        let (digest, update) = (checked.digest, &checked.update);
+        self.budget.charge(now, Cost::from_update(update.bytes()));
+        self.pending_digests.insert(digest);
+        let commitment = &mut self.open_commitment;
+        commitment.update_digests.push(digest);
+        commitment.byte_count += update.bytes().len() as u32;
+        commitment.expires_at_ms = commitment.expires_at_ms.max(update.id().expires_at_ms);
+        self.open_updates.push(checked);
+    }
+
+    /// The time at which the open commitment is due, unless it is empty.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.open_updates.is_empty()).then_some(self.next_close_time)
+    }
+
+    /// Returns the open commitment with its updates, and opens the next.
+    pub fn close_commitment(&mut self, now: Duration) -> (Commitment, Vec<CheckedUpdate>) {
+        self.next_close_time = now + self.limits.batch_interval;
+        let Commitment { incarnation, sequence, .. } = self.open_commitment;
+        let next = create_empty_commitment(incarnation, sequence + 1);
+        (mem::replace(&mut self.open_commitment, next), mem::take(&mut self.open_updates))
+    }
+
+    /// Lets the updates of an ordered or expired `commitment` enter the stream again.
+    pub fn release_commitment(&mut self, commitment: &Commitment) {
+        for digest in &commitment.update_digests {
+            self.pending_digests.remove(digest);
+        }
+    }
+}
+
+fn create_empty_commitment(incarnation: u64, sequence: u64) -> Commitment {
+    Commitment {
+        incarnation,
+        sequence,
+        update_digests: Vec::new(),
+        byte_count: 0,
+        expires_at_ms: 0,
+    }
+}
