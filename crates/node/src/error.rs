@@ -9,4 +9,12 @@ pub enum NodeError {
     File { path: PathBuf, error: Box<dyn std::error::Error + Send + Sync> },
     #[error("cannot listen on {setting} {address}: {error}")]
     Listen { setting: &'static str, address: SocketAddr, error: io::Error },
+    #[error(transparent)]
+    Storage(#[from] quorumsync_storage::StorageError),
+    #[error(transparent)]
+    Transport(#[from] quorumsync_transport::TransportError),
+    #[error(transparent)]
+    Settings(quorumsync_types::InvalidData),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
 }

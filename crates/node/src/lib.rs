@@ -1,9 +1,12 @@
 //! The wiring of both roles: tasks, settings, HTTP server and metrics.
 
 pub mod clock;
+mod context;
 mod error;
 pub mod files;
 mod settings;
+pub mod sync;
 
+pub use context::NodeContext;
 pub use error::NodeError;
 pub use settings::Settings;

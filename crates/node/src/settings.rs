@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     NodeError,
     files::{access_file, read_text},
+    sync::SyncSettings,
 };
 
 const MAX_ZONE_BYTES: usize = 64;
@@ -40,6 +41,7 @@ pub struct Settings {
     pub http_address: SocketAddr,
     /// The peer `host:port` of every authority, in the order of the keys in genesis.
     pub authority_addresses: Vec<String>,
+    pub sync: SyncSettings,
 }
 
 impl Default for Settings {
@@ -56,6 +58,7 @@ impl Default for Settings {
             source_address: None,
             http_address: (Ipv4Addr::LOCALHOST, 7480).into(),
             authority_addresses: Vec::new(),
+            sync: SyncSettings::default(),
         }
     }
 }
@@ -96,6 +99,10 @@ impl Settings {
         self.advertised_address
             .iter()
             .try_for_each(|address| validate_address("advertised_address", address))?;
+        self.sync
+            .peers
+            .iter()
+            .try_for_each(|peer| validate_address("sync.peers", &peer.address))?;
         self.authority_addresses
             .iter()
             .try_for_each(|address| validate_address("authority_addresses", address))

@@ -5,7 +5,17 @@ use serde::{Deserialize, Serialize};
 use super::Selection;
 
 #[derive(
-    Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, strum::Display,
+    Clone,
+    Copy,
+    Debug,
+    Deserialize,
+    Eq,
+    Hash,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    strum::Display
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]

@@ -16,7 +16,7 @@ use super::Selection;
     PartialOrd,
     Serialize,
     strum::Display,
-    strum::VariantArray,
+    strum::VariantArray
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]

@@ -1,0 +1,22 @@
+//! What all tasks of a node share.
+
+use std::sync::Arc;
+
+use quorumsync_storage::{DataDirectory, EvidenceStore, StoreReader};
+use quorumsync_transport::Outbound;
+use quorumsync_types::{Committee, Genesis, Identity};
+
+use crate::Settings;
+
+/// A running node's identity, storage and network.
+pub struct NodeContext {
+    pub settings: Settings,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub identity: Arc<Identity>,
+    pub directory: DataDirectory,
+    pub store: StoreReader,
+    pub evidence: EvidenceStore,
+    /// Knows the address of every authority.
+    pub outbound: Arc<dyn Outbound>,
+}

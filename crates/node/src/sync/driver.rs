@@ -1,0 +1,190 @@
+//! Runs the sync machine on tokio. It makes no decisions.
+
+use std::{panic::resume_unwind, sync::Arc, time::Duration};
+
+use quorumsync_storage::{StorageError, StoreFlusher, StoreWriter};
+use quorumsync_sync::{Action, Command, Completion, ReplyTicket, SyncConfig, SyncMachine};
+use quorumsync_transport::Outbound;
+use quorumsync_types::{Contact, Lease, NetworkEvent};
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    task::{JoinError, JoinSet},
+};
+
+use super::{SyncExecutor, SyncHandle, skip_recoverable};
+use crate::{
+    NodeContext, NodeError,
+    clock::{read_clock, sleep_until},
+};
+
+/// The most network events between two advances of the machine.
+const MAX_EVENT_BATCH: usize = 64;
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Creates the sync task. The future runs until storage fails or `events` closes.
+pub fn start(
+    context: &NodeContext,
+    writer: StoreWriter,
+    events: UnboundedReceiver<NetworkEvent>,
+) -> (SyncHandle, impl Future<Output = Result<(), NodeError>> + use<>) {
+    let flusher = writer.get_flusher();
+    let (store, evidence) = (context.store.clone(), context.evidence.clone());
+    let (executor, machine) = SyncExecutor::create_with_machine(
+        create_config(context),
+        writer,
+        store,
+        evidence,
+        read_clock(),
+    );
+    let (command_sender, commands) = unbounded_channel();
+    let (ticket_sender, sent_tickets) = unbounded_channel();
+    let handle = SyncHandle::new(&machine, context.store.clone(), command_sender);
+    let driver = Driver {
+        machine,
+        executor: Arc::new(executor),
+        flusher,
+        outbound: context.outbound.clone(),
+        handle: handle.clone(),
+        events,
+        commands,
+        ticket_sender,
+        sent_tickets,
+        jobs: JoinSet::new(),
+        flushes: JoinSet::new(),
+        status_due_at: Duration::ZERO,
+    };
+    (handle, driver.run())
+}
+
+fn create_config(context: &NodeContext) -> SyncConfig {
+    let settings = &context.settings;
+    SyncConfig {
+        committee: context.committee.clone(),
+        parameters: context.genesis.parameters.clone(),
+        identity: context.identity.clone(),
+        contact: Contact {
+            address: settings.get_advertised_address(),
+            zone: settings.zone.clone(),
+        },
+        static_peers: settings
+            .sync
+            .peers
+            .iter()
+            .map(|peer| (peer.id, peer.address.clone()))
+            .collect(),
+        served_bytes_per_second: settings
+            .sync
+            .get_served_bytes_per_second(context.identity.node_id()),
+        seed: rand::random(),
+    }
+}
+
+struct Driver {
+    machine: SyncMachine,
+    executor: Arc<SyncExecutor>,
+    flusher: StoreFlusher,
+    outbound: Arc<dyn Outbound>,
+    handle: SyncHandle,
+    events: UnboundedReceiver<NetworkEvent>,
+    commands: UnboundedReceiver<Command>,
+    ticket_sender: UnboundedSender<ReplyTicket>,
+    sent_tickets: UnboundedReceiver<ReplyTicket>,
+    jobs: JoinSet<Result<Completion, StorageError>>,
+    /// At most one. It overlaps disk writes with the execution in a store job.
+    flushes: JoinSet<Result<(), StorageError>>,
+    status_due_at: Duration,
+}
+
+impl Driver {
+    async fn run(mut self) -> Result<(), NodeError> {
+        let mut events = Vec::new();
+        loop {
+            self.advance_machine();
+            let machine = &mut self.machine;
+            tokio::select! {
+                event_count = self.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
+                    if event_count == 0 {
+                        return Ok(());
+                    }
+                    let now = read_clock();
+                    events.drain(..).for_each(|event| machine.handle_event(now, event));
+                    self.start_flush();
+                }
+                Some(command) = self.commands.recv() => machine.handle_command(read_clock(), command),
+                command = self.handle.receive_probe_request() => machine.handle_command(read_clock(), command),
+                Some(ticket) = self.sent_tickets.recv() => {
+                    machine.handle_completion(read_clock(), Completion::Sent(ticket));
+                }
+                Some(result) = self.jobs.join_next() => {
+                    machine.handle_completion(read_clock(), propagate_panic(result).await?);
+                }
+                Some(result) = self.flushes.join_next() => propagate_panic(result).await?,
+                () = sleep_until(machine.get_deadline()) => {}
+            }
+        }
+    }
+
+    fn advance_machine(&mut self) {
+        let now = read_clock();
+        self.machine.advance(now);
+        while let Some(action) = self.machine.poll_action() {
+            self.perform_action(action);
+        }
+        if now.monotonic >= self.status_due_at {
+            self.status_due_at = now.monotonic + STATUS_INTERVAL;
+            self.handle.publish_status(self.machine.get_status());
+        }
+        self.handle.publish_progress(&self.machine);
+    }
+
+    /// Only network events start a flush, so one that fails on a full disk is not retried in a loop.
+    fn start_flush(&mut self) {
+        if self.flushes.is_empty() && self.flusher.is_flush_due() {
+            let flusher = self.flusher.clone();
+            self.flushes.spawn_blocking(move || skip_recoverable(flusher.flush()).map(drop));
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Send(peer, message) => self.outbound.send(peer, message, Lease::default()),
+            Action::SendReply(ticket, message) => {
+                let peer = ticket.peer;
+                let guard =
+                    TicketGuard { ticket: Some(ticket), sender: self.ticket_sender.clone() };
+                self.outbound.send(peer, message, Lease::new(guard));
+            }
+            Action::Multicast(peers, message) => self.outbound.multicast(&peers, message),
+            Action::SetAddress(peer, address) => self.outbound.set_address(peer, address),
+            Action::Disconnect(peer) => self.outbound.disconnect(peer),
+            Action::Execute(job) => {
+                let executor = self.executor.clone();
+                self.jobs.spawn_blocking(move || executor.execute(job));
+            }
+        }
+    }
+}
+
+/// Returns a ticket to the driver when the transport is done with its reply.
+struct TicketGuard {
+    ticket: Option<ReplyTicket>,
+    sender: UnboundedSender<ReplyTicket>,
+}
+
+impl Drop for TicketGuard {
+    fn drop(&mut self) {
+        if let Some(ticket) = self.ticket.take() {
+            // The channel is closed once the driver has stopped.
+            let _ = self.sender.send(ticket);
+        }
+    }
+}
+
+/// A blocking task is cancelled only when the runtime shuts down, which drops the driver too.
+async fn propagate_panic<T>(result: Result<T, JoinError>) -> T {
+    match result.map_err(JoinError::try_into_panic) {
+        Ok(value) => value,
+        Err(Ok(payload)) => resume_unwind(payload),
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

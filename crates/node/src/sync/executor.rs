@@ -1,0 +1,121 @@
+//! The disk work of the sync machine.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quorumsync_storage::{Damage, EvidenceStore, StorageError, StoreReader, StoreWriter};
+use quorumsync_sync::{
+    Command, Completion, DamageList, ExpectedChunk, Job, SyncConfig, SyncMachine,
+};
+use quorumsync_types::{CheckpointNumber, Committee, Now, VerifiedWindow};
+
+use super::{responder::Responder, skip_recoverable, writer::write_batch};
+
+/// Bounds the manifests that one damage list keeps in memory.
+const MAX_WINDOWS_PER_DAMAGE_LIST: usize = 4;
+
+/// Runs a sync machine's jobs. It blocks, needs no runtime, and may be shared between threads.
+pub struct SyncExecutor {
+    writer: Mutex<StoreWriter>,
+    store: StoreReader,
+    evidence: EvidenceStore,
+    committee: Arc<Committee>,
+    responder: Responder,
+}
+
+impl SyncExecutor {
+    /// Creates an executor, and a machine that resumes from what the stores hold.
+    pub fn create_with_machine(
+        config: SyncConfig,
+        writer: StoreWriter,
+        store: StoreReader,
+        evidence: EvidenceStore,
+        now: Now,
+    ) -> (Self, SyncMachine) {
+        let committee = config.committee.clone();
+        let responder = Responder::new(store.clone(), evidence.clone(), config.identity.clone());
+        let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
+        for proof in evidence.list_evidence() {
+            machine.handle_command(now, Command::ReportEvidence(proof.evidence));
+        }
+        (Self { writer: Mutex::new(writer), store, evidence, committee, responder }, machine)
+    }
+
+    /// Fails only if the node must stop.
+    pub fn execute(&self, job: Job) -> Result<Completion, StorageError> {
+        Ok(match job {
+            Job::Store(batch) => Completion::Stored(Box::new(write_batch(
+                &mut self.writer.lock(),
+                &self.store,
+                batch,
+            )?)),
+            Job::Serve(ticket, request) => {
+                Completion::Served(ticket, self.responder.build_reply(request)?)
+            }
+            Job::ListDamage => Completion::DamageListed(self.list_damage()?),
+            Job::LocateChunk { chunk_index } => Completion::ChunkLocated(
+                skip_recoverable(self.locate_chunk(chunk_index))?.flatten(),
+            ),
+            Job::SaveEvidence(evidence) => {
+                let saved = skip_recoverable(self.evidence.save_evidence(&evidence))?;
+                Completion::EvidenceSaved(saved.map(|_| evidence.offender()).ok_or(evidence))
+            }
+            Job::SaveIncidents(incidents) => {
+                for incident in incidents {
+                    skip_recoverable(self.evidence.save_incident(incident))?;
+                }
+                Completion::IncidentsSaved
+            }
+        })
+    }
+
+    fn list_damage(&self) -> Result<DamageList, StorageError> {
+        let (mut list, mut positions) = (DamageList::default(), Vec::new());
+        for damage in self.store.list_damage() {
+            match damage {
+                Damage::Manifest(number) => {
+                    list.first_manifest = list.first_manifest.or(Some(number))
+                }
+                Damage::Chunk(position) => positions.push(position),
+            }
+        }
+        let mut remaining = &positions[..];
+        for _ in 0..MAX_WINDOWS_PER_DAMAGE_LIST {
+            let Some(first) = remaining.first() else { break };
+            let window = self.load_window(first.checkpoint)?;
+            let last = window.as_ref().map_or(first.checkpoint, VerifiedWindow::last_number);
+            let chunks = window.iter().flat_map(ExpectedChunk::list_in_window);
+            list.chunks
+                .extend(chunks.filter(|chunk| remaining.binary_search(&chunk.position()).is_ok()));
+            remaining =
+                &remaining[remaining.partition_point(|position| position.checkpoint <= last)..];
+        }
+        Ok(list)
+    }
+
+    /// Finds a stored chunk by binary search over the headers' cumulative counts.
+    fn locate_chunk(&self, chunk_index: u64) -> Result<Option<ExpectedChunk>, StorageError> {
+        let mut preceding = self.store.read_header(CheckpointNumber::GENESIS)?;
+        let mut containing = self.store.get_stored_through();
+        while preceding.number.next() < containing {
+            let middle = self
+                .store
+                .read_header(CheckpointNumber(preceding.number.0.midpoint(containing.0)))?;
+            if middle.cumulative_chunk_count > chunk_index {
+                containing = middle.number;
+            } else {
+                preceding = middle;
+            }
+        }
+        let index = (chunk_index - preceding.cumulative_chunk_count) as usize;
+        Ok(self
+            .load_window(containing)?
+            .and_then(|window| ExpectedChunk::list_in_window(&window).nth(index)))
+    }
+
+    /// Returns `None` if the manifests from `first` are damaged.
+    fn load_window(&self, first: CheckpointNumber) -> Result<Option<VerifiedWindow>, StorageError> {
+        let window = skip_recoverable(self.store.read_window(first))?.flatten();
+        Ok(window.and_then(|window| window.verify(&self.committee).ok()))
+    }
+}

@@ -1,0 +1,156 @@
+//! How the other tasks of a node use the sync task.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use quorumsync_storage::StoreReader;
+use quorumsync_sync::{Command, SyncMachine};
+use quorumsync_types::{
+    CheckpointNumber, CommitmentDigest, FeedBatch, Incident, SyncStatus, Update,
+    VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+};
+use tokio::sync::{Notify, mpsc::UnboundedSender, watch};
+
+use crate::clock::read_clock;
+
+/// Reads the sync machine's published state, and sends it commands. Cloning is cheap.
+///
+/// The `wait_` methods have no timeout: the caller drops the future instead.
+#[derive(Clone)]
+pub struct SyncHandle(Arc<Shared>);
+
+struct Shared {
+    store: StoreReader,
+    commands: UnboundedSender<Command>,
+    stored_through: watch::Sender<CheckpointNumber>,
+    watermark: watch::Sender<Option<CheckpointNumber>>,
+    fresh_time: watch::Sender<Option<Duration>>,
+    status: Mutex<SyncStatus>,
+    /// The latest time, in nanoseconds, after which a read needs a probe. One value instead of a
+    /// queue, so that the sync task's work does not grow with the read rate.
+    probe_needed_after: AtomicU64,
+    probe_requested: Notify,
+}
+
+impl SyncHandle {
+    pub(super) fn new(
+        machine: &SyncMachine,
+        store: StoreReader,
+        commands: UnboundedSender<Command>,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            store,
+            commands,
+            stored_through: watch::Sender::new(machine.get_stored_through()),
+            watermark: watch::Sender::new(machine.get_watermark()),
+            fresh_time: watch::Sender::new(machine.get_fresh_time()),
+            status: Mutex::new(machine.get_status()),
+            probe_needed_after: AtomicU64::new(0),
+            probe_requested: Notify::new(),
+        }))
+    }
+
+    /// Completes once the store holds every checkpoint that was certified before this call. It
+    /// never completes on an authority.
+    pub async fn wait_until_current(&self) {
+        self.wait_until_fresh(Duration::ZERO).await;
+    }
+
+    /// Completes once the store holds every checkpoint that was certified more than
+    /// `max_staleness` before this call.
+    pub async fn wait_until_fresh(&self, max_staleness: Duration) {
+        let now = read_clock().monotonic;
+        // Probing at half the allowed age spares a steady reader from ever waiting.
+        let refresh_after = now.saturating_sub(max_staleness / 2);
+        if *self.0.fresh_time.borrow() <= Some(refresh_after) {
+            self.0.probe_needed_after.fetch_max(refresh_after.as_nanos() as u64, Ordering::SeqCst);
+            self.0.probe_requested.notify_one();
+        }
+        let oldest_allowed = Some(now.saturating_sub(max_staleness));
+        wait_for_value(&self.0.fresh_time, |fresh_time| *fresh_time > oldest_allowed).await;
+    }
+
+    pub async fn wait_for_watermark(&self, number: CheckpointNumber) {
+        wait_for_value(&self.0.watermark, |watermark| *watermark >= Some(number)).await;
+    }
+
+    pub fn watch_stored_through(&self) -> watch::Receiver<CheckpointNumber> {
+        self.0.stored_through.subscribe()
+    }
+
+    /// The heights are exact; the other fields may be a tenth of a second old.
+    pub fn get_status(&self) -> SyncStatus {
+        let status = self.0.status.lock().clone();
+        // Reads answer from the store, which runs ahead of the machine. A status must not show a
+        // lower watermark than an earlier read did.
+        let has_watermark = self.0.watermark.borrow().is_some();
+        let stored_through = self.0.store.get_stored_through();
+        SyncStatus {
+            watermark: has_watermark.then_some(stored_through),
+            stored_through,
+            target: status.target.max(stored_through),
+            ..status
+        }
+    }
+
+    /// See [`Command::StoreCheckpoint`].
+    pub fn store_checkpoint(&self, window: VerifiedWindow, chunks: Vec<VerifiedChunk>) {
+        self.send_command(Command::StoreCheckpoint(window, chunks));
+    }
+
+    pub fn observe_certificate(&self, certificate: &VerifiedCertificate) {
+        self.send_command(Command::ObserveCertificate(certificate.clone()));
+    }
+
+    pub fn publish_feed(&self, commitment: CommitmentDigest, updates: Vec<Update>) {
+        self.send_command(Command::PublishFeed(FeedBatch { commitment, updates }));
+    }
+
+    pub fn report_evidence(&self, evidence: VerifiedEvidence) {
+        self.send_command(Command::ReportEvidence(evidence));
+    }
+
+    pub fn report_incident(&self, incident: Incident) {
+        self.send_command(Command::ReportIncident(incident));
+    }
+
+    fn send_command(&self, command: Command) {
+        // The channel closes only when the sync task has failed, which stops the node.
+        let _ = self.0.commands.send(command);
+    }
+
+    pub(super) async fn receive_probe_request(&self) -> Command {
+        self.0.probe_requested.notified().await;
+        Command::RequestProbe {
+            after: Duration::from_nanos(self.0.probe_needed_after.load(Ordering::SeqCst)),
+        }
+    }
+
+    pub(super) fn publish_progress(&self, machine: &SyncMachine) {
+        publish_value(&self.0.stored_through, machine.get_stored_through());
+        publish_value(&self.0.watermark, machine.get_watermark());
+        publish_value(&self.0.fresh_time, machine.get_fresh_time());
+    }
+
+    pub(super) fn publish_status(&self, status: SyncStatus) {
+        *self.0.status.lock() = status;
+    }
+}
+
+fn publish_value<T: PartialEq + Copy>(sender: &watch::Sender<T>, value: T) {
+    sender.send_if_modified(|current| std::mem::replace(current, value) != value);
+}
+
+async fn wait_for_value<T>(sender: &watch::Sender<T>, condition: impl FnMut(&T) -> bool) {
+    sender
+        .subscribe()
+        .wait_for(condition)
+        .await
+        .expect("the borrowed sender keeps the channel open");
+}

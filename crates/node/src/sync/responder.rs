@@ -1,0 +1,133 @@
+//! Builds the replies to data requests.
+//!
+//! A claim is signed only over bytes that the store has just checked against their certified
+//! digest, so a damaged disk yields a refusal and never evidence against this node.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quorumsync_iblt::{CellCount, HashKey};
+use quorumsync_storage::{EvidenceStore, StorageError, StoreReader};
+use quorumsync_sync::{RECENT_CHECKPOINT_COUNT, UpdateSet, derive_sketch_key};
+use quorumsync_types::{
+    CheckpointNumber, ChunkReply, DataClaim, DataRequest, Evidence, Identity, NodeId, SignedClaim,
+    SyncMessage, UpdateDigest, UpdatesReply, VerifiedChunk,
+};
+
+use super::skip_recoverable;
+
+/// A recent checkpoint with its updates hashed, which all of its reconciliations share.
+struct HashedCheckpoint {
+    updates: UpdateSet,
+    sketch_key: HashKey,
+    sketches: Mutex<BTreeMap<CellCount, Bytes>>,
+}
+
+impl HashedCheckpoint {
+    fn get_sketch(&self, cell_count: CellCount) -> Bytes {
+        let encode_sketch = || self.updates.encode_sketch(self.sketch_key, cell_count).into();
+        self.sketches.lock().entry(cell_count).or_insert_with(encode_sketch).clone()
+    }
+}
+
+pub(super) struct Responder {
+    store: StoreReader,
+    evidence: EvidenceStore,
+    identity: Arc<Identity>,
+    /// Holds every checkpoint that may be reconciled, so requests cannot force repeated hashing.
+    recent_checkpoints: Mutex<BTreeMap<CheckpointNumber, Arc<HashedCheckpoint>>>,
+}
+
+impl Responder {
+    pub fn new(store: StoreReader, evidence: EvidenceStore, identity: Arc<Identity>) -> Self {
+        Self { store, evidence, identity, recent_checkpoints: Mutex::default() }
+    }
+
+    pub fn build_reply(&self, request: DataRequest) -> Result<SyncMessage, StorageError> {
+        let reply = skip_recoverable(self.read_reply(&request))?;
+        Ok(reply.flatten().unwrap_or(SyncMessage::Refusal(request)))
+    }
+
+    fn read_reply(&self, request: &DataRequest) -> Result<Option<SyncMessage>, StorageError> {
+        Ok(match *request {
+            DataRequest::Window { first } => {
+                self.store.read_window(first)?.map(|window| SyncMessage::Window(Box::new(window)))
+            }
+            DataRequest::Chunk(position) => {
+                self.store.read_chunk(position)?.map(|chunk| self.sign_chunk(chunk))
+            }
+            DataRequest::Sketch { checkpoint, cell_count } => {
+                let cell_count = CellCount::new(cell_count as usize).ok();
+                self.load_checkpoint(checkpoint)?.zip(cell_count).map(|(hashed, cell_count)| {
+                    SyncMessage::Sketch { checkpoint, cells: hashed.get_sketch(cell_count) }
+                })
+            }
+            DataRequest::Updates { checkpoint, ref digests } => self
+                .load_checkpoint(checkpoint)?
+                .and_then(|hashed| self.sign_updates(checkpoint, &hashed.updates, digests)),
+            DataRequest::Evidence { offender } => self.find_evidence(offender),
+        })
+    }
+
+    fn sign_chunk(&self, chunk: VerifiedChunk) -> SyncMessage {
+        let position = chunk.position();
+        let claim =
+            SignedClaim::new(DataClaim::Chunk { position, digest: chunk.digest() }, &self.identity);
+        SyncMessage::Chunk(Box::new(ChunkReply { position, claim, bytes: chunk.bytes().clone() }))
+    }
+
+    /// Returns `None` unless `updates` holds all of `digests`.
+    fn sign_updates(
+        &self,
+        checkpoint: CheckpointNumber,
+        updates: &UpdateSet,
+        digests: &[UpdateDigest],
+    ) -> Option<SyncMessage> {
+        let bodies = digests.iter().map(|digest| Some(updates.get(digest)?.bytes().clone()));
+        let bodies = bodies.collect::<Option<_>>()?;
+        let claim = SignedClaim::new(DataClaim::for_verified_updates(digests), &self.identity);
+        Some(SyncMessage::Updates(Box::new(UpdatesReply { checkpoint, claim, bodies })))
+    }
+
+    fn find_evidence(&self, offender: NodeId) -> Option<SyncMessage> {
+        let proofs = self.evidence.list_evidence();
+        let proof = proofs.iter().find(|proof| proof.evidence.offender() == offender)?;
+        Some(SyncMessage::Evidence(Box::new(Evidence::clone(&proof.evidence))))
+    }
+
+    /// Returns `None` unless checkpoint `number` is stored and recent.
+    fn load_checkpoint(
+        &self,
+        number: CheckpointNumber,
+    ) -> Result<Option<Arc<HashedCheckpoint>>, StorageError> {
+        let stored_through = self.store.get_stored_through();
+        let oldest = CheckpointNumber(stored_through.0.saturating_sub(RECENT_CHECKPOINT_COUNT));
+        if !(oldest..=stored_through).contains(&number) {
+            return Ok(None);
+        }
+        // Concurrent requests name the same checkpoint, so they wait here for one of them to hash it.
+        let mut cache = self.recent_checkpoints.lock();
+        cache.retain(|&cached, _| cached >= oldest);
+        if !cache.contains_key(&number)
+            && let Some(checkpoint) = self.hash_checkpoint(number)?
+        {
+            cache.insert(number, Arc::new(checkpoint));
+        }
+        Ok(cache.get(&number).cloned())
+    }
+
+    fn hash_checkpoint(
+        &self,
+        number: CheckpointNumber,
+    ) -> Result<Option<HashedCheckpoint>, StorageError> {
+        let Some(manifest) = self.store.read_manifest(number)? else { return Ok(None) };
+        let mut updates = UpdateSet::default();
+        for (position, _) in manifest.positions() {
+            let Some(chunk) = self.store.read_chunk(position)? else { return Ok(None) };
+            updates.add_chunk(&chunk);
+        }
+        let sketch_key = derive_sketch_key(&manifest.header);
+        Ok(Some(HashedCheckpoint { updates, sketch_key, sketches: Mutex::default() }))
+    }
+}

@@ -1,0 +1,64 @@
+//! Applies one batch of verified data to the store.
+
+use quorumsync_storage::{StorageError, StoreReader, StoreWriter};
+use quorumsync_sync::{ExpectedChunk, StoreBatch, StoreReport, StoreWrites};
+
+use super::skip_recoverable;
+
+/// Writes `batch`, and commits if the batch or the store asks for it. Only fatal errors are
+/// returned.
+pub(super) fn write_batch(
+    writer: &mut StoreWriter,
+    store: &StoreReader,
+    batch: StoreBatch,
+) -> Result<StoreReport, StorageError> {
+    let mut attempt = WriteAttempt::default();
+    let (mut rejected, mut positions) = (StoreWrites::default(), Vec::new());
+    for window in batch.writes.windows {
+        positions.extend(ExpectedChunk::list_in_window(&window).map(|chunk| chunk.position()));
+        if !attempt.check_result(writer.append_window(&window))? {
+            rejected.windows.push(window);
+        }
+    }
+    for chunk in batch.writes.chunks {
+        positions.push(chunk.position());
+        let is_written =
+            !attempt.is_disk_full && attempt.check_result(writer.write_chunk(chunk.clone()))?;
+        // Otherwise the chunk's manifest is damaged, and its repair lists the chunk as damage.
+        if !is_written && (attempt.is_disk_full || !rejected.windows.is_empty()) {
+            rejected.chunks.push(chunk);
+        }
+    }
+    if writer.is_commit_due() || (batch.force_commit && writer.has_uncommitted()) {
+        attempt.check_result(writer.commit())?;
+    }
+    let has_more_maintenance =
+        batch.run_maintenance && skip_recoverable(writer.run_maintenance())?.unwrap_or_default();
+
+    let stored = store.get_stored_header();
+    positions.retain(|&position| position.checkpoint > stored.number && store.has_chunk(position));
+    Ok(StoreReport {
+        stored,
+        manifests_through: store.get_manifests_through(),
+        held_chunks: positions,
+        rejected,
+        is_disk_full: attempt.is_disk_full,
+        has_uncommitted: writer.has_uncommitted(),
+        is_commit_due: writer.is_commit_due(),
+        has_more_maintenance,
+        damaged_item_count: store.list_damage().len(),
+    })
+}
+
+#[derive(Default)]
+struct WriteAttempt {
+    is_disk_full: bool,
+}
+
+impl WriteAttempt {
+    /// Returns whether the operation succeeded, or its error if that is fatal.
+    fn check_result<T>(&mut self, result: Result<T, StorageError>) -> Result<bool, StorageError> {
+        self.is_disk_full |= result.as_ref().is_err_and(StorageError::is_disk_full);
+        Ok(skip_recoverable(result)?.is_some())
+    }
+}

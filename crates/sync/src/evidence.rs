@@ -1,0 +1,136 @@
+//! Saves evidence and incidents, and pulls the evidence that peers hold.
+//!
+//! Gossip is by pull: poll replies list offenders, and a node asks for a proof that it lacks. Each
+//! proof so crosses one link per node, and only solicited proofs cost signature checks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
+
+use quorumsync_types::{
+    DataRequest, Evidence, Incident, IncidentKind, NodeId, SyncMessage, VerifiedEvidence,
+};
+use rand::seq::IteratorRandom;
+
+use crate::{
+    Job,
+    context::{Context, Timer},
+};
+
+/// The most offenders in a poll reply. A longer list is sampled.
+const MAX_LISTED_OFFENDERS: usize = 32;
+/// The most outstanding requests to one peer.
+const MAX_REQUESTS_PER_PEER: usize = 4;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Records that await the disk.
+#[derive(Debug, Default)]
+pub(crate) struct UnsavedRecords {
+    /// At most one per offender and kind.
+    evidence: Vec<VerifiedEvidence>,
+    incidents: BTreeMap<(NodeId, IncidentKind), Incident>,
+}
+
+impl UnsavedRecords {
+    pub fn add_evidence(&mut self, evidence: VerifiedEvidence) {
+        self.evidence.push(evidence);
+    }
+
+    pub fn add_incident(&mut self, incident: Incident) {
+        self.incidents.insert((incident.peer, incident.kind), incident);
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct EvidenceExchange {
+    /// Offenders whose proof is on disk, and so can be served.
+    saved_offenders: BTreeSet<NodeId>,
+    /// The deadline of each request, by peer and offender.
+    requests: BTreeMap<(NodeId, NodeId), Duration>,
+    retry_save_at: Duration,
+    incident_timer: Timer,
+    is_saving_incidents: bool,
+}
+
+impl EvidenceExchange {
+    pub fn handle_saved(
+        &mut self,
+        context: &mut Context,
+        result: Result<NodeId, VerifiedEvidence>,
+    ) {
+        match result {
+            Ok(offender) => {
+                self.saved_offenders.insert(offender);
+            }
+            Err(evidence) => {
+                context.unsaved.add_evidence(evidence);
+                self.retry_save_at = context.clock.now + SAVE_INTERVAL;
+            }
+        }
+    }
+
+    pub fn handle_incidents_saved(&mut self) {
+        self.is_saving_incidents = false;
+    }
+
+    pub fn sample_offenders(&self, context: &mut Context) -> Vec<NodeId> {
+        self.saved_offenders.iter().copied().sample(&mut context.rng, MAX_LISTED_OFFENDERS)
+    }
+
+    /// Asks `peer` for proofs against those of its `offenders` that are not banned here.
+    pub fn request_proofs(&mut self, context: &mut Context, peer: NodeId, offenders: &[NodeId]) {
+        for &offender in offenders.iter().take(MAX_LISTED_OFFENDERS) {
+            let is_useful = !context.peers.is_banned(offender)
+                && context.peers.is_usable(peer, context.clock.now)
+                && !self.requests.contains_key(&(peer, offender))
+                && self.requests.keys().filter(|key| key.0 == peer).count() < MAX_REQUESTS_PER_PEER;
+            if is_useful {
+                self.requests.insert((peer, offender), context.clock.now + REQUEST_TIMEOUT);
+                let request = DataRequest::Evidence { offender };
+                context.send_message(peer, SyncMessage::Request(request));
+            }
+        }
+    }
+
+    /// Returns whether the request was outstanding.
+    pub fn cancel_request(&mut self, peer: NodeId, offender: NodeId) -> bool {
+        self.requests.remove(&(peer, offender)).is_some()
+    }
+
+    /// Returns whether `evidence` was requested from `peer`.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        evidence: Evidence,
+    ) -> bool {
+        if !self.cancel_request(peer, evidence.offender()) {
+            return false;
+        }
+        match evidence.verify(&context.config.committee) {
+            Ok(evidence) => context.record_evidence(evidence),
+            Err(error) => context.penalize_peer(peer, IncidentKind::InvalidMessage, error),
+        }
+        true
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        self.requests.retain(|_, deadline| *deadline > context.clock.now);
+        if context.clock.is_due(self.retry_save_at) {
+            for evidence in mem::take(&mut context.unsaved.evidence) {
+                context.start_job(Job::SaveEvidence(evidence));
+            }
+        }
+        if !context.unsaved.incidents.is_empty()
+            && !self.is_saving_incidents
+            && self.incident_timer.try_fire(&mut context.clock, SAVE_INTERVAL)
+        {
+            self.is_saving_incidents = true;
+            let incidents = mem::take(&mut context.unsaved.incidents).into_values().collect();
+            context.start_job(Job::SaveIncidents(incidents));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Freshness probes: how a mirror learns that it holds the latest certified checkpoint.
+//!
+//! A probe is satisfied once a quorum of authorities have answered it, or a later probe, with
+//! heights that the store has reached. Any certificate formed before the probe was sent shares an
+//! honest signer with that quorum, so the store holds its checkpoint.
+
+use std::{collections::VecDeque, time::Duration};
+
+use quorumsync_types::{AuthorityIndex, BehindCause, CheckpointNumber, Message, NodeId};
+use rand::Rng;
+
+use crate::{Action, context::Context};
+
+/// Reads share probes at this pace.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// The pace while a needed probe stays unsatisfied, since it or its replies may have been lost.
+const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// The pace without reads, which keeps the status accurate.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
+/// A probe that stays unsatisfied for this long makes the status `behind`.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the remembered probes, and so each authority's pending replies. The oldest are dropped.
+const MAX_PROBES: usize = 256;
+
+#[derive(Debug)]
+struct Probe {
+    nonce: u64,
+    /// Unique, so it also identifies the probe.
+    sent_at: Duration,
+}
+
+/// One authority's replies. Probes are named by their send times.
+#[derive(Clone, Debug, Default)]
+struct Responder {
+    answered_probe: Option<Duration>,
+    /// The height in the reply to `answered_probe`.
+    height: CheckpointNumber,
+    /// The newest probe whose reply the store has reached.
+    satisfied_probe: Option<Duration>,
+    /// Replies that the store has not reached, ascending in both probe and height.
+    pending: VecDeque<(Duration, CheckpointNumber)>,
+}
+
+impl Responder {
+    fn record_reply(&mut self, probe: Duration, height: CheckpointNumber) {
+        (self.answered_probe, self.height) = (Some(probe), height);
+        while self.pending.pop_back_if(|(_, pending)| *pending >= height).is_some() {}
+        if self.pending.len() == MAX_PROBES {
+            self.pending.pop_front();
+        }
+        self.pending.push_back((probe, height));
+    }
+
+    fn release_replies(&mut self, stored_through: CheckpointNumber) {
+        while let Some((probe, _)) =
+            self.pending.pop_front_if(|(_, height)| *height <= stored_through)
+        {
+            self.satisfied_probe = Some(probe);
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Freshness {
+    probes: VecDeque<Probe>,
+    responders: Vec<Responder>,
+    /// A read waits for a probe that is sent after this time.
+    requested_after: Option<Duration>,
+    fresh_at: Option<Duration>,
+    has_new_replies: bool,
+    evaluated_through: CheckpointNumber,
+}
+
+impl Freshness {
+    pub fn new(authority_count: usize) -> Self {
+        Self {
+            probes: VecDeque::new(),
+            responders: vec![Responder::default(); authority_count],
+            requested_after: None,
+            fresh_at: None,
+            has_new_replies: false,
+            evaluated_through: CheckpointNumber::GENESIS,
+        }
+    }
+
+    /// The send time of the newest satisfied probe.
+    pub fn fresh_at(&self) -> Option<Duration> {
+        self.fresh_at
+    }
+
+    pub fn request_probe(&mut self, after: Duration) {
+        self.requested_after = self.requested_after.max(Some(after));
+    }
+
+    /// Returns whether the reply was expected: its nonce is known, and newer than the last one
+    /// that `authority` answered.
+    pub fn handle_reply(
+        &mut self,
+        authority: AuthorityIndex,
+        nonce: u64,
+        height: CheckpointNumber,
+    ) -> bool {
+        let probe = self.probes.iter().rfind(|probe| probe.nonce == nonce);
+        match (probe, self.responders.get_mut(authority.as_usize())) {
+            (Some(probe), Some(responder)) if Some(probe.sent_at) > responder.answered_probe => {
+                responder.record_reply(probe.sent_at, height);
+                self.has_new_replies = true;
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        if self.has_new_replies || self.evaluated_through != context.progress.stored.number {
+            self.evaluate_replies(context);
+        }
+        // The second check registers the deadline of the next probe.
+        while self.is_probe_due(context) {
+            self.send_probe(context);
+        }
+    }
+
+    /// Explains why reads fail, or returns `None` if probes are being satisfied in time.
+    pub fn find_behind_cause(&self, context: &Context) -> Option<BehindCause> {
+        let overdue_probe = self
+            .probes
+            .iter()
+            .map(|probe| probe.sent_at)
+            .rfind(|&sent_at| context.clock.measure_since(sent_at) >= PROBE_TIMEOUT);
+        let is_timely = |probe: Option<Duration>| probe.is_some() && probe >= overdue_probe;
+        let quorum = context.config.committee.quorum();
+        if is_timely(self.fresh_at) {
+            None
+        } else if !is_timely(self.select_highest(quorum, |responder| responder.answered_probe)) {
+            Some(BehindCause::NoQuorum)
+        } else {
+            Some(BehindCause::CatchingUp)
+        }
+    }
+
+    fn evaluate_replies(&mut self, context: &mut Context) {
+        let stored_through = context.progress.stored.number;
+        (self.has_new_replies, self.evaluated_through) = (false, stored_through);
+        for responder in &mut self.responders {
+            responder.release_replies(stored_through);
+        }
+        let committee = &context.config.committee;
+        self.fresh_at =
+            self.select_highest(committee.quorum(), |responder| responder.satisfied_probe);
+        // At least one honest authority reported this height or a greater one.
+        let height = self.select_highest(committee.max_faulty() + 1, |responder| responder.height);
+        context.progress.raise_target(height, context.clock.now);
+    }
+
+    /// Returns the greatest value that `count` responders reach.
+    fn select_highest<T: Ord + Copy>(&self, count: usize, get: impl Fn(&Responder) -> T) -> T {
+        let mut values: Vec<T> = self.responders.iter().map(get).collect();
+        *values.select_nth_unstable(self.responders.len() - count).1
+    }
+
+    fn is_probe_due(&self, context: &mut Context) -> bool {
+        let Some(&Probe { sent_at, .. }) = self.probes.back() else { return true };
+        let interval = if self.requested_after >= Some(sent_at) && !context.progress.is_lagging() {
+            MIN_PROBE_INTERVAL
+        } else if self.requested_after >= self.fresh_at {
+            RETRY_INTERVAL
+        } else if self.fresh_at < Some(sent_at) {
+            PROBE_TIMEOUT
+        } else {
+            IDLE_INTERVAL
+        };
+        context.clock.is_due(sent_at + interval)
+    }
+
+    fn send_probe(&mut self, context: &mut Context) {
+        if self.probes.len() == MAX_PROBES {
+            self.probes.pop_front();
+        }
+        let nonce = context.rng.next_u64();
+        self.probes.push_back(Probe { nonce, sent_at: context.clock.now });
+        let authorities = context.config.committee.indexes().map(NodeId::from).collect();
+        context.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
+        context.counters.probes_sent += 1;
+    }
+}

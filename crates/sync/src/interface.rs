@@ -1,0 +1,117 @@
+//! The inputs and outputs of the machine, besides network events.
+
+use std::time::Duration;
+
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, ChunkPosition, DataRequest, FeedBatch, Incident, Lane,
+    Message, NodeId, SyncMessage, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
+    VerifiedWindow,
+};
+
+pub use crate::verification::ExpectedChunk;
+
+/// A request from another task of the same node.
+#[derive(Debug)]
+pub enum Command {
+    /// A read needs a freshness probe that is sent later than this monotonic time.
+    RequestProbe {
+        after: Duration,
+    },
+    /// Stores checkpoints that this authority built. They are dropped if they follow a gap or the
+    /// write queue is full, so the caller repeats the command until they are stored.
+    StoreCheckpoint(VerifiedWindow, Vec<VerifiedChunk>),
+    ObserveCertificate(VerifiedCertificate),
+    /// Sends updates down the feed tree of which this authority is the root.
+    PublishFeed(FeedBatch),
+    ReportEvidence(VerifiedEvidence),
+    ReportIncident(Incident),
+}
+
+/// Something that the driver must do.
+#[derive(Debug)]
+pub enum Action {
+    Send(NodeId, Message),
+    /// Sends a reply, and reports [`Completion::Sent`] once it is written or discarded.
+    SendReply(ReplyTicket, Message),
+    Multicast(Vec<NodeId>, Message),
+    SetAddress(NodeId, String),
+    Disconnect(NodeId),
+    /// Runs a blocking job. Jobs may run concurrently and complete in any order.
+    Execute(Job),
+}
+
+/// Accounts for one reply from the start of its job until it has left this node.
+#[derive(Debug)]
+pub struct ReplyTicket {
+    pub peer: NodeId,
+    pub(crate) lane: Lane,
+    pub(crate) cost: u64,
+}
+
+/// Work that needs the disk. Each job yields exactly one [`Completion`].
+#[derive(Debug)]
+pub enum Job {
+    /// At most one is outstanding.
+    Store(StoreBatch),
+    Serve(ReplyTicket, DataRequest),
+    ListDamage,
+    /// Selects the stored chunk with this index, counted from genesis, for an audit.
+    LocateChunk {
+        chunk_index: u64,
+    },
+    SaveEvidence(VerifiedEvidence),
+    SaveIncidents(Vec<Incident>),
+}
+
+/// The result of a [`Job`] or of an [`Action::SendReply`].
+#[derive(Debug)]
+pub enum Completion {
+    Stored(Box<StoreReport>),
+    Served(ReplyTicket, SyncMessage),
+    Sent(ReplyTicket),
+    DamageListed(DamageList),
+    ChunkLocated(Option<ExpectedChunk>),
+    /// Holds the evidence again if the disk was full.
+    EvidenceSaved(Result<NodeId, VerifiedEvidence>),
+    IncidentsSaved,
+}
+
+/// Verified data on its way to the store. Windows are written first, in order.
+#[derive(Debug, Default)]
+pub struct StoreWrites {
+    pub windows: Vec<VerifiedWindow>,
+    pub chunks: Vec<VerifiedChunk>,
+}
+
+#[derive(Debug)]
+pub struct StoreBatch {
+    pub writes: StoreWrites,
+    /// Commit even if the store would rather wait for more data.
+    pub force_commit: bool,
+    /// Run one step of the scrub or of an index rebuild.
+    pub run_maintenance: bool,
+}
+
+/// The state of the store after a [`StoreBatch`].
+#[derive(Debug)]
+pub struct StoreReport {
+    /// The last checkpoint that is executed and durable.
+    pub stored: CheckpointHeader,
+    pub manifests_through: CheckpointNumber,
+    /// Chunks beyond `stored` that the batch wrote, or that its windows found on disk.
+    pub held_chunks: Vec<ChunkPosition>,
+    /// Writes to repeat later.
+    pub rejected: StoreWrites,
+    pub is_disk_full: bool,
+    pub has_uncommitted: bool,
+    pub is_commit_due: bool,
+    pub has_more_maintenance: bool,
+    pub damaged_item_count: usize,
+}
+
+/// The oldest part of the store's damage.
+#[derive(Debug, Default)]
+pub struct DamageList {
+    pub first_manifest: Option<CheckpointNumber>,
+    pub chunks: Vec<ExpectedChunk>,
+}

@@ -1,0 +1,17 @@
+//! The live path: updates arrive through a relay tree before their certificate does, and an IBLT
+//! corrects the resulting guess. It is only a prefetch; whatever fails is left to the range path.
+
+mod pool;
+mod reconciler;
+mod relay;
+mod subscription;
+mod update_set;
+
+pub(crate) use pool::FeedPool;
+pub(crate) use reconciler::{Reconciler, Resolution};
+pub(crate) use relay::FeedRelay;
+pub(crate) use subscription::Subscription;
+pub use update_set::{UpdateSet, derive_sketch_key};
+
+/// The most relay hops between a root authority and a mirror.
+const MAX_FEED_DEPTH: usize = 5;

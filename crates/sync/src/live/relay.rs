@@ -1,0 +1,109 @@
+//! The sending side of the feed: a node's children, and on an authority the frames that it signs.
+
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+
+use quorumsync_types::{FeedBatch, FeedFrame, NodeId, Signed, SyncMessage, VerifiedWindow};
+
+use super::MAX_FEED_DEPTH;
+use crate::{context::Context, progress::is_recent};
+
+/// Each child costs one live rate of uplink.
+const MAX_MIRROR_CHILDREN: usize = 2;
+const MAX_AUTHORITY_CHILDREN: usize = 3;
+/// Every mirror verifies one signature per frame, so batches share frames for this long.
+const FRAME_DELAY: Duration = Duration::from_millis(50);
+const FRAME_BYTES: usize = 256 << 10;
+
+#[derive(Debug, Default)]
+pub(crate) struct FeedRelay {
+    /// The relays from the root to this node; empty while this node has no feed.
+    path: Vec<NodeId>,
+    children: BTreeSet<NodeId>,
+    frame: FeedFrame,
+    frame_bytes: usize,
+    flush_at: Option<Duration>,
+}
+
+impl FeedRelay {
+    pub fn child_count(&self) -> usize {
+        self.children.len()
+    }
+
+    /// Returns this node's distance from the root if it accepts another child.
+    pub fn get_offered_depth(&self) -> Option<u8> {
+        let depth = self.path.len().checked_sub(1)?;
+        let limit = if depth == 0 { MAX_AUTHORITY_CHILDREN } else { MAX_MIRROR_CHILDREN };
+        (depth < MAX_FEED_DEPTH && self.children.len() < limit).then_some(depth as u8)
+    }
+
+    /// Follows the relays above this node. `None` releases the children.
+    pub fn set_ancestors(&mut self, context: &mut Context, ancestors: Option<&[NodeId]>) {
+        if self.path.split_last().map(|(_, current)| current) == ancestors {
+            return;
+        }
+        self.path = ancestors.map_or_else(Vec::new, |path| [path, &[context.node_id()]].concat());
+        self.send_to_children(context, SyncMessage::FeedPath(self.path.clone()));
+        if self.path.is_empty() {
+            self.children.clear();
+        }
+    }
+
+    pub fn handle_subscribe(&mut self, context: &mut Context, peer: NodeId) {
+        self.children.remove(&peer);
+        let is_accepted = self.get_offered_depth().is_some()
+            && !peer.is_authority()
+            && !self.path.contains(&peer)
+            && !context.peers.is_banned(peer);
+        self.children.extend(is_accepted.then_some(peer));
+        let path = if is_accepted { self.path.clone() } else { Vec::new() };
+        context.send_message(peer, SyncMessage::FeedPath(path));
+    }
+
+    pub fn remove_child(&mut self, peer: NodeId) {
+        self.children.remove(&peer);
+    }
+
+    pub fn send_to_children(&self, context: &mut Context, message: SyncMessage) {
+        context.multicast_message(self.children.iter().copied().collect(), message);
+    }
+
+    /// Pushes new checkpoints after the frames that precede them, before this node has their
+    /// payload, so that the whole tree works on a checkpoint at once.
+    pub fn push_window(&mut self, context: &mut Context, window: &VerifiedWindow) {
+        if !self.children.is_empty() && is_recent(window.first_number(), context.progress.target())
+        {
+            self.flush_frame(context);
+            self.send_to_children(context, SyncMessage::Window(Box::new(window.to_window())));
+        }
+    }
+
+    pub fn publish_batch(&mut self, context: &mut Context, batch: FeedBatch) {
+        if self.children.is_empty() || batch.updates.is_empty() {
+            return;
+        }
+        self.frame_bytes += batch.count_bytes();
+        self.frame.batches.push(batch);
+        self.flush_at.get_or_insert(context.clock.now + FRAME_DELAY);
+        if self.frame_bytes >= FRAME_BYTES {
+            self.flush_frame(context);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        if self.flush_at.is_some_and(|time| context.clock.is_due(time)) {
+            self.flush_frame(context);
+        }
+    }
+
+    fn flush_frame(&mut self, context: &mut Context) {
+        self.frame_bytes = 0;
+        let body = mem::take(&mut self.frame);
+        if self.flush_at.take().is_some()
+            && let Some(signer) = context.node_id().as_authority()
+        {
+            let signature = context.config.identity.sign(&body);
+            let frame = Arc::new(Signed { signer, body, signature });
+            self.send_to_children(context, SyncMessage::Feed(frame));
+        }
+    }
+}

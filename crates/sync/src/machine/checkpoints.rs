@@ -1,0 +1,155 @@
+//! A checkpoint's way to the store: its manifest is verified, it enters the reorder window, the
+//! live or the range path supplies its chunks, and the store reports it durable.
+
+use std::time::Duration;
+
+use quorumsync_types::{CheckpointHeader, VerifiedChunk, VerifiedWindow};
+
+use super::SyncMachine;
+use crate::{
+    StoreReport,
+    live::Resolution,
+    range::{REORDER_WINDOW_BYTES, REORDER_WINDOW_CHUNKS},
+    verification::CertifiedCheckpoint,
+};
+
+/// No further manifests are requested while this many are in memory.
+const MAX_PENDING_CHECKPOINTS: u64 = 2048;
+/// How long a feed parent's push may trail another peer's advertisement.
+const PUSH_DELAY: Duration = Duration::from_millis(150);
+/// The same for an authority's own builder.
+const BUILD_DELAY: Duration = Duration::from_millis(500);
+
+impl SyncMachine {
+    /// Tells whether more manifests fit in memory.
+    pub(super) fn has_manifest_capacity(&self) -> bool {
+        let progress = &self.context.progress;
+        progress.count_pending_checkpoints() < MAX_PENDING_CHECKPOINTS
+            && progress.count_pending_bytes() < 2 * REORDER_WINDOW_BYTES
+    }
+
+    /// Returns `false`, and drops `window`, unless it extends the verified manifests.
+    pub(super) fn extend_manifests(&mut self, window: &VerifiedWindow) -> bool {
+        let context = &mut self.context;
+        let next = context.progress.verified.number.next();
+        if !(window.first_number()..=window.last_number()).contains(&next) {
+            return false;
+        }
+        context.progress.record_verified(window.certificate().header, context.clock.now);
+        let checkpoints = CertifiedCheckpoint::list_in_window(window);
+        self.backlog
+            .extend(checkpoints.filter(|checkpoint| checkpoint.manifest().header.number >= next));
+        self.relay.push_window(context, window);
+        self.store_queue.push_window(window.clone());
+        true
+    }
+
+    pub(super) fn store_checkpoint(&mut self, window: VerifiedWindow, chunks: Vec<VerifiedChunk>) {
+        self.context.progress.raise_target(window.last_number(), self.context.clock.now);
+        if self.store_queue.is_full() {
+            return;
+        }
+        if self.has_manifest_capacity() {
+            self.extend_manifests(&window);
+        }
+        self.admit_checkpoints();
+        for chunk in chunks {
+            if self.downloader.missing.remove_chunk(chunk.position()) {
+                self.accept_chunk(chunk);
+            }
+        }
+    }
+
+    pub(super) fn accept_chunk(&mut self, chunk: VerifiedChunk) {
+        let context = &mut self.context;
+        if chunk.position().checkpoint <= context.progress.stored.number {
+            context.counters.chunks_repaired += 1;
+        }
+        context.progress.record_chunk_bytes(chunk.bytes().len());
+        context.peers.forget_chunk(chunk.position());
+        self.store_queue.push_chunk(chunk);
+    }
+
+    pub(super) fn handle_store_report(&mut self, mut report: StoreReport) {
+        let (context, missing) = (&mut self.context, &mut self.downloader.missing);
+        self.store_queue.handle_report(context, &mut report);
+        missing.remove_checkpoints(context.progress.stored.number.next()..=report.stored.number);
+        for &position in &report.held_chunks {
+            missing.remove_chunk(position);
+        }
+        context.progress.record_stored(report.stored, context.clock.now);
+        self.advertiser.handle_report(&report);
+        self.repairer.damaged_item_count = report.damaged_item_count;
+    }
+
+    pub(super) fn advance_downloads(&mut self) {
+        self.admit_checkpoints();
+        let feed_parent = self.subscription.parent();
+        self.reconciler.advance(&mut self.context, feed_parent);
+        while let Some(resolution) = self.reconciler.poll_resolution() {
+            match resolution {
+                Resolution::Complete(chunks) => {
+                    chunks.into_iter().for_each(|chunk| self.accept_chunk(chunk));
+                }
+                Resolution::NeedsChunks(checkpoint) => {
+                    self.context.counters.checkpoints_from_chunks += 1;
+                    self.add_missing_chunks(checkpoint);
+                }
+            }
+        }
+
+        let next = self.context.progress.verified.number.next();
+        let (first, delay) =
+            (self.has_manifest_capacity().then_some(next), self.get_window_delay());
+        let context = &mut self.context;
+        self.windows.advance(context, first, delay);
+        self.downloader.expire_requests(context);
+        if !self.store_queue.is_full() && !self.store_queue.is_disk_full() {
+            self.repairer.advance(context, &self.downloader.missing);
+            self.downloader.send_requests(context, feed_parent);
+        }
+    }
+
+    /// Returns how long to wait for a checkpoint to arrive unasked.
+    fn get_window_delay(&self) -> Duration {
+        if self.context.progress.is_lagging() {
+            Duration::ZERO
+        } else if self.context.is_authority() {
+            BUILD_DELAY
+        } else {
+            self.subscription.parent().map_or(Duration::ZERO, |_| PUSH_DELAY)
+        }
+    }
+
+    /// Starts on the checkpoints of the backlog that have come within the reorder window.
+    fn admit_checkpoints(&mut self) {
+        let stored = self.context.progress.stored;
+        while let Some(checkpoint) = self
+            .backlog
+            .pop_front_if(|checkpoint| is_in_reorder_window(&checkpoint.manifest().header, &stored))
+        {
+            let (context, manifest) = (&mut self.context, checkpoint.manifest());
+            let guess = self.pool.take_guess(&manifest.cut, context.clock.now);
+            self.subscription.score_checkpoint(context, manifest, guess.update_count());
+            if context.is_authority() {
+                self.add_missing_chunks(checkpoint);
+            } else if !manifest.chunks.is_empty() {
+                self.reconciler.start_attempt(context, checkpoint, guess);
+            }
+        }
+    }
+
+    fn add_missing_chunks(&mut self, checkpoint: CertifiedCheckpoint) {
+        if checkpoint.manifest().header.number > self.context.progress.stored.number {
+            self.downloader.missing.add_chunks(checkpoint.list_chunks(), self.context.clock.now);
+        }
+    }
+}
+
+/// The next checkpoint always qualifies, whatever its size.
+fn is_in_reorder_window(header: &CheckpointHeader, stored: &CheckpointHeader) -> bool {
+    header.number <= stored.number.next()
+        || (header.cumulative_byte_count - stored.cumulative_byte_count <= REORDER_WINDOW_BYTES
+            && header.cumulative_chunk_count - stored.cumulative_chunk_count
+                <= REORDER_WINDOW_CHUNKS as u64)
+}

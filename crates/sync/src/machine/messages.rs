@@ -1,0 +1,246 @@
+//! Dispatches network events.
+
+use quorumsync_types::{
+    ChunkReply, Contact, DataRequest, Envelope, FeedFrame, IncidentKind, Lane, ManifestWindow,
+    Message, MirrorId, NodeId, PollReply, Signed, SyncMessage,
+};
+use std::sync::Arc;
+
+use super::SyncMachine;
+use crate::{
+    Action,
+    context::DeliveryPath,
+    peers::{Discovery, poll_peer},
+};
+
+impl SyncMachine {
+    pub(super) fn handle_connect(&mut self, peer: NodeId, lane: Lane) {
+        if lane == Lane::Control {
+            Discovery::register_with(&mut self.context, peer);
+            poll_peer(&mut self.context, peer);
+        }
+    }
+
+    pub(super) fn handle_disconnect(&mut self, peer: NodeId, lane: Lane) {
+        self.server.cancel_requests(peer, lane);
+        match lane {
+            Lane::Control => {
+                self.advertiser.remove_follower(peer);
+                if let Some(peer) = self.context.peers.get_mut(peer) {
+                    peer.record_disconnect();
+                }
+                // This makes the transport dial again.
+                poll_peer(&mut self.context, peer);
+            }
+            Lane::Live => {
+                self.relay.remove_child(peer);
+                self.subscription.handle_disconnect(peer);
+                self.windows.cancel_requests(peer);
+                self.repairer.windows.cancel_requests(peer);
+            }
+            Lane::Bulk => self.downloader.cancel_requests(peer),
+        }
+    }
+
+    pub(super) fn handle_envelope(&mut self, envelope: Envelope) {
+        let (sender, byte_count) = (envelope.sender, envelope.byte_count);
+        let was_expected = match (self.ingress.admit_message(&self.context.clock, envelope), sender)
+        {
+            (None, _) => return self.context.counters.messages_rate_limited += 1,
+            (Some(Message::Sync(message)), _) => self.handle_message(sender, message),
+            (Some(Message::ProbeReply { nonce, height }), NodeId::Authority(authority)) => {
+                self.freshness.handle_reply(authority, nonce, height)
+            }
+            (Some(_), _) => false,
+        };
+        if !was_expected {
+            self.ingress.charge_unexpected(&self.context.clock, sender, byte_count);
+        }
+    }
+
+    /// Returns `false` for an unsolicited reply and for a dropped request.
+    fn handle_message(&mut self, peer: NodeId, message: SyncMessage) -> bool {
+        let context = &mut self.context;
+        match message {
+            SyncMessage::Register(contact) => {
+                self.directory.register_mirror(peer, contact, context.clock.now)
+            }
+            SyncMessage::PeersRequest { zone } => {
+                let mirrors = self.directory.sample_mirrors(context, peer, zone.as_deref());
+                self.send_control_reply(peer, SyncMessage::Peers(mirrors));
+            }
+            SyncMessage::Poll { follow } => self.handle_poll(peer, follow),
+            SyncMessage::PollReply(reply) => self.handle_poll_reply(peer, reply),
+            SyncMessage::Holdings(holdings) => match context.peers.get_mut(peer) {
+                Some(peer) => peer.record_holdings(holdings, context.progress.stored.number),
+                None => context.send_message(peer, SyncMessage::Poll { follow: false }),
+            },
+            SyncMessage::Subscribe => self.relay.handle_subscribe(context, peer),
+            SyncMessage::Unsubscribe => self.relay.remove_child(peer),
+
+            SyncMessage::Request(request) => {
+                return self.server.enqueue_request(context, peer, request);
+            }
+            SyncMessage::Refusal(request) => return self.handle_refusal(peer, request),
+            SyncMessage::Peers(mirrors) => return self.handle_peers(peer, mirrors),
+            SyncMessage::Window(window) => return self.handle_window(peer, *window),
+            SyncMessage::Chunk(reply) => return self.handle_chunk(peer, *reply),
+            SyncMessage::Sketch { checkpoint, cells } => {
+                return self.reconciler.handle_sketch(
+                    context,
+                    &mut self.pool,
+                    peer,
+                    checkpoint,
+                    &cells,
+                );
+            }
+            SyncMessage::Updates(reply) => {
+                return self.reconciler.handle_updates(context, peer, *reply);
+            }
+            SyncMessage::Evidence(evidence) => {
+                return self.evidence.handle_reply(context, peer, *evidence);
+            }
+            SyncMessage::FeedPath(path) => {
+                return self.subscription.handle_path(context, peer, path);
+            }
+            SyncMessage::Feed(frame) => return self.handle_frame(peer, frame),
+        }
+        true
+    }
+
+    fn send_control_reply(&mut self, peer: NodeId, reply: SyncMessage) {
+        self.ingress.charge_reply(&self.context.clock, peer, &reply);
+        self.context.send_message(peer, reply);
+    }
+
+    fn handle_poll(&mut self, peer: NodeId, follow: bool) {
+        let context = &mut self.context;
+        self.directory.refresh_entry(peer, context.clock.now);
+        let reply = PollReply {
+            zone: context.config.contact.zone.clone(),
+            holdings: self.advertiser.handle_poll(
+                context,
+                peer,
+                follow,
+                self.relay.get_offered_depth(),
+            ),
+            offenders: self.evidence.sample_offenders(context),
+        };
+        self.send_control_reply(peer, SyncMessage::PollReply(reply));
+    }
+
+    fn handle_poll_reply(&mut self, id: NodeId, reply: PollReply) {
+        let context = &mut self.context;
+        if let Some(peer) = context.peers.get_mut(id) {
+            peer.is_in_zone = reply.zone == context.config.contact.zone;
+            peer.record_holdings(reply.holdings, context.progress.stored.number);
+            self.evidence.request_proofs(context, id, &reply.offenders);
+        }
+    }
+
+    fn handle_peers(&mut self, authority: NodeId, mirrors: Vec<(MirrorId, Contact)>) -> bool {
+        let context = &mut self.context;
+        let is_in_use =
+            |id| self.subscription.get_upstream_peer() == Some(id) || self.downloader.is_using(id);
+        let Some(removed) = self.discovery.handle_reply(context, authority, mirrors, is_in_use)
+        else {
+            return false;
+        };
+        for peer in removed {
+            self.downloader.remove_source(peer.id);
+            if !self.advertiser.is_client(peer.id, context.clock.now) {
+                context.actions.push_back(Action::Disconnect(peer.id));
+            }
+        }
+        true
+    }
+
+    fn handle_refusal(&mut self, peer: NodeId, request: DataRequest) -> bool {
+        let context = &mut self.context;
+        let (was_outstanding, subject) = match request {
+            DataRequest::Window { first } => (
+                self.windows.cancel_request(peer, first)
+                    || self.repairer.windows.cancel_request(peer, first),
+                format!("the window from checkpoint {first}"),
+            ),
+            // An audit ignores what the authority advertises, so it may refuse.
+            DataRequest::Chunk(position) if self.auditor.take_request(peer, position).is_some() => {
+                return true;
+            }
+            DataRequest::Chunk(position) => {
+                (self.downloader.cancel_request(peer, position), position.to_string())
+            }
+            DataRequest::Sketch { checkpoint, .. } | DataRequest::Updates { checkpoint, .. } => (
+                self.reconciler.cancel_request(context, peer, checkpoint),
+                format!("reconciliation of checkpoint {checkpoint}"),
+            ),
+            DataRequest::Evidence { offender } => (
+                self.evidence.cancel_request(peer, offender),
+                format!("evidence against {offender}"),
+            ),
+        };
+        if was_outstanding {
+            context.penalize_peer(peer, IncidentKind::Refusal, format_args!("refused {subject}"));
+        }
+        was_outstanding
+    }
+
+    fn handle_window(&mut self, peer: NodeId, window: ManifestWindow) -> bool {
+        let Some(first) = window.manifests.first().map(|manifest| manifest.header.number) else {
+            return false;
+        };
+        let (now, last) = (self.context.clock.now, window.certificate.header.number);
+        let is_repair = self.repairer.windows.handle_reply(peer, first, now);
+        let is_requested = is_repair || self.windows.handle_reply(peer, first, now);
+        let is_from_parent = self.subscription.parent() == Some(peer);
+        let is_new = (first..=last).contains(&self.context.progress.verified.number.next());
+        if !(is_repair || is_new && (is_requested || is_from_parent)) {
+            return is_requested;
+        }
+        match window.verify(&self.context.config.committee) {
+            Ok(window) => {
+                if !self.extend_manifests(&window) {
+                    self.store_queue.push_window(window);
+                } else if is_from_parent && !is_requested {
+                    self.subscription.record_push(last);
+                }
+                self.repairer.first_manifest.take_if(|number| (first..=last).contains(number));
+            }
+            Err(error) => {
+                self.context.penalize_peer(peer, IncidentKind::UnsignedGarbage, error);
+                if is_from_parent {
+                    self.subscription.cancel_subscription(&mut self.context);
+                }
+            }
+        }
+        true
+    }
+
+    fn handle_chunk(&mut self, peer: NodeId, reply: ChunkReply) -> bool {
+        if !self.downloader.has_request(peer, reply.position) {
+            return self.auditor.handle_reply(&mut self.context, peer, reply);
+        }
+        if let Some(chunk) = self.downloader.handle_reply(&mut self.context, peer, reply) {
+            self.accept_chunk(chunk);
+        }
+        true
+    }
+
+    fn handle_frame(&mut self, peer: NodeId, frame: Arc<Signed<FeedFrame>>) -> bool {
+        let context = &mut self.context;
+        if self.subscription.get_upstream_peer() != Some(peer) {
+            // The sender missed the end of the subscription.
+            context.send_message(peer, SyncMessage::Unsubscribe);
+            return false;
+        }
+        if !self.subscription.accept_frame(context, &frame) {
+            return false;
+        }
+        for batch in &frame.body.batches {
+            context.count_update_bytes(peer, DeliveryPath::Feed, batch.count_bytes());
+            self.pool.add_batch(batch, context.clock.now);
+        }
+        self.relay.send_to_children(context, SyncMessage::Feed(frame));
+        true
+    }
+}

@@ -1,0 +1,221 @@
+//! The machine's public methods, which route inputs to its parts.
+
+mod checkpoints;
+mod messages;
+
+use std::{collections::VecDeque, time::Duration};
+
+use quorumsync_types::{
+    BehindCause, CheckpointHeader, CheckpointNumber, NetworkEvent, Now, SyncStatus,
+};
+
+use crate::{
+    Action, Command, Completion, SyncConfig,
+    audit::Auditor,
+    context::Context,
+    evidence::EvidenceExchange,
+    freshness::Freshness,
+    live::{FeedPool, FeedRelay, Reconciler, Subscription},
+    peers::{Directory, Discovery, Poller},
+    range::{Downloader, WindowFetcher},
+    repair::Repairer,
+    serving::{Advertiser, IngressLimiter, Server},
+    store_queue::StoreQueue,
+    verification::CertifiedCheckpoint,
+};
+
+/// One replica's side of the sync protocol.
+///
+/// The `handle_*` methods record inputs. After each batch of them, and at [`Self::get_deadline`],
+/// the driver calls [`Self::advance`] and drains [`Self::poll_action`]. Given the same seed and
+/// inputs, the actions are the same.
+///
+/// Hashes and signatures are checked inline: a chunk takes tens of microseconds while it is still
+/// in the cache, which is less than handing it to another thread.
+pub struct SyncMachine {
+    context: Context,
+    freshness: Freshness,
+
+    directory: Directory,
+    discovery: Discovery,
+    poller: Poller,
+
+    subscription: Subscription,
+    relay: FeedRelay,
+    pool: FeedPool,
+    reconciler: Reconciler,
+
+    windows: WindowFetcher,
+    /// Verified checkpoints that lie beyond the reorder window, in order.
+    backlog: VecDeque<CertifiedCheckpoint>,
+    downloader: Downloader,
+    store_queue: StoreQueue,
+
+    ingress: IngressLimiter,
+    advertiser: Advertiser,
+    server: Server,
+
+    evidence: EvidenceExchange,
+    auditor: Auditor,
+    repairer: Repairer,
+}
+
+impl SyncMachine {
+    /// Starts after `stored`, the store's last complete checkpoint. To restore the bans, pass each
+    /// saved proof as [`Command::ReportEvidence`].
+    pub fn new(config: SyncConfig, stored: CheckpointHeader, now: Now) -> Self {
+        let mut context = Context::new(config, stored, now);
+        Discovery::add_initial_peers(&mut context);
+        Self {
+            freshness: Freshness::new(context.config.committee.size()),
+            directory: Directory::default(),
+            discovery: Discovery::default(),
+            poller: Poller::default(),
+            subscription: Subscription::default(),
+            relay: FeedRelay::default(),
+            pool: FeedPool::default(),
+            reconciler: Reconciler::default(),
+            windows: WindowFetcher::default(),
+            backlog: VecDeque::new(),
+            downloader: Downloader::default(),
+            store_queue: StoreQueue::default(),
+            ingress: IngressLimiter::default(),
+            advertiser: Advertiser::default(),
+            server: Server::new(&context.config),
+            evidence: EvidenceExchange::default(),
+            auditor: Auditor::new(&mut context),
+            repairer: Repairer::default(),
+            context,
+        }
+    }
+
+    pub fn handle_event(&mut self, now: Now, event: NetworkEvent) {
+        self.context.clock.set_time(now);
+        match event {
+            NetworkEvent::Connected { peer, lane } => self.handle_connect(peer, lane),
+            NetworkEvent::Disconnected { peer, lane } => self.handle_disconnect(peer, lane),
+            NetworkEvent::Received(envelope) => self.handle_envelope(envelope),
+        }
+    }
+
+    pub fn handle_command(&mut self, now: Now, command: Command) {
+        let context = &mut self.context;
+        context.clock.set_time(now);
+        match command {
+            Command::RequestProbe { after } => self.freshness.request_probe(after),
+            Command::StoreCheckpoint(window, chunks) => self.store_checkpoint(window, chunks),
+            Command::ObserveCertificate(certificate) => {
+                context.progress.raise_target(certificate.header.number, now.monotonic);
+            }
+            Command::PublishFeed(batch) => self.relay.publish_batch(context, batch),
+            Command::ReportEvidence(evidence) => context.record_evidence(evidence),
+            Command::ReportIncident(incident) => context.record_incident(incident),
+        }
+    }
+
+    pub fn handle_completion(&mut self, now: Now, completion: Completion) {
+        let context = &mut self.context;
+        context.clock.set_time(now);
+        match completion {
+            Completion::Stored(report) => self.handle_store_report(*report),
+            Completion::Served(ticket, reply) => self.server.handle_served(context, ticket, reply),
+            Completion::Sent(ticket) => self.server.handle_sent(ticket),
+            Completion::DamageListed(damage) => {
+                self.repairer.handle_damage(damage, &mut self.downloader.missing, now.monotonic);
+            }
+            Completion::ChunkLocated(Some(chunk)) => self.auditor.request_chunk(context, chunk),
+            Completion::ChunkLocated(None) => {}
+            Completion::EvidenceSaved(result) => self.evidence.handle_saved(context, result),
+            Completion::IncidentsSaved => self.evidence.handle_incidents_saved(),
+        }
+    }
+
+    /// Runs the timers and makes every decision that the inputs so far allow.
+    ///
+    /// `now` must be read before the resulting actions are carried out: it becomes the send time
+    /// of a probe, and a later time would make a stale answer look fresh.
+    pub fn advance(&mut self, now: Now) {
+        let context = &mut self.context;
+        context.clock.set_time(now);
+        context.clock.deadline = Duration::MAX;
+        context.progress.update_rate(&mut context.clock);
+        if context.is_authority() {
+            let is_root = !context.progress.is_lagging();
+            self.relay.set_ancestors(context, is_root.then_some(&[]));
+        } else {
+            self.freshness.advance(context);
+            self.discovery.advance(context);
+            self.subscription.advance(context);
+            self.relay.set_ancestors(context, self.subscription.ancestors());
+            self.auditor.advance(context);
+        }
+        self.poller.advance(context, self.subscription.parent());
+        self.advance_downloads();
+
+        let context = &mut self.context;
+        self.store_queue.advance(context);
+        self.relay.advance(context);
+        self.advertiser.advance(context, self.relay.get_offered_depth());
+        self.server.advance(context);
+        self.evidence.advance(context);
+        self.ingress.advance(&mut context.clock);
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.context.actions.pop_front()
+    }
+
+    /// Returns the monotonic time of the next [`Self::advance`] if no input arrives before it.
+    pub fn get_deadline(&self) -> Duration {
+        self.context.clock.deadline
+    }
+
+    pub fn get_stored_through(&self) -> CheckpointNumber {
+        self.context.progress.stored.number
+    }
+
+    /// Returns a monotonic time before which no checkpoint beyond the stored one was certified: the
+    /// send time of the newest satisfied probe. Authorities send no probes.
+    pub fn get_fresh_time(&self) -> Option<Duration> {
+        self.freshness.fresh_at()
+    }
+
+    /// A mirror has no watermark until a probe is satisfied, because its disk may be older than a
+    /// watermark that it reported before this start.
+    pub fn get_watermark(&self) -> Option<CheckpointNumber> {
+        (self.context.is_authority() || self.get_fresh_time().is_some())
+            .then(|| self.get_stored_through())
+    }
+
+    pub fn get_status(&self) -> SyncStatus {
+        let Context { progress, peers, clock, counters, .. } = &self.context;
+        SyncStatus {
+            watermark: self.get_watermark(),
+            stored_through: progress.stored.number,
+            target: progress.target(),
+            behind: self.find_behind_cause(),
+            missing_bytes: progress.estimate_missing_bytes(),
+            bytes_per_second: progress.bytes_per_second,
+            usable_peer_count: peers.list_usable(clock.now).count() as u64,
+            feed_parent: self.subscription.parent(),
+            feed_child_count: self.relay.child_count() as u64,
+            banned_peers: peers.list_banned(),
+            damaged_item_count: self.repairer.damaged_item_count as u64,
+            counters: *counters,
+        }
+    }
+
+    fn find_behind_cause(&self) -> Option<BehindCause> {
+        let progress = &self.context.progress;
+        let cause = if self.context.is_authority() {
+            progress.is_lagging().then_some(BehindCause::CatchingUp)
+        } else {
+            self.freshness.find_behind_cause(&self.context)
+        };
+        match cause {
+            _ if self.store_queue.is_disk_full() => Some(BehindCause::DiskFull),
+            Some(BehindCause::CatchingUp) if progress.is_starved => Some(BehindCause::NotGaining),
+            cause => cause,
+        }
+    }
+}

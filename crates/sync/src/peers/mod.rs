@@ -1,0 +1,14 @@
+//! The peers from which this replica downloads: how they are found, polled and ranked.
+
+mod directory;
+mod discovery;
+mod polling;
+mod table;
+
+pub(crate) use directory::Directory;
+pub(crate) use discovery::Discovery;
+pub(crate) use polling::{Poller, poll_peer};
+pub(crate) use table::{Peer, PeerTable};
+
+/// The number of mirrors that a mirror keeps as peers.
+const MIRROR_PEER_COUNT: usize = 32;

@@ -1,0 +1,207 @@
+//! What this replica knows about each peer.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use quorumsync_types::{
+    CheckpointNumber, ChunkPosition, Holdings, IncidentKind, NodeId, VerifiedEvidence,
+};
+use rand::Rng;
+
+use crate::range::REORDER_WINDOW_CHUNKS;
+
+/// A peer that leaves a poll unanswered for this long is not asked for data.
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_BACK_OFF: Duration = Duration::from_millis(250);
+/// The limit for faults that an honest peer also shows when it is overloaded or damaged.
+const MAX_BENIGN_BACK_OFF: Duration = Duration::from_secs(4);
+const MAX_BACK_OFF: Duration = Duration::from_secs(60);
+/// Failures are forgotten after this long without one. Successes do not reset the count, or a peer
+/// could alternate good and bad replies at no cost.
+const FAILURE_RETENTION: Duration = Duration::from_secs(90);
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub id: NodeId,
+    pub is_in_zone: bool,
+    /// Whether this replica has asked the peer to push its holdings.
+    pub is_followed: bool,
+    pub stored_through: CheckpointNumber,
+    pub manifests_through: CheckpointNumber,
+    pub feed_depth: Option<u8>,
+    /// Advertised chunks beyond `stored_through`; at most [`REORDER_WINDOW_CHUNKS`], the newest.
+    pub extra_chunks: BTreeSet<ChunkPosition>,
+    /// This replica's `stored_through` when the peer last reported its holdings.
+    pub local_height_at_report: CheckpointNumber,
+    /// The send time of the oldest unanswered poll.
+    pub polled_at: Option<Duration>,
+    is_connected: bool,
+    is_banned: bool,
+    failure_count: u32,
+    failed_at: Duration,
+    back_off_until: Duration,
+}
+
+impl Peer {
+    pub fn is_usable(&self, now: Duration) -> bool {
+        self.is_connected && !self.is_banned && self.back_off_until <= now && !self.is_silent(now)
+    }
+
+    pub fn is_silent(&self, now: Duration) -> bool {
+        self.polled_at.is_some_and(|polled_at| polled_at + POLL_TIMEOUT <= now)
+    }
+
+    /// Tells whether this is a mirror in the same zone: the cheapest kind of source.
+    pub fn is_local_mirror(&self) -> bool {
+        self.is_in_zone && !self.id.is_authority()
+    }
+
+    pub fn count_failures(&self, now: Duration) -> u32 {
+        if now < self.failed_at + FAILURE_RETENTION { self.failure_count } else { 0 }
+    }
+
+    /// Tolerates the occasional failure of an honest peer.
+    pub fn is_reliable(&self, now: Duration) -> bool {
+        self.count_failures(now) < 2
+    }
+
+    /// Orders peers from the most to the least preferred source.
+    pub fn compute_rank(&self, now: Duration) -> impl Ord + use<> {
+        // One failure, which an honest mirror has now and then, does not shift load to authorities.
+        let penalty = self.count_failures(now).saturating_add(self.id.is_authority().into());
+        (penalty, self.id.is_authority(), !self.is_in_zone)
+    }
+
+    pub fn record_failure(&mut self, now: Duration) {
+        (self.failure_count, self.failed_at) = (self.count_failures(now).saturating_add(1), now);
+    }
+
+    pub fn record_holdings(&mut self, holdings: Holdings, local_height: CheckpointNumber) {
+        (self.is_connected, self.polled_at) = (true, None);
+        self.stored_through = holdings.stored_through;
+        self.manifests_through = holdings.manifests_through;
+        self.feed_depth = holdings.feed_depth;
+        self.local_height_at_report = local_height;
+        self.extra_chunks.extend(holdings.new_chunks.into_iter().take(REORDER_WINDOW_CHUNKS));
+        let floor = self.stored_through.max(local_height);
+        while self.extra_chunks.len() > REORDER_WINDOW_CHUNKS
+            || self.extra_chunks.first().is_some_and(|first| first.checkpoint <= floor)
+        {
+            self.extra_chunks.pop_first();
+        }
+    }
+
+    /// Forgets the peer's holdings, since it may return with another disk.
+    pub fn record_disconnect(&mut self) {
+        self.is_connected = false;
+        self.extra_chunks.clear();
+    }
+}
+
+/// Every other authority, and on a mirror the chosen mirrors.
+#[derive(Debug, Default)]
+pub(crate) struct PeerTable {
+    peers: BTreeMap<NodeId, Peer>,
+    /// The kinds of evidence held against each offender, whether or not it is a peer.
+    offences: BTreeMap<NodeId, BTreeSet<&'static str>>,
+}
+
+impl PeerTable {
+    pub fn add_peer(&mut self, id: NodeId) {
+        let is_banned = self.is_banned(id);
+        self.peers.entry(id).or_insert(Peer {
+            id,
+            is_in_zone: false,
+            is_followed: false,
+            stored_through: CheckpointNumber::GENESIS,
+            manifests_through: CheckpointNumber::GENESIS,
+            feed_depth: None,
+            extra_chunks: BTreeSet::new(),
+            local_height_at_report: CheckpointNumber::GENESIS,
+            polled_at: None,
+            is_connected: false,
+            is_banned,
+            failure_count: 0,
+            failed_at: Duration::ZERO,
+            back_off_until: Duration::ZERO,
+        });
+    }
+
+    pub fn remove_peer(&mut self, id: NodeId) -> Option<Peer> {
+        self.peers.remove(&id)
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Peer> {
+        self.peers.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
+        self.peers.get_mut(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.values()
+    }
+
+    pub fn list_usable(&self, now: Duration) -> impl Iterator<Item = &Peer> + Clone {
+        self.iter().filter(move |peer| peer.is_usable(now))
+    }
+
+    pub fn is_usable(&self, id: NodeId, now: Duration) -> bool {
+        self.get(id).is_some_and(|peer| peer.is_usable(now))
+    }
+
+    /// Returns a random one of the best-ranked usable peers that pass `is_eligible`.
+    pub fn choose_source(
+        &self,
+        now: Duration,
+        rng: &mut impl Rng,
+        is_eligible: impl Fn(&Peer) -> bool,
+    ) -> Option<NodeId> {
+        self.list_usable(now)
+            .filter(|peer| is_eligible(peer))
+            .min_by_key(|peer| (peer.compute_rank(now), rng.next_u32()))
+            .map(|peer| peer.id)
+    }
+
+    /// Drops every advertisement of a chunk that this replica no longer needs.
+    pub fn forget_chunk(&mut self, position: ChunkPosition) {
+        for peer in self.peers.values_mut() {
+            peer.extra_chunks.remove(&position);
+        }
+    }
+
+    /// Starts a back-off that doubles with each recent failure. Returns `false`, and does nothing,
+    /// if `id` is not a peer or is already in back-off.
+    pub fn start_back_off(&mut self, id: NodeId, kind: IncidentKind, now: Duration) -> bool {
+        let Some(peer) = self.get_mut(id).filter(|peer| peer.back_off_until <= now) else {
+            return false;
+        };
+        let limit = match kind {
+            IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage => MAX_BACK_OFF,
+            _ => MAX_BENIGN_BACK_OFF,
+        };
+        let factor = 2u32.saturating_pow(peer.count_failures(now));
+        peer.back_off_until = now + MIN_BACK_OFF.saturating_mul(factor).min(limit);
+        peer.record_failure(now);
+        true
+    }
+
+    /// Returns whether no evidence of this kind against this offender was known.
+    pub fn ban_offender(&mut self, evidence: &VerifiedEvidence) -> bool {
+        if let Some(peer) = self.get_mut(evidence.offender()) {
+            peer.is_banned = true;
+        }
+        self.offences.entry(evidence.offender()).or_default().insert(evidence.kind())
+    }
+
+    pub fn is_banned(&self, id: NodeId) -> bool {
+        self.offences.contains_key(&id)
+    }
+
+    pub fn list_banned(&self) -> Vec<NodeId> {
+        self.offences.keys().copied().collect()
+    }
+}

@@ -1,0 +1,153 @@
+//! How far behind this replica is, from certificates and from f + 1 authorities only.
+
+use std::time::Duration;
+
+use quorumsync_types::{CheckpointHeader, CheckpointNumber};
+
+use crate::context::Clock;
+
+/// A replica at most this many checkpoints behind is on the live path, and a server offers
+/// sketches of this many of its latest checkpoints.
+pub const RECENT_CHECKPOINT_COUNT: u64 = 8;
+
+/// The period over which the download rate is measured.
+const RATE_INTERVAL: Duration = Duration::from_secs(2);
+/// A lagging replica is starved unless it downloads this percentage of the live rate.
+const REQUIRED_RATE_PERCENT: u64 = 125;
+/// With no checkpoint stored for this long while a later one is known, progress has stalled.
+const KNOWN_STALL_TIMEOUT: Duration = Duration::from_millis(400);
+/// The same when no later checkpoint is known. Checkpoints continue on an idle ledger.
+const SILENT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Tells whether `number` is within [`RECENT_CHECKPOINT_COUNT`] of `latest`, or beyond it.
+pub(crate) fn is_recent(number: CheckpointNumber, latest: CheckpointNumber) -> bool {
+    latest.0.saturating_sub(number.0) <= RECENT_CHECKPOINT_COUNT
+}
+
+#[derive(Debug)]
+pub(crate) struct Progress {
+    /// The last checkpoint that is executed and durable.
+    pub stored: CheckpointHeader,
+    /// The last checkpoint whose manifest is verified, with no gap after `stored`.
+    pub verified: CheckpointHeader,
+    /// Whether this replica lags and gains less than the required margin on the live rate.
+    pub is_starved: bool,
+    pub bytes_per_second: u64,
+    target: CheckpointNumber,
+    stored_at: Duration,
+    /// When the replica last stored a checkpoint or fell behind `target`, whichever is later.
+    waiting_since: Duration,
+    interval: RateInterval,
+}
+
+#[derive(Debug)]
+struct RateInterval {
+    started_at: Duration,
+    first_stored: CheckpointNumber,
+    was_lagging: bool,
+    byte_count: u64,
+}
+
+impl Progress {
+    pub fn new(stored: CheckpointHeader, now: Duration) -> Self {
+        Self {
+            stored,
+            verified: stored,
+            is_starved: false,
+            bytes_per_second: 0,
+            target: stored.number,
+            stored_at: now,
+            waiting_since: now,
+            interval: RateInterval {
+                started_at: now,
+                first_stored: stored.number,
+                was_lagging: true,
+                byte_count: 0,
+            },
+        }
+    }
+
+    pub fn target(&self) -> CheckpointNumber {
+        self.target
+    }
+
+    /// Notes that an honest authority has signed or holds checkpoint `number`.
+    pub fn raise_target(&mut self, number: CheckpointNumber, now: Duration) {
+        if self.target == self.stored.number {
+            self.waiting_since = now;
+        }
+        self.target = self.target.max(number);
+    }
+
+    pub fn record_verified(&mut self, header: CheckpointHeader, now: Duration) {
+        if header.number > self.verified.number {
+            self.verified = header;
+            self.raise_target(header.number, now);
+        }
+    }
+
+    pub fn record_stored(&mut self, header: CheckpointHeader, now: Duration) {
+        if header.number > self.stored.number {
+            // After a restart the store may complete checkpoints from data that it already held.
+            self.record_verified(header, now);
+            (self.stored, self.stored_at, self.waiting_since) = (header, now, now);
+        }
+    }
+
+    pub fn record_chunk_bytes(&mut self, byte_count: usize) {
+        self.interval.byte_count += byte_count as u64;
+    }
+
+    /// Tells whether the gap is too large for the live path.
+    pub fn is_lagging(&self) -> bool {
+        !is_recent(self.stored.number, self.target)
+    }
+
+    pub fn is_stalled(&self, clock: &mut Clock) -> bool {
+        clock.is_due(self.stored_at + SILENT_STALL_TIMEOUT)
+            || (self.target > self.stored.number
+                && clock.is_due(self.waiting_since + KNOWN_STALL_TIMEOUT))
+    }
+
+    /// The chunk bytes of the checkpoints that are verified but not stored.
+    pub fn count_pending_bytes(&self) -> u64 {
+        self.verified.cumulative_byte_count - self.stored.cumulative_byte_count
+    }
+
+    pub fn count_pending_checkpoints(&self) -> u64 {
+        self.verified.number.0 - self.stored.number.0
+    }
+
+    /// Extrapolates the size of the pending checkpoints to all checkpoints through the target.
+    pub fn estimate_missing_bytes(&self) -> u64 {
+        let mean_bytes = self.count_pending_bytes() / self.count_pending_checkpoints().max(1);
+        mean_bytes.saturating_mul(self.target.0 - self.stored.number.0)
+    }
+
+    pub fn update_rate(&mut self, clock: &mut Clock) {
+        self.is_starved &= self.is_lagging();
+        if !clock.is_due(self.interval.started_at + RATE_INTERVAL) {
+            return;
+        }
+        let elapsed_ms = clock.measure_since(self.interval.started_at).as_millis() as u64;
+        self.bytes_per_second = self.interval.byte_count * 1000 / elapsed_ms;
+        let has_progressed =
+            self.interval.byte_count > 0 || self.stored.number > self.interval.first_stored;
+        let has_margin =
+            self.bytes_per_second * 100 >= self.estimate_live_rate() * REQUIRED_RATE_PERCENT;
+        self.is_starved =
+            self.interval.was_lagging && self.is_lagging() && !(has_progressed && has_margin);
+        self.interval = RateInterval {
+            started_at: clock.now,
+            first_stored: self.stored.number,
+            was_lagging: self.is_lagging(),
+            byte_count: 0,
+        };
+    }
+
+    /// The bytes per second, in certified time, at which the pending checkpoints were produced.
+    fn estimate_live_rate(&self) -> u64 {
+        let span_ms = self.verified.timestamp_ms.saturating_sub(self.stored.timestamp_ms);
+        self.count_pending_bytes() * 1000 / span_ms.max(1)
+    }
+}

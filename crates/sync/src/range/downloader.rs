@@ -1,0 +1,292 @@
+//! Schedules chunk requests over many peers.
+//!
+//! Each request goes to the peer that is expected to deliver soonest, within a total and a per-peer
+//! limit on the bytes in flight. A request past its deadline is overdue: it leaves the limits, its
+//! chunk is requested elsewhere, and its peer is asked for nothing more until it answers. So a slow
+//! peer costs one timeout and then ranks last, without being treated as faulty.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+
+use quorumsync_types::{
+    ChunkPosition, ChunkReply, DataRequest, IncidentKind, NodeId, SyncMessage, VerifiedChunk,
+};
+use rand::RngExt;
+
+use super::{
+    MissingChunks,
+    flow_control::{ABANDON_DELAY, ByteLimit, TimeoutEstimator},
+    source_selection::SourcePolicy,
+};
+use crate::{
+    ExpectedChunk,
+    context::{Context, DeliveryPath},
+    peers::Peer,
+};
+
+const TOTAL_LIMIT: RangeInclusive<u64> = 768 << 10..=48 << 20;
+const PEER_LIMIT: RangeInclusive<u64> = 128 << 10..=16 << 20;
+/// Small chunks count as this many bytes, which bounds the number of requests.
+const MIN_REQUEST_COST: u64 = 32 << 10;
+/// The queueing delay at which the limits stop growing. It is also the slack that keeps the link
+/// busy while slow peers hold a part of the total limit.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// The most of a peer's latency that is attributed to distance instead of queueing.
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
+/// Optimistic, so that every peer is measured once the others have queues.
+const MAX_UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
+/// While lagging, one request in this many goes outside the zone whatever the zone advertises, so
+/// that local peers cannot keep the replica from learning of faster sources.
+const REMOTE_REQUEST_PERIOD: u32 = 32;
+
+#[derive(Debug)]
+struct Request {
+    expected: ExpectedChunk,
+    cost: u64,
+    sent_at: Duration,
+    deadline: Duration,
+    /// Whether the peer is an authority or in another zone.
+    is_remote: bool,
+    is_overdue: bool,
+}
+
+/// One peer's requests and measured speed.
+#[derive(Debug)]
+struct Source {
+    limit: ByteLimit,
+    request_count: u32,
+    overdue_count: u32,
+    /// A moving average of the latency per request in flight.
+    service_time: Option<Duration>,
+    base_latency: Duration,
+}
+
+impl Default for Source {
+    fn default() -> Self {
+        Self {
+            limit: ByteLimit::new(PEER_LIMIT),
+            request_count: 0,
+            overdue_count: 0,
+            service_time: None,
+            base_latency: MAX_BASE_LATENCY,
+        }
+    }
+}
+
+impl Source {
+    /// Returns whether the reply was prompt.
+    fn record_latency(&mut self, latency: Duration) -> bool {
+        let sample = latency / self.request_count.max(1);
+        self.service_time = Some(self.service_time.map_or(sample, |mean| (mean + sample) / 2));
+        self.base_latency = self.base_latency.min(latency);
+        latency < self.base_latency + TARGET_QUEUE_DELAY
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Downloader {
+    pub missing: MissingChunks,
+    requests: BTreeMap<(NodeId, ChunkPosition), Request>,
+    sources: BTreeMap<NodeId, Source>,
+    limit: ByteLimit,
+    remote_bytes: u64,
+    requests_since_remote: u32,
+    local_timeout: TimeoutEstimator,
+    remote_timeout: TimeoutEstimator,
+}
+
+impl Default for Downloader {
+    fn default() -> Self {
+        Self {
+            missing: MissingChunks::default(),
+            requests: BTreeMap::new(),
+            sources: BTreeMap::new(),
+            limit: ByteLimit::new(TOTAL_LIMIT),
+            remote_bytes: 0,
+            requests_since_remote: 0,
+            local_timeout: TimeoutEstimator::default(),
+            remote_timeout: TimeoutEstimator::default(),
+        }
+    }
+}
+
+impl Downloader {
+    pub fn has_request(&self, peer: NodeId, position: ChunkPosition) -> bool {
+        self.requests.contains_key(&(peer, position))
+    }
+
+    /// Tells whether `peer` has requests that are not overdue.
+    pub fn is_using(&self, peer: NodeId) -> bool {
+        self.sources.get(&peer).is_some_and(|source| source.request_count > source.overdue_count)
+    }
+
+    /// Returns the chunk if it was requested from `peer`, is right and is still missing.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        reply: ChunkReply,
+    ) -> Option<VerifiedChunk> {
+        let position = reply.position;
+        let request = self.requests.get(&(peer, position))?;
+        let (cost, is_remote) = (request.cost, request.is_remote);
+        let latency = context.clock.measure_since(request.sent_at);
+        context.count_update_bytes(peer, DeliveryPath::Range, reply.bytes.len());
+        let chunk = match request.expected.verify_reply(reply, &context.config.committee) {
+            Ok(chunk) => chunk,
+            Err(fault) => {
+                context.reject_data(peer, fault, position);
+                self.cancel_request(peer, position);
+                return None;
+            }
+        };
+        let source = self.sources.entry(peer).or_default();
+        let is_prompt = source.record_latency(latency);
+        source.limit.record_reply(cost, is_prompt);
+        self.limit.record_reply(cost, is_prompt);
+        self.get_estimator(is_remote).record_latency(latency);
+        let is_needed = self.missing.remove_chunk(position);
+        self.cancel_request(peer, position);
+        is_needed.then_some(chunk)
+    }
+
+    /// Returns whether the request was outstanding.
+    pub fn cancel_request(&mut self, peer: NodeId, position: ChunkPosition) -> bool {
+        self.release_request(peer, position);
+        let was_outstanding = self.requests.remove(&(peer, position)).is_some();
+        if was_outstanding && let Some(source) = self.sources.get_mut(&peer) {
+            source.request_count -= 1;
+            source.overdue_count -= 1;
+        }
+        was_outstanding
+    }
+
+    /// Cancels the requests to `peer`, whose replies can no longer arrive.
+    pub fn cancel_requests(&mut self, peer: NodeId) {
+        let keys: Vec<_> = self.requests.keys().filter(|key| key.0 == peer).copied().collect();
+        for (peer, position) in keys {
+            self.cancel_request(peer, position);
+        }
+    }
+
+    pub fn remove_source(&mut self, peer: NodeId) {
+        self.cancel_requests(peer);
+        self.sources.remove(&peer);
+    }
+
+    pub fn expire_requests(&mut self, context: &mut Context) {
+        let expired: Vec<_> = self
+            .requests
+            .iter()
+            .filter(|(_, request)| context.clock.is_due(request.deadline))
+            .map(|(&key, request)| (key, request.is_overdue, request.is_remote, request.sent_at))
+            .collect();
+        for ((peer, position), was_overdue, is_remote, sent_at) in expired {
+            if was_overdue {
+                let elapsed = context.clock.measure_since(sent_at);
+                self.sources.entry(peer).or_default().record_latency(elapsed);
+                self.cancel_request(peer, position);
+                let detail = format_args!("no reply for {position} within {elapsed:.1?}");
+                context.penalize_peer(peer, IncidentKind::Refusal, detail);
+            } else {
+                context.counters.chunk_requests_overdue += 1;
+                self.get_estimator(is_remote).record_timeout(sent_at, context.clock.now);
+                self.release_request(peer, position);
+            }
+        }
+    }
+
+    /// Sends requests until a limit is reached or no peer advertises an unrequested chunk.
+    pub fn send_requests(&mut self, context: &mut Context, feed_parent: Option<NodeId>) {
+        while self.limit.has_capacity()
+            && let Some(oldest) = self.missing.get_oldest_unrequested()
+            && let policy = SourcePolicy::new(context, oldest, feed_parent)
+            && let Some((peer, position)) = self.choose_request(context, &policy)
+            && let Some(expected) = self.missing.mark_requested(position)
+        {
+            self.send_request(context, peer, expected);
+        }
+    }
+
+    fn choose_request(
+        &self,
+        context: &mut Context,
+        policy: &SourcePolicy,
+    ) -> Option<(NodeId, ChunkPosition)> {
+        let now = context.clock.now;
+        let allows_remote = self.remote_bytes < policy.compute_remote_limit(self.limit.limit());
+        let is_remote_due =
+            self.remote_bytes == 0 && self.requests_since_remote >= REMOTE_REQUEST_PERIOD;
+        let candidates = context.peers.list_usable(now).filter_map(|peer| {
+            let is_local = peer.is_local_mirror();
+            let factor = policy.get_cost_factor(peer).filter(|_| is_local || allows_remote)?;
+            let cost = self.estimate_latency(peer, now)?.saturating_mul(factor);
+            Some((is_local && is_remote_due, cost, context.rng.random::<u32>(), peer))
+        });
+        let mut candidates: Vec<_> = candidates.collect();
+        candidates.sort_unstable_by_key(|&(is_deferred, cost, tie, _)| (is_deferred, cost, tie));
+        candidates.into_iter().find_map(|(.., peer)| {
+            let mut available = self.missing.list_available(peer);
+            let mut index = 0;
+            if policy.prefers_random_chunk(peer, &context.progress) {
+                index = context.rng.random_range(0..available.clone().count().max(1));
+            }
+            Some((peer.id, available.nth(index)?))
+        })
+    }
+
+    /// Returns the expected latency of one more request, or `None` if `peer` cannot take one.
+    fn estimate_latency(&self, peer: &Peer, now: Duration) -> Option<Duration> {
+        let unmeasured = self.local_timeout.median().min(MAX_UNMEASURED_LATENCY);
+        let latency = match self.sources.get(&peer.id) {
+            None => unmeasured,
+            Some(source) if source.overdue_count > 0 || !source.limit.has_capacity() => {
+                return None;
+            }
+            Some(source) => source.service_time.unwrap_or(unmeasured) * (source.request_count + 1),
+        };
+        Some(latency.saturating_mul(peer.count_failures(now).saturating_add(1)))
+    }
+
+    fn send_request(&mut self, context: &mut Context, peer: NodeId, expected: ExpectedChunk) {
+        let position = expected.position();
+        let cost = u64::from(expected.descriptor().byte_count).max(MIN_REQUEST_COST);
+        let is_remote = !context.peers.get(peer).is_some_and(Peer::is_local_mirror);
+        let source = self.sources.entry(peer).or_default();
+        source.request_count += 1;
+        source.limit.acquire_bytes(cost);
+        self.limit.acquire_bytes(cost);
+        if is_remote {
+            self.remote_bytes += cost;
+            self.requests_since_remote = 0;
+        } else if context.progress.is_lagging() {
+            self.requests_since_remote = self.requests_since_remote.saturating_add(1);
+        }
+        let sent_at = context.clock.now;
+        let deadline =
+            context.clock.schedule_after(self.get_estimator(is_remote).compute_timeout());
+        let request = Request { expected, cost, sent_at, deadline, is_remote, is_overdue: false };
+        self.requests.insert((peer, position), request);
+        context.send_message(peer, SyncMessage::Request(DataRequest::Chunk(position)));
+    }
+
+    /// Makes a request overdue, unless it already is.
+    fn release_request(&mut self, peer: NodeId, position: ChunkPosition) {
+        let request = self.requests.get_mut(&(peer, position));
+        let Some(request) = request.filter(|request| !request.is_overdue) else { return };
+        request.is_overdue = true;
+        request.deadline += ABANDON_DELAY;
+        let source = self.sources.entry(peer).or_default();
+        source.overdue_count += 1;
+        source.limit.release_bytes(request.cost);
+        self.limit.release_bytes(request.cost);
+        if request.is_remote {
+            self.remote_bytes -= request.cost;
+        }
+        self.missing.mark_unrequested(position);
+    }
+
+    /// A thin link between zones must not stretch the deadlines inside a zone.
+    fn get_estimator(&mut self, is_remote: bool) -> &mut TimeoutEstimator {
+        if is_remote { &mut self.remote_timeout } else { &mut self.local_timeout }
+    }
+}

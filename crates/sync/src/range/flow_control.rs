@@ -1,0 +1,104 @@
+//! Request limits and deadlines that adapt to the link, from 1 Mbit/s to many Gbit/s.
+
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+
+const SAMPLE_COUNT: usize = 15;
+const INITIAL_LATENCY: Duration = Duration::from_millis(200);
+/// Absorbs scheduling noise when replies are small and fast.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(200);
+const MAX_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_DOUBLINGS: u32 = 2;
+
+/// An overdue request is abandoned this long after its deadline. Until then its reply is accepted.
+pub(super) const ABANDON_DELAY: Duration = Duration::from_secs(8);
+
+/// Derives a timeout from recent reply latencies.
+///
+/// It uses their median: slow peers deliver few replies, so they cannot stretch the timeout by
+/// answering just in time, as they could with a mean and a variance.
+#[derive(Debug)]
+pub(super) struct TimeoutEstimator {
+    samples: VecDeque<Duration>,
+    median: Duration,
+    doubling_count: u32,
+    doubled_at: Duration,
+}
+
+impl Default for TimeoutEstimator {
+    fn default() -> Self {
+        Self {
+            samples: VecDeque::new(),
+            median: INITIAL_LATENCY,
+            doubling_count: 0,
+            doubled_at: Duration::ZERO,
+        }
+    }
+}
+
+impl TimeoutEstimator {
+    pub fn median(&self) -> Duration {
+        self.median
+    }
+
+    pub fn compute_timeout(&self) -> Duration {
+        ((self.median * 3 + TIMEOUT_MARGIN) * (1 << self.doubling_count)).min(MAX_TIMEOUT)
+    }
+
+    pub fn record_latency(&mut self, latency: Duration) {
+        if self.samples.len() == SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(latency);
+        let mut samples = Vec::from(self.samples.clone());
+        self.median = *samples.select_nth_unstable(self.samples.len() / 2).1;
+        self.doubling_count = 0;
+    }
+
+    /// Doubles the timeout, once for all requests that were sent under the same one.
+    pub fn record_timeout(&mut self, sent_at: Duration, now: Duration) {
+        if sent_at >= self.doubled_at {
+            self.doubling_count = MAX_DOUBLINGS.min(self.doubling_count + 1);
+            self.doubled_at = now;
+        }
+    }
+}
+
+/// A delay-based limit on the bytes in flight. It doubles each round trip while replies are prompt
+/// and the limit is in use, and halves each round trip while they are not.
+#[derive(Debug)]
+pub(super) struct ByteLimit {
+    bounds: RangeInclusive<u64>,
+    limit: u64,
+    in_flight: u64,
+}
+
+impl ByteLimit {
+    pub fn new(bounds: RangeInclusive<u64>) -> Self {
+        Self { limit: *bounds.start(), bounds, in_flight: 0 }
+    }
+
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.in_flight < self.limit
+    }
+
+    pub fn acquire_bytes(&mut self, byte_count: u64) {
+        self.in_flight += byte_count;
+    }
+
+    pub fn release_bytes(&mut self, byte_count: u64) {
+        self.in_flight -= byte_count;
+    }
+
+    /// Adapts the limit to a reply of `byte_count` bytes, before those are released.
+    pub fn record_reply(&mut self, byte_count: u64, is_prompt: bool) {
+        if !is_prompt {
+            self.limit = self.limit.saturating_sub(byte_count / 2).max(*self.bounds.start());
+        } else if self.in_flight * 2 >= self.limit {
+            self.limit = (self.limit + byte_count).min(*self.bounds.end());
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The chunks that the range path has yet to obtain.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    ops::RangeInclusive,
+    time::Duration,
+};
+
+use quorumsync_types::{CheckpointNumber, ChunkPosition};
+
+use crate::{ExpectedChunk, peers::Peer};
+
+#[derive(Debug)]
+pub(super) struct MissingChunk {
+    pub expected: ExpectedChunk,
+    pub added_at: Duration,
+    /// Whether a request for it was refused, overdue or answered wrongly.
+    pub has_failed: bool,
+}
+
+/// Holds chunks of the reorder window, and damaged chunks.
+#[derive(Debug, Default)]
+pub(crate) struct MissingChunks {
+    chunks: BTreeMap<ChunkPosition, MissingChunk>,
+    /// The keys of `chunks` with no request, or with overdue requests only.
+    unrequested: BTreeSet<ChunkPosition>,
+}
+
+impl MissingChunks {
+    pub fn add_chunks(&mut self, chunks: impl IntoIterator<Item = ExpectedChunk>, now: Duration) {
+        for expected in chunks {
+            if let Entry::Vacant(entry) = self.chunks.entry(expected.position()) {
+                self.unrequested.insert(*entry.key());
+                entry.insert(MissingChunk { expected, added_at: now, has_failed: false });
+            }
+        }
+    }
+
+    pub fn contains(&self, position: ChunkPosition) -> bool {
+        self.chunks.contains_key(&position)
+    }
+
+    /// Returns whether the chunk was missing.
+    pub fn remove_chunk(&mut self, position: ChunkPosition) -> bool {
+        self.unrequested.remove(&position);
+        self.chunks.remove(&position).is_some()
+    }
+
+    pub fn remove_checkpoints(&mut self, numbers: RangeInclusive<CheckpointNumber>) {
+        let first = ChunkPosition { checkpoint: *numbers.start(), index: 0 };
+        while let Some((&position, _)) = self.chunks.range(first..).next()
+            && numbers.contains(&position.checkpoint)
+        {
+            self.remove_chunk(position);
+        }
+    }
+
+    pub(super) fn get_oldest_unrequested(&self) -> Option<&MissingChunk> {
+        self.chunks.get(self.unrequested.first()?)
+    }
+
+    /// Lists the unrequested chunks that `peer` advertises, oldest first.
+    pub(super) fn list_available<'a>(
+        &'a self,
+        peer: &'a Peer,
+    ) -> impl Iterator<Item = ChunkPosition> + Clone + 'a {
+        let last_stored = ChunkPosition { checkpoint: peer.stored_through, index: u32::MAX };
+        let extra = peer.extra_chunks.iter().filter(|position| self.unrequested.contains(position));
+        self.unrequested.range(..=last_stored).chain(extra).copied()
+    }
+
+    pub(super) fn mark_requested(&mut self, position: ChunkPosition) -> Option<ExpectedChunk> {
+        self.unrequested.remove(&position);
+        Some(self.chunks.get(&position)?.expected.clone())
+    }
+
+    pub(super) fn mark_unrequested(&mut self, position: ChunkPosition) {
+        if let Some(chunk) = self.chunks.get_mut(&position) {
+            chunk.has_failed = true;
+            self.unrequested.insert(position);
+        }
+    }
+}

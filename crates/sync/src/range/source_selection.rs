@@ -1,0 +1,97 @@
+//! The herd policy: which peers may be asked for chunks, and in which order.
+//!
+//! Lagging mirrors of one zone fetch different chunks from outside it, at random, and trade them
+//! oldest first. Each chunk then enters the zone about once, and the herd's own uplinks carry it.
+
+use std::time::Duration;
+
+use quorumsync_types::NodeId;
+
+use super::missing::MissingChunk;
+use crate::{
+    context::Context,
+    peers::Peer,
+    progress::{Progress, is_recent},
+};
+
+/// How long a mirror waits for another mirror to obtain new data before it asks an authority.
+pub(crate) const AUTHORITY_DELAY: Duration = Duration::from_millis(150);
+
+/// A source outside the zone is chosen only if it is expected to be this many times faster.
+const OTHER_ZONE_COST_FACTOR: u32 = 4;
+const AUTHORITY_COST_FACTOR: u32 = 8;
+
+/// The policy for one round of requests.
+#[derive(Debug)]
+pub(super) struct SourcePolicy {
+    /// Lagging mirrors among the peers in this zone, if this replica lags too.
+    herd_size: u64,
+    /// The other mirrors among the peers in this zone.
+    complete_count: u64,
+    /// Whether little is missing, and a mirror in this zone advertises the oldest chunk.
+    is_zone_sufficient: bool,
+    allows_authorities: bool,
+    is_starved: bool,
+    feed_parent: Option<NodeId>,
+}
+
+impl SourcePolicy {
+    pub fn new(context: &mut Context, oldest: &MissingChunk, feed_parent: Option<NodeId>) -> Self {
+        let progress = &context.progress;
+        let mirrors =
+            context.peers.list_usable(context.clock.now).filter(|peer| !peer.id.is_authority());
+        let local_mirrors = mirrors.clone().filter(|peer| peer.is_in_zone);
+        let is_in_herd = |peer: &&Peer| {
+            progress.is_lagging() && !is_recent(peer.stored_through, progress.verified.number)
+        };
+        let herd_size = local_mirrors.clone().filter(is_in_herd).count() as u64;
+        let has_oldest = |peer: &Peer| peer.stored_through >= oldest.expected.position().checkpoint;
+        let allows_authorities = progress.is_starved
+            || mirrors.clone().next().is_none()
+            || oldest.has_failed
+            || (!mirrors.clone().any(has_oldest)
+                && context.clock.is_due(oldest.added_at + AUTHORITY_DELAY));
+        Self {
+            herd_size,
+            complete_count: local_mirrors.clone().count() as u64 - herd_size,
+            is_zone_sufficient: !progress.is_lagging()
+                && !oldest.has_failed
+                && local_mirrors.clone().any(has_oldest),
+            allows_authorities,
+            is_starved: progress.is_starved,
+            feed_parent,
+        }
+    }
+
+    /// Returns how much `peer`'s expected latency weighs, or `None` if it must not be asked.
+    pub fn get_cost_factor(&self, peer: &Peer) -> Option<u32> {
+        if peer.is_local_mirror() {
+            Some(1)
+        } else if self.is_zone_sufficient {
+            None
+        } else if self.is_starved {
+            Some(1)
+        } else if !peer.id.is_authority() {
+            Some(OTHER_ZONE_COST_FACTOR)
+        } else {
+            (self.allows_authorities || Some(peer.id) == self.feed_parent)
+                .then_some(AUTHORITY_COST_FACTOR)
+        }
+    }
+
+    /// Returns this replica's part of the herd's traffic from outside the zone.
+    pub fn compute_remote_limit(&self, total_limit: u64) -> u64 {
+        if self.is_starved { total_limit } else { total_limit / (1 + self.herd_size) }
+    }
+
+    /// Tells whether to ask `peer` for a random chunk instead of the oldest: it is a scarce source
+    /// that the whole herd shares.
+    pub fn prefers_random_chunk(&self, peer: &Peer, progress: &Progress) -> bool {
+        if peer.is_local_mirror() {
+            self.herd_size > 2 * self.complete_count
+                && is_recent(peer.stored_through, progress.verified.number)
+        } else {
+            self.herd_size > 0
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Requests one manifest window at a time, from a further peer whenever the last one is slow.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumsync_types::{CheckpointNumber, DataRequest, IncidentKind, NodeId, SyncMessage};
+
+use super::flow_control::{ABANDON_DELAY, TimeoutEstimator};
+use crate::{context::Context, peers::Peer, progress::is_recent};
+
+/// Windows are large, so parallel requests slow each other down on a thin link. The timeout is
+/// multiplied by their number, up to this.
+const MAX_TIMEOUT_FACTOR: u32 = 4;
+
+#[derive(Debug)]
+struct Request {
+    first: CheckpointNumber,
+    sent_at: Duration,
+    deadline: Duration,
+    is_long: bool,
+    is_overdue: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct WindowFetcher {
+    /// At most one per peer, so a peer that does not answer is not asked again.
+    requests: BTreeMap<NodeId, Request>,
+    /// The needed checkpoint, and when a peer first advertised it.
+    advertised: Option<(CheckpointNumber, Duration)>,
+    short_timeout: TimeoutEstimator,
+    long_timeout: TimeoutEstimator,
+}
+
+impl WindowFetcher {
+    /// Requests the window that starts at `first`, if given, `delay` after a peer advertises it.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        first: Option<CheckpointNumber>,
+        delay: Duration,
+    ) {
+        self.expire_requests(context);
+        let Some(first) = first else { return };
+        let parallel = self.requests.values().filter(|request| request.first == first);
+        if parallel.clone().any(|request| !request.is_overdue) {
+            return;
+        }
+        let timeout_factor = (parallel.count() as u32 + 1).min(MAX_TIMEOUT_FACTOR);
+        let Some(peer) = self.choose_peer(context, first, delay) else { return };
+        let is_long = !is_recent(first, context.progress.target());
+        let timeout = self.get_estimator(is_long).compute_timeout();
+        let deadline =
+            context.clock.schedule_after(if is_long { timeout * timeout_factor } else { timeout });
+        let sent_at = context.clock.now;
+        self.requests
+            .insert(peer, Request { first, sent_at, deadline, is_long, is_overdue: false });
+        context.send_message(peer, SyncMessage::Request(DataRequest::Window { first }));
+    }
+
+    /// Returns whether a window from `first` was requested from `peer`.
+    pub fn handle_reply(&mut self, peer: NodeId, first: CheckpointNumber, now: Duration) -> bool {
+        let Some(request) = self.take_request(peer, first) else { return false };
+        self.get_estimator(request.is_long).record_latency(now.saturating_sub(request.sent_at));
+        true
+    }
+
+    /// Returns whether the request was outstanding.
+    pub fn cancel_request(&mut self, peer: NodeId, first: CheckpointNumber) -> bool {
+        self.take_request(peer, first).is_some()
+    }
+
+    pub fn cancel_requests(&mut self, peer: NodeId) {
+        self.requests.remove(&peer);
+    }
+
+    fn take_request(&mut self, peer: NodeId, first: CheckpointNumber) -> Option<Request> {
+        self.requests.get(&peer).filter(|request| request.first == first)?;
+        self.requests.remove(&peer)
+    }
+
+    fn choose_peer(
+        &mut self,
+        context: &mut Context,
+        first: CheckpointNumber,
+        delay: Duration,
+    ) -> Option<NodeId> {
+        let now = context.clock.now;
+        let is_eligible =
+            |peer: &Peer| peer.manifests_through >= first && !self.requests.contains_key(&peer.id);
+        let peer = context.peers.choose_source(now, &mut context.rng, is_eligible)?;
+        self.advertised.take_if(|(number, _)| *number != first);
+        let (_, advertised_at) = *self.advertised.get_or_insert((first, now));
+        context.clock.is_due(advertised_at + delay).then_some(peer)
+    }
+
+    fn expire_requests(&mut self, context: &mut Context) {
+        self.requests.retain(|&id, request| {
+            if !request.is_overdue && context.clock.is_due(request.deadline) {
+                request.is_overdue = true;
+                if let Some(peer) = context.peers.get_mut(id) {
+                    peer.record_failure(context.clock.now);
+                }
+            }
+            let is_abandoned = context.clock.is_due(request.deadline + ABANDON_DELAY);
+            if is_abandoned {
+                let detail = format_args!("no reply for the window from {}", request.first);
+                context.penalize_peer(id, IncidentKind::Refusal, detail);
+            }
+            !is_abandoned
+        });
+    }
+
+    fn get_estimator(&mut self, is_long: bool) -> &mut TimeoutEstimator {
+        if is_long { &mut self.long_timeout } else { &mut self.short_timeout }
+    }
+}

@@ -1,0 +1,95 @@
+//! Batches verified data for the store's single writer, and paces commits and the scrub.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use quorumsync_types::{VerifiedChunk, VerifiedWindow};
+
+use crate::{
+    Job, StoreBatch, StoreReport, StoreWrites,
+    context::{Context, Timer},
+};
+
+/// No chunk is requested while this many bytes await the disk, so a slow disk bounds memory.
+const MAX_QUEUED_BYTES: usize = 48 << 20;
+/// Bounds the time until written chunks are announced to followers.
+const MAX_BATCH_CHUNKS: usize = 64;
+/// The longest time for which written data stays uncommitted.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(500);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay after a batch that the store could not complete.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub(crate) struct StoreQueue {
+    windows: Vec<VerifiedWindow>,
+    chunks: VecDeque<VerifiedChunk>,
+    queued_bytes: usize,
+    is_job_running: bool,
+    is_disk_full: bool,
+    retry_at: Duration,
+    commit_at: Option<Duration>,
+    maintenance_timer: Timer,
+    has_more_maintenance: bool,
+}
+
+impl StoreQueue {
+    pub fn is_full(&self) -> bool {
+        self.queued_bytes >= MAX_QUEUED_BYTES
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
+    }
+
+    pub fn push_window(&mut self, window: VerifiedWindow) {
+        self.windows.push(window);
+    }
+
+    pub fn push_chunk(&mut self, chunk: VerifiedChunk) {
+        self.queued_bytes += chunk.bytes().len();
+        self.chunks.push_back(chunk);
+    }
+
+    /// Takes back the writes that `report` rejects. Call it before recording the new progress.
+    pub fn handle_report(&mut self, context: &Context, report: &mut StoreReport) {
+        let now = context.clock.now;
+        let StoreWrites { windows, chunks } = mem::take(&mut report.rejected);
+        if report.is_disk_full && !self.is_disk_full {
+            tracing::error!("the disk is full; sync resumes when there is space");
+        }
+        if report.is_disk_full || !windows.is_empty() {
+            self.retry_at = now + RETRY_INTERVAL;
+        }
+        self.windows.splice(..0, windows);
+        chunks.into_iter().for_each(|chunk| self.push_chunk(chunk));
+        (self.is_job_running, self.is_disk_full) = (false, report.is_disk_full);
+        self.has_more_maintenance |= report.has_more_maintenance;
+
+        if !report.has_uncommitted || report.stored.number > context.progress.stored.number {
+            self.commit_at = None;
+        }
+        if report.is_commit_due {
+            self.commit_at = Some(now);
+        } else if report.has_uncommitted {
+            self.commit_at.get_or_insert(now + COMMIT_INTERVAL);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let clock = &mut context.clock;
+        if self.is_job_running || !clock.is_due(self.retry_at) {
+            return;
+        }
+        let force_commit = self.commit_at.is_some_and(|time| clock.is_due(time));
+        let run_maintenance = mem::take(&mut self.has_more_maintenance)
+            || self.maintenance_timer.try_fire(clock, MAINTENANCE_INTERVAL);
+        if self.windows.is_empty() && self.chunks.is_empty() && !force_commit && !run_maintenance {
+            return;
+        }
+        let chunks: Vec<_> = self.chunks.drain(..self.chunks.len().min(MAX_BATCH_CHUNKS)).collect();
+        self.queued_bytes -= chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>();
+        self.is_job_running = true;
+        let writes = StoreWrites { windows: mem::take(&mut self.windows), chunks };
+        context.start_job(Job::Store(StoreBatch { writes, force_commit, run_maintenance }));
+    }
+}

@@ -1,0 +1,100 @@
+//! Checks of data replies, and the evidence that a failed check yields.
+
+use quorumsync_types::{
+    CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Committee, Evidence,
+    Manifest, Update, UpdateDigest, UpdatesReply, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+};
+
+/// A reply's content is wrong, which is its sender's fault.
+#[derive(Debug)]
+pub(crate) enum WrongData {
+    Proven(VerifiedEvidence),
+    /// No valid signature covers the wrong content.
+    Unsigned,
+}
+
+impl WrongData {
+    fn from_candidate(candidate: Evidence, committee: &Committee) -> Self {
+        candidate.verify(committee).map_or(Self::Unsigned, Self::Proven)
+    }
+}
+
+/// One checkpoint of a verified window. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub(crate) struct CertifiedCheckpoint {
+    window: VerifiedWindow,
+    manifest_index: usize,
+}
+
+impl CertifiedCheckpoint {
+    pub fn list_in_window(window: &VerifiedWindow) -> impl Iterator<Item = Self> {
+        (0..window.manifests().len())
+            .map(|manifest_index| Self { window: window.clone(), manifest_index })
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.window.manifests()[self.manifest_index]
+    }
+
+    pub fn list_chunks(self) -> impl Iterator<Item = ExpectedChunk> {
+        (0..self.manifest().chunks.len() as u32)
+            .map(move |index| ExpectedChunk { checkpoint: self.clone(), index })
+    }
+}
+
+/// A certified chunk without its bytes: enough to verify a reply or to prove it wrong.
+#[derive(Clone, Debug)]
+pub struct ExpectedChunk {
+    checkpoint: CertifiedCheckpoint,
+    index: u32,
+}
+
+impl ExpectedChunk {
+    pub fn list_in_window(window: &VerifiedWindow) -> impl Iterator<Item = Self> {
+        CertifiedCheckpoint::list_in_window(window).flat_map(CertifiedCheckpoint::list_chunks)
+    }
+
+    pub fn position(&self) -> ChunkPosition {
+        ChunkPosition { checkpoint: self.checkpoint.manifest().header.number, index: self.index }
+    }
+
+    pub(crate) fn descriptor(&self) -> &ChunkDescriptor {
+        &self.checkpoint.manifest().chunks[self.index as usize]
+    }
+
+    /// Checks the bytes of `reply`. Its signature is verified only if they are wrong.
+    pub(crate) fn verify_reply(
+        &self,
+        reply: ChunkReply,
+        committee: &Committee,
+    ) -> Result<VerifiedChunk, WrongData> {
+        let verified = Chunk::parse(reply.bytes)
+            .and_then(|chunk| VerifiedChunk::new(self.position(), self.descriptor(), chunk));
+        verified.map_err(|_| {
+            let (window, manifest) = (&self.checkpoint.window, self.checkpoint.manifest());
+            let number = manifest.header.number;
+            let proof = CheckpointProof::build(number, window.manifests(), window.certificate());
+            let candidate = Evidence::WrongChunk {
+                claim: reply.claim,
+                checkpoint: Box::new(proof),
+                descriptors: manifest.chunks.clone(),
+            };
+            WrongData::from_candidate(candidate, committee)
+        })
+    }
+}
+
+/// Checks that the bodies of `reply` are the updates with `digests`, in order.
+pub(crate) fn verify_updates_reply(
+    reply: UpdatesReply,
+    digests: &[UpdateDigest],
+    committee: &Committee,
+) -> Result<Vec<Update>, WrongData> {
+    let actual_digests = reply.bodies.iter().map(|body| UpdateDigest::compute(body));
+    if actual_digests.eq(digests.iter().copied())
+        && let Ok(updates) = reply.bodies.into_iter().map(Update::parse).collect()
+    {
+        return Ok(updates);
+    }
+    Err(WrongData::from_candidate(Evidence::WrongUpdates { claim: reply.claim }, committee))
+}
