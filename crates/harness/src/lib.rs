@@ -6,11 +6,16 @@
 
 pub mod byzantine_plan;
 pub mod checker;
+pub mod clients;
 pub mod disk;
+pub mod host;
 pub mod ledger_spec;
 pub mod metrics;
 pub mod power_loss;
 pub mod proxy;
+pub mod random;
 pub mod record;
 pub mod report;
+pub mod run;
 pub mod scenario;
+pub mod timeline;

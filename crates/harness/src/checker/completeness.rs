@@ -62,6 +62,12 @@ pub(super) fn check_answer(checker: &Checker, query_index: usize) -> Option<Stri
     let Some(header) = checker.get_header(answer.checkpoint) else {
         return checker.has_final_quorum().then(|| describe("which is not certified".into()));
     };
+    if answer.checkpoint_digest != header.compute_digest() {
+        return Some(describe(format!(
+            "under the uncertified digest {}",
+            answer.checkpoint_digest
+        )));
+    }
     let expected = match query.subject {
         Subject::Balance(_) => {
             checker.replay.expected_balances[query_index].map_or(Value::NotFound, Value::Balance)

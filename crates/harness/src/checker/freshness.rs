@@ -19,15 +19,15 @@ pub(super) fn check_answer(checker: &Checker, query: &Query) -> Option<String> {
     let frontier = &checker.frontier;
     let required = match query.consistency {
         Consistency::Current => frontier.get_checkpoint_before(query.sent_s),
-        Consistency::Bounded { max_staleness_ms } => {
-            frontier.get_checkpoint_before(query.sent_s - max_staleness_ms as f64 / 1000.0)
+        Consistency::Bounded(max_staleness) => {
+            frontier.get_checkpoint_before(query.sent_s - max_staleness.as_secs_f64())
         }
         Consistency::AtLeast(number) | Consistency::AsOf(number) => number,
     };
     let is_exact = matches!(query.consistency, Consistency::AsOf(_));
     let problem = if answer.checkpoint < required || (is_exact && answer.checkpoint != required) {
         format!("at checkpoint {}, but checkpoint {required} was required", answer.checkpoint)
-    } else if answer.is_labelled_current != (query.consistency == Consistency::Current) {
+    } else if answer.label != query.consistency.label() {
         "with the wrong consistency label".to_owned()
     } else {
         return None;

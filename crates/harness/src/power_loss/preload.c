@@ -298,16 +298,20 @@ int unlinkat(int directory_fd, const char *name, int flags) {
 
 int unlink(const char *name) { return unlinkat(AT_FDCWD, name, 0); }
 
-int rename(const char *source_name, const char *target_name) {
+int renameat(int source_fd, const char *source_name, int target_fd, const char *target_name) {
     struct entry source, target;
-    if (!resolve_entry(AT_FDCWD, source_name, &source) ||
-        !resolve_entry(AT_FDCWD, target_name, &target) || access(source.path, F_OK))
-        return REAL(rename)(source_name, target_name);
+    if (!resolve_entry(source_fd, source_name, &source) ||
+        !resolve_entry(target_fd, target_name, &target) || access(source.path, F_OK))
+        return REAL(renameat)(source_fd, source_name, target_fd, target_name);
     pthread_mutex_lock(&log_mutex);
     log_entry(RENAME, &target, source.path);
-    int result = REAL(rename)(source_name, target_name);
+    int result = REAL(renameat)(source_fd, source_name, target_fd, target_name);
     pthread_mutex_unlock(&log_mutex);
     return result;
+}
+
+int rename(const char *source_name, const char *target_name) {
+    return renameat(AT_FDCWD, source_name, AT_FDCWD, target_name);
 }
 
 /* off_t has 64 bits on the supported targets, so the large-file variants are the same code. */

@@ -10,9 +10,11 @@ mod frontier;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+pub use quorumsync_client::api::Consistency;
+use quorumsync_client::api::ConsistencyLabel;
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation, Outcome,
-    UpdateDigest, UpdateId,
+    AccountId, CheckpointDigest, CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation,
+    Outcome, UpdateDigest, UpdateId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -120,18 +122,11 @@ pub enum Subject {
     Update(UpdateId),
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Consistency {
-    Current,
-    Bounded { max_staleness_ms: u64 },
-    AtLeast(CheckpointNumber),
-    AsOf(CheckpointNumber),
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct Answer {
     pub checkpoint: CheckpointNumber,
-    pub is_labelled_current: bool,
+    pub checkpoint_digest: CheckpointDigest,
+    pub label: ConsistencyLabel,
     pub value: Value,
 }
 
@@ -141,6 +136,8 @@ pub enum Value {
     Saved(Inclusion),
     NotFound,
     Expired,
+    /// The fields of the reply contradict each other.
+    Contradictory,
 }
 
 /// The wait for one sampled update to appear on one mirror.
@@ -218,7 +215,7 @@ pub struct SavedEvidence {
     pub offender: NodeId,
     pub kind: String,
     pub first_seen_s: f64,
-    /// The file on the holder's host.
+    /// The harness's copy of the file.
     pub path: PathBuf,
     /// Why the proof fails to verify against genesis alone, if it does.
     pub verification_error: Option<String>,

@@ -14,7 +14,7 @@ pub use self::html::render_html;
 pub use self::summary::Summary;
 use crate::checker::{Checker, Violation};
 use crate::metrics::{Metrics, Scope, list_rss_peaks};
-use crate::record::SavedEvidence;
+use crate::record::{Crash, SavedEvidence};
 use crate::scenario::{Behavior, Expectation, FaultEvent, Metric};
 
 /// The number of intervals in [`Report::memory`].
@@ -48,6 +48,8 @@ pub struct Report {
     pub evidence: Vec<SavedEvidence>,
     pub faults: Vec<FaultEvent>,
     pub memory: Vec<MemoryInterval>,
+    /// Byzantine nodes are part of the harness, so their crashes are failures of the set-up.
+    pub byzantine_crashes: Vec<Crash>,
 }
 
 #[derive(Debug, Serialize)]
@@ -102,6 +104,12 @@ impl Report {
             evidence,
             faults: record.faults.clone(),
             memory: list_memory_intervals(checker),
+            byzantine_crashes: record
+                .crashes
+                .iter()
+                .filter(|crash| !scenario.is_honest(crash.node))
+                .cloned()
+                .collect(),
         }
     }
 
@@ -109,6 +117,8 @@ impl Report {
         let has_missing_attack = self.attacks.values().any(|&action_count| action_count == 0);
         if !self.violations.is_empty() {
             Verdict::PromiseViolated
+        } else if !self.byzantine_crashes.is_empty() {
+            Verdict::SetUpFailed
         } else if has_missing_attack || self.expectations.iter().any(|result| !result.passed) {
             Verdict::ExpectationMissed
         } else {

@@ -21,6 +21,9 @@ impl Display for Summary<'_> {
         self.write_expectations(output)?;
         self.write_totals(output)?;
         self.write_evidence(output)?;
+        for crash in &report.byzantine_crashes {
+            writeln!(output, "Byzantine {} exited: {}", crash.node, crash.detail)?;
+        }
         for violation in &report.violations {
             writeln!(output, "VIOLATION of {}: {}", violation.promise, violation.detail)?;
         }

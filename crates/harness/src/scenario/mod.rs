@@ -23,7 +23,7 @@ pub use fault::{Action, Corruption, CorruptionMode, Fault, FaultEvent};
 pub use random_faults::{RandomFaultKind, RandomFaults};
 pub use selection::{Cluster, Selection, is_authority, is_mirror};
 pub use state::{ClusterState, Partitions, ProcessState};
-pub use traffic::{Load, Queries, QueryMix};
+pub use traffic::{Load, Queries, QueryKind, QueryMix};
 
 /// Why a scenario file was refused. The file is at fault in every case.
 #[derive(Debug, thiserror::Error)]

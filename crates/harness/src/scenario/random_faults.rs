@@ -2,11 +2,13 @@
 
 use quorumsync_types::NodeId;
 use rand::prelude::*;
-use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use strum::VariantArray;
 
-use super::{Action, Corruption, CorruptionMode, FaultEvent, Scenario, is_authority, is_mirror};
+use super::{
+    Action, Corruption, CorruptionMode, FaultEvent, Scenario, Selection, is_authority, is_mirror,
+};
+use crate::random::create_rng;
 
 /// Outages follow each other without overlap, and each is undone before `until_s`.
 #[derive(Clone, Debug, Deserialize)]
@@ -19,8 +21,8 @@ pub struct RandomFaults {
     pub max_outage_s: f64,
     pub actions: Vec<RandomFaultKind>,
     /// The nodes that may be hit. With neither key, all may be.
-    pub authorities: Option<super::Selection>,
-    pub mirrors: Option<super::Selection>,
+    pub authorities: Option<Selection>,
+    pub mirrors: Option<Selection>,
 }
 
 impl Default for RandomFaults {
@@ -75,7 +77,7 @@ impl RandomFaultKind {
 
 impl RandomFaults {
     pub(super) fn draw_events(&self, scenario: &Scenario) -> Vec<FaultEvent> {
-        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        let mut rng = create_rng(scenario.seed, "random faults");
         let until_s = self.until_s.unwrap_or(f64::INFINITY).min(scenario.duration_s);
         let mut events = Vec::new();
         let mut previous_end_s = self.from_s;

@@ -75,8 +75,17 @@ pub struct QueryMix {
     pub update_status: f64,
 }
 
+#[derive(Clone, Copy, Debug, strum::VariantArray)]
+pub enum QueryKind {
+    Current,
+    Bounded,
+    AtLeast,
+    AsOf,
+    UpdateStatus,
+}
+
 impl QueryMix {
-    /// The weights in field order.
+    /// The weights in the order of [`QueryKind`]'s variants.
     pub fn to_weights(&self) -> [f64; 5] {
         [self.current, self.bounded, self.at_least, self.as_of, self.update_status]
     }

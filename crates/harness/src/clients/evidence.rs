@@ -1,0 +1,88 @@
+//! Collects the proofs that honest nodes hold, and verifies each against genesis alone.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::future::join_all;
+use quorumsync_client::api::EvidenceRecord;
+use quorumsync_types::{Evidence, NodeId};
+
+use super::Recorder;
+use super::recorder::await_reply;
+use crate::record::SavedEvidence;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(3);
+
+pub struct EvidenceCollector<'a> {
+    recorder: &'a Recorder,
+    /// Receives a copy of each distinct proof, which outlives its holders' disks.
+    directory: PathBuf,
+    /// By file content: the result of verification, and the holders so far.
+    proofs: HashMap<Bytes, (SavedEvidence, BTreeSet<NodeId>)>,
+}
+
+impl<'a> EvidenceCollector<'a> {
+    pub fn new(recorder: &'a Recorder, directory: PathBuf) -> Self {
+        Self { recorder, directory, proofs: HashMap::new() }
+    }
+
+    /// Returns only on an error.
+    pub async fn poll_nodes(&mut self) -> Result<()> {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            self.collect_evidence().await?;
+        }
+    }
+
+    pub async fn collect_evidence(&mut self) -> Result<()> {
+        let recorder = self.recorder;
+        let requests = recorder.scenario.list_honest_nodes().map(|node| async move {
+            let reply = await_reply(recorder.nodes[&node].get_evidence()).await?;
+            Some((node, recorder.timeline.read_time_s(), reply.evidence))
+        });
+        for (holder, first_seen_s, proofs) in join_all(requests).await.into_iter().flatten() {
+            for proof in proofs {
+                let content = proof.content.0.clone();
+                let (evidence, mut holders) = match self.proofs.remove(&content) {
+                    Some(known) => known,
+                    None => (self.save_proof(proof, holder, first_seen_s)?, BTreeSet::new()),
+                };
+                if holders.insert(holder) {
+                    recorder.record.lock().evidence.push(SavedEvidence {
+                        holder,
+                        first_seen_s,
+                        ..evidence.clone()
+                    });
+                }
+                self.proofs.insert(content, (evidence, holders));
+            }
+        }
+        Ok(())
+    }
+
+    fn save_proof(
+        &self,
+        proof: EvidenceRecord,
+        holder: NodeId,
+        first_seen_s: f64,
+    ) -> Result<SavedEvidence> {
+        let verified = Evidence::verify_file(&proof.content.0, &self.recorder.ledger.committee);
+        let offender = verified.as_ref().map_or(proof.offender, |evidence| evidence.offender());
+        let path = self.directory.join(format!("{offender}-{}.evidence", self.proofs.len()));
+        (std::fs::create_dir_all(&self.directory)
+            .and_then(|()| std::fs::write(&path, &proof.content.0)))
+        .with_context(|| format!("cannot write {}", path.display()))?;
+        let verification_error = verified.err().map(|error| error.to_string());
+        Ok(SavedEvidence {
+            holder,
+            offender,
+            kind: proof.kind,
+            first_seen_s,
+            path,
+            verification_error,
+        })
+    }
+}

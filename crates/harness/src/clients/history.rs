@@ -1,0 +1,127 @@
+//! Copies the certified history from the honest nodes while they produce it.
+//!
+//! A checkpoint that the cluster later loses or replaces is then already in the record.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use quorumsync_client::api::CheckpointReply;
+use quorumsync_client::{ClientError, NodeClient};
+use quorumsync_types::{
+    CheckpointNumber, CheckpointProof, Chunk, ChunkPosition, Committee, Manifest, UpdateView,
+};
+use rand::seq::IteratorRandom;
+use rayon::prelude::*;
+use tokio::time::Instant;
+
+use super::Recorder;
+use super::recorder::await_reply;
+use crate::record::{CertifiedCheckpoint, SavedUpdate};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// How long to try for one checkpoint after the load, before concluding that no node serves it.
+const FINAL_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn follow_history(recorder: Arc<Recorder>) {
+    loop {
+        fetch_next_checkpoint(&recorder).await;
+    }
+}
+
+/// Waits until [`follow_history`] has reached `target`, or has stopped making progress.
+pub async fn wait_for_history(recorder: &Recorder, target: CheckpointNumber) {
+    let mut progress = (CheckpointNumber::GENESIS, Instant::now());
+    while progress.0 < target && progress.1.elapsed() < FINAL_FETCH_TIMEOUT {
+        tokio::time::sleep(RETRY_DELAY).await;
+        let last = recorder.history.lock().len() as u64;
+        if last > progress.0.0 {
+            progress = (CheckpointNumber(last), Instant::now());
+        }
+    }
+}
+
+async fn fetch_next_checkpoint(recorder: &Arc<Recorder>) {
+    let number = CheckpointNumber(recorder.history.lock().len() as u64 + 1);
+    let source = (recorder.latest_statuses.lock().iter())
+        .filter(|(_, status)| status.stored_through >= number)
+        .choose(&mut rand::rng())
+        .map(|(node, _)| &recorder.nodes[node]);
+    if let Some(source) = source
+        && let Some((reply, chunks)) = await_reply(download_checkpoint(source, number)).await
+    {
+        let decoder = recorder.clone();
+        let checkpoint =
+            tokio::task::spawn_blocking(move || decode_checkpoint(&decoder, reply, chunks));
+        let checkpoint = checkpoint.await.expect("decoding does not panic");
+        recorder.history.lock().push(checkpoint);
+    } else {
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn download_checkpoint(
+    source: &NodeClient,
+    checkpoint: CheckpointNumber,
+) -> Result<(CheckpointReply, Vec<Bytes>), ClientError> {
+    let reply = source.get_checkpoint(checkpoint).await?;
+    let positions = (0..reply.chunks.len() as u32).map(|index| ChunkPosition { checkpoint, index });
+    let chunks = try_join_all(positions.map(|position| source.get_chunk(position))).await?;
+    Ok((reply, chunks))
+}
+
+/// The source is honest, so whatever fails to verify is recorded for the checker, not retried.
+fn decode_checkpoint(
+    recorder: &Recorder,
+    reply: CheckpointReply,
+    chunks: Vec<Bytes>,
+) -> CertifiedCheckpoint {
+    let signer_count = count_signers(&reply, &recorder.ledger.committee);
+    let cut = reply.cut.decode_value().unwrap_or_default();
+    let manifest = Manifest { header: reply.header, chunks: reply.chunks, cut };
+    let chunks: Vec<_> = chunks.into_iter().flat_map(Chunk::parse).collect();
+    let views: Vec<_> = chunks.iter().flat_map(Chunk::bodies).flat_map(UpdateView::parse).collect();
+    CertifiedCheckpoint {
+        header: manifest.header,
+        signer_count,
+        matches_roots: manifest.check_roots().is_ok()
+            && manifest.verify_chunks(chunks.clone()).is_ok()
+            && views.len() == manifest.header.update_count as usize,
+        cut_entries: manifest.cut.entries,
+        update_byte_count: views.iter().map(|view| view.as_bytes().len()).sum(),
+        updates: views
+            .par_iter()
+            .with_min_len(256)
+            .map(|view| decode_update(recorder, view))
+            .collect(),
+    }
+}
+
+/// Counts signatures without the product's quorum rule, which is under test.
+fn count_signers(reply: &CheckpointReply, committee: &Committee) -> usize {
+    let Ok(CheckpointProof { ancestors: mut headers, certificate }) = reply.proof.decode_value()
+    else {
+        return 0;
+    };
+    headers.push(certificate.header);
+    let is_linked = headers[0] == reply.header
+        && headers.windows(2).all(|pair| pair[0].compute_digest() == pair[1].parent_digest);
+    let valid_votes =
+        certificate.votes().filter(|vote| is_linked && vote.verify(committee).is_ok());
+    valid_votes.map(|vote| vote.signer).collect::<std::collections::BTreeSet<_>>().len()
+}
+
+fn decode_update(recorder: &Recorder, view: &UpdateView) -> SavedUpdate {
+    let ledger = &recorder.ledger;
+    SavedUpdate {
+        id: view.id,
+        digest: view.compute_digest(),
+        operation: view.operation,
+        is_valid_flood: (recorder.scenario.load.accounts..ledger.genesis.account_count)
+            .contains(&view.id.payer.0)
+            && *view.signer == ledger.get_account_key(view.id.payer).public_key()
+            && view.to_signature_check(ledger.committee.ledger_id()).verify().is_ok(),
+    }
+}

@@ -1,0 +1,152 @@
+//! Submits the workload through the client library, in an open loop.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumsync_types::{AuthorityIndex, Update, UpdateDigest};
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::Recorder;
+use super::visibility::VisibilitySampler;
+use super::workload::{UpdatePlan, Workload};
+use crate::record::{Inclusion, Receipt, Submission};
+
+/// Updates are signed, and released for sending, in slices of this length.
+const SLICE_S: f64 = 0.005;
+const MAX_SIGNED_SLICES: usize = 200;
+
+/// Each reply costs a certificate verification, so updates for one authority share a request.
+/// The batching interval aims for this many requests per second, up to `MAX_BATCH_INTERVAL_S`.
+const TARGET_REQUEST_RATE: f64 = 400.0;
+const MAX_BATCH_INTERVAL_S: f64 = 0.05;
+
+/// With this many batches unanswered the interval is doubled, and it grows with their square. A
+/// stalled cluster so gets the same load in larger batches, and the harness keeps enough sockets.
+const CONGESTED_BATCH_COUNT: f64 = 500.0;
+
+struct SignedUpdate {
+    plan: UpdatePlan,
+    digest: UpdateDigest,
+    bytes: Bytes,
+}
+
+/// Updates with their indexes in the record's submissions.
+type Batch = Vec<(usize, Update)>;
+
+/// Returns once every update has a result and every sampled one is visible.
+pub async fn run_load(recorder: Arc<Recorder>) {
+    let (slice_sender, mut slices) = mpsc::channel(MAX_SIGNED_SLICES);
+    let mut dispatcher = Dispatcher::new(recorder.clone());
+    let timeline = recorder.timeline;
+    tokio::task::spawn_blocking(move || sign_slices(&recorder, &slice_sender));
+    while let Some((end_s, updates)) = slices.recv().await {
+        timeline.sleep_until(end_s).await;
+        updates.into_iter().for_each(|update| dispatcher.dispatch_update(update));
+        if end_s >= dispatcher.next_flush_s {
+            dispatcher.flush_batches(end_s);
+        }
+    }
+    dispatcher.flush_batches(timeline.read_time_s());
+    dispatcher.submissions.join_all().await;
+    dispatcher.visibility.wait_for_samples().await;
+}
+
+/// Signs ahead of the schedule, and sends each slice with the time at which it ends.
+fn sign_slices(recorder: &Recorder, slices: &mpsc::Sender<(f64, Vec<SignedUpdate>)>) {
+    // Below this many signatures, waking another thread costs more than it saves.
+    const MIN_UPDATES_PER_THREAD: usize = 16;
+    let mut workload = Workload::new(&recorder.scenario, recorder.timeline.start_unix_ms);
+    let sign_update = |plan: UpdatePlan| {
+        let bytes = plan.sign_update(&recorder.ledger);
+        SignedUpdate { plan, digest: UpdateDigest::compute(&bytes), bytes }
+    };
+    let slice_count = (recorder.scenario.duration_s / SLICE_S).ceil() as u64;
+    for end_s in (1..=slice_count).map(|number| number as f64 * SLICE_S) {
+        let plans = workload.draw_plans(end_s).into_par_iter().with_min_len(MIN_UPDATES_PER_THREAD);
+        if slices.blocking_send((end_s, plans.map(sign_update).collect())).is_err() {
+            return;
+        }
+    }
+}
+
+struct Dispatcher {
+    recorder: Arc<Recorder>,
+    /// By the index of the authority to try first.
+    batches: Vec<Batch>,
+    next_flush_s: f64,
+    submissions: JoinSet<()>,
+    visibility: VisibilitySampler,
+}
+
+impl Dispatcher {
+    fn new(recorder: Arc<Recorder>) -> Self {
+        Self {
+            batches: vec![Batch::new(); recorder.scenario.cluster.authorities.into()],
+            next_flush_s: 0.0,
+            submissions: JoinSet::new(),
+            visibility: VisibilitySampler::new(recorder.clone()),
+            recorder,
+        }
+    }
+
+    fn dispatch_update(&mut self, SignedUpdate { plan, digest, bytes }: SignedUpdate) {
+        let UpdatePlan { id, kind, scheduled_s, authority_index, .. } = plan;
+        let submission_index = {
+            let submissions = &mut self.recorder.record.lock().submissions;
+            submissions.push(Submission { id, digest, kind, scheduled_s, receipt: None });
+            submissions.len() - 1
+        };
+        match Update::parse(bytes.clone()) {
+            // A sampled update waits for no batch, since its latency is measured.
+            Ok(update) if self.visibility.sample_update(&plan) => {
+                self.submit_batch(authority_index, vec![(submission_index, update)]);
+            }
+            Ok(update) => self.batches[authority_index].push((submission_index, update)),
+            Err(_) => self.post_malformed_update(authority_index, bytes),
+        }
+    }
+
+    fn flush_batches(&mut self, now_s: f64) {
+        while self.submissions.try_join_next().is_some() {}
+        let interval_s =
+            (self.batches.len() as f64 / TARGET_REQUEST_RATE).min(MAX_BATCH_INTERVAL_S);
+        let congestion = self.submissions.len() as f64 / CONGESTED_BATCH_COUNT;
+        self.next_flush_s = now_s + interval_s * (1.0 + congestion.powi(2));
+        for authority_index in 0..self.batches.len() {
+            let batch = std::mem::take(&mut self.batches[authority_index]);
+            if !batch.is_empty() {
+                self.submit_batch(authority_index, batch);
+            }
+        }
+    }
+
+    fn submit_batch(&mut self, authority_index: usize, batch: Batch) {
+        let recorder = self.recorder.clone();
+        let (submission_indexes, updates): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        self.submissions.spawn(async move {
+            let results = recorder.client.submit_starting_at(authority_index, &updates).await;
+            let received_s = recorder.timeline.read_time_s();
+            let submissions = &mut recorder.record.lock().submissions;
+            for (index, result) in submission_indexes.into_iter().zip(results) {
+                // The record is empty once the checker has taken it.
+                if let (Some(submission), Ok(receipt)) = (submissions.get_mut(index), result) {
+                    let inclusion =
+                        Inclusion { checkpoint: receipt.checkpoint, outcome: receipt.outcome };
+                    submission.receipt = Some(Receipt { received_s, inclusion });
+                    recorder.observe_checkpoint(receipt.checkpoint);
+                }
+            }
+        });
+    }
+
+    /// The library's retry loop takes only well-formed updates, so this one is posted once. The
+    /// checker verifies that it is never saved, whatever the reply.
+    fn post_malformed_update(&mut self, authority_index: usize, bytes: Bytes) {
+        let authority = self.recorder.nodes[&AuthorityIndex(authority_index as u16).into()].clone();
+        self.submissions.spawn(async move {
+            super::recorder::await_reply(authority.post_updates(vec![bytes], false)).await;
+        });
+    }
+}

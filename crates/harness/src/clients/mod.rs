@@ -1,0 +1,93 @@
+//! Drives a running cluster through its public HTTP API, and fills the [`Record`].
+
+mod distributions;
+mod evidence;
+mod history;
+mod load;
+mod monitor;
+mod progress;
+mod queries;
+mod recorder;
+mod recovery;
+mod visibility;
+pub mod workload;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::{join_all, try_join_all};
+use quorumsync_types::{CheckpointHeader, NodeId};
+use tokio::task::JoinSet;
+
+use self::evidence::EvidenceCollector;
+use self::monitor::HostMonitor;
+pub use self::recorder::{Recorder, await_reply};
+use crate::host::telemetry::TelemetrySource;
+use crate::record::Record;
+use crate::scenario::is_mirror;
+
+/// How long the updates in flight may still take once the cluster has recovered.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs the scenario's traffic from time zero. Fails only if the harness itself does.
+pub async fn record_run(
+    recorder: Arc<Recorder>,
+    hosts: &[TelemetrySource],
+    evidence_directory: PathBuf,
+) -> Result<Record> {
+    recorder.record.lock().faults.clone_from(&recorder.scenario.schedule);
+    recorder.timeline.sleep_until(0.0).await;
+    let mut observers = JoinSet::new();
+    monitor::spawn_status_pollers(&recorder, &mut observers);
+    observers.spawn(history::follow_history(recorder.clone()));
+    observers.spawn(progress::print_progress(recorder.clone()));
+
+    let mut monitors: Vec<_> = hosts.iter().map(|host| HostMonitor::new(&recorder, host)).collect();
+    let mut evidence = EvidenceCollector::new(&recorder, evidence_directory);
+    tokio::select! {
+        () = run_traffic(&recorder) => {}
+        Err(error) = evidence.poll_nodes() => return Err(error),
+        Err(error) = try_join_all(monitors.iter_mut().map(HostMonitor::poll_host)) => return Err(error),
+    }
+    // Offences are counted before proofs are collected, so that none is counted ahead of its proof.
+    try_join_all(monitors.iter_mut().map(HostMonitor::sample_telemetry)).await?;
+    evidence.collect_evidence().await?;
+    tokio::select! {
+        record = finish_record(&recorder) => Ok(record),
+        // Other hosts keep their nodes running for as long as they are polled.
+        Err(error) = try_join_all(monitors.iter_mut().map(HostMonitor::poll_host)) => Err(error),
+    }
+}
+
+async fn run_traffic(recorder: &Arc<Recorder>) {
+    let mut traffic = JoinSet::new();
+    traffic.spawn(load::run_load(recorder.clone()));
+    for mirror in recorder.scenario.list_honest_nodes().filter(is_mirror) {
+        traffic.spawn(queries::run_queries(recorder.clone(), mirror));
+    }
+    recorder.timeline.sleep_until(recorder.scenario.duration_s).await;
+    recovery::wait_for_recovery(recorder).await;
+    // What is still in flight after the timeout stays in the record without a result.
+    let _ = tokio::time::timeout(DRAIN_TIMEOUT, traffic.join_all()).await;
+}
+
+/// Closes the record to further replies, then completes the history that those in it refer to.
+async fn finish_record(recorder: &Recorder) -> Record {
+    let record = std::mem::take(&mut *recorder.record.lock());
+    let final_headers = fetch_final_headers(recorder).await;
+    history::wait_for_history(recorder, recorder.get_latest_checkpoint()).await;
+    Record { history: std::mem::take(&mut *recorder.history.lock()), final_headers, ..record }
+}
+
+async fn fetch_final_headers(recorder: &Recorder) -> BTreeMap<NodeId, CheckpointHeader> {
+    let requests = recorder.scenario.list_honest_nodes().map(|node| async move {
+        let client = &recorder.nodes[&node];
+        let number = await_reply(client.get_status()).await?.stored_through;
+        recorder.observe_checkpoint(number);
+        Some((node, await_reply(client.get_checkpoint(number)).await?.header))
+    });
+    join_all(requests).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,103 @@
+//! Periodic samples of the nodes' status and of the hosts' telemetry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use quorumsync_types::NodeId;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+
+use super::Recorder;
+use crate::host::telemetry::{HostTelemetry, TelemetrySource};
+use crate::record::{Crash, ResourceSample};
+use crate::scenario::{Action, ClusterState, FaultEvent, is_authority};
+
+/// Some authority is asked this often, which is the resolution of `checkpoint_gap_max_ms`.
+const AUTHORITY_STATUS_SPACING: Duration = Duration::from_millis(40);
+const MIRROR_STATUS_INTERVAL: Duration = Duration::from_millis(500);
+const TELEMETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Polls each honest node, with the requests of one role spread evenly over their interval.
+pub fn spawn_status_pollers(recorder: &Arc<Recorder>, tasks: &mut JoinSet<()>) {
+    let (authorities, mirrors): (Vec<NodeId>, _) =
+        recorder.scenario.list_honest_nodes().partition(is_authority);
+    let authority_interval = AUTHORITY_STATUS_SPACING * authorities.len() as u32;
+    for (nodes, period) in [(authorities, authority_interval), (mirrors, MIRROR_STATUS_INTERVAL)] {
+        for (index, &node) in (0..).zip(&nodes) {
+            let mut ticks =
+                interval_at(Instant::now() + period * index / nodes.len() as u32, period);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+            let recorder = recorder.clone();
+            tasks.spawn(async move {
+                loop {
+                    ticks.tick().await;
+                    recorder.sample_status(node).await;
+                }
+            });
+        }
+    }
+}
+
+/// Records the telemetry of one host.
+pub struct HostMonitor<'a> {
+    recorder: &'a Recorder,
+    source: &'a TelemetrySource,
+    /// The host's `started_unix_ms` in its last reply, and the time of that reply.
+    last_reply: Option<(u64, f64)>,
+}
+
+impl<'a> HostMonitor<'a> {
+    pub fn new(recorder: &'a Recorder, source: &'a TelemetrySource) -> Self {
+        Self { recorder, source, last_reply: None }
+    }
+
+    /// Returns only when the harness has failed on the host.
+    pub async fn poll_host(&mut self) -> Result<()> {
+        loop {
+            self.sample_telemetry().await?;
+            tokio::time::sleep(TELEMETRY_INTERVAL).await;
+        }
+    }
+
+    pub async fn sample_telemetry(&mut self) -> Result<()> {
+        let Some(telemetry) = self.source.fetch_telemetry().await else { return Ok(()) };
+        if let Some(error) = &telemetry.error {
+            bail!("{error}");
+        }
+        let time_s = self.recorder.timeline.read_time_s();
+        if let Some((started_unix_ms, last_seen_s)) =
+            self.last_reply.replace((telemetry.started_unix_ms, time_s))
+            && started_unix_ms != telemetry.started_unix_ms
+        {
+            self.record_restart(&telemetry, last_seen_s, time_s);
+        }
+        let mut record = self.recorder.record.lock();
+        for sample in telemetry.nodes {
+            let node = sample.node;
+            record.resources.push(ResourceSample { node, time_s, usage: sample.usage });
+            record.crashes.extend(sample.crashes.into_iter().map(|detail| Crash { node, detail }));
+            record.action_counts.extend(sample.action_counts.map(|counts| (node, counts)));
+        }
+        Ok(())
+    }
+
+    /// Records a restart of the host, between two replies, as faults of its running nodes.
+    fn record_restart(&self, telemetry: &HostTelemetry, last_seen_s: f64, now_s: f64) {
+        let started_ms =
+            telemetry.started_unix_ms.saturating_sub(self.recorder.timeline.start_unix_ms);
+        let restart_s = (started_ms as f64 / 1000.0).clamp(last_seen_s, now_s);
+        let state = ClusterState::at(&self.recorder.scenario.schedule, restart_s);
+        let nodes: Vec<_> = telemetry
+            .nodes
+            .iter()
+            .map(|sample| sample.node)
+            .filter(|&node| state.is_running(node))
+            .collect();
+        let mut record = self.recorder.record.lock();
+        record.host_restart_times_s.push(restart_s);
+        record.faults.push(FaultEvent::new(last_seen_s, Action::Kill, nodes.clone()));
+        record.faults.push(FaultEvent::new(restart_s, Action::Restart, nodes));
+        record.faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+    }
+}

@@ -1,0 +1,65 @@
+//! The open-loop queries to one mirror.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorumsync_types::{CheckpointNumber, NodeId, UpdateId};
+use rand::distr::weighted::WeightedIndex;
+use rand::prelude::*;
+use strum::VariantArray;
+use tokio::task::JoinSet;
+
+use super::Recorder;
+use super::distributions::{AccountDistribution, draw_arrival_times};
+use crate::random::create_rng;
+use crate::record::{Consistency, Subject};
+use crate::scenario::QueryKind;
+
+const MAX_STALENESS: Duration = Duration::from_secs(1);
+
+/// Returns once every query has a reply or has timed out.
+pub async fn run_queries(recorder: Arc<Recorder>, mirror: NodeId) {
+    let scenario = &recorder.scenario;
+    let accounts = AccountDistribution::new(&scenario.load);
+    let kinds =
+        WeightedIndex::new(scenario.queries.mix.to_weights()).expect("the scenario is validated");
+    let mut rng = create_rng(scenario.seed, &format!("queries to {mirror}"));
+    let arrival_rng = create_rng(scenario.seed, &format!("query arrivals at {mirror}"));
+    let rate_steps = vec![(0.0, scenario.queries.rate_per_mirror)];
+    let mut requests = JoinSet::new();
+    for scheduled_s in draw_arrival_times(rate_steps, scenario.duration_s, arrival_rng) {
+        recorder.timeline.sleep_until(scheduled_s).await;
+        let balance = Subject::Balance(accounts.draw_account(scheduled_s, &mut rng));
+        let latest = recorder.get_latest_checkpoint();
+        let (subject, consistency) = match QueryKind::VARIANTS[kinds.sample(&mut rng)] {
+            QueryKind::Current => (balance, Consistency::Current),
+            QueryKind::Bounded => (balance, Consistency::Bounded(MAX_STALENESS)),
+            QueryKind::AtLeast => (balance, Consistency::AtLeast(latest)),
+            QueryKind::AsOf => {
+                (balance, Consistency::AsOf(CheckpointNumber(rng.random_range(0..=latest.0))))
+            }
+            QueryKind::UpdateStatus => {
+                (Subject::Update(draw_update_id(&recorder, &mut rng)), Consistency::Current)
+            }
+        };
+        let recorder = recorder.clone();
+        requests.spawn(async move {
+            recorder.send_query(mirror, subject, consistency, Some(scheduled_s)).await
+        });
+        while requests.try_join_next().is_some() {}
+    }
+    requests.join_all().await;
+}
+
+/// Draws a submitted ID with a log-uniform age, so that both updates in flight and old ones are
+/// queried. Before the first submission it draws an ID that nobody submitted.
+fn draw_update_id(recorder: &Recorder, rng: &mut impl Rng) -> UpdateId {
+    let submissions = &recorder.record.lock().submissions;
+    let age = (submissions.len() as f64).powf(rng.random()) as usize;
+    let unused_id = UpdateId {
+        expires_at_ms: recorder.timeline.start_unix_ms,
+        payer: Default::default(),
+        nonce: rng.random(),
+    };
+    submissions.iter().nth_back(age.saturating_sub(1)).map_or(unused_id, |submission| submission.id)
+}

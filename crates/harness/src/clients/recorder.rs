@@ -1,0 +1,154 @@
+//! The state that all client tasks share, and the requests that write themselves to the record.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quorumsync_client::api::{ReadContext, StatusReply, UpdateStatus};
+use quorumsync_client::{Client, ClientError, NodeClient};
+use quorumsync_types::testing::TestLedger;
+use quorumsync_types::{CheckpointNumber, NodeId};
+
+use crate::record::{
+    Answer, CertifiedCheckpoint, Consistency, Inclusion, Query, ReceivedBytes, Record,
+    StatusSample, Subject, Value,
+};
+use crate::scenario::Scenario;
+use crate::timeline::Timeline;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Recorder {
+    pub scenario: Arc<Scenario>,
+    pub ledger: TestLedger,
+    pub timeline: Timeline,
+    pub nodes: BTreeMap<NodeId, NodeClient>,
+    pub client: Client,
+    pub record: Mutex<Record>,
+    /// Moved into the record at the end: it must keep growing after the last recorded reply.
+    pub history: Mutex<Vec<CertifiedCheckpoint>>,
+    /// The status of each honest node that answered its last status request.
+    pub latest_statuses: Mutex<BTreeMap<NodeId, StatusReply>>,
+    latest_checkpoint: AtomicU64,
+}
+
+/// `None` if `request` fails or times out.
+pub async fn await_reply<T>(request: impl Future<Output = Result<T, ClientError>>) -> Option<T> {
+    tokio::time::timeout(REQUEST_TIMEOUT, request).await.ok()?.ok()
+}
+
+impl Recorder {
+    pub fn new(
+        scenario: Arc<Scenario>,
+        ledger: TestLedger,
+        timeline: Timeline,
+        nodes: BTreeMap<NodeId, NodeClient>,
+        http: &reqwest::Client,
+    ) -> Result<Self, ClientError> {
+        let authorities = nodes.iter().filter(|(node, _)| node.is_authority());
+        let authority_urls = authorities.map(|(_, client)| client.url().clone()).collect();
+        Ok(Self {
+            client: Client::with_http_client(&ledger.genesis, authority_urls, http)?,
+            scenario,
+            ledger,
+            timeline,
+            nodes,
+            record: Mutex::default(),
+            history: Mutex::default(),
+            latest_statuses: Mutex::default(),
+            latest_checkpoint: AtomicU64::new(0),
+        })
+    }
+
+    /// The highest checkpoint that any reply has named.
+    pub fn get_latest_checkpoint(&self) -> CheckpointNumber {
+        CheckpointNumber(self.latest_checkpoint.load(Ordering::Relaxed))
+    }
+
+    pub fn observe_checkpoint(&self, number: CheckpointNumber) {
+        self.latest_checkpoint.fetch_max(number.0, Ordering::Relaxed);
+    }
+
+    /// `scheduled_s` is given for the queries of the scenario's mix. Of the others, only those
+    /// with an answer are recorded.
+    pub async fn send_query(
+        &self,
+        mirror: NodeId,
+        subject: Subject,
+        consistency: Consistency,
+        scheduled_s: Option<f64>,
+    ) -> Option<Answer> {
+        let sent_s = self.timeline.read_time_s();
+        let answer = await_reply(fetch_answer(&self.nodes[&mirror], subject, consistency)).await;
+        let replied_s = self.timeline.read_time_s();
+        if let Some(answer) = answer {
+            self.observe_checkpoint(answer.checkpoint);
+        }
+        let (is_in_mix, scheduled_s) = (scheduled_s.is_some(), scheduled_s.unwrap_or(sent_s));
+        if is_in_mix || answer.is_some() {
+            let query = Query {
+                mirror,
+                subject,
+                consistency,
+                is_in_mix,
+                scheduled_s,
+                sent_s,
+                replied_s,
+                answer,
+            };
+            self.record.lock().queries.push(query);
+        }
+        answer
+    }
+
+    /// Calls for one node must not overlap, as the metrics subtract consecutive samples.
+    pub async fn sample_status(&self, node: NodeId) {
+        let sent_s = self.timeline.read_time_s();
+        let Some(status) = await_reply(self.nodes[&node].get_status()).await else {
+            self.latest_statuses.lock().remove(&node);
+            return;
+        };
+        let replied_s = self.timeline.read_time_s();
+        let StatusReply { watermark, stored_through, .. } = status;
+        let counters = status.sync.counters;
+        let received = ReceivedBytes {
+            total: counters.update_bytes,
+            from_authorities: counters.update_bytes_from_authorities,
+            from_other_zones: counters.update_bytes_from_other_zones,
+        };
+        self.observe_checkpoint(stored_through.max(watermark.unwrap_or_default()));
+        let sample = StatusSample { node, sent_s, replied_s, watermark, stored_through, received };
+        self.record.lock().statuses.push(sample);
+        self.latest_statuses.lock().insert(node, status);
+    }
+}
+
+async fn fetch_answer(
+    mirror: &NodeClient,
+    subject: Subject,
+    consistency: Consistency,
+) -> Result<Answer, ClientError> {
+    let (context, value) = match subject {
+        Subject::Balance(account) => {
+            let reply = mirror.get_balance(account, consistency).await?;
+            (reply.context, Value::Balance(reply.balance.0))
+        }
+        Subject::Update(id) => {
+            let reply = mirror.get_update(id, consistency).await?;
+            let value = match (reply.status, reply.update) {
+                (UpdateStatus::Saved, Some(update)) => Value::Saved(Inclusion {
+                    checkpoint: update.checkpoint,
+                    outcome: update.outcome,
+                }),
+                (UpdateStatus::NotFound, None) => Value::NotFound,
+                (UpdateStatus::Expired, None) => Value::Expired,
+                _ => Value::Contradictory,
+            };
+            (reply.context, value)
+        }
+    };
+    let ReadContext { checkpoint, checkpoint_digest, consistency: label, .. } = context;
+    Ok(Answer { checkpoint, checkpoint_digest, label, value })
+}

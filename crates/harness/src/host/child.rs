@@ -1,0 +1,94 @@
+//! Child processes that cannot outlive the harness.
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::os::unix::process::{CommandExt, parent_id};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus};
+use std::{env, fs, io};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+
+use crate::record::ResourceUsage;
+
+/// The `quorumsync` binary beside the harness executable.
+pub fn find_product_binary() -> Result<PathBuf> {
+    let path = env::current_exe()?.with_file_name("quorumsync");
+    ensure!(path.is_file(), "{} does not exist; build or install both binaries", path.display());
+    Ok(path)
+}
+
+/// Returns a command that runs `program` through the harness's `exec-child` subcommand.
+///
+/// The kernel kills the child when the *thread* that spawned it exits, so spawn it from the main
+/// thread or a runtime worker, never from the blocking pool.
+pub fn create_child_command(program: &Path) -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    command.args(["exec-child", &std::process::id().to_string(), "--"]).arg(program);
+    command
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ExecChildArguments {
+    parent_id: u32,
+    program: PathBuf,
+    arguments: Vec<OsString>,
+}
+
+/// Asks for SIGKILL at the parent's death, then replaces this process with the program.
+pub fn exec_child(arguments: ExecChildArguments) -> Result<Infallible> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(parent_id() == arguments.parent_id, "process {} has exited", arguments.parent_id);
+    Err(Command::new(&arguments.program).args(arguments.arguments).exec())
+        .with_context(|| format!("cannot run {}", arguments.program.display()))
+}
+
+/// A child that is killed and reaped when this value is dropped.
+pub struct ChildProcess(Child);
+
+impl ChildProcess {
+    pub fn spawn(command: &mut Command) -> io::Result<Self> {
+        command.spawn().map(Self)
+    }
+
+    pub fn send_signal(&self, signal: Signal) -> io::Result<()> {
+        Ok(rustix::process::kill_process(Pid::from_child(&self.0), signal)?)
+    }
+
+    /// Whether every thread has stopped after a SIGSTOP, or the process has exited.
+    pub fn is_quiescent(&self) -> io::Result<bool> {
+        let options = WaitIdOptions::STOPPED
+            | WaitIdOptions::EXITED
+            | WaitIdOptions::NOHANG
+            | WaitIdOptions::NOWAIT;
+        Ok(rustix::process::waitid(WaitId::Pid(Pid::from_child(&self.0)), options)?.is_some())
+    }
+
+    /// After a status is returned the process ID is free, so the caller must drop `self`.
+    pub fn poll_exit_status(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().ok().flatten()
+    }
+
+    pub fn read_memory_usage(&self) -> ResourceUsage {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap_or_default();
+        let read_mib = |field: &str| {
+            let kib = status.split_whitespace().skip_while(|&word| word != field).nth(1);
+            kib.and_then(|kib| kib.parse().ok()).unwrap_or(0.0) / 1024.0
+        };
+        ResourceUsage {
+            rss_mib: read_mib("VmRSS:"),
+            peak_rss_mib: read_mib("VmHWM:"),
+            egress_bytes: None,
+        }
+    }
+}
+
+impl Drop for ChildProcess {
+    fn drop(&mut self) {
+        // Both calls fail only if the child is already reaped.
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}

@@ -1,0 +1,169 @@
+//! The nodes of one machine: their files, their processes, their proxy and their faults.
+
+pub mod child;
+mod node_files;
+mod supervisor;
+pub mod telemetry;
+mod topology;
+mod work_directory;
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use quorumsync::testnet::Layout;
+use quorumsync_types::read_unix_ms;
+use rayon::prelude::*;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use self::node_files::NodeFiles;
+use self::supervisor::Supervisor;
+use self::telemetry::HostTelemetry;
+pub use self::topology::Topology;
+pub use self::work_directory::WorkDirectory;
+use crate::byzantine_plan::write_json;
+use crate::proxy::Proxy;
+use crate::scenario::{ClusterState, ProcessState, Scenario};
+use crate::timeline::Timeline;
+
+pub struct Host {
+    scenario: Arc<Scenario>,
+    supervisors: Vec<Supervisor>,
+    proxy: Option<Arc<Proxy>>,
+    /// Faults up to this time belong to an earlier harness process of the same run.
+    resumed_at_s: f64,
+    started_unix_ms: u64,
+    tasks: Mutex<JoinSet<()>>,
+    error: OnceLock<String>,
+}
+
+impl Host {
+    /// Sets up the local nodes' files, which exist already if `resumed_at_s` is given.
+    pub fn prepare(
+        scenario: Arc<Scenario>,
+        topology: &Topology,
+        layout: &Layout,
+        resumed_at_s: Option<f64>,
+    ) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            supervisors: prepare_nodes(&scenario, topology, layout, resumed_at_s.is_none())?,
+            proxy: (topology.proxied_network)
+                .map(|network| Proxy::new(network, topology.list_proxy_endpoints(&scenario))),
+            resumed_at_s: resumed_at_s.unwrap_or(f64::NEG_INFINITY),
+            started_unix_ms: read_unix_ms(),
+            tasks: Mutex::default(),
+            error: OnceLock::new(),
+            scenario,
+        }))
+    }
+
+    async fn start_proxy(self: &Arc<Self>, topology: &Topology) -> Result<()> {
+        let Some(proxy) = &self.proxy else { return Ok(()) };
+        for (address, kind) in topology.list_proxy_listeners() {
+            let context = format!("the proxy cannot accept connections on {address}");
+            let listener = TcpListener::bind(address).await.context(context.clone())?;
+            let server = proxy.clone().serve_listener(listener, kind);
+            self.spawn_task(async move { server.await.context(context) });
+        }
+        Ok(())
+    }
+
+    /// Puts each node into the state that the schedule gives it at `resumed_at_s`.
+    pub async fn start_nodes(self: &Arc<Self>, topology: &Topology) -> Result<()> {
+        self.start_proxy(topology).await?;
+        let cluster_state = ClusterState::at(&self.scenario.schedule, self.resumed_at_s);
+        for supervisor in &self.supervisors {
+            let state = cluster_state.get_process_state(supervisor.files.node);
+            if state != ProcessState::Stopped {
+                supervisor.start_process().await?;
+                supervisor.set_paused(state == ProcessState::Paused)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the Byzantine nodes when the load starts, and runs the fault schedule.
+    pub fn start_faults(self: &Arc<Self>, timeline: Timeline) -> Result<()> {
+        for (index, supervisor) in self.supervisors.iter().enumerate() {
+            if let Some(plan) = &supervisor.files.byzantine_plan {
+                write_json(&plan.load_start_file, &timeline.start_unix_ms)?;
+            }
+            self.spawn_task(self.clone().apply_node_faults(index, timeline));
+        }
+        self.spawn_task(self.clone().apply_network_faults(timeline));
+        Ok(())
+    }
+
+    /// Each node has its own task, so that a slow disk copy delays no other node's faults.
+    async fn apply_node_faults(self: Arc<Self>, index: usize, timeline: Timeline) -> Result<()> {
+        let supervisor = &self.supervisors[index];
+        let node = supervisor.files.node;
+        for event in &self.scenario.schedule {
+            if event.at_s > self.resumed_at_s && event.affects(node) {
+                timeline.sleep_until(event.at_s).await;
+                (supervisor.apply_event(event).await)
+                    .with_context(|| format!("cannot apply {} to {node}", event.action))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply_network_faults(self: Arc<Self>, timeline: Timeline) -> Result<()> {
+        let Some(proxy) = &self.proxy else { return Ok(()) };
+        for event in &self.scenario.schedule {
+            timeline.sleep_until(event.at_s).await;
+            proxy.apply_event(event);
+        }
+        Ok(())
+    }
+
+    fn spawn_task(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
+        let host = self.clone();
+        self.tasks.lock().spawn(async move {
+            if let Err(error) = task.await {
+                host.error.get_or_init(|| format!("{error:#}"));
+            }
+        });
+    }
+
+    pub fn collect_telemetry(&self) -> HostTelemetry {
+        let mut nodes: Vec<_> =
+            self.supervisors.iter().map(Supervisor::collect_telemetry).collect();
+        if let Some(proxy) = &self.proxy {
+            for telemetry in &mut nodes {
+                telemetry.usage.egress_bytes = proxy.get_egress_bytes(telemetry.node);
+            }
+        }
+        HostTelemetry {
+            started_unix_ms: self.started_unix_ms,
+            nodes,
+            error: self.error.get().cloned(),
+        }
+    }
+
+    pub async fn stop_nodes(&self) -> Result<()> {
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.shutdown().await;
+        try_join_all(self.supervisors.iter().map(Supervisor::kill_process)).await?;
+        Ok(())
+    }
+}
+
+fn prepare_nodes(
+    scenario: &Scenario,
+    topology: &Topology,
+    layout: &Layout,
+    is_new: bool,
+) -> Result<Vec<Supervisor>> {
+    let prepare_node = |node| {
+        if is_new {
+            layout.write_node(node, topology.create_settings(scenario, node))?;
+        }
+        NodeFiles::open(scenario, layout, node, is_new).map(Supervisor::new)
+    };
+    (Vec::from_iter(topology.list_local_nodes()).into_par_iter())
+        .map(|node| prepare_node(node).with_context(|| format!("cannot set up {node}")))
+        .collect()
+}

@@ -1,0 +1,142 @@
+//! One node's files and command line. Every method blocks.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Result, ensure};
+use quorumsync::testnet::Layout;
+use quorumsync_types::NodeId;
+
+use super::child::{create_child_command, find_product_binary};
+use crate::byzantine_plan::{ByzantinePlan, write_json};
+use crate::disk;
+use crate::ledger_spec::LedgerSpec;
+use crate::power_loss::PowerLoss;
+use crate::random::create_rng;
+use crate::scenario::{Action, FaultEvent, Scenario};
+
+const LOG_TAIL_LINE_COUNT: usize = 4;
+
+pub struct NodeFiles {
+    pub node: NodeId,
+    pub byzantine_plan: Option<ByzantinePlan>,
+    seed: u64,
+    directory: PathBuf,
+    settings_path: PathBuf,
+    data_directory: PathBuf,
+    /// Present only if the node ever loses power, since logging slows its writes.
+    power_loss: Option<PowerLoss>,
+}
+
+impl NodeFiles {
+    /// Runs `quorumsync init` if `is_new`; otherwise uses the data directory as it is.
+    pub fn open(scenario: &Scenario, layout: &Layout, node: NodeId, is_new: bool) -> Result<Self> {
+        let mut files = Self {
+            node,
+            byzantine_plan: None,
+            seed: scenario.seed,
+            directory: layout.get_node_directory(node),
+            settings_path: layout.get_settings_path(node),
+            data_directory: layout.get_data_directory(node),
+            power_loss: None,
+        };
+        if is_new {
+            files.initialize_data_directory()?;
+        }
+        if !scenario.is_honest(node) {
+            let plan = files.create_byzantine_plan(scenario);
+            write_json(&files.get_plan_path(), &plan)?;
+            files.byzantine_plan = Some(plan);
+        }
+        if scenario.has_fault(node, Action::PowerLoss) {
+            files.power_loss = Some(PowerLoss::create(&files.data_directory, &files.directory)?);
+        }
+        Ok(files)
+    }
+
+    fn initialize_data_directory(&self) -> Result<()> {
+        let mut command = create_child_command(&find_product_binary()?);
+        let output = command.args(["init", "--settings"]).arg(&self.settings_path).output()?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "quorumsync init failed: {}", message.trim());
+        Ok(())
+    }
+
+    fn create_byzantine_plan(&self, scenario: &Scenario) -> ByzantinePlan {
+        let (node, ledger) = (self.node, LedgerSpec::new(scenario));
+        ByzantinePlan {
+            node,
+            mirror_count: scenario.cluster.mirrors,
+            windows: scenario.list_behavior_windows(node),
+            accomplices: scenario
+                .byzantine_nodes
+                .iter()
+                .copied()
+                .filter(|&other| other != node)
+                .collect(),
+            flood_accounts: ledger.get_flood_accounts(node),
+            load_start_file: self.directory.join("load-start.json"),
+            action_counts_file: self.directory.join("action-counts.json"),
+            ledger,
+        }
+    }
+
+    fn get_plan_path(&self) -> PathBuf {
+        self.directory.join("plan.json")
+    }
+
+    fn get_log_path(&self) -> PathBuf {
+        self.directory.join("node.log")
+    }
+
+    pub fn create_command(&self) -> Result<Command> {
+        let mut command;
+        if self.byzantine_plan.is_some() {
+            command = create_child_command("/proc/self/exe".as_ref());
+            command.args(["byzantine-node", "--plan"]).arg(self.get_plan_path());
+        } else {
+            command = create_child_command(&find_product_binary()?);
+            command.arg(if self.node.is_authority() { "authority" } else { "mirror" });
+        }
+        let log = File::options().append(true).create(true).open(self.get_log_path())?;
+        command.arg("--settings").arg(&self.settings_path);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        if let Some(power_loss) = &self.power_loss {
+            power_loss.preload_library(&mut command)?;
+        }
+        Ok(command)
+    }
+
+    /// Applies the part of `event` that concerns the disk.
+    pub fn apply_event(&self, event: &FaultEvent) -> Result<()> {
+        let (data, backup) = (&self.data_directory, &self.directory.join("backup"));
+        let mut rng = create_rng(self.seed, &format!("{} {event:?}", self.node));
+        match event.action {
+            Action::WipeDisk => disk::empty_directory(data)?,
+            Action::BackupDisk => disk::copy_directory(data, backup)?,
+            Action::RestoreDisk => disk::copy_directory(backup, data)?,
+            Action::CorruptDisk => {
+                for path in disk::corrupt_files(data, event.corruption, &mut rng)? {
+                    eprintln!("corrupt_disk: {:?} {}", event.corruption.mode, path.display());
+                }
+            }
+            _ => {}
+        }
+        match (&self.power_loss, event.action) {
+            (Some(power_loss), Action::PowerLoss) => power_loss.drop_volatile_writes(&mut rng)?,
+            (Some(power_loss), Action::WipeDisk | Action::RestoreDisk) => power_loss.clear_log()?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The log's path and its last lines.
+    pub fn describe_log(&self) -> String {
+        let path = self.get_log_path();
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..];
+        format!("{} ends with {tail:?}", path.display())
+    }
+}

@@ -1,0 +1,115 @@
+//! The process of one node, and the faults that hit it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio::task::spawn_blocking;
+
+use super::child::ChildProcess;
+use super::node_files::NodeFiles;
+use super::telemetry::NodeTelemetry;
+use crate::byzantine_plan::ByzantinePlan;
+use crate::scenario::{Action, FaultEvent};
+
+const QUIESCENCE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+pub struct Supervisor {
+    pub files: Arc<NodeFiles>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    process: Option<ChildProcess>,
+    is_paused: bool,
+    crashes: Vec<String>,
+}
+
+impl Supervisor {
+    pub fn new(files: NodeFiles) -> Self {
+        Self { files: Arc::new(files), state: Mutex::default() }
+    }
+
+    /// Calls must not overlap.
+    pub async fn apply_event(&self, event: &FaultEvent) -> Result<()> {
+        match event.action {
+            Action::Kill => self.kill_process().await,
+            Action::Restart => self.start_process().await,
+            Action::Pause => self.set_paused(true),
+            Action::Resume => self.set_paused(false),
+            Action::PowerLoss => {
+                self.kill_process().await?;
+                self.apply_disk_event(event).await
+            }
+            Action::WipeDisk | Action::BackupDisk | Action::RestoreDisk | Action::CorruptDisk => {
+                self.apply_disk_event(event).await
+            }
+            Action::Partition | Action::Heal => Ok(()),
+        }
+    }
+
+    /// First kills the process if it still runs.
+    pub async fn start_process(&self) -> Result<()> {
+        self.kill_process().await?;
+        let files = self.files.clone();
+        let mut command = spawn_blocking(move || files.create_command()).await??;
+        self.state.lock().process = Some(ChildProcess::spawn(&mut command)?);
+        Ok(())
+    }
+
+    pub async fn kill_process(&self) -> Result<()> {
+        let process = {
+            let mut state = self.state.lock();
+            self.detect_crash(&mut state);
+            state.is_paused = false;
+            state.process.take()
+        };
+        if let Some(process) = process {
+            process.send_signal(Signal::KILL)?;
+            spawn_blocking(move || drop(process)).await?;
+        }
+        Ok(())
+    }
+
+    pub fn set_paused(&self, is_paused: bool) -> Result<()> {
+        let mut state = self.state.lock();
+        state.is_paused = is_paused;
+        let signal = if is_paused { Signal::STOP } else { Signal::CONT };
+        Ok(state.process.iter().try_for_each(|process| process.send_signal(signal))?)
+    }
+
+    /// A running node is paused meanwhile, so that its files are those of one instant.
+    async fn apply_disk_event(&self, event: &FaultEvent) -> Result<()> {
+        let was_paused = self.state.lock().is_paused;
+        self.set_paused(true)?;
+        while !self.state.lock().process.as_ref().map_or(Ok(true), ChildProcess::is_quiescent)? {
+            tokio::time::sleep(QUIESCENCE_POLL_INTERVAL).await;
+        }
+        let (files, event) = (self.files.clone(), event.clone());
+        spawn_blocking(move || files.apply_event(&event)).await??;
+        self.set_paused(was_paused)
+    }
+
+    pub fn collect_telemetry(&self) -> NodeTelemetry {
+        let action_counts =
+            self.files.byzantine_plan.as_ref().map(ByzantinePlan::read_action_counts);
+        let mut state = self.state.lock();
+        self.detect_crash(&mut state);
+        NodeTelemetry {
+            node: self.files.node,
+            usage: state.process.as_ref().map(ChildProcess::read_memory_usage).unwrap_or_default(),
+            crashes: state.crashes.clone(),
+            action_counts,
+        }
+    }
+
+    fn detect_crash(&self, state: &mut State) {
+        if let Some(status) = state.process.as_mut().and_then(ChildProcess::poll_exit_status) {
+            state.process = None;
+            state.crashes.push(format!("{status}; {}", self.files.describe_log()));
+        }
+    }
+}

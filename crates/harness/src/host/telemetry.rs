@@ -1,0 +1,82 @@
+//! What only a node's own host can measure. Host 0 reads it; nothing flows the other way.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::{Json, Router, routing::get};
+use quorumsync_client::Url;
+use quorumsync_types::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::Notify;
+
+use super::Host;
+use crate::byzantine_plan::ActionCounts;
+use crate::record::ResourceUsage;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// After the load, a host stops once host 0 has not asked for telemetry for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct HostTelemetry {
+    /// Changes when the host's harness is started again.
+    pub started_unix_ms: u64,
+    pub nodes: Vec<NodeTelemetry>,
+    /// The first failure of the harness itself on this host.
+    pub error: Option<String>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct NodeTelemetry {
+    pub node: NodeId,
+    pub usage: ResourceUsage,
+    pub crashes: Vec<String>,
+    pub action_counts: Option<ActionCounts>,
+}
+
+pub enum TelemetrySource {
+    Local(Arc<Host>),
+    Remote(reqwest::Client, Url),
+}
+
+impl TelemetrySource {
+    /// `None` while a remote host is unreachable.
+    pub async fn fetch_telemetry(&self) -> Option<HostTelemetry> {
+        match self {
+            Self::Local(host) => Some(host.collect_telemetry()),
+            Self::Remote(http, url) => {
+                http.get(url.clone()).timeout(REQUEST_TIMEOUT).send().await.ok()?.json().await.ok()
+            }
+        }
+    }
+}
+
+/// Serves the telemetry of `host` until `load_end` has completed and requests have ceased.
+pub async fn serve_telemetry(
+    host: Arc<Host>,
+    address: SocketAddr,
+    load_end: impl Future<Output = ()>,
+) -> Result<()> {
+    let listener =
+        TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let requests = Arc::new(Notify::new());
+    let handle_request = {
+        let requests = requests.clone();
+        async move || {
+            requests.notify_one();
+            Json(host.collect_telemetry())
+        }
+    };
+    let wait_until_idle = async {
+        load_end.await;
+        while tokio::time::timeout(IDLE_TIMEOUT, requests.notified()).await.is_ok() {}
+    };
+    tokio::select! {
+        result = axum::serve(listener, Router::new().route("/", get(handle_request))) => Ok(result?),
+        () = wait_until_idle => Ok(()),
+    }
+}

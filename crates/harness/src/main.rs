@@ -1,0 +1,38 @@
+//! The `quorumsync-harness` command.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use quorumsync_harness::host::child::{ExecChildArguments, exec_child};
+use quorumsync_harness::report::Verdict;
+use quorumsync_harness::run::{RunArguments, run_scenario};
+
+/// Tests and measures Quorumsync clusters.
+#[derive(Debug, Parser)]
+#[command(version)]
+enum Command {
+    /// Run a scenario on real processes, and check the clients' record against the promises.
+    ///
+    /// Exit status: 0 if everything holds, 1 if a promise is violated, 2 for a bad file or a
+    /// failed set-up, 3 if only an expectation is missed.
+    Run(RunArguments),
+    /// Run a program that is killed when its parent exits. The harness starts nodes this way.
+    #[command(hide = true)]
+    ExecChild(ExecChildArguments),
+}
+
+fn main() -> ExitCode {
+    let verdict = execute_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        Verdict::SetUpFailed
+    });
+    ExitCode::from(verdict as u8)
+}
+
+fn execute_command(command: Command) -> Result<Verdict> {
+    match command {
+        Command::Run(arguments) => run_scenario(&arguments),
+        Command::ExecChild(arguments) => match exec_child(arguments)? {},
+    }
+}

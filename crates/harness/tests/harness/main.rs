@@ -1,0 +1,9 @@
+//! Tests of the harness, and scenarios that test the product with it.
+
+mod checker;
+mod fixture;
+mod metrics;
+mod power_loss;
+mod proxy;
+mod scenario;
+mod workload;

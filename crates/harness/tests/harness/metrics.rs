@@ -1,0 +1,154 @@
+//! Metrics and reports of records whose figures are known.
+
+use quorumsync_harness::byzantine_plan::ActionCounts;
+use quorumsync_harness::metrics::Metrics;
+use quorumsync_harness::record::*;
+use quorumsync_harness::report::{Report, Summary, Verdict, create_charts, render_html};
+use quorumsync_harness::scenario::Behavior;
+
+use crate::fixture::*;
+
+fn create_report(fixture: &Fixture) -> Report {
+    let checker = fixture.create_checker();
+    Report::new(&checker, &Metrics::new(&checker, None))
+}
+
+/// `scope` holds further keys of the expectation.
+fn compute_metric(fixture: &mut Fixture, metric: &str, scope: &str) -> Option<f64> {
+    let lines = format!("[[expect]]\nmetric = '{metric}'\nmax = 1e9\n{scope}");
+    fixture.scenario.expectations = parse_scenario(&lines).unwrap().expectations;
+    create_report(fixture).expectations[0].value
+}
+
+/// Mirror 0 holds checkpoint 4 when it is killed, restarts at checkpoint 14, and answers again
+/// 5.5 s later. Its link has 5 Mbit/s more than the live rate.
+fn create_outage(extra_faults: &str) -> Fixture {
+    let mut fixture = Fixture::new(&format!(
+        "network = {{node_mbit_s = 6}}
+        fault = [{{at_s = 5, action = 'kill', mirrors = '0'}},
+                 {{at_s = 14.25, action = 'restart', mirrors = '0'}}, {extra_faults}]"
+    ));
+    (5..19).for_each(|number| fixture.get_query(number).answer = None);
+    fixture
+}
+
+#[test]
+fn time_to_current_runs_from_restart_to_a_stable_period() {
+    let mut fixture = create_outage("");
+    assert_eq!(compute_metric(&mut fixture, "time_to_current_max_s", ""), Some(5.5));
+    assert_eq!(compute_metric(&mut fixture, "time_to_current_max_s", "from_s = 16"), Some(3.75));
+    assert_eq!(compute_metric(&mut fixture, "time_to_current_max_s", "mirrors = '1'"), Some(1.75));
+    fixture.get_query(25).answer = None;
+    assert_eq!(compute_metric(&mut fixture, "time_to_current_max_s", ""), Some(12.5));
+    fixture.get_query(33).answer.as_mut().unwrap().value = Value::Balance(0);
+    assert_eq!(compute_metric(&mut fixture, "time_to_current_max_s", ""), Some(f64::INFINITY));
+}
+
+#[test]
+fn catch_up_floor_counts_what_the_disk_lacks() {
+    let restore = "{at_s = 3, action = 'backup_disk', mirrors = '0'},
+                   {at_s = 6, action = 'restore_disk', mirrors = '0'}";
+    let wipe = "{at_s = 6, action = 'wipe_disk', mirrors = '0'}";
+    for (faults, missing_mbit) in [("", 10.0), (restore, 12.0), (wipe, 14.0)] {
+        let ratio = compute_metric(&mut create_outage(faults), "catch_up_floor_ratio", "");
+        assert_eq!(ratio, Some(3.5 / (missing_mbit / 5.0)), "{faults}");
+    }
+}
+
+#[test]
+fn failed_reads_lower_the_share_and_have_infinite_latency() {
+    let mut fixture = create_outage("");
+    assert_eq!(compute_metric(&mut fixture, "current_share", "until_s = 9"), Some(0.75));
+    assert_eq!(compute_metric(&mut fixture, "worst_current_share", "until_s = 9"), Some(0.5));
+    assert_eq!(compute_metric(&mut fixture, "current_read_p99_ms", ""), Some(f64::INFINITY));
+    assert_eq!(compute_metric(&mut fixture, "current_read_p99_ms", "mirrors = '1'"), Some(250.0));
+}
+
+#[test]
+fn saved_share_counts_ids_in_the_history() {
+    let mut fixture = Fixture::with_updates("", |checkpoints| checkpoints[4].clear());
+    assert_eq!(compute_metric(&mut fixture, "saved_share", "until_s = 10"), Some(0.9));
+}
+
+#[test]
+fn checkpoint_gap_includes_a_stall_at_the_end() {
+    let mut fixture = Fixture::new("");
+    assert_eq!(compute_metric(&mut fixture, "checkpoint_gap_max_ms", ""), Some(1000.0));
+    fixture.record.submissions.truncate(33);
+    fixture.record.queries.clear();
+    assert_eq!(compute_metric(&mut fixture, "checkpoint_gap_max_ms", ""), Some(7000.0));
+}
+
+#[test]
+fn byte_shares_allow_for_counters_that_restart() {
+    let mut fixture = create_outage("");
+    for (time_s, total, from_authorities) in [(4.0, 100, 100), (15.0, 200, 100), (16.0, 400, 100)] {
+        fixture.add_status(time_s, None).received =
+            ReceivedBytes { total, from_authorities, from_other_zones: total / 2 };
+    }
+    assert_eq!(compute_metric(&mut fixture, "authority_byte_share", ""), Some(0.4));
+    assert_eq!(compute_metric(&mut fixture, "authority_byte_share", "from_s = 10"), Some(0.25));
+    assert_eq!(compute_metric(&mut fixture, "cross_zone_byte_share", ""), Some(0.5));
+}
+
+#[test]
+fn resource_metrics_cover_only_their_window() {
+    let mut fixture = Fixture::new("");
+    for (time_s, peak_rss_mib, egress_mbit) in [(0.0, 10.0, 0), (1.0, 90.0, 10), (2.0, 90.0, 12)] {
+        let usage = ResourceUsage {
+            rss_mib: 10.0,
+            peak_rss_mib,
+            egress_bytes: Some(egress_mbit * 125_000),
+        };
+        fixture.record.resources.push(ResourceSample { node: AUTHORITY_0, time_s, usage });
+    }
+    assert_eq!(compute_metric(&mut fixture, "authority_rss_max_mib", ""), Some(90.0));
+    assert_eq!(compute_metric(&mut fixture, "authority_rss_max_mib", "from_s = 2"), Some(10.0));
+    assert_eq!(compute_metric(&mut fixture, "authority_egress_max_mbit_s", ""), Some(6.0));
+    assert_eq!(
+        compute_metric(&mut fixture, "authority_egress_max_mbit_s", "from_s = 1"),
+        Some(2.0)
+    );
+}
+
+#[test]
+fn expectation_without_samples_fails() {
+    let mut fixture = Fixture::new("");
+    assert_eq!(compute_metric(&mut fixture, "visible_p99_ms", ""), None);
+    assert_eq!(create_report(&fixture).get_verdict(), Verdict::ExpectationMissed);
+}
+
+#[test]
+fn attack_that_never_happened_fails() {
+    let mut fixture = Fixture::new(BYZANTINE_AUTHORITY_3);
+    assert_eq!(create_report(&fixture).get_verdict(), Verdict::ExpectationMissed);
+    let counts =
+        ActionCounts { by_behavior: [(Behavior::WrongBytes, 1)].into(), ..ActionCounts::default() };
+    fixture.record.action_counts.insert(AUTHORITY_3, counts);
+    assert_eq!(create_report(&fixture).get_verdict(), Verdict::Passed);
+}
+
+#[test]
+fn proven_peers_are_counted_once() {
+    let mut fixture = Fixture::new(BYZANTINE_AUTHORITY_3);
+    fixture.add_evidence(AUTHORITY_3);
+    fixture.add_evidence(AUTHORITY_3);
+    assert_eq!(compute_metric(&mut fixture, "proven_peer_count", ""), Some(1.0));
+    assert_eq!(compute_metric(&mut fixture, "proven_peer_count", "until_s = 4"), Some(0.0));
+}
+
+#[test]
+fn html_report_escapes_the_name_and_marks_faults() {
+    let mut fixture = create_outage("");
+    fixture.scenario.name = "<script>".into();
+    let (checker, report) = (fixture.create_checker(), create_report(&fixture));
+    let summary = Summary {
+        report: &report,
+        product_binary: "quorumsync".as_ref(),
+        genesis_path: "genesis.json".as_ref(),
+    };
+    let page = render_html(&summary, &create_charts(&checker, &Metrics::new(&checker, None)), 40.0)
+        .unwrap();
+    assert!(!page.contains("<script") && page.contains("&lt;script&gt;"));
+    assert!(page.contains("<polyline") && page.contains("restart\n</text>"));
+}
