@@ -1,0 +1,38 @@
+//! The interface through which a test makes a node Byzantine.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumsync_types::{Lease, Message, NetworkEvent, NodeId, Now};
+
+/// A sans-IO state machine between an unmodified node and its network.
+///
+/// Nothing passes unless the interceptor outputs it, so the driver must drain
+/// [`Self::poll_output`] after every other call. An implementation reads no clock, and takes its
+/// randomness from a seed.
+pub trait Interceptor: Send {
+    /// Takes an event on its way to the node.
+    fn handle_inbound(&mut self, now: Now, event: NetworkEvent);
+
+    /// Takes a message that the node sends to each of `recipients`. A broadcast must be one call.
+    fn handle_outbound(&mut self, now: Now, recipients: &[NodeId], message: Message, lease: Lease);
+
+    /// Returns whether a client's encoded `updates` reach the node.
+    fn handle_submission(&mut self, now: Now, updates: &[Bytes]) -> bool;
+
+    /// Must be called once [`Self::get_deadline`] has passed. An earlier call is harmless.
+    fn handle_timeout(&mut self, now: Now);
+
+    /// The next timeout, on the monotonic clock.
+    fn get_deadline(&self) -> Duration;
+
+    fn poll_output(&mut self) -> Option<InterceptorOutput>;
+}
+
+#[derive(Debug)]
+pub enum InterceptorOutput {
+    /// For the node.
+    Deliver(NetworkEvent),
+    /// For the network. `lease` is the default one unless there is exactly one recipient.
+    Send { recipients: Vec<NodeId>, message: Message, lease: Lease },
+}

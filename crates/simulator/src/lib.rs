@@ -1,0 +1,5 @@
+//! Seeded whole-cluster simulation.
+
+mod interceptor;
+
+pub use interceptor::{Interceptor, InterceptorOutput};
