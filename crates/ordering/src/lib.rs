@@ -1,1 +1,25 @@
 //! The adapter for commonware's Simplex consensus.
+//!
+//! [`Consensus`] turns the library's asynchronous actors into one deterministic state machine. It
+//! takes commands and the time, blocks only on its journal, and starts no thread. A node runs it
+//! with [`spawn_consensus_thread`]; the simulator calls it directly. [`SimplexVerifier`] checks
+//! consensus signatures without an engine. No commonware type appears in this crate's interface.
+
+mod application;
+mod consensus;
+mod early_messages;
+mod engine;
+mod error;
+mod journal;
+mod network;
+mod peer;
+mod runtime;
+mod scheme;
+mod thread;
+mod timeouts;
+mod votes;
+
+pub use consensus::{Consensus, ConsensusConfig};
+pub use error::OrderingError;
+pub use thread::{ConsensusHandle, spawn_consensus_thread};
+pub use votes::{SimplexVerifier, VoteBody, VotedProposal, decode_vote, sign_vote};

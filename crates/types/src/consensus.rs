@@ -130,7 +130,7 @@ pub enum JournalState {
 /// What consensus tells the authority.
 ///
 /// A `Propose` or `Verify` supersedes every request of an earlier round. Late answers are
-/// ignored. The engine restarts itself to change its timeouts, so a request may be repeated.
+/// ignored. A request may be repeated after a `Start`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ConsensusEvent {
     /// The first event, which needs no command.

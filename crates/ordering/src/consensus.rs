@@ -1,0 +1,233 @@
+//! The state machine around the engine and its journal.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_utils::channel::oneshot;
+use parking_lot::Mutex;
+use quorumsync_storage::{DataDirectory, StorageError};
+use quorumsync_types::{
+    AuthorityIndex, Committee, ConsensusCommand, ConsensusEvent, ConsensusFloor, CutDigest, Round,
+    SecretKey,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::{
+    OrderingError,
+    application::Output,
+    early_messages::EarlyMessages,
+    engine::Engine,
+    journal::{Journal, Record},
+    runtime::Runtime,
+    scheme::VoteScheme,
+    timeouts::TimeoutPolicy,
+    votes::EngineDigest,
+};
+
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct ConsensusConfig {
+    pub committee: Arc<Committee>,
+    pub key: SecretKey,
+    /// Seeds the engine's choice of peers to fetch from.
+    pub seed: [u8; 32],
+}
+
+/// One authority's part in consensus.
+///
+/// Call [`Self::take_events`] after [`Self::open`] and after any number of `handle_*` calls. Every
+/// `now` is a reading of one monotonic clock. Do not call it from an asynchronous task: it blocks.
+pub struct Consensus {
+    scheme: VoteScheme,
+    rng: ChaCha20Rng,
+    journal: Arc<Mutex<Journal>>,
+    engine: Option<Engine>,
+    early_messages: EarlyMessages,
+    timeouts: TimeoutPolicy,
+    now: Duration,
+    finalized_round: Round,
+    pending_proposal: Option<(Round, oneshot::Sender<EngineDigest>)>,
+    pending_verdict: Option<((Round, CutDigest), oneshot::Sender<bool>)>,
+    /// Withheld until the votes among them are durable.
+    events: Vec<ConsensusEvent>,
+    /// Set while the disk is full. The engine then gets no time and no messages, which bounds
+    /// `events`.
+    commit_retry_time: Option<Duration>,
+}
+
+impl Consensus {
+    /// Creates the journal of an authority that has never voted.
+    pub fn initialize(directory: &DataDirectory) -> Result<(), StorageError> {
+        let mut journal = Journal::open(directory)?;
+        journal.discard_content();
+        journal.commit_votes()
+    }
+
+    /// Opens the journal in any condition. The first event reports that condition.
+    pub fn open(directory: &DataDirectory, config: ConsensusConfig) -> Result<Self, OrderingError> {
+        let ConsensusConfig { committee, key, seed } = config;
+        let journal = Journal::open(directory)?;
+        Ok(Self {
+            timeouts: TimeoutPolicy::new(committee.max_faulty()),
+            scheme: VoteScheme::new_signer(committee, &key)
+                .ok_or_else(|| OrderingError::UnknownKey(key.public_key()))?,
+            rng: ChaCha20Rng::from_seed(seed),
+            events: vec![ConsensusEvent::JournalOpened(journal.get_state())],
+            journal: Arc::new(Mutex::new(journal)),
+            engine: None,
+            early_messages: EarlyMessages::default(),
+            now: Duration::ZERO,
+            finalized_round: Round::default(),
+            pending_proposal: None,
+            pending_verdict: None,
+            commit_retry_time: None,
+        })
+    }
+
+    pub fn handle_command(
+        &mut self,
+        now: Duration,
+        command: ConsensusCommand,
+    ) -> Result<(), OrderingError> {
+        self.advance_clock(now);
+        // A reply fails only if the engine has left the request's view.
+        match command {
+            ConsensusCommand::Start { floor, leaders, discard_journal } => {
+                self.start_engine(&floor, leaders, discard_journal)?;
+            }
+            ConsensusCommand::Proposed { round, digest } => {
+                let pending = self.pending_proposal.take_if(|(request, _)| *request == round);
+                if let Some(((_, reply), digest)) = pending.zip(digest) {
+                    let _ = reply.send(digest.0.into());
+                }
+            }
+            ConsensusCommand::Verified { round, digest, valid } => {
+                let answered = (round, digest);
+                let pending = self.pending_verdict.take_if(|(request, _)| *request == answered);
+                if let Some((_, reply)) = pending {
+                    let _ = reply.send(valid);
+                }
+            }
+            ConsensusCommand::Deliver { sender, message } => {
+                if self.engine.as_ref().is_none_or(|engine| message.epoch > engine.epoch) {
+                    self.early_messages.push_message(sender, message);
+                } else if let Some(engine) = self.get_running_engine() {
+                    engine.deliver_message(sender, message);
+                }
+            }
+        }
+        self.run_engine()
+    }
+
+    /// Call this once [`Self::get_deadline`] has passed.
+    pub fn handle_timeout(&mut self, now: Duration) -> Result<(), OrderingError> {
+        self.advance_clock(now);
+        self.run_engine()
+    }
+
+    /// Makes new votes durable with one fsync, then returns the pending events. While the disk is
+    /// full, it returns none.
+    pub fn take_events(&mut self) -> Result<Vec<ConsensusEvent>, OrderingError> {
+        match self.journal.lock().commit_votes() {
+            Ok(()) => {
+                self.commit_retry_time = None;
+                Ok(std::mem::take(&mut self.events))
+            }
+            Err(error) if error.is_disk_full() => {
+                if self.commit_retry_time.replace(self.now + FULL_DISK_RETRY_INTERVAL).is_none() {
+                    tracing::warn!("voting is suspended: {error}");
+                }
+                Ok(Vec::new())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.commit_retry_time.or_else(|| {
+            let remaining = self.engine.as_ref()?.runtime.get_time_until_next_timer()?;
+            Some(self.now + remaining * self.get_timeout_multiplier())
+        })
+    }
+
+    /// Returns the factor by which all timeouts currently exceed their base values.
+    pub fn get_timeout_multiplier(&self) -> u32 {
+        self.timeouts.get_multiplier()
+    }
+
+    fn get_running_engine(&mut self) -> Option<&mut Engine> {
+        self.engine.as_mut().filter(|_| self.commit_retry_time.is_none())
+    }
+
+    fn advance_clock(&mut self, now: Duration) {
+        let elapsed = now.saturating_sub(self.now) / self.get_timeout_multiplier();
+        self.now = self.now.max(now);
+        if let Some(engine) = self.get_running_engine() {
+            engine.runtime.advance_clock(elapsed);
+        }
+    }
+
+    fn start_engine(
+        &mut self,
+        floor: &ConsensusFloor,
+        leaders: Vec<AuthorityIndex>,
+        discard_journal: bool,
+    ) -> Result<(), OrderingError> {
+        self.engine = None;
+        let runtime = Runtime::new(self.journal.clone(), ChaCha20Rng::from_rng(&mut self.rng));
+        // The engine does not read the journal before it first runs.
+        let engine = Engine::new(runtime, &self.scheme, floor, leaders)?;
+        let mut journal = self.journal.lock();
+        if discard_journal {
+            journal.discard_content();
+        }
+        journal.enter_epoch(engine.epoch)?;
+        for (sender, message) in self.early_messages.take_messages() {
+            engine.deliver_message(sender, message);
+        }
+        self.engine = Some(engine);
+        self.finalized_round = self.finalized_round.max(floor.get_round());
+        self.timeouts.reset_views(self.now);
+        Ok(())
+    }
+
+    fn run_engine(&mut self) -> Result<(), OrderingError> {
+        let Some(engine) = &mut self.engine else { return Ok(()) };
+        for output in engine.run_until_idle()? {
+            let event = self.process_output(output);
+            self.events.extend(event);
+        }
+        Ok(())
+    }
+
+    fn process_output(&mut self, output: Output) -> Option<ConsensusEvent> {
+        match output {
+            Output::Event(event) => {
+                if let ConsensusEvent::Send { message, .. } = &event
+                    && let Some(round) = message.get_vote_round()
+                {
+                    self.journal.lock().append_record(Record::Vote(round));
+                }
+                Some(event)
+            }
+            Output::Propose(context, reply) => {
+                self.pending_proposal = Some((context.round, reply));
+                Some(ConsensusEvent::Propose(context))
+            }
+            Output::Verify(context, digest, reply) => {
+                self.pending_verdict = Some(((context.round, digest), reply));
+                Some(ConsensusEvent::Verify { context, digest })
+            }
+            Output::ViewEnded { view, is_notarized } => {
+                self.timeouts.record_view_end(self.now, view, is_notarized);
+                None
+            }
+            Output::Finalized(finalization) if finalization.round > self.finalized_round => {
+                self.finalized_round = finalization.round;
+                self.timeouts.record_finalization();
+                Some(ConsensusEvent::Finalized(finalization))
+            }
+            Output::Finalized(_) => None,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+use std::time::Duration;
+
+use quorumsync_ordering::{OrderingError, spawn_consensus_thread};
+use quorumsync_types::{
+    AuthorityIndex, ConsensusChannel, ConsensusCommand, ConsensusEvent, ConsensusFloor,
+    ConsensusMessage, CutDigest, testing::TestLedger,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::cluster::{Cluster, GENESIS, initialize_disk, open_consensus};
+
+#[test]
+fn same_inputs_give_same_finalizations() {
+    let run_cluster = || {
+        let mut cluster = Cluster::start(1);
+        cluster.finalize_views(10);
+        cluster.restart_node(2);
+        cluster.finalize_views(10);
+        assert!(cluster.offenders.is_empty());
+        (cluster.now, cluster.finalizations)
+    };
+    assert_eq!(run_cluster(), run_cluster());
+}
+
+#[test]
+fn progress_needs_exactly_a_quorum() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[3].consensus = None;
+    cluster.finalize_views(20);
+    assert_eq!(cluster.get_consensus(0).get_timeout_multiplier(), 1);
+
+    cluster.nodes[2].consensus = None;
+    cluster.run_for(Duration::from_secs(1));
+    let finalized_count = cluster.finalizations.len();
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.finalizations.len(), finalized_count);
+
+    cluster.restart_node(3);
+    cluster.finalize_views(3);
+}
+
+#[test]
+fn timeouts_grow_on_a_slow_network_and_shrink_again() {
+    let mut cluster = Cluster::start(3);
+    cluster.delay = Duration::from_secs(3);
+    cluster.finalize_views(10);
+    assert_eq!(cluster.get_consensus(0).get_timeout_multiplier(), 8);
+
+    cluster.delay = Duration::from_millis(20);
+    cluster.finalize_views(15);
+    assert_eq!(cluster.get_consensus(0).get_timeout_multiplier(), 1);
+}
+
+#[test]
+fn staggered_epoch_change_loses_no_view() {
+    let mut cluster = Cluster::start(4);
+    cluster.finalize_views(3);
+    let floor =
+        ConsensusFloor::Genesis { epoch: 1, digest: cluster.get_newest_finalization().digest };
+    // Authority 1 leads the first view, and proposes before any other engine has started.
+    for (index, delay_ms) in [(1, 0), (0, 100), (2, 150), (3, 200)] {
+        let command = cluster.create_start_command(floor.clone(), false);
+        cluster.schedule_command(Duration::from_millis(delay_ms), index, command);
+    }
+    cluster.finalize_views(10);
+    let first_round = cluster.finalizations.keys().find(|round| round.epoch == 1).unwrap();
+    assert_eq!(first_round.view, 1);
+    assert!(cluster.offenders.is_empty());
+
+    cluster.reopen_node(0);
+    let (now, command) = (cluster.now, cluster.create_start_command(GENESIS, false));
+    let error = cluster.get_consensus(0).handle_command(now, command).unwrap_err();
+    assert!(matches!(error, OrderingError::ObsoleteEpoch { requested: 0, current: 1 }));
+}
+
+#[test]
+fn random_payloads_are_reported_and_stop_nothing() {
+    let (mut cluster, mut rng) = (Cluster::start(5), ChaCha8Rng::seed_from_u64(5));
+    let sender = AuthorityIndex(3);
+    let channels = [
+        ConsensusChannel::Vote { view: 1 },
+        ConsensusChannel::Certificate,
+        ConsensusChannel::Resolver,
+    ];
+    for index in 0..3_000 {
+        // Small values are valid tags and lengths, so that some payloads decode.
+        let payload = (0..rng.random_range(0..120)).map(|_| rng.random_range(0..4u8)).collect();
+        let message = ConsensusMessage { epoch: 0, channel: channels[index % 3], payload };
+        cluster.schedule_command(
+            Duration::ZERO,
+            index % 2,
+            ConsensusCommand::Deliver { sender, message },
+        );
+    }
+    cluster.finalize_views(5);
+    assert_eq!(cluster.offenders, [sender].into());
+}
+
+#[tokio::test]
+async fn thread_finalizes_a_proposal_after_a_timeout_and_reports_errors() {
+    let ledger = TestLedger::new(6, 1, 1);
+    let consensus = open_consensus(&ledger, 0, &initialize_disk(&ledger, 6));
+    let mut handle = spawn_consensus_thread(consensus).unwrap();
+    let create_start =
+        |leaders| ConsensusCommand::Start { floor: GENESIS, leaders, discard_journal: false };
+    handle.send_command(create_start(vec![AuthorityIndex(0)]));
+    let digest = CutDigest([7; 32]);
+    let finalization = loop {
+        match handle.receive_event().await.unwrap() {
+            ConsensusEvent::Propose(context) if context.round.view > 1 => {
+                let (round, digest) = (context.round, Some(digest));
+                handle.send_command(ConsensusCommand::Proposed { round, digest });
+            }
+            ConsensusEvent::Finalized(finalization) => break finalization,
+            _ => {}
+        }
+    };
+    assert_eq!(finalization.digest, digest);
+
+    handle.send_command(create_start(vec![AuthorityIndex(1)]));
+    let error = loop {
+        if let Err(error) = handle.receive_event().await {
+            break error;
+        }
+    };
+    assert!(matches!(error, OrderingError::InvalidLeaders(_)), "{error}");
+}

@@ -1,0 +1,6 @@
+//! Tests of consensus among engines on virtual time and in-memory disks.
+
+mod agreement;
+mod cluster;
+mod journal;
+mod signatures;
