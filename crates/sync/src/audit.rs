@@ -1,5 +1,5 @@
-//! Random audits. Mirrors rarely need data from authorities, so they ask for some anyway, to find
-//! a liar before they depend on it. To the server an audit is an ordinary chunk request.
+//! Random audits. A current mirror needs no chunks, so it asks an authority and a mirror for one
+//! anyway, to find a liar before it depends on it. To the server an audit is an ordinary request.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -9,15 +9,16 @@ use rand::{RngExt, seq::IteratorRandom};
 use crate::{
     ExpectedChunk, Job,
     context::{Context, DeliveryPath},
+    peers::Peer,
 };
 
-/// The time between audits. At the mean, audits cost a mirror at most 32 KiB/s.
+/// The time between audits. At the mean, audits cost a mirror at most 64 KiB/s.
 const INTERVAL: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(14);
 
 #[derive(Debug)]
 pub(crate) struct Auditor {
     due_at: Duration,
-    /// The latest unanswered audit of each authority. Silence proves nothing, so none times out.
+    /// The latest unanswered audit of each peer. Silence proves nothing, so none times out.
     requests: BTreeMap<NodeId, ExpectedChunk>,
 }
 
@@ -43,13 +44,20 @@ impl Auditor {
     }
 
     pub fn request_chunk(&mut self, context: &mut Context, chunk: ExpectedChunk) {
-        let authorities =
-            context.peers.list_usable(context.clock.now).filter(|peer| peer.id.is_authority());
-        if let Some(authority) = authorities.map(|peer| peer.id).choose(&mut context.rng) {
-            let request = DataRequest::Chunk(chunk.position());
-            context.send_message(authority, SyncMessage::Request(request));
-            self.requests.insert(authority, chunk);
+        let is_authority = |peer: &Peer| peer.id.is_authority();
+        let is_local_holder = |peer: &Peer| {
+            peer.is_local_mirror() && peer.stored_through >= chunk.position().checkpoint
+        };
+        for is_eligible in [&is_authority as &dyn Fn(&Peer) -> bool, &is_local_holder] {
+            let peers =
+                context.peers.list_usable(context.clock.now).filter(|peer| is_eligible(peer));
+            if let Some(peer) = peers.map(|peer| peer.id).choose(&mut context.rng) {
+                context
+                    .send_message(peer, SyncMessage::Request(DataRequest::Chunk(chunk.position())));
+                self.requests.insert(peer, chunk.clone());
+            }
         }
+        self.requests.retain(|&peer, _| context.peers.get(peer).is_some());
     }
 
     pub fn take_request(&mut self, peer: NodeId, position: ChunkPosition) -> Option<ExpectedChunk> {

@@ -6,11 +6,14 @@ use quorumsync_types::{
     CheckpointHeader, Incident, IncidentKind, Message, NodeId, Now, SyncCounters, SyncMessage,
     VerifiedEvidence,
 };
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Action, Job, SyncConfig, evidence::UnsavedRecords, peers::PeerTable, progress::Progress,
+    Action, Job, SyncConfig,
+    evidence::UnsavedRecords,
+    peers::{Peer, PeerTable},
+    progress::Progress,
     verification::WrongData,
 };
 
@@ -118,6 +121,19 @@ impl Context {
 
     pub fn start_job(&mut self, job: Job) {
         self.actions.push_back(Action::Execute(job));
+    }
+
+    /// Returns a random one of the best-ranked usable peers that pass `is_eligible`. A starved
+    /// mirror ranks authorities first, because only they are known to be mostly honest.
+    pub fn choose_source(&mut self, is_eligible: impl Fn(&Peer) -> bool) -> Option<NodeId> {
+        let now = self.clock.now;
+        let candidates = self.peers.list_usable(now).filter(|peer| is_eligible(peer));
+        let source = candidates.min_by_key(|peer| {
+            let is_preferred =
+                self.progress.is_starved && peer.id.is_authority() && peer.is_reliable(now);
+            (!is_preferred, peer.compute_rank(now), self.rng.next_u32())
+        });
+        source.map(|peer| peer.id)
     }
 
     /// Stops using `peer` for a while and records why. Faults during a back-off count as one.

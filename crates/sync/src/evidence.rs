@@ -1,7 +1,8 @@
 //! Saves evidence and incidents, and pulls the evidence that peers hold.
 //!
 //! Gossip is by pull: poll replies list offenders, and a node asks for a proof that it lacks. Each
-//! proof so crosses one link per node, and only solicited proofs cost signature checks.
+//! proof so crosses about one link per node. Authorities poll no mirrors, so a mirror pushes a
+//! proof to an authority whose reply lacks the offender.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,7 +21,7 @@ use crate::{
 };
 
 /// The most offenders in a poll reply. A longer list is sampled.
-const MAX_LISTED_OFFENDERS: usize = 32;
+const MAX_LISTED_OFFENDERS: usize = 1024;
 /// The most outstanding requests to one peer.
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -100,14 +101,30 @@ impl EvidenceExchange {
         self.requests.remove(&(peer, offender)).is_some()
     }
 
-    /// Returns whether `evidence` was requested from `peer`.
-    pub fn handle_reply(
+    /// Picks an offender whose proof `peer` lacks and cannot pull from this node.
+    pub fn choose_proof_to_push(
+        &self,
+        context: &mut Context,
+        peer: NodeId,
+        listed: &[NodeId],
+    ) -> Option<NodeId> {
+        let needs_push = peer.is_authority()
+            && !context.is_authority()
+            && !context.peers.is_banned(peer)
+            && listed.len() < MAX_LISTED_OFFENDERS;
+        let unlisted = self.saved_offenders.iter().filter(|offender| !listed.contains(offender));
+        needs_push.then(|| unlisted.choose(&mut context.rng).copied())?
+    }
+
+    /// Returns `false` if `evidence` was neither requested nor against a new offender.
+    pub fn handle_proof(
         &mut self,
         context: &mut Context,
         peer: NodeId,
         evidence: Evidence,
     ) -> bool {
-        if !self.cancel_request(peer, evidence.offender()) {
+        let offender = evidence.offender();
+        if !self.cancel_request(peer, offender) && context.peers.is_banned(offender) {
             return false;
         }
         match evidence.verify(&context.config.committee) {

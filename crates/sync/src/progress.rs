@@ -14,6 +14,9 @@ pub const RECENT_CHECKPOINT_COUNT: u64 = 8;
 const RATE_INTERVAL: Duration = Duration::from_secs(2);
 /// A lagging replica is starved unless it downloads this percentage of the live rate.
 const REQUIRED_RATE_PERCENT: u64 = 125;
+/// How long a replica near the latest checkpoint stays starved. It keeps up as soon as it asks
+/// other sources, which says nothing about the peers that held it back.
+const STARVATION_HOLD: Duration = Duration::from_secs(60);
 /// With no checkpoint stored for this long while a later one is known, progress has stalled.
 const KNOWN_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 /// The same when no later checkpoint is known. Checkpoints continue on an idle ledger.
@@ -30,7 +33,7 @@ pub(crate) struct Progress {
     pub stored: CheckpointHeader,
     /// The last checkpoint whose manifest is verified, with no gap after `stored`.
     pub verified: CheckpointHeader,
-    /// Whether this replica lags and gains less than the required margin on the live rate.
+    /// Whether this replica gains less than the required margin on the live rate.
     pub is_starved: bool,
     pub bytes_per_second: u64,
     target: CheckpointNumber,
@@ -38,14 +41,25 @@ pub(crate) struct Progress {
     /// When the replica last stored a checkpoint or fell behind `target`, whichever is later.
     waiting_since: Duration,
     interval: RateInterval,
+    starved_until: Duration,
+    /// The last time that the replica was known to await data from peers, if it still does.
+    awaited_peers_at: Option<Duration>,
 }
 
 #[derive(Debug)]
 struct RateInterval {
     started_at: Duration,
-    first_stored: CheckpointNumber,
+    first_stored: CheckpointHeader,
     was_lagging: bool,
     byte_count: u64,
+    /// The time spent awaiting data from peers.
+    wait_time: Duration,
+}
+
+impl RateInterval {
+    fn new(started_at: Duration, first_stored: CheckpointHeader, was_lagging: bool) -> Self {
+        Self { started_at, first_stored, was_lagging, byte_count: 0, wait_time: Duration::ZERO }
+    }
 }
 
 impl Progress {
@@ -58,12 +72,9 @@ impl Progress {
             target: stored.number,
             stored_at: now,
             waiting_since: now,
-            interval: RateInterval {
-                started_at: now,
-                first_stored: stored.number,
-                was_lagging: true,
-                byte_count: 0,
-            },
+            interval: RateInterval::new(now, stored, true),
+            starved_until: Duration::ZERO,
+            awaited_peers_at: None,
         }
     }
 
@@ -124,25 +135,40 @@ impl Progress {
         mean_bytes.saturating_mul(self.target.0 - self.stored.number.0)
     }
 
+    pub fn set_waiting_for_peers(&mut self, is_waiting: bool, now: Duration) {
+        self.interval.wait_time += now.saturating_sub(self.awaited_peers_at.unwrap_or(now));
+        self.awaited_peers_at = is_waiting.then_some(now);
+    }
+
     pub fn update_rate(&mut self, clock: &mut Clock) {
         self.is_starved &= self.is_lagging();
-        if !clock.is_due(self.interval.started_at + RATE_INTERVAL) {
-            return;
+        if clock.is_due(self.interval.started_at + RATE_INTERVAL) {
+            self.set_waiting_for_peers(self.awaited_peers_at.is_some(), clock.now);
+            self.evaluate_interval(clock);
+            self.interval = RateInterval::new(clock.now, self.stored, self.is_lagging());
         }
-        let elapsed_ms = clock.measure_since(self.interval.started_at).as_millis() as u64;
-        self.bytes_per_second = self.interval.byte_count * 1000 / elapsed_ms;
-        let has_progressed =
-            self.interval.byte_count > 0 || self.stored.number > self.interval.first_stored;
-        let has_margin =
-            self.bytes_per_second * 100 >= self.estimate_live_rate() * REQUIRED_RATE_PERCENT;
-        self.is_starved =
-            self.interval.was_lagging && self.is_lagging() && !(has_progressed && has_margin);
-        self.interval = RateInterval {
-            started_at: clock.now,
-            first_stored: self.stored.number,
-            was_lagging: self.is_lagging(),
-            byte_count: 0,
-        };
+        self.is_starved |= clock.now < self.starved_until;
+    }
+
+    /// A lagging replica stores out of order, so its bytes are compared with the live rate. Any other
+    /// has little to download, so it lacks the margin if it awaits peers nearly all of the time.
+    fn evaluate_interval(&mut self, clock: &Clock) {
+        let RateInterval { started_at, first_stored, was_lagging, byte_count, wait_time } =
+            self.interval;
+        let has_margin = |actual: u64, needed: u64| actual * 100 >= needed * REQUIRED_RATE_PERCENT;
+        let elapsed_ms = clock.measure_since(started_at).as_millis() as u64;
+        let stored_span_ms = self.stored.timestamp_ms.saturating_sub(first_stored.timestamp_ms);
+        let has_progressed = byte_count > 0 || self.stored.number > first_stored.number;
+        self.bytes_per_second = byte_count * 1000 / elapsed_ms;
+        if was_lagging && self.is_lagging() {
+            self.is_starved =
+                !(has_progressed && has_margin(self.bytes_per_second, self.estimate_live_rate()));
+        } else if has_progressed
+            && !has_margin(elapsed_ms, wait_time.as_millis() as u64)
+            && !has_margin(stored_span_ms, elapsed_ms)
+        {
+            self.starved_until = clock.now + STARVATION_HOLD;
+        }
     }
 
     /// The bytes per second, in certified time, at which the pending checkpoints were produced.

@@ -84,17 +84,18 @@ impl ExpectedChunk {
     }
 }
 
-/// Checks that the bodies of `reply` are the updates with `digests`, in order.
+/// Checks that the bodies of `reply` are the updates that one of `pulls` names, in order. Returns
+/// them with the index of that pull.
 pub(crate) fn verify_updates_reply(
     reply: UpdatesReply,
-    digests: &[UpdateDigest],
+    pulls: &[Vec<UpdateDigest>],
     committee: &Committee,
-) -> Result<Vec<Update>, WrongData> {
-    let actual_digests = reply.bodies.iter().map(|body| UpdateDigest::compute(body));
-    if actual_digests.eq(digests.iter().copied())
+) -> Result<(usize, Vec<Update>), WrongData> {
+    let digests: Vec<_> = reply.bodies.iter().map(|body| UpdateDigest::compute(body)).collect();
+    if let Some(index) = pulls.iter().position(|pull| *pull == digests)
         && let Ok(updates) = reply.bodies.into_iter().map(Update::parse).collect()
     {
-        return Ok(updates);
+        return Ok((index, updates));
     }
     Err(WrongData::from_candidate(Evidence::WrongUpdates { claim: reply.claim }, committee))
 }

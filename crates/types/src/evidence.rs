@@ -27,6 +27,11 @@ impl Signable for DataClaim {
 }
 
 impl DataClaim {
+    /// Tells whether the claim is false whatever is certified.
+    pub fn is_contradictory(&self) -> bool {
+        matches!(self, Self::Updates { named, served } if named != served)
+    }
+
     /// The claim of a server that verified its bodies against `digests`.
     pub fn for_verified_updates(digests: &[UpdateDigest]) -> Self {
         let named = compute_list_digest(digests);
@@ -135,7 +140,7 @@ impl Evidence {
             }
             Self::WrongUpdates { claim } => {
                 claim.verify(committee)?;
-                matches!(claim.claim, DataClaim::Updates { named, served } if named != served)
+                claim.claim.is_contradictory()
             }
             Self::InvalidUpdate { commitment, body } => {
                 commitment.verify(committee)?;

@@ -35,6 +35,10 @@ impl Manifest {
         require_match(self.cut.compute_digest() == header.cut_digest, "cut", header.number)
     }
 
+    pub fn count_chunk_bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.byte_count as usize).sum()
+    }
+
     /// Iterates over the descriptors with their positions.
     pub fn positions(&self) -> impl Iterator<Item = (ChunkPosition, &ChunkDescriptor)> {
         let checkpoint = self.header.number;

@@ -30,6 +30,12 @@ impl TokenBucket {
             .saturating_add(compute_refill_time(tokens, self.tokens_per_second));
     }
 
+    /// Takes back a part of an earlier charge.
+    pub fn refund(&mut self, tokens: u64) {
+        self.full_at =
+            self.full_at.saturating_sub(compute_refill_time(tokens, self.tokens_per_second));
+    }
+
     /// The time from which the bucket has no debt.
     pub fn ready_at(&self) -> Duration {
         self.full_at.saturating_sub(self.burst_duration)

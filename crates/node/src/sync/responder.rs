@@ -51,9 +51,10 @@ impl Responder {
 
     fn read_reply(&self, request: &DataRequest) -> Result<Option<SyncMessage>, StorageError> {
         Ok(match *request {
-            DataRequest::Window { first } => {
-                self.store.read_window(first)?.map(|window| SyncMessage::Window(Box::new(window)))
-            }
+            DataRequest::Window { first, is_short } => self
+                .store
+                .read_window_prefix(first, DataRequest::get_window_length(is_short))?
+                .map(|window| SyncMessage::Window(Box::new(window))),
             DataRequest::Chunk(position) => {
                 self.store.read_chunk(position)?.map(|chunk| self.sign_chunk(chunk))
             }
@@ -63,6 +64,13 @@ impl Responder {
                     SyncMessage::Sketch { checkpoint, cells: hashed.get_sketch(cell_count) }
                 })
             }
+            DataRequest::DigestList { checkpoint } => self
+                .load_checkpoint(checkpoint)?
+                .filter(|hashed| hashed.updates.update_count() <= DataRequest::MAX_LISTED_DIGESTS)
+                .map(|hashed| SyncMessage::DigestList {
+                    checkpoint,
+                    digests: hashed.updates.list_digests(),
+                }),
             DataRequest::Updates { checkpoint, ref digests } => self
                 .load_checkpoint(checkpoint)?
                 .and_then(|hashed| self.sign_updates(checkpoint, &hashed.updates, digests)),

@@ -81,6 +81,15 @@ impl StoreReader {
     /// Returns the longest window that starts at `first`; `None` for genesis and beyond
     /// `manifests_through`.
     pub fn read_window(&self, first: CheckpointNumber) -> Result<Option<ManifestWindow>> {
+        self.read_window_prefix(first, MAX_WINDOW_MANIFESTS)
+    }
+
+    /// Like [`Self::read_window`], but ends at the first certificate after `length` manifests.
+    pub fn read_window_prefix(
+        &self,
+        first: CheckpointNumber,
+        length: usize,
+    ) -> Result<Option<ManifestWindow>> {
         if !self.has_manifest(first) {
             return Ok(None);
         }
@@ -89,7 +98,9 @@ impl StoreReader {
             self.read_through_certificate(first, &mut entries)?;
         let mut certified_count = manifests.len();
         // Damage after the first certificate only shortens the window.
-        for entry in entries.map_while(Result::ok) {
+        while certified_count < length
+            && let Some(Ok(entry)) = entries.next()
+        {
             if let Some(later_certificate) = entry.to_certificate() {
                 (certificate, certified_count) = (later_certificate, manifests.len() + 1);
             }

@@ -1,12 +1,14 @@
 //! The live path: updates arrive through a relay tree before their certificate does, and an IBLT
 //! corrects the resulting guess. It is only a prefetch; whatever fails is left to the range path.
 
+mod attempt;
 mod pool;
 mod reconciler;
 mod relay;
 mod subscription;
 mod update_set;
 
+pub(crate) use attempt::Summary;
 pub(crate) use pool::FeedPool;
 pub(crate) use reconciler::{Reconciler, Resolution};
 pub(crate) use relay::FeedRelay;

@@ -18,7 +18,7 @@ const SUBSCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest wait for a parent in the zone before a mirror subscribes to an authority.
 const MAX_ROOT_DELAY: Duration = Duration::from_secs(2);
 /// A new parent has not sent the updates of the next few checkpoints, so those are not judged.
-const WARM_UP_CHECKPOINT_COUNT: u32 = 3;
+const WARM_UP_CHECKPOINT_COUNT: u64 = 3;
 /// A poor checkpoint adds two to the score and a good one subtracts one.
 const MAX_POOR_SCORE: u32 = 6;
 /// A frame counts as at least this many bytes, since its signature check costs as much.
@@ -32,7 +32,10 @@ struct Parent {
     /// From the root to the parent.
     path: Vec<NodeId>,
     pushed_through: CheckpointNumber,
-    checkpoint_count: u32,
+    /// The first checkpoint of the parent's latest push, which may not have been verified.
+    announced: CheckpointNumber,
+    /// The last checkpoint that is not judged. It is set when the first checkpoint arrives.
+    warm_up_through: Option<CheckpointNumber>,
     poor_score: u32,
     /// Received bytes that certified checkpoints do not account for.
     surplus_bytes: usize,
@@ -129,7 +132,8 @@ impl Subscription {
                 id: peer,
                 path,
                 pushed_through: CheckpointNumber::GENESIS,
-                checkpoint_count: 0,
+                announced: CheckpointNumber::GENESIS,
+                warm_up_through: None,
                 poor_score: 0,
                 surplus_bytes: 0,
             });
@@ -153,6 +157,18 @@ impl Subscription {
         self.parent().is_some()
     }
 
+    /// Notes that the parent pushed a window that starts at `first`.
+    pub fn record_announcement(&mut self, first: CheckpointNumber) {
+        if let State::Attached(parent) = &mut self.state {
+            parent.announced = first;
+        }
+    }
+
+    /// Tells whether the parent may still push checkpoint `number`. It pushes them in order.
+    pub fn expects_push(&self, number: CheckpointNumber) -> bool {
+        matches!(&self.state, State::Attached(parent) if parent.announced < number)
+    }
+
     /// Notes that the parent was the first to deliver the manifests through `number`.
     pub fn record_push(&mut self, number: CheckpointNumber) {
         if let State::Attached(parent) = &mut self.state {
@@ -168,15 +184,18 @@ impl Subscription {
         guess_count: usize,
     ) {
         let State::Attached(parent) = &mut self.state else { return };
-        let byte_count: usize = manifest.chunks.iter().map(|chunk| chunk.byte_count as usize).sum();
-        let allowance = 2 * byte_count + SURPLUS_ALLOWANCE;
+        let allowance = 2 * manifest.count_chunk_bytes() + SURPLUS_ALLOWANCE;
         parent.surplus_bytes = parent.surplus_bytes.saturating_sub(allowance);
-        parent.checkpoint_count = parent.checkpoint_count.saturating_add(1);
-        let is_warm = parent.checkpoint_count > WARM_UP_CHECKPOINT_COUNT;
+        let warm_up_through =
+            CheckpointNumber(context.progress.target().0 + WARM_UP_CHECKPOINT_COUNT);
+        if manifest.header.number <= *parent.warm_up_through.get_or_insert(warm_up_through) {
+            return;
+        }
+        let certified_count = manifest.header.update_count as usize;
         let fault = if parent.pushed_through < manifest.header.number {
             "pushes checkpoints late"
-        } else if is_warm && guess_count * 2 < manifest.header.update_count as usize {
-            "delivers less than half of the certified updates"
+        } else if guess_count < certified_count * 3 / 4 {
+            "delivers less than three quarters of the certified updates"
         } else if parent.surplus_bytes > 8 * allowance {
             "delivers mostly updates that are not certified"
         } else {

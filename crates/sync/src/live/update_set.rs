@@ -37,7 +37,11 @@ impl UpdateSet {
         sketch.to_bytes()
     }
 
-    pub(crate) fn update_count(&self) -> usize {
+    pub fn list_digests(&self) -> Vec<UpdateDigest> {
+        self.0.keys().copied().collect()
+    }
+
+    pub fn update_count(&self) -> usize {
         self.0.len()
     }
 
@@ -50,6 +54,24 @@ impl UpdateSet {
         let mut sketch = Sketch::from_bytes(key, cells)?;
         self.0.keys().for_each(|digest| sketch.remove(&digest.0));
         sketch.decode()
+    }
+
+    /// The counterpart of [`Self::decode_difference`]. Returns `None` unless `digests` ascend.
+    pub(super) fn compare_with_list(&self, digests: &[UpdateDigest]) -> Option<Difference> {
+        if !digests.is_sorted_by(|first, second| first < second) {
+            return None;
+        }
+        let (mut difference, mut held) = (Difference::default(), self.0.keys().peekable());
+        for digest in digests {
+            while let Some(extra) = held.next_if(|&held| held < digest) {
+                difference.removed.push(extra.0);
+            }
+            if held.next_if_eq(&digest).is_none() {
+                difference.inserted.push(digest.0);
+            }
+        }
+        difference.removed.extend(held.map(|extra| extra.0));
+        Some(difference)
     }
 
     /// Packs the set as an authority would, and checks the result against `manifest`.

@@ -108,6 +108,10 @@ impl SyncMachine {
             self.repairer.advance(context, &self.downloader.missing);
             self.downloader.send_requests(context, feed_parent);
         }
+        let is_waiting = self.windows.is_waiting_for(next)
+            || self.reconciler.has_attempts()
+            || !self.downloader.missing.is_empty();
+        context.progress.set_waiting_for_peers(is_waiting, context.clock.now);
     }
 
     /// Returns how long to wait for a checkpoint to arrive unasked.
@@ -116,8 +120,10 @@ impl SyncMachine {
             Duration::ZERO
         } else if self.context.is_authority() {
             BUILD_DELAY
+        } else if self.subscription.expects_push(self.context.progress.verified.number.next()) {
+            PUSH_DELAY
         } else {
-            self.subscription.parent().map_or(Duration::ZERO, |_| PUSH_DELAY)
+            Duration::ZERO
         }
     }
 

@@ -1,8 +1,8 @@
 //! Dispatches network events.
 
 use quorumsync_types::{
-    ChunkReply, Contact, DataRequest, Envelope, FeedFrame, IncidentKind, Lane, ManifestWindow,
-    Message, MirrorId, NodeId, PollReply, Signed, SyncMessage,
+    CheckpointNumber, ChunkReply, Contact, DataRequest, Envelope, FeedFrame, IncidentKind, Lane,
+    ManifestWindow, Message, MirrorId, NodeId, PollReply, Signed, SyncMessage,
 };
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use super::SyncMachine;
 use crate::{
     Action,
     context::DeliveryPath,
+    live::Summary,
     peers::{Discovery, poll_peer},
 };
 
@@ -86,19 +87,16 @@ impl SyncMachine {
             SyncMessage::Window(window) => return self.handle_window(peer, *window),
             SyncMessage::Chunk(reply) => return self.handle_chunk(peer, *reply),
             SyncMessage::Sketch { checkpoint, cells } => {
-                return self.reconciler.handle_sketch(
-                    context,
-                    &mut self.pool,
-                    peer,
-                    checkpoint,
-                    &cells,
-                );
+                return self.handle_summary(peer, checkpoint, Summary::Sketch(&cells));
+            }
+            SyncMessage::DigestList { checkpoint, digests } => {
+                return self.handle_summary(peer, checkpoint, Summary::DigestList(&digests));
             }
             SyncMessage::Updates(reply) => {
                 return self.reconciler.handle_updates(context, peer, *reply);
             }
             SyncMessage::Evidence(evidence) => {
-                return self.evidence.handle_reply(context, peer, *evidence);
+                return self.evidence.handle_proof(context, peer, *evidence);
             }
             SyncMessage::FeedPath(path) => {
                 return self.subscription.handle_path(context, peer, path);
@@ -135,6 +133,11 @@ impl SyncMachine {
             peer.is_in_zone = reply.zone == context.config.contact.zone;
             peer.record_holdings(reply.holdings, context.progress.stored.number);
             self.evidence.request_proofs(context, id, &reply.offenders);
+            if let Some(offender) =
+                self.evidence.choose_proof_to_push(context, id, &reply.offenders)
+            {
+                self.server.enqueue_request(context, id, DataRequest::Evidence { offender });
+            }
         }
     }
 
@@ -158,7 +161,7 @@ impl SyncMachine {
     fn handle_refusal(&mut self, peer: NodeId, request: DataRequest) -> bool {
         let context = &mut self.context;
         let (was_outstanding, subject) = match request {
-            DataRequest::Window { first } => (
+            DataRequest::Window { first, .. } => (
                 self.windows.cancel_request(peer, first)
                     || self.repairer.windows.cancel_request(peer, first),
                 format!("the window from checkpoint {first}"),
@@ -170,7 +173,9 @@ impl SyncMachine {
             DataRequest::Chunk(position) => {
                 (self.downloader.cancel_request(peer, position), position.to_string())
             }
-            DataRequest::Sketch { checkpoint, .. } | DataRequest::Updates { checkpoint, .. } => (
+            DataRequest::Sketch { checkpoint, .. }
+            | DataRequest::DigestList { checkpoint }
+            | DataRequest::Updates { checkpoint, .. } => (
                 self.reconciler.cancel_request(context, peer, checkpoint),
                 format!("reconciliation of checkpoint {checkpoint}"),
             ),
@@ -190,10 +195,14 @@ impl SyncMachine {
             return false;
         };
         let (now, last) = (self.context.clock.now, window.certificate.header.number);
-        let is_repair = self.repairer.windows.handle_reply(peer, first, now);
-        let is_requested = is_repair || self.windows.handle_reply(peer, first, now);
+        let length = window.manifests.len();
+        let is_repair = self.repairer.windows.handle_reply(peer, first, length, now);
+        let is_requested = is_repair || self.windows.handle_reply(peer, first, length, now);
         let is_from_parent = self.subscription.parent() == Some(peer);
         let is_new = (first..=last).contains(&self.context.progress.verified.number.next());
+        if is_from_parent && !is_requested {
+            self.subscription.record_announcement(first);
+        }
         if !(is_repair || is_new && (is_requested || is_from_parent)) {
             return is_requested;
         }
@@ -214,6 +223,10 @@ impl SyncMachine {
             }
         }
         true
+    }
+
+    fn handle_summary(&mut self, peer: NodeId, number: CheckpointNumber, summary: Summary) -> bool {
+        self.reconciler.handle_summary(&mut self.context, &mut self.pool, peer, number, summary)
     }
 
     fn handle_chunk(&mut self, peer: NodeId, reply: ChunkReply) -> bool {

@@ -62,6 +62,7 @@ fn review_followed_peers(context: &mut Context, feed_parent: Option<NodeId>) {
     const ALL: usize = usize::MAX;
     let progress = &context.progress;
     let (mirror_count, authority_count) = match (context.is_authority(), progress.is_lagging()) {
+        (false, false) if progress.is_starved => (2, 6),
         (false, false) => (2, 1),
         (false, true) if !progress.is_starved => (ALL, 4),
         // An authority that keeps up builds each checkpoint itself.

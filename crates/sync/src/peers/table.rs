@@ -8,7 +8,6 @@ use std::{
 use quorumsync_types::{
     CheckpointNumber, ChunkPosition, Holdings, IncidentKind, NodeId, VerifiedEvidence,
 };
-use rand::Rng;
 
 use crate::range::REORDER_WINDOW_CHUNKS;
 
@@ -151,19 +150,6 @@ impl PeerTable {
 
     pub fn is_usable(&self, id: NodeId, now: Duration) -> bool {
         self.get(id).is_some_and(|peer| peer.is_usable(now))
-    }
-
-    /// Returns a random one of the best-ranked usable peers that pass `is_eligible`.
-    pub fn choose_source(
-        &self,
-        now: Duration,
-        rng: &mut impl Rng,
-        is_eligible: impl Fn(&Peer) -> bool,
-    ) -> Option<NodeId> {
-        self.list_usable(now)
-            .filter(|peer| is_eligible(peer))
-            .min_by_key(|peer| (peer.compute_rank(now), rng.next_u32()))
-            .map(|peer| peer.id)
     }
 
     /// Drops every advertisement of a chunk that this replica no longer needs.

@@ -36,6 +36,10 @@ impl MissingChunks {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
     pub fn contains(&self, position: ChunkPosition) -> bool {
         self.chunks.contains_key(&position)
     }

@@ -5,11 +5,13 @@ use std::{collections::BTreeMap, time::Duration};
 use quorumsync_types::{CheckpointNumber, DataRequest, IncidentKind, NodeId, SyncMessage};
 
 use super::flow_control::{ABANDON_DELAY, TimeoutEstimator};
-use crate::{context::Context, peers::Peer, progress::is_recent};
+use crate::{context::Context, peers::Peer};
 
 /// Windows are large, so parallel requests slow each other down on a thin link. The timeout is
 /// multiplied by their number, up to this.
 const MAX_TIMEOUT_FACTOR: u32 = 4;
+/// Fixed, so that slow peers cannot stretch it. A later reply is still accepted.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Debug)]
 struct Request {
@@ -26,7 +28,8 @@ pub(crate) struct WindowFetcher {
     requests: BTreeMap<NodeId, Request>,
     /// The needed checkpoint, and when a peer first advertised it.
     advertised: Option<(CheckpointNumber, Duration)>,
-    short_timeout: TimeoutEstimator,
+    /// Whether the last reply filled a short window, so that there is work while a long one loads.
+    is_backlog_long: bool,
     long_timeout: TimeoutEstimator,
 }
 
@@ -46,20 +49,40 @@ impl WindowFetcher {
         }
         let timeout_factor = (parallel.count() as u32 + 1).min(MAX_TIMEOUT_FACTOR);
         let Some(peer) = self.choose_peer(context, first, delay) else { return };
-        let is_long = !is_recent(first, context.progress.target());
-        let timeout = self.get_estimator(is_long).compute_timeout();
-        let deadline =
-            context.clock.schedule_after(if is_long { timeout * timeout_factor } else { timeout });
+        let is_long = self.is_backlog_long;
+        let timeout = if is_long {
+            self.long_timeout.compute_timeout() * timeout_factor
+        } else {
+            SHORT_TIMEOUT
+        };
+        let deadline = context.clock.schedule_after(timeout);
         let sent_at = context.clock.now;
         self.requests
             .insert(peer, Request { first, sent_at, deadline, is_long, is_overdue: false });
-        context.send_message(peer, SyncMessage::Request(DataRequest::Window { first }));
+        context.send_message(
+            peer,
+            SyncMessage::Request(DataRequest::Window { first, is_short: !is_long }),
+        );
+    }
+
+    /// Tells whether the window from `first` was requested and has not arrived.
+    pub fn is_waiting_for(&self, first: CheckpointNumber) -> bool {
+        self.requests.values().any(|request| request.first == first)
     }
 
     /// Returns whether a window from `first` was requested from `peer`.
-    pub fn handle_reply(&mut self, peer: NodeId, first: CheckpointNumber, now: Duration) -> bool {
+    pub fn handle_reply(
+        &mut self,
+        peer: NodeId,
+        first: CheckpointNumber,
+        manifest_count: usize,
+        now: Duration,
+    ) -> bool {
         let Some(request) = self.take_request(peer, first) else { return false };
-        self.get_estimator(request.is_long).record_latency(now.saturating_sub(request.sent_at));
+        self.is_backlog_long = manifest_count >= DataRequest::get_window_length(true);
+        if request.is_long {
+            self.long_timeout.record_latency(now.saturating_sub(request.sent_at));
+        }
         true
     }
 
@@ -86,7 +109,7 @@ impl WindowFetcher {
         let now = context.clock.now;
         let is_eligible =
             |peer: &Peer| peer.manifests_through >= first && !self.requests.contains_key(&peer.id);
-        let peer = context.peers.choose_source(now, &mut context.rng, is_eligible)?;
+        let peer = context.choose_source(is_eligible)?;
         self.advertised.take_if(|(number, _)| *number != first);
         let (_, advertised_at) = *self.advertised.get_or_insert((first, now));
         context.clock.is_due(advertised_at + delay).then_some(peer)
@@ -107,9 +130,5 @@ impl WindowFetcher {
             }
             !is_abandoned
         });
-    }
-
-    fn get_estimator(&mut self, is_long: bool) -> &mut TimeoutEstimator {
-        if is_long { &mut self.long_timeout } else { &mut self.short_timeout }
     }
 }

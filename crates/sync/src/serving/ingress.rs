@@ -18,6 +18,8 @@ const BURST_TOKENS: u64 = 4 * TOKENS_PER_SECOND;
 const FREQUENT_MESSAGE_COST: u64 = 40;
 /// The cost of a message that an honest peer sends a few times a second.
 const RARE_MESSAGE_COST: u64 = 200;
+/// Evidence may arrive unsolicited, and checking it can take a certificate's worth of signatures.
+const EVIDENCE_COST: u64 = 2_000;
 const BYTES_PER_TOKEN: usize = 1024;
 /// More than a transport lets one peer have outstanding.
 const MAX_HELD_LEASES: usize = 16_384;
@@ -75,14 +77,16 @@ fn count_byte_tokens(byte_count: usize) -> u64 {
 fn compute_cost(message: &Message, byte_count: usize) -> u64 {
     let Message::Sync(message) = message else { return 1 };
     let base_cost = match message {
+        SyncMessage::Updates(reply) if reply.claim.claim.is_contradictory() => EVIDENCE_COST,
         SyncMessage::Window(_)
         | SyncMessage::Chunk(_)
         | SyncMessage::Sketch { .. }
         | SyncMessage::Updates(_)
-        | SyncMessage::Evidence(_)
+        | SyncMessage::DigestList { .. }
         | SyncMessage::Refusal(_)
         | SyncMessage::Feed(_) => return 1,
         SyncMessage::Request(_) => 1,
+        SyncMessage::Evidence(_) => EVIDENCE_COST,
         SyncMessage::Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }) => {
             FREQUENT_MESSAGE_COST + holdings.new_chunks.len() as u64 / 4
         }

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
-    DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES,
-    MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage, TokenBucket, encoded_len,
+    DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, Message,
+    NodeId, SyncMessage, TokenBucket, encoded_len,
 };
 
 use crate::{
@@ -87,7 +87,7 @@ impl Server {
         request: DataRequest,
     ) -> bool {
         if let DataRequest::Updates { digests, .. } = &request
-            && digests.len() > CellCount::MAX.get()
+            && digests.len() > DataRequest::MAX_PULLED_UPDATES
         {
             return false;
         }
@@ -112,12 +112,15 @@ impl Server {
             && let Some((ticket, request)) = self.dequeue_request(context)
         {
             self.running_job_count += 1;
+            if let Some(budget) = &mut self.budget {
+                budget.charge(context.clock.now, ticket.cost);
+            }
             *self.unsent_bytes.entry((ticket.peer, ticket.lane)).or_default() += ticket.cost;
             context.start_job(Job::Serve(ticket, request));
         }
     }
 
-    /// Sends the reply that a job produced, and charges its real size.
+    /// Sends the reply that a job produced, and charges its real size instead of the estimate.
     pub fn handle_served(
         &mut self,
         context: &mut Context,
@@ -129,6 +132,7 @@ impl Server {
         context.counters.bytes_served += byte_count;
         let cost = byte_count.max(MIN_COST);
         if let Some(budget) = &mut self.budget {
+            budget.refund(ticket.cost);
             budget.charge(now, cost);
         }
         let quota = self.quotas.entry(ticket.peer).or_insert_with(|| Quota {
@@ -167,8 +171,9 @@ fn classify_request(context: &Context, peer: NodeId, request: &DataRequest) -> C
         _ if context.peers.is_banned(peer) => return Class::Other,
         DataRequest::Evidence { .. } => return Class::Other,
         DataRequest::Chunk(position) => position.checkpoint,
-        DataRequest::Window { first: checkpoint }
+        DataRequest::Window { first: checkpoint, .. }
         | DataRequest::Sketch { checkpoint, .. }
+        | DataRequest::DigestList { checkpoint }
         | DataRequest::Updates { checkpoint, .. } => checkpoint,
     };
     if is_recent(number, context.progress.target()) {
@@ -183,14 +188,16 @@ fn classify_request(context: &Context, peer: NodeId, request: &DataRequest) -> C
 /// Estimates a reply's size without reading the disk, erring on the high side.
 fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
     match request {
-        DataRequest::Window { first } => {
+        DataRequest::Window { first, is_short } => {
             let manifest_count = progress.verified.number.next().0.saturating_sub(first.0);
-            manifest_count.min(MAX_WINDOW_MANIFESTS as u64) * ESTIMATED_MANIFEST_BYTES
+            manifest_count.min(DataRequest::get_window_length(*is_short) as u64)
+                * ESTIMATED_MANIFEST_BYTES
         }
         DataRequest::Chunk(_) | DataRequest::Evidence { .. } => MAX_CHUNK_BYTES as u64,
         DataRequest::Sketch { cell_count, .. } => {
             CellCount::new(*cell_count as usize).map_or(0, |count| count.byte_count() as u64)
         }
+        DataRequest::DigestList { .. } => MAX_COST,
         DataRequest::Updates { digests, .. } => (digests.len() * MAX_UPDATE_BYTES) as u64,
     }
 }

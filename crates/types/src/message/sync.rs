@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointNumber, ChunkPosition, CommitmentDigest, Domain, Evidence, Lane, ManifestWindow,
-    MirrorId, NodeId, Signable, Signed, SignedClaim, Update, UpdateDigest,
+    CheckpointNumber, ChunkPosition, CommitmentDigest, Domain, Evidence, Lane,
+    MAX_WINDOW_MANIFESTS, ManifestWindow, MirrorId, NodeId, Signable, Signed, SignedClaim, Update,
+    UpdateDigest,
 };
 
 /// A message between two replicas, of either role.
@@ -39,6 +40,11 @@ pub enum SyncMessage {
         checkpoint: CheckpointNumber,
         cells: Bytes,
     },
+    /// A checkpoint's update digests in ascending order, for a difference that exceeds every sketch.
+    DigestList {
+        checkpoint: CheckpointNumber,
+        digests: Vec<UpdateDigest>,
+    },
     Updates(Box<UpdatesReply>),
     Evidence(Box<Evidence>),
 
@@ -63,6 +69,7 @@ impl SyncMessage {
             Self::Request(request) | Self::Refusal(request) => request.lane(),
             Self::Window(_)
             | Self::Sketch { .. }
+            | Self::DigestList { .. }
             | Self::Updates(_)
             | Self::Subscribe
             | Self::Unsubscribe
@@ -111,17 +118,46 @@ pub struct PollReply {
 /// A request that the server answers from its disk, in fair order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DataRequest {
-    Window { first: CheckpointNumber },
+    /// See [`Self::get_window_length`].
+    Window {
+        first: CheckpointNumber,
+        is_short: bool,
+    },
     Chunk(ChunkPosition),
-    Sketch { checkpoint: CheckpointNumber, cell_count: u32 },
-    Updates { checkpoint: CheckpointNumber, digests: Vec<UpdateDigest> },
-    Evidence { offender: NodeId },
+    Sketch {
+        checkpoint: CheckpointNumber,
+        cell_count: u32,
+    },
+    DigestList {
+        checkpoint: CheckpointNumber,
+    },
+    Updates {
+        checkpoint: CheckpointNumber,
+        digests: Vec<UpdateDigest>,
+    },
+    Evidence {
+        offender: NodeId,
+    },
 }
 
 impl DataRequest {
+    /// The most digests in one `Updates` request, whose reply so holds at most 2 MiB of updates.
+    pub const MAX_PULLED_UPDATES: usize = 512;
+    /// The most updates of a checkpoint whose digest list is served.
+    pub const MAX_LISTED_DIGESTS: usize = 1 << 17;
+
+    /// A window reply ends at the first certificate after this many manifests. A short window is a
+    /// quick way to start, and to find out that a server does not answer.
+    pub const fn get_window_length(is_short: bool) -> usize {
+        if is_short { 16 } else { MAX_WINDOW_MANIFESTS }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Window { .. } | Self::Sketch { .. } | Self::Updates { .. } => Lane::Live,
+            Self::Window { .. }
+            | Self::Sketch { .. }
+            | Self::DigestList { .. }
+            | Self::Updates { .. } => Lane::Live,
             Self::Chunk(_) | Self::Evidence { .. } => Lane::Bulk,
         }
     }

@@ -1,0 +1,66 @@
+//! Proofs against servers: how they arise, spread and persist.
+
+use quorumsync_types::{
+    DataClaim, Evidence, IncidentKind, Message, NodeId, SignedClaim, SyncMessage,
+};
+
+use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+
+/// Lists the offender and the kind of each proof that `id` has saved.
+fn list_proofs(cluster: &Cluster, id: NodeId) -> Vec<(NodeId, &'static str)> {
+    let proofs = cluster.get_process(id).evidence.list_evidence();
+    proofs.iter().map(|proof| (proof.evidence.offender(), proof.evidence.kind())).collect()
+}
+
+#[test]
+fn audit_finds_a_liar_and_the_proof_reaches_every_node() {
+    let mut cluster = Cluster::start_with_feed(1, 8);
+    cluster.set_fault([authority(0)], Fault::WrongBytes);
+    cluster.run_load(4 * 40, 5);
+    for id in (1..4).map(authority).chain((0..8).map(mirror)) {
+        assert_eq!(list_proofs(&cluster, id), [(authority(0), "wrong_chunk")], "{id}");
+        assert_eq!(cluster.get_counters(id).update_bytes_by_range, 0);
+    }
+}
+
+#[test]
+fn ban_for_wrong_updates_survives_power_loss_and_spares_the_quorum() {
+    let mut cluster = Cluster::start_with_feed(2, 1);
+    let liar = cluster.get_status(mirror(0)).feed_parent.unwrap();
+    cluster.set_fault([liar], Fault::WrongBytes);
+    let certified = cluster.chain.create_batch(100);
+    let mut published = certified.clone();
+    published.updates.pop();
+    cluster.run_checkpoint(&published, certified);
+    assert_eq!(list_proofs(&cluster, mirror(0)), [(liar, "wrong_updates")]);
+
+    cluster.stop_node((0..4).map(authority).find(|&id| id != liar).unwrap());
+    cluster.stop_node(mirror(0));
+    cluster.start_node(mirror(0));
+    assert_eq!(cluster.get_status(mirror(0)).banned_peers, [liar]);
+    cluster.wait_until_current(mirror(0), SECOND);
+}
+
+#[test]
+fn unsigned_garbage_is_an_incident_and_no_proof() {
+    let mut cluster = Cluster::start(3, 1, 1);
+    cluster.set_fault([authority(0)], Fault::UnsignedGarbage);
+    cluster.create_history(3, 10);
+    assert_eq!(cluster.read_current(mirror(0), SECOND), None);
+    assert!(cluster.has_incident(mirror(0), authority(0), IncidentKind::UnsignedGarbage));
+    assert_eq!(list_proofs(&cluster, mirror(0)), []);
+    cluster.get_replica(authority(0)).fault = None;
+    cluster.wait_until_current(mirror(0), 5 * SECOND);
+}
+
+#[test]
+fn true_claim_is_no_proof_against_its_signer() {
+    let mut cluster = Cluster::start_with_feed(4, 2);
+    let honest = cluster.chain.ledger.derive_identity(authority(0));
+    let claim = SignedClaim::new(DataClaim::for_verified_updates(&[]), &honest);
+    let message = SyncMessage::Evidence(Box::new(Evidence::WrongUpdates { claim }));
+    cluster.send_message(mirror(1), mirror(0), Message::Sync(message));
+    cluster.run_load(4, 0);
+    assert_eq!(cluster.get_status(mirror(0)).banned_peers, []);
+    assert!(cluster.has_incident(mirror(0), mirror(1), IncidentKind::InvalidMessage));
+}

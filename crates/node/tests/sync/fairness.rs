@@ -1,0 +1,86 @@
+//! What one peer can take from a server.
+
+use std::num::NonZeroU64;
+
+use quorumsync_types::{
+    CheckpointNumber, ChunkPosition, DataRequest, Message, NodeId, SyncMessage,
+};
+
+use crate::{SECOND, authority, cluster::Cluster, mirror};
+
+const SERVER: NodeId = authority(0);
+const HONEST: NodeId = mirror(0);
+const FLOODER: NodeId = mirror(1);
+
+fn send_flood(cluster: &mut Cluster, message_count: usize, message: SyncMessage) {
+    for _ in 0..message_count {
+        cluster.send_message(FLOODER, SERVER, Message::Sync(message.clone()));
+    }
+}
+
+fn create_chunk_request() -> SyncMessage {
+    SyncMessage::Request(DataRequest::Chunk(ChunkPosition {
+        checkpoint: CheckpointNumber(1),
+        index: 0,
+    }))
+}
+
+#[test]
+fn flooder_gets_half_of_the_serving_budget() {
+    let mut cluster = Cluster::start(1, 1, 2);
+    [SERVER, HONEST, FLOODER].into_iter().for_each(|id| cluster.stop_node(id));
+    cluster.get_replica(SERVER).served_bytes_per_second = NonZeroU64::new(4_000_000);
+    cluster.start_node(SERVER);
+    cluster.create_history(200, 200);
+    cluster.start_node(HONEST);
+    for _ in 0..50 {
+        send_flood(&mut cluster, 20, create_chunk_request());
+        cluster.run_for(SECOND / 10);
+    }
+    let served = cluster.get_counters(SERVER).bytes_served;
+    let received = cluster.get_counters(HONEST).update_bytes;
+    assert!((19_000_000..22_000_000).contains(&served), "{served} bytes were served in 5 s");
+    assert!(received > served * 45 / 100, "{received} of {served} bytes");
+}
+
+#[test]
+fn repeated_requests_are_throttled_after_a_few_ledger_copies() {
+    let mut cluster = Cluster::start(2, 1, 2);
+    [HONEST, FLOODER].into_iter().for_each(|id| cluster.stop_node(id));
+    cluster.create_history(10, 200);
+    for _ in 0..100 {
+        send_flood(&mut cluster, 20, create_chunk_request());
+        cluster.run_for(SECOND / 10);
+    }
+    let served = cluster.get_counters(SERVER).bytes_served;
+    assert!(served < 20_000_000, "{served} of the requested 206 MB were served");
+}
+
+#[test]
+fn message_flood_is_dropped_across_reconnects_and_spares_other_peers() {
+    let mut cluster = Cluster::start(3, 1, 2);
+    for _ in 0..8 {
+        cluster.stop_node(FLOODER);
+        cluster.start_node(FLOODER);
+        send_flood(&mut cluster, 1000, SyncMessage::PeersRequest { zone: None });
+        cluster.run_load(1, 10);
+        cluster.wait_until_current(HONEST, SECOND / 10);
+    }
+    assert!(cluster.get_counters(SERVER).messages_rate_limited > 7_400);
+}
+
+#[test]
+fn oversized_pull_is_not_served() {
+    let mut cluster = Cluster::start(4, 1, 2);
+    [HONEST, FLOODER].into_iter().for_each(|id| cluster.stop_node(id));
+    let batch = cluster.chain.create_batch(1);
+    let digest = batch.updates[0].compute_digest();
+    cluster.run_checkpoint(&batch.clone(), batch);
+    for (excess, is_served) in [(1, false), (0, true)] {
+        let digests = vec![digest; DataRequest::MAX_PULLED_UPDATES + excess];
+        let request = DataRequest::Updates { checkpoint: CheckpointNumber(1), digests };
+        send_flood(&mut cluster, 1, SyncMessage::Request(request));
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_counters(SERVER).bytes_served > 0, is_served);
+    }
+}

@@ -1,0 +1,93 @@
+//! Ways in which a replica alters what it sends.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumsync_types::{
+    CheckpointNumber, ChunkDigest, DataClaim, DataRequest, Identity, Message, PollReply,
+    SignedClaim, SyncMessage, UpdateDigest,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Silent,
+    /// Delays every data reply.
+    Drip(Duration),
+    /// Reports this height in its holdings and probe replies.
+    FalseHeight(u64),
+    RefuseChunks,
+    /// Alters chunks and pulled updates, and signs them.
+    WrongBytes,
+    /// Alters chunks and pulled updates after signing them.
+    UnsignedGarbage,
+    BadSketch,
+    DropFeed,
+    /// Alters feed frames after their root has signed them.
+    ForgeFeed,
+}
+
+impl Fault {
+    /// Returns the message's additional delay, or `None` to drop it.
+    pub fn alter_message(self, message: &mut Message, identity: &Identity) -> Option<Duration> {
+        match (self, message) {
+            (Self::Silent, _) => return None,
+            (Self::FalseHeight(number), Message::ProbeReply { height, .. }) => height.0 = number,
+            (_, Message::Sync(message)) => return self.alter_sync_message(message, identity),
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    }
+
+    fn alter_sync_message(
+        self,
+        message: &mut SyncMessage,
+        identity: &Identity,
+    ) -> Option<Duration> {
+        use SyncMessage::{Chunk, Feed, Holdings, Sketch, Updates, Window};
+        match (self, &mut *message) {
+            (Self::DropFeed, Feed(_)) => return None,
+            (Self::ForgeFeed, Feed(frame)) => std::sync::Arc::make_mut(frame).body.batches.clear(),
+            (Self::Drip(delay), Chunk(_) | Window(_) | Sketch { .. } | Updates(_)) => {
+                return Some(delay);
+            }
+            (
+                Self::FalseHeight(number),
+                Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }),
+            ) => {
+                holdings.stored_through = CheckpointNumber(number);
+                holdings.manifests_through = CheckpointNumber(number);
+            }
+            (Self::RefuseChunks, Chunk(reply)) => {
+                *message = SyncMessage::Refusal(DataRequest::Chunk(reply.position))
+            }
+            (Self::BadSketch, Sketch { cells, .. }) => flip_last_bit(cells),
+            (Self::UnsignedGarbage, Chunk(reply)) => flip_last_bit(&mut reply.bytes),
+            (Self::UnsignedGarbage, Updates(reply)) => flip_last_bit(&mut reply.bodies[0]),
+            (Self::WrongBytes, Chunk(reply)) => {
+                flip_last_bit(&mut reply.bytes);
+                let digest = ChunkDigest::compute(&reply.bytes);
+                reply.claim = SignedClaim::new(
+                    DataClaim::Chunk { position: reply.position, digest },
+                    identity,
+                );
+            }
+            (Self::WrongBytes, Updates(reply)) => {
+                let digests: Vec<_> =
+                    reply.bodies.iter().map(|body| UpdateDigest::compute(body)).collect();
+                flip_last_bit(&mut reply.bodies[0]);
+                reply.claim = SignedClaim::new(
+                    DataClaim::for_received_updates(&digests, &reply.bodies),
+                    identity,
+                );
+            }
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    }
+}
+
+fn flip_last_bit(bytes: &mut Bytes) {
+    let mut altered = bytes.to_vec();
+    *altered.last_mut().unwrap() ^= 1;
+    *bytes = altered.into();
+}

@@ -1,0 +1,192 @@
+//! The feed tree, and reconciliation of what it delivers.
+
+use quorumsync_types::{IncidentKind, NodeId};
+
+use crate::{
+    MILLISECOND, SECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, faults::Fault, mirror,
+};
+
+const MIRROR: NodeId = mirror(0);
+
+/// Certifies `update_count` updates, while the feed lacks some and adds others. Then checks that
+/// the mirror has stored them before the next checkpoint is due.
+fn run_inexact_feed(
+    cluster: &mut Cluster,
+    update_count: usize,
+    lost_count: usize,
+    extra_count: usize,
+) {
+    let certified = cluster.chain.create_batch(update_count);
+    let mut published = certified.clone();
+    published.updates.splice(..lost_count, cluster.chain.create_batch(extra_count).updates);
+    cluster.run_checkpoint(&published, certified);
+    let status = cluster.get_status(MIRROR);
+    assert_eq!(status.stored_through, cluster.chain.get_header().number, "{status:?}");
+}
+
+#[test]
+fn exact_feed_delivers_each_update_once_through_the_tree() {
+    let mut cluster = Cluster::start_with_feed(1, 30);
+    cluster.run_load(20, 50);
+    let mut authority_bytes = 0;
+    for id in (0..30).map(mirror) {
+        let counters = cluster.get_counters(id);
+        assert_eq!(counters.checkpoints_from_feed, 20, "{id}");
+        assert_eq!(
+            counters.update_bytes - counters.update_bytes_by_audit,
+            1000 * UPDATE_BYTES as u64
+        );
+        assert_eq!((counters.incidents, counters.messages_rate_limited), (0, 0), "{id}");
+        authority_bytes += counters.update_bytes_from_authorities;
+    }
+    assert!(authority_bytes < 13 * 1000 * UPDATE_BYTES as u64);
+}
+
+#[test]
+fn sketch_recovers_exactly_the_lost_updates() {
+    let mut cluster = Cluster::start_with_feed(2, 1);
+    for lost_count in [1, 10, 100, 1000] {
+        run_inexact_feed(&mut cluster, 5000, lost_count, 0);
+    }
+    let counters = cluster.get_counters(MIRROR);
+    assert_eq!((counters.checkpoints_from_sketch, counters.updates_recovered_by_sketch), (4, 1111));
+    assert_eq!(counters.update_bytes_by_digest, 1111 * UPDATE_BYTES as u64);
+    assert_eq!(counters.update_bytes_by_range, 0);
+}
+
+#[test]
+fn extra_updates_are_set_aside_without_a_pull() {
+    let mut cluster = Cluster::start_with_feed(3, 1);
+    run_inexact_feed(&mut cluster, 500, 0, 40);
+    let counters = cluster.get_counters(MIRROR);
+    assert_eq!((counters.checkpoints_from_sketch, counters.extra_updates_in_guess), (1, 40));
+    assert_eq!(counters.update_bytes_by_digest + counters.update_bytes_by_range, 0);
+}
+
+#[test]
+fn updates_under_another_tag_come_from_the_pool() {
+    let mut cluster = Cluster::start_with_feed(4, 1);
+    let (certified, mut unordered) =
+        (cluster.chain.create_batch(500), cluster.chain.create_batch(0));
+    let mut published = certified.clone();
+    unordered.updates = published.updates.split_off(480);
+    cluster.publish_batch(&unordered);
+    cluster.run_checkpoint(&published, certified);
+    let counters = cluster.get_counters(MIRROR);
+    assert_eq!(
+        (counters.updates_missing_from_guess, counters.updates_recovered_by_sketch),
+        (20, 0)
+    );
+}
+
+#[test]
+fn undecodable_sketch_falls_back_at_once_and_later_sketches_grow() {
+    let mut cluster = Cluster::start_with_feed(5, 1);
+    // Equal counts hide the difference, so the first sketch is the smallest.
+    run_inexact_feed(&mut cluster, 2000, 100, 100);
+    let counters = cluster.get_counters(MIRROR);
+    assert_eq!((counters.sketches_failed, counters.fallbacks_to_chunks), (1, 1));
+    (0..9).for_each(|_| run_inexact_feed(&mut cluster, 2000, 100, 100));
+    let counters = cluster.get_counters(MIRROR);
+    assert_eq!((counters.sketches_failed, counters.sketches_decoded), (2, 8));
+}
+
+#[test]
+fn gap_beyond_the_largest_sketch_uses_a_digest_list() {
+    let mut cluster = Cluster::start_with_feed(6, 1);
+    run_inexact_feed(&mut cluster, 20_000, 10_000, 0);
+    assert_eq!(cluster.get_counters(MIRROR).sketches_decoded, 1);
+    run_inexact_feed(&mut cluster, 20_000, 11_000, 30);
+    let counters = cluster.get_counters(MIRROR);
+    assert_eq!((counters.sketches_decoded, counters.sketches_failed), (1, 0));
+    assert_eq!(
+        (counters.updates_recovered_by_sketch, counters.extra_updates_in_guess),
+        (21_000, 30)
+    );
+}
+
+#[test]
+fn no_sketch_is_requested_when_chunks_are_cheaper() {
+    let mut cluster = Cluster::start_with_feed(7, 1);
+    run_inexact_feed(&mut cluster, 1000, 950, 0);
+    let counters = cluster.get_counters(MIRROR);
+    assert_eq!((counters.checkpoints_from_chunks, counters.fallbacks_to_chunks), (1, 0));
+}
+
+#[test]
+fn hostile_reconciliation_costs_one_exchange() {
+    let cases = [
+        (Fault::BadSketch, IncidentKind::BadSketch),
+        (Fault::UnsignedGarbage, IncidentKind::UnsignedGarbage),
+    ];
+    for (fault, kind) in cases {
+        let mut cluster = Cluster::start_with_feed(8, 1);
+        let parent = cluster.get_status(MIRROR).feed_parent.unwrap();
+        cluster.set_fault([parent], fault);
+        run_inexact_feed(&mut cluster, 1000, 10, 0);
+        assert_eq!(cluster.get_counters(MIRROR).fallbacks_to_chunks, 1);
+        assert!(cluster.has_incident(MIRROR, parent, kind));
+        assert_eq!(cluster.get_status(MIRROR).banned_peers, []);
+    }
+}
+
+#[test]
+fn poor_feed_parent_is_replaced() {
+    for fault in [Fault::DropFeed, Fault::ForgeFeed, Fault::Silent, Fault::Drip(200 * MILLISECOND)]
+    {
+        let mut cluster = Cluster::start_with_feed(9, 1);
+        let parent = cluster.get_status(MIRROR).feed_parent.unwrap();
+        cluster.set_fault([parent], fault);
+        for _ in 0..24 {
+            cluster.run_load(1, 20);
+            cluster.wait_until_current(MIRROR, SECOND / 2);
+        }
+        let status = cluster.get_status(MIRROR);
+        assert!(status.feed_parent.is_some_and(|id| id != parent), "{fault:?}: {status:?}");
+        assert_eq!(status.counters.feed_parents_replaced, 1, "{fault:?}");
+    }
+}
+
+#[test]
+fn mirrors_stay_current_when_no_feed_delivers() {
+    let mut cluster = Cluster::start_with_feed(10, 12);
+    cluster.set_fault((0..4).map(authority), Fault::DropFeed);
+    for step in 0..60 {
+        cluster.run_load(1, 20);
+        cluster.wait_until_current(mirror(step % 12), SECOND / 4);
+    }
+}
+
+#[test]
+fn descendants_of_a_stopped_relay_miss_no_checkpoint_interval() {
+    let mut cluster = Cluster::start_with_feed(11, 30);
+    cluster.run_load(4, 20);
+    let mut ids: Vec<_> = (0..30).map(mirror).collect();
+    ids.sort_by_key(|&id| {
+        let status = cluster.get_status(id);
+        (status.feed_parent.unwrap().is_authority(), status.feed_child_count)
+    });
+    cluster.stop_node(ids.pop().unwrap());
+    for _ in 0..16 {
+        cluster.run_load(1, 20);
+        for &id in &ids {
+            assert_eq!(
+                cluster.get_status(id).stored_through,
+                cluster.chain.get_header().number,
+                "{id}"
+            );
+        }
+    }
+    assert!(ids.iter().all(|&id| cluster.get_status(id).feed_parent.is_some()));
+}
+
+#[test]
+fn distant_feed_parent_is_kept() {
+    let mut cluster = Cluster::start(12, 4, 6);
+    cluster.one_way_delay = 100 * MILLISECOND;
+    cluster.run_load(80, 20);
+    for id in (0..6).map(mirror) {
+        let counters = cluster.get_counters(id);
+        assert!(counters.checkpoints_from_feed > 55, "{id}: {counters:?}");
+    }
+}

@@ -1,0 +1,31 @@
+//! The sync machine with its real executor and store, on virtual time.
+//!
+//! Authorities are scripted, so each test decides what is certified and what the feed delivers.
+//! Every duration here is simulated, and no result depends on the speed of the host.
+
+mod chain;
+mod cluster;
+mod disks;
+mod evidence;
+mod fairness;
+mod faults;
+mod freshness;
+mod live;
+mod random;
+mod range;
+mod replica;
+
+use std::time::Duration;
+
+use quorumsync_types::{AuthorityIndex, MirrorId, NodeId};
+
+const fn authority(index: u16) -> NodeId {
+    NodeId::Authority(AuthorityIndex(index))
+}
+
+const fn mirror(id: u32) -> NodeId {
+    NodeId::Mirror(MirrorId(id))
+}
+
+const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);

@@ -1,0 +1,138 @@
+//! Catching up through manifests and chunks.
+
+use std::time::Duration;
+
+use quorumsync_types::NodeId;
+
+use crate::{MILLISECOND, SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+
+const LAGGING: NodeId = mirror(0);
+
+/// Returns a cluster in which `LAGGING` is stopped and lacks 10 MB, which `source_count` other
+/// mirrors hold. Every node uploads 1 MB/s.
+fn create_backlog(seed: u64, source_count: u32) -> Cluster {
+    let mut cluster = Cluster::start(seed, 4, source_count + 1);
+    cluster.stop_node(LAGGING);
+    cluster.create_history(200, 100);
+    cluster.run_for(3 * SECOND);
+    cluster.replicas.values_mut().for_each(|replica| replica.uplink_bytes_per_second = 1_000_000);
+    cluster
+}
+
+fn measure_catch_up(cluster: &mut Cluster) -> Duration {
+    cluster.start_node(LAGGING);
+    cluster.wait_until_current(LAGGING, 60 * SECOND)
+}
+
+#[test]
+fn backlog_comes_once_and_from_all_mirrors() {
+    let mut cluster = create_backlog(1, 4);
+    let elapsed = measure_catch_up(&mut cluster);
+    assert!(elapsed < 3 * SECOND, "four uplinks need 2.6 s, but it took {elapsed:?}");
+    let (counters, header) = (cluster.get_counters(LAGGING), cluster.chain.get_header());
+    assert_eq!(counters.update_bytes_by_range, header.cumulative_byte_count);
+    assert!(counters.update_bytes_from_authorities * 20 < counters.update_bytes, "{counters:?}");
+    assert_eq!(cluster.get_process(LAGGING).store.get_stored_header(), header);
+}
+
+#[test]
+fn faulty_sources_cost_less_than_a_tenth_of_the_time() {
+    let baseline = measure_catch_up(&mut create_backlog(2, 2));
+    let faults = [
+        Fault::Silent,
+        Fault::Drip(SECOND / 2),
+        Fault::Drip(30 * SECOND),
+        Fault::FalseHeight(1 << 60),
+        Fault::RefuseChunks,
+        Fault::WrongBytes,
+        Fault::UnsignedGarbage,
+    ];
+    for fault in faults {
+        let mut cluster = create_backlog(2, 3);
+        cluster.set_fault([mirror(3), authority(0)], fault);
+        let elapsed = measure_catch_up(&mut cluster);
+        assert!(elapsed < baseline * 11 / 10, "{fault:?}: {elapsed:?}, baseline {baseline:?}");
+    }
+}
+
+#[test]
+fn false_height_never_becomes_the_target() {
+    let mut cluster = Cluster::start_with_feed(3, 3);
+    cluster.set_fault([mirror(1), authority(0)], Fault::FalseHeight(1 << 60));
+    cluster.run_load(12, 10);
+    cluster.stop_node(mirror(1));
+    cluster.run_load(12, 10);
+    let status = cluster.get_status(LAGGING);
+    assert_eq!(
+        (status.target, status.behind, status.missing_bytes),
+        (cluster.chain.get_header().number, None, 0)
+    );
+}
+
+#[test]
+fn authorities_supply_a_mirror_whose_peers_are_all_faulty() {
+    let faults = [
+        Fault::Silent,
+        Fault::Drip(700 * MILLISECOND),
+        Fault::Drip(30 * SECOND),
+        Fault::RefuseChunks,
+        Fault::UnsignedGarbage,
+    ];
+    for fault in faults {
+        let mut cluster = Cluster::start(4, 4, 13);
+        cluster.stop_node(LAGGING);
+        cluster.create_history(100, 20);
+        cluster.run_for(3 * SECOND);
+        cluster.set_fault((1..13).map(mirror).chain([authority(0)]), fault);
+        cluster.start_node(LAGGING);
+        cluster.run_load(60, 20);
+        for _ in 0..80 {
+            cluster.run_load(1, 20);
+            let (status, latest) = (cluster.get_status(LAGGING), cluster.chain.get_header().number);
+            assert!(latest.0 - status.stored_through.0 <= 3, "{fault:?} at {latest}: {status:?}");
+        }
+    }
+}
+
+#[test]
+fn empty_checkpoints_sync_in_seconds_and_blame_nobody() {
+    let mut cluster = Cluster::start(5, 1, 1);
+    cluster.stop_node(LAGGING);
+    cluster.create_history(100_000, 0);
+    cluster.start_node(LAGGING);
+    cluster.wait_until_current(LAGGING, 5 * SECOND);
+    assert_eq!(cluster.get_counters(LAGGING).incidents, 0);
+}
+
+#[test]
+fn slow_disk_bounds_the_downloaded_bytes() {
+    let mut cluster = Cluster::start(6, 1, 1);
+    cluster.stop_node(LAGGING);
+    (0..6).for_each(|_| cluster.create_history(10, 5000));
+    cluster.get_replica(LAGGING).disk_bytes_per_second = 1_000;
+    cluster.start_node(LAGGING);
+    cluster.run_for(20 * SECOND);
+    let downloaded = cluster.get_counters(LAGGING).update_bytes;
+    assert!((32 << 20..100 << 20).contains(&downloaded), "{downloaded} of 154 MB were downloaded");
+}
+
+#[test]
+fn herd_takes_few_copies_from_the_authorities() {
+    let mut cluster = Cluster::start(7, 4, 12);
+    (0..12).for_each(|id| cluster.stop_node(mirror(id)));
+    cluster.create_history(400, 100);
+    cluster.replicas.values_mut().for_each(|replica| replica.uplink_bytes_per_second = 2_000_000);
+    (0..4)
+        .for_each(|index| cluster.get_replica(authority(index)).uplink_bytes_per_second = 500_000);
+    (0..12).for_each(|id| cluster.start_node(mirror(id)));
+    let mut authority_bytes = 0;
+    for id in (0..12).map(mirror) {
+        cluster.wait_until_current(id, 30 * SECOND);
+        authority_bytes += cluster.get_counters(id).update_bytes_from_authorities;
+    }
+    let ledger_bytes = cluster.chain.get_header().cumulative_byte_count;
+    assert!(
+        authority_bytes < 3 * ledger_bytes,
+        "{authority_bytes} bytes for a ledger of {ledger_bytes}"
+    );
+}

@@ -1,0 +1,87 @@
+//! One node of a [`crate::cluster::Cluster`].
+
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
+
+use quorumsync_node::sync::SyncExecutor;
+use quorumsync_storage::{
+    DataDirectory, EvidenceStore, MemoryFileSystem, StoreOptions, StoreReader, open_store,
+};
+use quorumsync_sync::{SyncConfig, SyncMachine};
+use quorumsync_types::{CheckpointNumber, Contact, Identity, NodeId, Now, testing::TestLedger};
+
+use crate::{MILLISECOND, faults::Fault};
+
+/// What outlives a node's process.
+pub struct Replica {
+    pub identity: Arc<Identity>,
+    pub disk: MemoryFileSystem,
+    pub process: Option<Process>,
+    pub fault: Option<Fault>,
+    /// Nodes on different sides of a partition lose each other's messages.
+    pub partition_side: u8,
+    pub unix_offset_ms: u64,
+    pub uplink_bytes_per_second: u32,
+    pub disk_bytes_per_second: u32,
+    pub fsync_latency: Duration,
+    pub served_bytes_per_second: Option<NonZeroU64>,
+    /// When the uplink has sent all frames so far, by lane.
+    pub uplink_idle_at: [Duration; 3],
+    pub highest_watermark: Option<CheckpointNumber>,
+    /// Events that were scheduled for an earlier process are dropped.
+    pub start_count: u32,
+}
+
+pub struct Process {
+    pub machine: SyncMachine,
+    pub executor: SyncExecutor,
+    pub store: StoreReader,
+    pub evidence: EvidenceStore,
+}
+
+impl Replica {
+    pub fn new(ledger: &TestLedger, id: NodeId, seed: u64) -> Self {
+        Self {
+            identity: Arc::new(ledger.derive_identity(id)),
+            disk: MemoryFileSystem::new(seed),
+            process: None,
+            fault: None,
+            partition_side: 0,
+            unix_offset_ms: ledger.genesis.to_header().timestamp_ms,
+            uplink_bytes_per_second: 125_000_000,
+            disk_bytes_per_second: 1_000_000_000,
+            fsync_latency: 5 * MILLISECOND,
+            served_bytes_per_second: None,
+            uplink_idle_at: Default::default(),
+            highest_watermark: None,
+            start_count: 0,
+        }
+    }
+
+    pub fn start_process(&mut self, ledger: &TestLedger, seed: [u8; 32], now: Now) {
+        let committee = ledger.committee.clone();
+        let directory =
+            DataDirectory::open(Arc::new(self.disk.clone()), committee.ledger_id()).unwrap();
+        let balances = ledger.create_accounts().balances;
+        let options = StoreOptions { run_byte_count: 8 << 20 };
+        let (writer, store) =
+            open_store(&directory, &ledger.genesis, move || Ok(balances.clone()), options).unwrap();
+        let evidence = EvidenceStore::open(&directory, &committee).unwrap();
+        let config = SyncConfig {
+            committee,
+            parameters: ledger.genesis.parameters.clone(),
+            identity: self.identity.clone(),
+            contact: Contact { address: String::new(), zone: String::new() },
+            static_peers: Vec::new(),
+            served_bytes_per_second: self.served_bytes_per_second,
+            seed,
+        };
+        let (executor, machine) =
+            SyncExecutor::create_with_machine(config, writer, store.clone(), evidence.clone(), now);
+        self.start_count += 1;
+        self.process = Some(Process { machine, executor, store, evidence });
+    }
+
+    pub fn read_clock(&self, monotonic: Duration) -> Now {
+        Now { monotonic, unix_ms: self.unix_offset_ms + monotonic.as_millis() as u64 }
+    }
+}

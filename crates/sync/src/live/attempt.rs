@@ -1,0 +1,165 @@
+//! The exchange that corrects the guess for one checkpoint.
+
+use std::time::Duration;
+
+use quorumsync_iblt::{CellCount, Difference};
+use quorumsync_types::{
+    Committee, DataRequest, Manifest, NodeId, SyncMessage, UpdateDigest, UpdatesReply,
+};
+
+use super::{FeedPool, UpdateSet, derive_sketch_key};
+use crate::{
+    context::Context,
+    verification::{CertifiedCheckpoint, WrongData, verify_updates_reply},
+};
+
+const BASE_TIMEOUT: Duration = Duration::from_millis(300);
+/// Extends the timeout by the time that the expected replies take at 16 Mbit/s.
+const TIMEOUT_NANOS_PER_BYTE: u64 = 500;
+
+/// A peer's description of a checkpoint's set. It is only a hint: the certified root decides.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Summary<'a> {
+    Sketch(&'a [u8]),
+    DigestList(&'a [UpdateDigest]),
+}
+
+/// Which [`Summary`] to request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SummaryKind {
+    Sketch(CellCount),
+    DigestList,
+}
+
+impl SummaryKind {
+    pub fn count_bytes(self, manifest: &Manifest) -> usize {
+        match self {
+            Self::Sketch(cell_count) => cell_count.byte_count(),
+            Self::DigestList => manifest.header.update_count as usize * size_of::<UpdateDigest>(),
+        }
+    }
+}
+
+/// Estimates the bytes that pulling `update_count` updates of `manifest` by digest takes.
+pub(super) fn estimate_pull_bytes(manifest: &Manifest, update_count: usize) -> usize {
+    let mean_bytes = manifest.count_chunk_bytes() / manifest.header.update_count.max(1) as usize;
+    update_count * (mean_bytes + size_of::<UpdateDigest>())
+}
+
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub checkpoint: CertifiedCheckpoint,
+    pub guess: UpdateSet,
+    pub summary_kind: SummaryKind,
+    pub started_at: Duration,
+    /// The peer that was asked, and the deadline of its replies.
+    pub request: Option<(NodeId, Duration)>,
+    /// Present once the summary has been applied.
+    pub correction: Option<Correction>,
+    /// The digests of each unanswered pull.
+    pulls: Vec<Vec<UpdateDigest>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Correction {
+    pub missing_count: usize,
+    pub pulled_count: usize,
+    pub extra_count: usize,
+}
+
+impl Attempt {
+    pub fn new(
+        checkpoint: CertifiedCheckpoint,
+        guess: UpdateSet,
+        summary_kind: SummaryKind,
+        started_at: Duration,
+    ) -> Self {
+        let (request, correction, pulls) = Default::default();
+        Self { checkpoint, guess, summary_kind, started_at, request, correction, pulls }
+    }
+
+    pub fn has_pulls(&self) -> bool {
+        !self.pulls.is_empty()
+    }
+
+    pub fn request_summary(&mut self, context: &mut Context, peer: NodeId) {
+        let manifest = self.checkpoint.manifest();
+        let checkpoint = manifest.header.number;
+        let request = match self.summary_kind {
+            SummaryKind::Sketch(cell_count) => {
+                DataRequest::Sketch { checkpoint, cell_count: cell_count.get() as u32 }
+            }
+            SummaryKind::DigestList => DataRequest::DigestList { checkpoint },
+        };
+        context.send_message(peer, SyncMessage::Request(request));
+        self.set_deadline(context, peer, self.summary_kind.count_bytes(manifest));
+    }
+
+    /// Sets the extra updates aside, and takes the missing ones from `pool` where it can. Returns
+    /// `None` if `summary` does not decode, or contradicts the guess or the certified count.
+    pub fn apply_summary(&mut self, summary: Summary, pool: &mut FeedPool) -> Option<Correction> {
+        let Difference { inserted: missing, removed: extra } = self.compute_difference(summary)?;
+        let (missing_count, extra_count) = (missing.len(), extra.len());
+        for digest in extra {
+            self.guess.0.remove(&UpdateDigest(digest))?;
+        }
+        let certified_count = self.checkpoint.manifest().header.update_count as usize;
+        if self.guess.update_count() + missing_count != certified_count {
+            return None;
+        }
+        let mut pulled = Vec::new();
+        for digest in missing.into_iter().map(UpdateDigest) {
+            match pool.take_update(&digest) {
+                Some(update) => self.guess.0.extend([(digest, update)]),
+                None => pulled.push(digest),
+            }
+        }
+        self.pulls = pulled.chunks(DataRequest::MAX_PULLED_UPDATES).map(<[_]>::to_vec).collect();
+        self.correction =
+            Some(Correction { missing_count, pulled_count: pulled.len(), extra_count });
+        self.correction
+    }
+
+    pub fn request_updates(&mut self, context: &mut Context, peer: NodeId) {
+        let manifest = self.checkpoint.manifest();
+        for digests in self.pulls.iter().cloned() {
+            let request = DataRequest::Updates { checkpoint: manifest.header.number, digests };
+            context.send_message(peer, SyncMessage::Request(request));
+        }
+        let byte_count = estimate_pull_bytes(manifest, self.pulls.iter().map(Vec::len).sum());
+        self.set_deadline(context, peer, byte_count);
+    }
+
+    /// Adds the reply to one of the pulls, which the server may answer in any order.
+    pub fn add_updates(
+        &mut self,
+        reply: UpdatesReply,
+        committee: &Committee,
+    ) -> Result<(), WrongData> {
+        let (index, updates) = verify_updates_reply(reply, &self.pulls, committee)?;
+        self.guess.0.extend(self.pulls.swap_remove(index).into_iter().zip(updates));
+        Ok(())
+    }
+
+    fn compute_difference(&self, summary: Summary) -> Option<Difference> {
+        let manifest = self.checkpoint.manifest();
+        match summary {
+            _ if self.correction.is_some() => None,
+            Summary::Sketch(cells) if cells.len() == self.summary_kind.count_bytes(manifest) => {
+                self.guess.decode_difference(derive_sketch_key(&manifest.header), cells).ok()
+            }
+            Summary::DigestList(digests)
+                if digests.len() == manifest.header.update_count as usize =>
+            {
+                self.guess.compare_with_list(digests)
+            }
+            _ => None,
+        }
+    }
+
+    fn set_deadline(&mut self, context: &mut Context, peer: NodeId, byte_count: usize) {
+        let timeout =
+            BASE_TIMEOUT + Duration::from_nanos(byte_count as u64 * TIMEOUT_NANOS_PER_BYTE);
+        self.request = Some((peer, context.clock.schedule_after(timeout)));
+    }
+}
