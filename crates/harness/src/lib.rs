@@ -4,6 +4,7 @@
 //! drive them and fill a [`record::Record`]. Then [`checker`], [`metrics`] and [`report`] judge
 //! the record alone, without touching a node.
 
+pub mod bench;
 pub mod byzantine_plan;
 pub mod checker;
 pub mod clients;

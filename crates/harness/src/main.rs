@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use quorumsync_harness::bench::{Benchmark, run_benchmark};
 use quorumsync_harness::host::child::{ExecChildArguments, exec_child};
 use quorumsync_harness::report::Verdict;
 use quorumsync_harness::run::{RunArguments, run_scenario};
@@ -17,6 +18,9 @@ enum Command {
     /// Exit status: 0 if everything holds, 1 if a promise is violated, 2 for a bad file or a
     /// failed set-up, 3 if only an expectation is missed.
     Run(RunArguments),
+    /// Measure real processes.
+    #[command(subcommand)]
+    Bench(Benchmark),
     /// Run a program that is killed when its parent exits. The harness starts nodes this way.
     #[command(hide = true)]
     ExecChild(ExecChildArguments),
@@ -33,6 +37,7 @@ fn main() -> ExitCode {
 fn execute_command(command: Command) -> Result<Verdict> {
     match command {
         Command::Run(arguments) => run_scenario(&arguments),
+        Command::Bench(benchmark) => run_benchmark(&benchmark).map(|()| Verdict::Passed),
         Command::ExecChild(arguments) => match exec_child(arguments)? {},
     }
 }

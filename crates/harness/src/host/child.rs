@@ -5,6 +5,7 @@ use std::ffi::OsString;
 use std::os::unix::process::{CommandExt, parent_id};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
+use std::time::Duration;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, ensure};
@@ -68,6 +69,16 @@ impl ChildProcess {
     /// After a status is returned the process ID is free, so the caller must drop `self`.
     pub fn poll_exit_status(&mut self) -> Option<ExitStatus> {
         self.0.try_wait().ok().flatten()
+    }
+
+    /// The user and system time of all threads, exited ones included.
+    pub fn read_cpu_time(&self) -> Result<Duration> {
+        const USER_TIME_FIELD_INDEX: usize = 11;
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.0.id()))?;
+        let (_name, fields) = stat.rsplit_once(')').context("the stat file has no command name")?;
+        let fields = fields.split_whitespace().skip(USER_TIME_FIELD_INDEX).take(2);
+        let tick_count = fields.map(str::parse::<f64>).sum::<Result<f64, _>>()?;
+        Ok(Duration::from_secs_f64(tick_count / rustix::param::clock_ticks_per_second() as f64))
     }
 
     pub fn read_memory_usage(&self) -> ResourceUsage {

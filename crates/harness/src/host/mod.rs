@@ -4,7 +4,7 @@ pub mod child;
 mod node_files;
 mod supervisor;
 pub mod telemetry;
-mod topology;
+pub(crate) mod topology;
 mod work_directory;
 
 use std::sync::{Arc, OnceLock};

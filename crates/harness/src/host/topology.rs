@@ -176,7 +176,7 @@ impl Topology {
     }
 }
 
-fn reserve_port() -> io::Result<TcpSocket> {
+pub(crate) fn reserve_port() -> io::Result<TcpSocket> {
     let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
     socket.bind((LOOPBACK, 0).into())?;

@@ -1,0 +1,76 @@
+//! Mock authorities. They answer probes and list the source mirror, and serve no data.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use quorumsync_transport::{Inbound, Outbound, Transport, TransportConfig};
+use quorumsync_types::testing::TestLedger;
+use quorumsync_types::{
+    CheckpointNumber, Contact, Holdings, Message, MirrorId, NetworkEvent, PollReply, SyncMessage,
+};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+/// What every mock authority says.
+#[derive(Clone)]
+pub(super) struct MockAuthority {
+    pub height: CheckpointNumber,
+    pub source: (MirrorId, Contact),
+}
+
+/// The leases of the queued events bound the channel.
+struct EventQueue(UnboundedSender<NetworkEvent>);
+
+impl Inbound for EventQueue {
+    fn deliver(&self, event: NetworkEvent) {
+        // This fails only while the runtime shuts down.
+        let _ = self.0.send(event);
+    }
+}
+
+impl MockAuthority {
+    /// Listens under each authority's key until the runtime stops, and returns the addresses.
+    pub(super) fn start_committee(&self, ledger: &TestLedger) -> Result<Vec<String>> {
+        let start_listener = |index| {
+            let config = TransportConfig {
+                identity: Arc::new(ledger.derive_identity(index)),
+                committee: ledger.committee.clone(),
+                listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+                source_address: None,
+            };
+            let (sender, mut events) = unbounded_channel();
+            let transport = Transport::start(config, Arc::new(EventQueue(sender)))?;
+            let (address, authority) = (transport.local_address().to_string(), self.clone());
+            tokio::spawn(async move {
+                while let Some(event) = events.recv().await {
+                    if let NetworkEvent::Received(envelope) = event
+                        && let Some(reply) = authority.create_reply(envelope.message)
+                    {
+                        transport.send(envelope.sender, reply, envelope.lease);
+                    }
+                }
+            });
+            Ok(address)
+        };
+        ledger.committee.indexes().map(start_listener).collect()
+    }
+
+    fn create_reply(&self, message: Message) -> Option<Message> {
+        let reply = match message {
+            Message::Probe { nonce } => {
+                return Some(Message::ProbeReply { nonce, height: self.height });
+            }
+            Message::Sync(SyncMessage::PeersRequest { .. }) => {
+                SyncMessage::Peers(vec![self.source.clone()])
+            }
+            Message::Sync(SyncMessage::Poll { .. }) => SyncMessage::PollReply(PollReply {
+                zone: self.source.1.zone.clone(),
+                holdings: Holdings::default(),
+                offenders: Vec::new(),
+            }),
+            Message::Sync(SyncMessage::Request(request)) => SyncMessage::Refusal(request),
+            _ => return None,
+        };
+        Some(Message::Sync(reply))
+    }
+}

@@ -1,0 +1,222 @@
+//! Times one mirror that syncs a whole history from another.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, fs, io};
+
+use anyhow::{Context, Result, ensure};
+use quorumsync::testnet::Layout;
+use quorumsync_client::NodeClient;
+use quorumsync_client::api::{Amount, Consistency};
+use quorumsync_node::Settings;
+use quorumsync_types::testing::TestLedger;
+use quorumsync_types::{CheckpointNumber, Contact, MirrorId};
+use serde::Serialize;
+use tokio::net::TcpSocket;
+
+use super::authorities::MockAuthority;
+use super::history::{ExpectedAnswers, UPDATE_BYTES, generate_history};
+use super::mirror::{CpuList, Mirror};
+use crate::disk::list_files;
+use crate::host::child::find_product_binary;
+use crate::host::topology::reserve_port;
+
+const AUTHORITY_COUNT: u16 = 40;
+const SOURCE: MirrorId = MirrorId(0);
+const REPLICA: MirrorId = MirrorId(1);
+
+#[derive(Debug, clap::Args)]
+pub struct CatchUpArguments {
+    /// The number of 512-byte updates that the replica lacks.
+    #[arg(long, default_value = "2000000")]
+    updates: NonZeroUsize,
+    #[arg(long, default_value = "10000000")]
+    accounts: NonZeroU64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The CPUs of the source mirror, such as 0-3,6 [default: all].
+    #[arg(long, value_name = "LIST")]
+    source_cpus: Option<CpuList>,
+    /// The CPUs of the mirror that catches up [default: all].
+    #[arg(long, value_name = "LIST")]
+    replica_cpus: Option<CpuList>,
+    /// Also write the result to this file.
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Where both mirrors keep their temporary data [default: the system's temporary directory].
+    #[arg(long, value_name = "DIR")]
+    work_dir: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct CatchUpResult {
+    updates: usize,
+    accounts: u64,
+    seed: u64,
+    elapsed_s: f64,
+    updates_per_s: f64,
+    replica_cpu_ns_per_update: f64,
+    source_cpu_ns_per_update: f64,
+    /// The replica's peak resident memory.
+    rss_max_mib: f64,
+    /// The replica's allocated disk space without snapshots, over the bytes of the updates.
+    disk_to_update_bytes: f64,
+    as_of_p99_ms: f64,
+    update_status_p99_ms: f64,
+    /// From a new start of the killed replica to its first right `current` answer.
+    restart_s: f64,
+}
+
+pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
+    find_product_binary()?;
+    let parent_directory = arguments.work_dir.clone().unwrap_or_else(env::temp_dir);
+    fs::create_dir_all(&parent_directory)?;
+    let work_directory = tempfile::TempDir::with_prefix_in("quorumsync-bench-", parent_directory)?;
+    let ledger = TestLedger::new(arguments.seed, AUTHORITY_COUNT, arguments.accounts.get());
+    let layout = Layout::create(work_directory.path(), ledger)?;
+
+    eprintln!("generating {} updates", arguments.updates);
+    let source_directory = layout.get_data_directory(SOURCE.into());
+    let expected = generate_history(
+        layout.ledger(),
+        arguments.seed,
+        arguments.updates.get(),
+        &source_directory,
+    )?;
+    load_page_cache(&source_directory)?;
+    let _port_reservations = set_up_network(&layout, expected.latest.checkpoint)?;
+
+    eprintln!("syncing");
+    let result =
+        serde_json::to_string_pretty(&measure_catch_up(arguments, &layout, &expected).await?)?;
+    println!("{result}");
+    if let Some(path) = &arguments.json {
+        fs::write(path, result + "\n")
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// Starts the mock authorities and writes both mirrors' settings. Returns their reserved ports.
+fn set_up_network(layout: &Layout, height: CheckpointNumber) -> Result<Vec<TcpSocket>> {
+    let mut reservations = Vec::new();
+    let mut create_settings = || -> Result<Settings> {
+        let sockets = [reserve_port()?, reserve_port()?];
+        let (peer_address, http_address) = (sockets[0].local_addr()?, sockets[1].local_addr()?);
+        reservations.extend(sockets);
+        Ok(Settings { peer_address, http_address, ..Settings::default() })
+    };
+    let (source, replica) = (create_settings()?, create_settings()?);
+    let contact = Contact { address: source.get_advertised_address(), zone: source.zone.clone() };
+    let addresses =
+        MockAuthority { height, source: (SOURCE, contact) }.start_committee(layout.ledger())?;
+    for (id, settings) in [(SOURCE, source), (REPLICA, replica)] {
+        layout.write_node(
+            id.into(),
+            Settings { authority_addresses: addresses.clone(), ..settings },
+        )?;
+    }
+    Ok(reservations)
+}
+
+async fn measure_catch_up(
+    arguments: &CatchUpArguments,
+    layout: &Layout,
+    expected: &ExpectedAnswers,
+) -> Result<CatchUpResult> {
+    let start_replica = || Mirror::start(layout, REPLICA.into(), arguments.replica_cpus.as_ref());
+    let mut source = Mirror::start(layout, SOURCE.into(), arguments.source_cpus.as_ref())?;
+    source.wait_until_current(expected).await.context("source")?;
+    let source_start_up_cpu = source.process.read_cpu_time()?;
+
+    let mut replica = start_replica()?;
+    let elapsed_s = replica.wait_until_current(expected).await.context("replica")?.as_secs_f64();
+    let replica_cpu = replica.process.read_cpu_time()?;
+    let source_cpu = source.process.read_cpu_time()? - source_start_up_cpu;
+
+    // With the source gone, the replica can pass the remaining checks only if it deferred nothing.
+    drop(source);
+    let as_of_p99_ms = compute_p99_ms(time_as_of_reads(&replica.client, expected).await?);
+    let update_status_p99_ms =
+        compute_p99_ms(time_update_status_reads(&replica.client, expected).await?);
+    let rss_max_mib = replica.process.read_memory_usage().peak_rss_mib;
+    drop(replica);
+    let restart_s =
+        start_replica()?.wait_until_current(expected).await.context("restart")?.as_secs_f64();
+
+    let update_count = arguments.updates.get() as f64;
+    let disk_bytes = measure_disk_bytes(&layout.get_data_directory(REPLICA.into()))?;
+    Ok(CatchUpResult {
+        updates: arguments.updates.get(),
+        accounts: arguments.accounts.get(),
+        seed: arguments.seed,
+        elapsed_s,
+        updates_per_s: update_count / elapsed_s,
+        replica_cpu_ns_per_update: replica_cpu.as_nanos() as f64 / update_count,
+        source_cpu_ns_per_update: source_cpu.as_nanos() as f64 / update_count,
+        rss_max_mib,
+        disk_to_update_bytes: disk_bytes as f64 / (update_count * UPDATE_BYTES as f64),
+        as_of_p99_ms,
+        update_status_p99_ms,
+        restart_s,
+    })
+}
+
+async fn time_as_of_reads(
+    client: &NodeClient,
+    expected: &ExpectedAnswers,
+) -> Result<Vec<Duration>> {
+    let (checkpoint, mut latencies) = (expected.early.checkpoint, Vec::new());
+    for (&account, &balance) in expected.accounts.iter().zip(&expected.early.balances) {
+        let sent_at = Instant::now();
+        let Amount(actual) =
+            client.get_balance(account, Consistency::AsOf(checkpoint)).await?.balance;
+        latencies.push(sent_at.elapsed());
+        ensure!(
+            actual == balance,
+            "account {account} has {actual} as of checkpoint {checkpoint}, expected {balance}"
+        );
+    }
+    Ok(latencies)
+}
+
+async fn time_update_status_reads(
+    client: &NodeClient,
+    expected: &ExpectedAnswers,
+) -> Result<Vec<Duration>> {
+    let mut latencies = Vec::new();
+    for &(checkpoint, id, outcome) in &expected.updates {
+        let sent_at = Instant::now();
+        let reply = client.get_update(id, Consistency::AtLeast(checkpoint)).await?;
+        latencies.push(sent_at.elapsed());
+        let actual = reply.update.map(|update| (update.checkpoint, update.outcome));
+        ensure!(
+            actual == Some((checkpoint, outcome)),
+            "update {id} is {actual:?}, expected {outcome:?} in checkpoint {checkpoint}"
+        );
+    }
+    Ok(latencies)
+}
+
+fn compute_p99_ms(mut latencies: Vec<Duration>) -> f64 {
+    latencies.sort_unstable();
+    latencies[latencies.len() * 99 / 100].as_secs_f64() * 1e3
+}
+
+/// Both mirrors share one disk, so an uncached source would compete with the replica's writes.
+fn load_page_cache(directory: &Path) -> Result<()> {
+    for path in list_files(directory)? {
+        io::copy(&mut fs::File::open(path)?, &mut io::sink())?;
+    }
+    Ok(())
+}
+
+fn measure_disk_bytes(directory: &Path) -> Result<u64> {
+    const STAT_BLOCK_BYTES: u64 = 512;
+    let paths = list_files(directory)?
+        .into_iter()
+        .filter(|path| !path.starts_with(directory.join("snapshots")));
+    paths.map(|path| Ok(fs::metadata(path)?.blocks() * STAT_BLOCK_BYTES)).sum()
+}

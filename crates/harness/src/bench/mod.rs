@@ -1,0 +1,22 @@
+//! Benchmarks of real node processes. A run with a wrong answer fails and reports no figure.
+
+mod authorities;
+mod catch_up;
+mod history;
+mod mirror;
+
+use anyhow::Result;
+pub use catch_up::CatchUpArguments;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Benchmark {
+    /// Time a new mirror, syncing from one other mirror, until its first right `current` answer.
+    CatchUp(CatchUpArguments),
+}
+
+pub fn run_benchmark(benchmark: &Benchmark) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    match benchmark {
+        Benchmark::CatchUp(arguments) => runtime.block_on(catch_up::run_catch_up(arguments)),
+    }
+}
