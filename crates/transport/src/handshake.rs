@@ -33,7 +33,7 @@ struct Hello {
 pub(crate) struct Authenticator {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
-    credential: Credential,
+    pub credential: Credential,
     committee: Arc<Committee>,
 }
 

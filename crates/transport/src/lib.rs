@@ -16,6 +16,8 @@ mod limits;
 mod link;
 mod listener;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod transport;
 

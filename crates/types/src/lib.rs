@@ -24,6 +24,7 @@ mod manifest;
 mod message;
 mod parameters;
 mod proof;
+mod signature_cache;
 mod status;
 pub mod testing;
 mod time;

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+pub use crate::signature_cache::SignatureCache;
 use crate::{
     AccountId, AuthorityIndex, Certificate, CheckpointHeader, Committee, Credential, Domain,
     Genesis, GenesisAccounts, Identity, InvalidData, MirrorCertificate, NodeId, Operation,

@@ -1,0 +1,60 @@
+use quorumsync_types::Lane;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+
+use super::*;
+use crate::{ConnectionError, handshake::Authenticator};
+
+async fn dial_until_rejected(client: &TestNode) -> String {
+    client.send_probe(SERVER, 1);
+    wait_until(|| client.transport.get_rejection(SERVER).is_some()).await;
+    client.transport.get_rejection(SERVER).unwrap()
+}
+
+#[tokio::test]
+async fn wrong_ledger_error_names_both_ids() {
+    let ledgers = [create_ledger(), TestLedger::new(2, 4, 1)];
+    let mut server = TestNode::start(&ledgers[0], SERVER);
+    let reason = dial_until_rejected(&TestNode::start_client(&ledgers[1], MIRROR, &server)).await;
+    for ledger in ledgers {
+        assert!(reason.contains(&ledger.committee.ledger_id().to_string()), "{reason}");
+    }
+    assert!(server.events.is_empty());
+}
+
+#[tokio::test]
+async fn address_of_another_node_is_rejected() {
+    let ledger = create_ledger();
+    let other = TestNode::start(&ledger, AUTHORITY);
+    let reason = dial_until_rejected(&TestNode::start_client(&ledger, MIRROR, &other)).await;
+    assert_eq!(reason, format!("the address belongs to {AUTHORITY}, not to {SERVER}"));
+}
+
+#[tokio::test]
+async fn credential_of_another_key_is_rejected() {
+    let ledger = create_ledger();
+    let create_authenticator =
+        |node| Authenticator::new(&ledger.derive_identity(node), ledger.committee.clone()).unwrap();
+    let (server, mut client) = (create_authenticator(SERVER), create_authenticator(MIRROR));
+    client.credential = ledger.derive_identity(AUTHORITY).credential();
+    let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let dialed = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (accepted, _) = listener.accept().await.unwrap();
+    let (result, _) =
+        tokio::join!(server.accept(accepted), client.connect(dialed, SERVER, Lane::Control));
+    assert!(matches!(result, Err(ConnectionError::WrongKey { claimed: AUTHORITY })));
+}
+
+#[tokio::test]
+async fn unauthenticated_connections_do_not_block_a_peer() {
+    let ledger = create_ledger();
+    let mut server = TestNode::start(&ledger, SERVER);
+    let mut streams = Vec::new();
+    for bytes in [&b""[..], b"\x16\x03", b"GET / HTTP/1.1\r\n\r\n"] {
+        let mut stream = TcpStream::connect(server.transport.local_address()).await.unwrap();
+        stream.write_all(bytes).await.unwrap();
+        streams.push(stream);
+    }
+    let client = TestNode::start_client(&ledger, MIRROR, &server);
+    client.send_probe(SERVER, 1);
+    server.expect_probe(MIRROR, 1).await;
+}

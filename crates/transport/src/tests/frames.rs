@@ -1,0 +1,56 @@
+use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+use quorumsync_types::{Lane, SyncMessage, encode};
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+
+use super::*;
+use crate::{
+    frame::{Frame, read_body, read_length},
+    handshake::Authenticator,
+};
+
+#[tokio::test]
+async fn bad_frame_closes_its_connection_and_delivers_nothing() {
+    let ledger = create_ledger();
+    let mut server = TestNode::start(&ledger, SERVER);
+    let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.committee).unwrap();
+    let probe = Message::Probe { nonce: 1 };
+    let bad_frames = [
+        ("oversized", u32::MAX.to_le_bytes().to_vec()),
+        ("empty", vec![0; 4]),
+        ("unknown tag", encode(&vec![255u8])),
+        ("trailing byte", encode(&encode(&(&probe, 0u8)))),
+        ("wrong lane", encode(&encode(&Message::Sync(SyncMessage::Subscribe)))),
+    ];
+    for (name, bad_frame) in bad_frames {
+        let stream = TcpStream::connect(server.transport.local_address()).await.unwrap();
+        let mut stream = client.connect(stream, SERVER, Lane::Control).await.unwrap();
+        let valid_frame = Frame::encode(&probe);
+        let bytes = [valid_frame.as_bytes(), &bad_frame, valid_frame.as_bytes()].concat();
+        stream.write_all(&bytes).await.unwrap();
+        stream.flush().await.unwrap();
+        server.expect_probe(MIRROR, 1).await;
+        let event = server.receive_event().await;
+        assert!(matches!(event, NetworkEvent::Disconnected { .. }), "{name}: {event:?}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 5_000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    /// Mostly small values, which are valid tags and lengths.
+    #[test]
+    fn any_frame_is_rejected_or_canonical(
+        body in vec(prop_oneof![4 => Just(0u8), 3 => 0..12u8, 1 => any::<u8>()], 0..24),
+    ) {
+        let frame = encode(&body);
+        let read_message = async {
+            let mut reader = frame.as_slice();
+            let byte_count = read_length(&mut reader, 20).await?;
+            read_body::<Message>(&mut reader, byte_count).await
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        if let Ok(message) = runtime.block_on(read_message) {
+            prop_assert_eq!(encode(&message), body);
+        }
+    }
+}

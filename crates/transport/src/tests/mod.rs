@@ -1,0 +1,90 @@
+//! Tests over loopback. They are inside the crate so that a peer can authenticate and then send
+//! arbitrary bytes.
+
+mod authentication;
+mod delivery;
+mod frames;
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use quorumsync_types::{
+    AuthorityIndex, Envelope, Lease, Message, MirrorId, NetworkEvent, NodeId, testing::TestLedger,
+};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::{Inbound, Outbound, Transport, TransportConfig};
+
+const SERVER: NodeId = NodeId::Authority(AuthorityIndex(0));
+const AUTHORITY: NodeId = NodeId::Authority(AuthorityIndex(1));
+const MIRROR: NodeId = NodeId::Mirror(MirrorId(0));
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Inbound for UnboundedSender<NetworkEvent> {
+    fn deliver(&self, event: NetworkEvent) {
+        let _ = self.send(event);
+    }
+}
+
+struct TestNode {
+    transport: Arc<Transport>,
+    events: UnboundedReceiver<NetworkEvent>,
+}
+
+impl TestNode {
+    fn start(ledger: &TestLedger, node: NodeId) -> Self {
+        let (sender, events) = unbounded_channel();
+        let config = TransportConfig {
+            identity: Arc::new(ledger.derive_identity(node)),
+            committee: ledger.committee.clone(),
+            listen_address: SocketAddr::from((Ipv4Addr::LOCALHOST, 0)),
+            source_address: None,
+        };
+        Self { transport: Transport::start(config, Arc::new(sender)).unwrap(), events }
+    }
+
+    /// Starts a node that dials `server` as [`SERVER`].
+    fn start_client(ledger: &TestLedger, node: NodeId, server: &Self) -> Self {
+        let client = Self::start(ledger, node);
+        client.transport.set_address(SERVER, server.transport.local_address().to_string());
+        client
+    }
+
+    fn send_probe(&self, recipient: NodeId, nonce: u64) {
+        self.transport.send(recipient, Message::Probe { nonce }, Lease::default());
+    }
+
+    async fn receive_event(&mut self) -> NetworkEvent {
+        tokio::time::timeout(TIMEOUT, self.events.recv()).await.expect("no event arrived").unwrap()
+    }
+
+    async fn receive_envelope(&mut self) -> Envelope {
+        loop {
+            if let NetworkEvent::Received(envelope) = self.receive_event().await {
+                return envelope;
+            }
+        }
+    }
+
+    async fn expect_probe(&mut self, sender: NodeId, nonce: u64) -> Lease {
+        let envelope = self.receive_envelope().await;
+        assert_eq!((envelope.sender, envelope.message), (sender, Message::Probe { nonce }));
+        envelope.lease
+    }
+}
+
+fn create_ledger() -> TestLedger {
+    TestLedger::new(1, 4, 1)
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    let poll_condition = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_condition).await.expect("the condition stayed false");
+}
