@@ -13,7 +13,7 @@ async fn dial_until_rejected(client: &TestNode) -> String {
 #[tokio::test]
 async fn wrong_ledger_error_names_both_ids() {
     let ledgers = [create_ledger(), TestLedger::new(2, 4, 1)];
-    let mut server = TestNode::start(&ledgers[0], SERVER);
+    let server = TestNode::start(&ledgers[0], SERVER);
     let reason = dial_until_rejected(&TestNode::start_client(&ledgers[1], MIRROR, &server)).await;
     for ledger in ledgers {
         assert!(reason.contains(&ledger.committee.ledger_id().to_string()), "{reason}");
