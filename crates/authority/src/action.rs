@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_types::{
-    Certificate, CommitmentBatch, CommitmentDigest, ConsensusCommand, Cut, Incident, Lease,
-    Message, NodeId, Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    Certificate, CommitmentBatch, CommitmentDigest, ConsensusCommand, Cut, Incident, Message,
+    NodeId, Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 
 use crate::{
@@ -19,8 +19,7 @@ pub enum Action {
     Send(NodeId, Message),
     /// Sends to all other authorities.
     Broadcast(Message),
-    /// Passes a command to consensus, which drops the lease once it has handled the command.
-    Consensus(ConsensusCommand, Lease),
+    Consensus(ConsensusCommand),
     /// Runs a job, and passes its result to [`crate::Authority::handle_completion`].
     Execute(Job),
     AnswerSubmission(SubmissionId, SubmissionResults),

@@ -12,6 +12,8 @@ pub enum NodeError {
     #[error(transparent)]
     Storage(#[from] quorumsync_storage::StorageError),
     #[error(transparent)]
+    Ordering(#[from] quorumsync_ordering::OrderingError),
+    #[error(transparent)]
     Transport(#[from] quorumsync_transport::TransportError),
     #[error(transparent)]
     Settings(quorumsync_types::InvalidData),

@@ -32,7 +32,7 @@ impl Authority {
         match (message, peer_index) {
             (Message::Probe { nonce }, _) => self.answer_probe(sender, nonce),
             (Message::Consensus(message), Some(sender)) => {
-                self.deliver_consensus_message(sender, message, lease)
+                self.deliver_consensus_message(sender, message)
             }
             (Message::Authority(message), Some(sender)) => {
                 self.dispatch_authority_message(sender, message, lease)
@@ -41,16 +41,10 @@ impl Authority {
         }
     }
 
-    fn deliver_consensus_message(
-        &mut self,
-        sender: AuthorityIndex,
-        message: ConsensusMessage,
-        lease: Lease,
-    ) {
+    fn deliver_consensus_message(&mut self, sender: AuthorityIndex, message: ConsensusMessage) {
         self.peers.entry(sender).and_modify(|peer| peer.record_consensus_message(&message));
         if self.is_active() {
-            self.actions
-                .push_back(Action::Consensus(ConsensusCommand::Deliver { sender, message }, lease));
+            self.send_consensus_command(ConsensusCommand::Deliver { sender, message });
         }
     }
 
@@ -94,6 +88,6 @@ impl Authority {
     }
 
     pub(super) fn send_consensus_command(&mut self, command: ConsensusCommand) {
-        self.actions.push_back(Action::Consensus(command, Lease::default()));
+        self.actions.push_back(Action::Consensus(command));
     }
 }

@@ -1,6 +1,6 @@
 //! Runs the sync machine on tokio. It makes no decisions.
 
-use std::{panic::resume_unwind, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use quorumsync_storage::{StorageError, StoreFlusher, StoreWriter};
 use quorumsync_sync::{Action, Command, Completion, ReplyTicket, SyncConfig, SyncMachine};
@@ -8,18 +8,15 @@ use quorumsync_transport::Outbound;
 use quorumsync_types::{Contact, Lease, NetworkEvent};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    task::{JoinError, JoinSet},
+    task::JoinSet,
 };
 
 use super::{SyncExecutor, SyncHandle, skip_recoverable};
 use crate::{
     NodeContext, NodeError,
     clock::{read_clock, sleep_until},
+    task::{MAX_EVENT_BATCH, STATUS_INTERVAL, propagate_panic},
 };
-
-/// The most network events between two advances of the machine.
-const MAX_EVENT_BATCH: usize = 64;
-const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Creates the sync task. The future runs until storage fails or `events` closes.
 pub fn start(
@@ -177,14 +174,5 @@ impl Drop for TicketGuard {
             // The channel is closed once the driver has stopped.
             let _ = self.sender.send(ticket);
         }
-    }
-}
-
-/// A blocking task is cancelled only when the runtime shuts down, which drops the driver too.
-async fn propagate_panic<T>(result: Result<T, JoinError>) -> T {
-    match result.map_err(JoinError::try_into_panic) {
-        Ok(value) => value,
-        Err(Ok(payload)) => resume_unwind(payload),
-        Err(Err(_)) => std::future::pending().await,
     }
 }

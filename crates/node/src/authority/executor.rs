@@ -1,0 +1,97 @@
+//! The disk and CPU work of the authority machine.
+
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
+
+use parking_lot::Mutex;
+use quorumsync_authority::{
+    Authority, AuthorityConfig, Completion, Job, RecoveredState, WriteBatch,
+};
+use quorumsync_ledger::{AdmissionView, CheckpointBuilder};
+use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
+use quorumsync_types::{Committee, Genesis, Now, PublicKey};
+
+use super::{
+    logs::{PendingLog, SigningLog},
+    replay::{advance_builder, load_builder},
+};
+
+/// Runs an authority machine's jobs. It blocks, needs no runtime, and may be shared between threads.
+pub struct AuthorityExecutor {
+    genesis: Arc<Genesis>,
+    committee: Committee,
+    store: StoreReader,
+    load_genesis_keys: Box<dyn Fn() -> io::Result<Vec<PublicKey>> + Send + Sync>,
+    pending_log: Mutex<PendingLog>,
+    signing_log: Mutex<SigningLog>,
+    /// Set, like `admission`, by the first replay that succeeds.
+    builder: Mutex<Option<CheckpointBuilder>>,
+    admission: OnceLock<AdmissionView>,
+}
+
+impl AuthorityExecutor {
+    /// Creates an executor, and a machine that resumes from what `directory` and `store` hold.
+    pub fn create_with_machine(
+        config: AuthorityConfig,
+        directory: &DataDirectory,
+        store: StoreReader,
+        load_genesis_keys: impl Fn() -> io::Result<Vec<PublicKey>> + Send + Sync + 'static,
+        now: Now,
+    ) -> Result<(Self, Authority), StorageError> {
+        let (signing_log, signing_state) = SigningLog::open(directory)?;
+        let (pending_log, records) = PendingLog::open(directory)?;
+        let recovered =
+            RecoveredState { signing_state, records, stored_through: store.get_stored_through() };
+        let executor = Self {
+            genesis: config.genesis.clone(),
+            committee: config.genesis.to_committee(),
+            store,
+            load_genesis_keys: Box::new(load_genesis_keys),
+            pending_log: Mutex::new(pending_log),
+            signing_log: Mutex::new(signing_log),
+            builder: Mutex::new(None),
+            admission: OnceLock::new(),
+        };
+        Ok((executor, Authority::new(config, recovered, now)))
+    }
+
+    /// Fails only if the node must stop.
+    pub fn execute(&self, job: Job) -> Result<Completion, StorageError> {
+        const PRECONDITION: &str = "checks and builds follow the first replay";
+        let get_admission = || self.admission.get().expect(PRECONDITION);
+        match job {
+            Job::CheckSubmissions(check) => Ok(check.run(&self.committee, get_admission())),
+            Job::CheckCommitments(check) => Ok(check.run(&self.committee, get_admission())),
+            Job::Build(build) => Ok(build.run(self.builder.lock().as_mut().expect(PRECONDITION))),
+            Job::Replay => match self.replay_store() {
+                Err(error) if !error.is_fatal() => Ok(Completion::ReplayUnavailable),
+                result => result,
+            },
+            Job::Write(batch) => match self.write_batch(&batch) {
+                Err(error) if error.is_disk_full() => Ok(Completion::DiskFull),
+                result => result.map(|()| Completion::Written),
+            },
+        }
+    }
+
+    fn replay_store(&self) -> Result<Completion, StorageError> {
+        let mut slot = self.builder.lock();
+        if let Some(builder) = slot.as_mut() {
+            return advance_builder(&self.store, builder);
+        }
+        let keys = (self.load_genesis_keys)().map_err(StorageError::Genesis)?;
+        let (builder, completion) =
+            load_builder(&self.store, keys, self.genesis.parameters.max_ttl_ms)?;
+        self.admission.get_or_init(|| builder.get_admission_view());
+        *slot = Some(builder);
+        Ok(completion)
+    }
+
+    fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
+        // The records hold the payload that the signing state allows this authority to sign.
+        self.pending_log.lock().write_records(batch)?;
+        batch.signing_state.iter().try_for_each(|state| self.signing_log.lock().store_state(state))
+    }
+}

@@ -1,0 +1,34 @@
+//! The authority task: a [`quorumsync_authority::Authority`], the [`AuthorityExecutor`] that does
+//! its disk and CPU work, and a driver that connects them to consensus, sync and the network.
+
+mod driver;
+mod executor;
+mod handle;
+mod logs;
+mod replay;
+
+pub use driver::start;
+pub use executor::AuthorityExecutor;
+pub use handle::AuthorityHandle;
+use quorumsync_authority::{FenceState, SigningState};
+use quorumsync_ordering::Consensus;
+use quorumsync_storage::{DataDirectory, StorageError};
+
+use self::logs::SigningLog;
+
+/// Creates the signing state of an authority whose key has never signed anything.
+pub fn initialize(directory: &DataDirectory) -> Result<(), StorageError> {
+    Consensus::initialize(directory)?;
+    SigningLog::open(directory)?.0.store_state(&SigningState::new(FenceState::Clear))
+}
+
+/// Makes a stopped authority vote at its next start, with no start check and no fence.
+///
+/// It may then contradict votes that it has lost, so it counts among the f faulty authorities.
+pub fn unfence(directory: &DataDirectory) -> Result<(), StorageError> {
+    let (mut log, state) = SigningLog::open(directory)?;
+    let fence = FenceState::Overridden;
+    log.store_state(
+        &state.map_or(SigningState::new(fence), |state| SigningState { fence, ..state }),
+    )
+}

@@ -1,0 +1,64 @@
+//! Brings the checkpoint builder up to the store.
+
+use std::sync::Arc;
+
+use quorumsync_authority::Completion;
+use quorumsync_ledger::CheckpointBuilder;
+use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_types::{CheckpointNumber, Cut, PublicKey};
+
+/// One replay stops at either bound, so that the machine can release memory as it goes.
+const MAX_REPLAY_CHECKPOINTS: usize = 256;
+const MAX_REPLAY_BYTES: u64 = 64 << 20;
+
+/// Returns a builder at the store's checkpoint, and the cuts whose commitments may be unexpired.
+pub(super) fn load_builder(
+    store: &StoreReader,
+    genesis_keys: Vec<PublicKey>,
+    max_ttl_ms: u64,
+) -> Result<(CheckpointBuilder, Completion), StorageError> {
+    let builder = store.restore_builder(genesis_keys)?;
+    let header = builder.get_header();
+    let mut cuts = Vec::new();
+    for number in (1..=header.number.0).rev() {
+        let cut = read_cut(store, CheckpointNumber(number))?;
+        if cut.timestamp_ms.saturating_add(max_ttl_ms) <= header.timestamp_ms {
+            break;
+        }
+        cuts.push(cut);
+    }
+    cuts.reverse();
+    Ok((builder, create_completion(store, cuts)))
+}
+
+/// Advances `builder` over some stored checkpoints. A recoverable error means that it has not moved.
+pub(super) fn advance_builder(
+    store: &StoreReader,
+    builder: &mut CheckpointBuilder,
+) -> Result<Completion, StorageError> {
+    let byte_limit = builder.get_header().cumulative_byte_count + MAX_REPLAY_BYTES;
+    let numbers = builder.get_header().number.next().0..=store.get_stored_through().0;
+    let mut cuts = Vec::new();
+    for number in numbers.take(MAX_REPLAY_CHECKPOINTS).map(CheckpointNumber) {
+        match read_cut(store, number).and_then(|cut| store.advance_builder(builder).map(|_| cut)) {
+            Ok(cut) => cuts.push(cut),
+            Err(error) if error.is_fatal() || cuts.is_empty() => return Err(error),
+            Err(_) => break,
+        }
+        if builder.get_header().cumulative_byte_count >= byte_limit {
+            break;
+        }
+    }
+    Ok(create_completion(store, cuts))
+}
+
+fn read_cut(store: &StoreReader, number: CheckpointNumber) -> Result<Arc<Cut>, StorageError> {
+    let manifest = store.read_manifest(number)?;
+    let manifest = manifest.ok_or(StorageError::NotStored { part: "manifest", number })?;
+    Ok(Arc::new(manifest.cut.clone()))
+}
+
+fn create_completion(store: &StoreReader, cuts: Vec<Arc<Cut>>) -> Completion {
+    let proof = cuts.last().and_then(|cut| store.prove_checkpoint(cut.number).ok());
+    Completion::Replayed { cuts, certificate: proof.map(|proof| Box::new(proof.certificate)) }
+}
