@@ -99,6 +99,10 @@ impl InclusionProof {
         let header = self.checkpoint.verify(committee)?;
         let chunk_list = self.chunk_list.verify(Domain::CHUNK_LIST, &header.chunk_list_root.0)?;
         let outcomes = self.outcomes.verify(Domain::OUTCOMES, &header.outcomes_root.0)?;
+        // A repeated chunk would yield its updates twice, which a client might credit twice.
+        if !self.chunks.is_sorted_by(|left, right| left.chunk_index < right.chunk_index) {
+            return Err(InvalidData::malformed("chunk_index", "not strictly ascending"));
+        }
         let mut updates = Vec::new();
         for slice in &self.chunks {
             if !slice.update_indexes.is_sorted_by(|left, right| left < right) {

@@ -1,0 +1,205 @@
+//! What must hold for any input to each decoder. The seeded tests and the fuzzer both run these.
+
+use std::sync::Arc;
+
+use quorumsync_iblt::{CellCount, Sketch};
+use quorumsync_storage::{
+    FileSystem, MemoryFileSystem, StorageError, StoreReader, UpdateLocation, Wal,
+    file_system::OpenMode,
+};
+use quorumsync_types::*;
+
+use crate::sample::{ACCOUNTS, SAMPLE, WAL_PAYLOADS, open_sample_store};
+
+pub struct Decoder {
+    pub name: &'static str,
+    /// Returns valid inputs from which to mutate.
+    pub create_seeds: fn() -> Vec<Vec<u8>>,
+    /// Panics if a property is violated. Returns `None` if the input was rejected.
+    pub check_input: fn(&[u8]) -> Option<()>,
+}
+
+pub const DECODERS: [Decoder; 6] = [
+    Decoder { name: "frames", create_seeds: create_frames, check_input: check_frame },
+    Decoder { name: "sketches", create_seeds: create_sketches, check_input: check_sketch },
+    Decoder { name: "chunks", create_seeds: create_chunks, check_input: check_chunk },
+    Decoder { name: "log_files", create_seeds: create_edits, check_input: check_log_files },
+    Decoder { name: "evidence", create_seeds: create_evidence, check_input: check_evidence },
+    Decoder { name: "proofs", create_seeds: create_proofs, check_input: check_proof },
+];
+
+fn create_frames() -> Vec<Vec<u8>> {
+    let (chunk, body) = (&SAMPLE.chunks[0], SAMPLE.updates[0].bytes());
+    let position = chunk.position();
+    let claim = SAMPLE.sign_claim(DataClaim::Chunk { position, digest: chunk.digest() });
+    let commitment = SAMPLE.sign_commitment(body);
+    let batch = FeedBatch {
+        commitment: commitment.compute_digest(),
+        updates: SAMPLE.updates[..2].to_vec(),
+    };
+    let feed =
+        SAMPLE.ledger.sign_as_authority(AuthorityIndex(0), FeedFrame { batches: vec![batch] });
+    let batch = Arc::new(CommitmentBatch { commitment, bodies: vec![body.clone()] });
+    let messages = [
+        Message::Probe { nonce: 1 },
+        Message::Authority(AuthorityMessage::Commitment(batch)),
+        Message::Sync(SyncMessage::Request(DataRequest::Chunk(position))),
+        Message::Sync(SyncMessage::Chunk(Box::new(ChunkReply {
+            position,
+            claim,
+            bytes: chunk.bytes().clone(),
+        }))),
+        Message::Sync(SyncMessage::Window(Box::new(SAMPLE.window.to_window()))),
+        Message::Sync(SyncMessage::Feed(Arc::new(feed))),
+    ];
+    messages.iter().map(encode).collect()
+}
+
+/// A message has one encoding, and only certified manifests verify.
+pub fn check_frame(input: &[u8]) -> Option<()> {
+    let message: Message = decode(input).ok()?;
+    assert_eq!(encode(&message), input);
+    if let Message::Sync(SyncMessage::Window(window)) = message {
+        let window = window.verify(&SAMPLE.ledger.committee).ok()?;
+        assert!(SAMPLE.window.manifests().ends_with(window.manifests()));
+    }
+    Some(())
+}
+
+fn create_sketches() -> Vec<Vec<u8>> {
+    let mut sketch = Sketch::new([7; 16], CellCount::MIN);
+    sketch.extend(SAMPLE.updates[..6].iter().map(|update| update.compute_digest().0));
+    vec![sketch.to_bytes()]
+}
+
+/// Peeling terminates, and a decoded difference encodes to the input.
+pub fn check_sketch(input: &[u8]) -> Option<()> {
+    let mut sketch = Sketch::from_bytes([7; 16], input).ok()?;
+    let difference = sketch.clone().decode().ok()?;
+    difference.inserted.iter().for_each(|element| sketch.remove(element));
+    sketch.extend(difference.removed);
+    assert_eq!(sketch.to_bytes(), vec![0; input.len()]);
+    Some(())
+}
+
+fn create_chunks() -> Vec<Vec<u8>> {
+    vec![SAMPLE.chunks[0].bytes().to_vec(), pack_chunks(&SAMPLE.updates[..1])[0].bytes().to_vec()]
+}
+
+/// A chunk and each update in it have one encoding.
+pub fn check_chunk(input: &[u8]) -> Option<()> {
+    let chunk = Chunk::parse(input.to_vec().into()).ok()?;
+    for update in chunk.updates().flatten() {
+        let (message, _signature) = update.as_bytes().split_last_chunk::<64>().unwrap();
+        assert_eq!(encode(&(update.id, update.signer, update.operation, update.memo)), message);
+    }
+    assert_eq!(pack_chunks(&chunk.bodies().collect::<Vec<_>>()), [chunk]);
+    Some(())
+}
+
+fn create_evidence() -> Vec<Vec<u8>> {
+    SAMPLE
+        .create_evidence()
+        .map(|evidence| evidence.encode_file(SAMPLE.ledger.committee.ledger_id()))
+        .into()
+}
+
+/// No proof verifies against an honest node, although the seeds hold honest signatures.
+pub fn check_evidence(input: &[u8]) -> Option<()> {
+    let evidence = Evidence::verify_file(input, &SAMPLE.ledger.committee).ok()?;
+    assert!([MirrorId(7).into(), AuthorityIndex(3).into()].contains(&evidence.offender()));
+    Some(())
+}
+
+fn create_proofs() -> Vec<Vec<u8>> {
+    vec![encode(&SAMPLE.prove_balances()), encode(&SAMPLE.prove_inclusion())]
+}
+
+/// A proof that verifies states only what is in the ledger.
+pub fn check_proof(input: &[u8]) -> Option<()> {
+    let (committee, store) = (&SAMPLE.ledger.committee, &SAMPLE.store);
+    if let Ok(proof) = decode::<BalanceProof>(input) {
+        let (header, balances) = proof.verify(committee, &ACCOUNTS).ok()?;
+        let expected = store.read_balances_as_of(header.number, &ACCOUNTS).unwrap();
+        assert_eq!((header, balances), (expected.header, expected.balances));
+        return Some(());
+    }
+    let (header, updates) = decode::<InclusionProof>(input).ok()?.verify(committee).ok()?;
+    for ProvenUpdate { update, outcome } in updates {
+        let saved = store.find_updates(&[update.id()]).unwrap().updates.remove(0).unwrap();
+        assert_eq!(
+            (header.number, update, outcome),
+            (saved.checkpoint, saved.update, saved.outcome)
+        );
+    }
+    Some(())
+}
+
+fn create_edits() -> Vec<Vec<u8>> {
+    (0..16).map(|index| vec![index, index, 60, 0, 1, 2]).collect()
+}
+
+/// The input is a list of edits to a data directory. After them the directory opens, and each read
+/// is right or unavailable.
+pub fn check_log_files(input: &[u8]) -> Option<()> {
+    let disk = SAMPLE.disk.create_backup();
+    input.as_chunks().0.iter().take(16).for_each(|&edit| apply_edit(&disk, edit));
+    let (directory, mut writer, store) = open_sample_store(&SAMPLE.ledger, &disk).unwrap();
+    check_reads(&store);
+    while writer.run_maintenance().unwrap() {}
+    check_reads(&store);
+    let (_, recovery) = Wal::open(&directory, "wal").unwrap();
+    assert!(recovery.records.iter().all(|record| WAL_PAYLOADS.contains(&&record.payload[..])));
+    Some(())
+}
+
+fn apply_edit(
+    disk: &MemoryFileSystem,
+    [file_index, kind, offset_low, offset_high, value, length]: [u8; 6],
+) {
+    let paths = disk.list_files();
+    let path = &paths[usize::from(file_index) % paths.len()];
+    let mut content = read_file(disk, path);
+    let start = usize::from(u16::from_le_bytes([offset_low, offset_high])) % (content.len() + 1);
+    let end = content.len().min(start + usize::from(length));
+    match kind % 5 {
+        0 => content[start..end].fill(value),
+        1 => content.truncate(start),
+        2 => content.extend_from_within(start..end),
+        3 => drop(content.drain(start..end)),
+        _ => {
+            drop(content.splice(start.., read_file(disk, &paths[usize::from(value) % paths.len()])))
+        }
+    }
+    disk.open_file(path, OpenMode::Truncate).unwrap().write_at(0, &content).unwrap();
+}
+
+pub fn read_file(disk: &MemoryFileSystem, path: &str) -> Vec<u8> {
+    let file = disk.open_file(path, OpenMode::Read).unwrap();
+    let mut content = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut content).unwrap();
+    content
+}
+
+fn check_reads(store: &StoreReader) {
+    for (number, updates) in (1..=store.get_stored_through().0).zip(SAMPLE.updates.chunks(4)) {
+        let (number, ids) =
+            (CheckpointNumber(number), Vec::from_iter(updates.iter().map(Update::id)));
+        compare_read(store, |store| store.read_window(number));
+        compare_read(store, |store| store.read_balances_as_of(number, &ACCOUNTS));
+        compare_read(store, |store| store.prove_inclusion(number, &[0, 3]));
+        compare_read(store, |store| Ok(store.find_updates(&ids)?.updates));
+        let start = UpdateLocation { checkpoint: number, index: 0 };
+        compare_read(store, |store| Ok(store.read_history(ACCOUNTS[0], start, 1)?.entries));
+    }
+}
+
+fn compare_read<T: PartialEq + std::fmt::Debug>(
+    store: &StoreReader,
+    read: impl Fn(&StoreReader) -> Result<T, StorageError>,
+) {
+    match read(store) {
+        Err(StorageError::Unavailable { .. }) => {}
+        actual => assert_eq!(actual.unwrap(), read(&SAMPLE.store).unwrap()),
+    }
+}
