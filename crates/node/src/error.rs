@@ -7,16 +7,14 @@ use std::{io, net::SocketAddr, path::PathBuf};
 pub enum NodeError {
     #[error("{}: {error}", path.display())]
     File { path: PathBuf, error: Box<dyn std::error::Error + Send + Sync> },
-    #[error("cannot listen on {setting} {address}: {error}")]
-    Listen { setting: &'static str, address: SocketAddr, error: io::Error },
+    #[error("cannot listen on http_address {address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
     #[error(transparent)]
     Storage(#[from] quorumsync_storage::StorageError),
     #[error(transparent)]
     Ordering(#[from] quorumsync_ordering::OrderingError),
     #[error(transparent)]
     Transport(#[from] quorumsync_transport::TransportError),
-    #[error(transparent)]
-    Settings(quorumsync_types::InvalidData),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
 }

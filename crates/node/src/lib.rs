@@ -1,14 +1,24 @@
 //! The wiring of both roles: tasks, settings, HTTP server and metrics.
+//!
+//! [`Node`] loads a node's files and runs it. Each task is a sans-IO machine, an executor of its
+//! blocking work, and a driver; the simulator reuses the first two.
 
 pub mod authority;
 pub mod clock;
 mod context;
 mod error;
 pub mod files;
+mod http;
+mod middleware;
+mod node;
+mod routing;
 mod settings;
 pub mod sync;
 mod task;
 
 pub use context::NodeContext;
 pub use error::NodeError;
+pub use middleware::Middleware;
+pub use node::Node;
+pub use routing::{RoutedEvent, route_event};
 pub use settings::Settings;

@@ -39,7 +39,9 @@ pub struct Incident {
     Deserialize,
     ToSchema
 )]
+#[derive(strum::Display)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum IncidentKind {
     /// Wrong data that no valid signature covers.
     UnsignedGarbage,

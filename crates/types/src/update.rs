@@ -44,7 +44,9 @@ pub enum Operation {
     bytemuck::CheckedBitPattern,
     utoipa::ToSchema
 )]
+#[derive(strum::Display)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 #[repr(u8)]
 pub enum Outcome {
     Applied,

@@ -1,5 +1,9 @@
 //! A whole cluster on one machine, with keys that derive from a seed.
 
+mod cluster;
 mod layout;
+mod load;
 
+pub use cluster::*;
 pub use layout::*;
+pub use load::*;

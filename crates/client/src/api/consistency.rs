@@ -42,7 +42,9 @@ impl Consistency {
 
 /// The kind of consistency that a reply has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(strum::Display)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum ConsistencyLabel {
     Current,
     Bounded,

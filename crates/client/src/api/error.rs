@@ -1,6 +1,6 @@
 //! The body of every reply whose status is not 2xx.
 
-use quorumsync_types::CheckpointNumber;
+use quorumsync_types::{BehindCause, CheckpointNumber, SyncStatus};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -78,7 +78,23 @@ impl ErrorCode {
 pub struct Progress {
     /// The last checkpoint on disk. Unlike the watermark, it falls when a disk is lost.
     pub stored_through: CheckpointNumber,
-    /// The highest checkpoint whose certificate the mirror has verified.
-    pub certified_through: CheckpointNumber,
-    pub missing_update_count: u64,
+    /// The latest checkpoint of which the mirror knows.
+    pub target: CheckpointNumber,
+    pub missing_bytes: u64,
+    pub bytes_per_second: u64,
+    pub cause: Option<BehindCause>,
+}
+
+impl From<&SyncStatus> for Progress {
+    fn from(status: &SyncStatus) -> Self {
+        let SyncStatus {
+            stored_through,
+            target,
+            missing_bytes,
+            bytes_per_second,
+            behind: cause,
+            ..
+        } = *status;
+        Self { stored_through, target, missing_bytes, bytes_per_second, cause }
+    }
 }

@@ -13,10 +13,12 @@ pub struct StatusReply {
     pub zone: String,
     pub version: String,
     /// The checkpoint through which a mirror is provably complete. It never moves backward, so it
-    /// is null after every start until one freshness probe is satisfied. Null on an authority.
+    /// is null after every start until one freshness probe is satisfied.
     pub watermark: Option<CheckpointNumber>,
     /// The last checkpoint on disk.
     pub stored_through: CheckpointNumber,
+    /// Authorities that fail authentication, such as by having another ledger ID.
+    pub warnings: Vec<String>,
     pub sync: SyncStatus,
     /// Absent on a mirror.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -36,7 +38,7 @@ pub struct EvidenceReply {
 pub struct EvidenceRecord {
     pub offender: NodeId,
     pub kind: String,
-    /// The evidence file, relative to the node's data directory.
+    /// The evidence file on the node's machine.
     pub path: String,
     /// The content of that file.
     pub content: Base64,

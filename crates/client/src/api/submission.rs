@@ -13,7 +13,8 @@ pub const MAX_UPDATES_PER_REQUEST: usize = 1_000;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct SubmitQuery {
-    /// Wait up to 10 s until the updates are saved, and return their proofs.
+    /// Wait up to 10 s until the updates are saved, and return their proofs. A batch of which a
+    /// part is refused as `rate_limited` or `unavailable` is answered at once.
     #[serde(default)]
     pub wait: bool,
 }

@@ -1,0 +1,82 @@
+//! `evidence`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use quorumsync_client::{NodeClient, Url};
+use quorumsync_node::files::{access_file, read_genesis};
+use quorumsync_types::Evidence;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Verify evidence files offline, against genesis alone
+    Verify {
+        /// Files from a node's `evidence` directory
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// The ledger's genesis file
+        #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
+        genesis: PathBuf,
+    },
+    /// List the evidence and incidents that a running node holds
+    List {
+        /// The node's URL
+        #[arg(env = "QUORUMSYNC_MIRROR")]
+        url: Url,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Verify { files, genesis } => verify_files(&files, &genesis),
+            Self::List { url } => list_evidence(url).await,
+        }
+    }
+}
+
+fn verify_files(paths: &[PathBuf], genesis_path: &Path) -> Result<()> {
+    let committee = read_genesis(genesis_path)?.to_committee();
+    let mut invalid_count = 0;
+    for path in paths {
+        match access_file(path, || Ok(Evidence::verify_file(&fs::read(path)?, &committee)?)) {
+            Ok(evidence) => println!(
+                "{}: valid proof of {} by {}",
+                path.display(),
+                evidence.kind(),
+                evidence.offender()
+            ),
+            Err(error) => {
+                println!("{error}");
+                invalid_count += 1;
+            }
+        }
+    }
+    ensure!(invalid_count == 0, "{invalid_count} of {} files prove nothing", paths.len());
+    Ok(())
+}
+
+async fn list_evidence(url: Url) -> Result<()> {
+    let reply = NodeClient::new(url)?.get_evidence().await?;
+    println!("{} proofs, {} incidents", reply.evidence.len(), reply.incidents.len());
+    for record in reply.evidence {
+        println!(
+            "proof     {}: {} in {}",
+            record.offender,
+            record.kind.escape_debug(),
+            record.path.escape_debug()
+        );
+    }
+    for incident in reply.incidents {
+        println!(
+            "incident  {}: {}: {}",
+            incident.peer,
+            incident.kind,
+            incident.detail.escape_debug()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,57 @@
+//! `init`, `authority`, `mirror` and `unfence`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use quorumsync_node::{Node, authority};
+
+use super::run_until_signal;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's settings file
+    #[arg(long, value_name = "FILE")]
+    settings: PathBuf,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Authority,
+    Mirror,
+}
+
+impl Arguments {
+    pub fn initialize(&self) -> Result<()> {
+        let node = Node::load(&self.settings)?;
+        node.initialize()?;
+        println!(
+            "Initialized {} for {}",
+            node.settings.data_directory.display(),
+            node.identity.node_id()
+        );
+        Ok(())
+    }
+
+    pub async fn run(&self, role: Role) -> Result<()> {
+        let node = self.load_node(role)?;
+        run_until_signal(async { Ok(node.run(()).await?) }).await
+    }
+
+    pub fn unfence(&self) -> Result<()> {
+        let node = self.load_node(Role::Authority)?;
+        authority::unfence(&node.open_data_directory()?)?;
+        println!("{} votes from its next start", node.identity.node_id());
+        Ok(())
+    }
+
+    fn load_node(&self, role: Role) -> Result<Node> {
+        let node = Node::load(&self.settings)?;
+        let id = node.identity.node_id();
+        ensure!(
+            id.is_authority() == (role == Role::Authority),
+            "{} belongs to {id}, which has another role",
+            self.settings.display()
+        );
+        Ok(node)
+    }
+}

@@ -1,0 +1,103 @@
+//! `submit`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use quorumsync_client::{Client, DEFAULT_TTL, RetryPolicy, Url};
+use quorumsync_node::files::{read_genesis, read_key};
+use quorumsync_types::{AccountId, Operation, Outcome, PublicKey, Update, UpdateId, read_unix_ms};
+use serde_json::json;
+
+use super::print_json;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The payer's account number
+    #[arg(long, value_name = "ACCOUNT")]
+    from: AccountId,
+    /// The payee's account number
+    #[arg(long, value_name = "ACCOUNT")]
+    to: Option<AccountId>,
+    /// The amount to transfer
+    #[arg(long)]
+    amount: Option<u64>,
+    /// Open an account for this public key instead; the payer must be the registrar
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    open_account: Option<PublicKey>,
+    /// Text that is saved with the update
+    #[arg(long, default_value = "")]
+    memo: String,
+    /// The payer's private key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The time after which the update expires if it is not saved
+    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_TTL.into())]
+    ttl: humantime::Duration,
+    /// The ledger's genesis file
+    #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
+    genesis: PathBuf,
+    /// The authorities' URLs, separated by commas
+    #[arg(
+        long,
+        env = "QUORUMSYNC_AUTHORITIES",
+        value_name = "URLS",
+        value_delimiter = ',',
+        required = true
+    )]
+    authorities: Vec<Url>,
+    /// Print the receipt as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<()> {
+        let operation = match (self.to, self.amount, self.open_account) {
+            (Some(payee), Some(amount), None) => Operation::Transfer { payee, amount },
+            (None, None, Some(key)) => Operation::OpenAccount { key },
+            _ => bail!("give either --to with --amount, or --open-account"),
+        };
+        let genesis = read_genesis(&self.genesis)?;
+        let max_ttl = Duration::from_millis(genesis.parameters.max_ttl_ms);
+        ensure!(
+            *self.ttl <= max_ttl,
+            "--ttl {} exceeds the ledger's limit of {}",
+            self.ttl,
+            humantime::format_duration(max_ttl)
+        );
+        let id = UpdateId {
+            expires_at_ms: read_unix_ms() + self.ttl.as_millis() as u64,
+            payer: self.from,
+            nonce: rand::random(),
+        };
+        let update = Update::sign(
+            id,
+            operation,
+            self.memo.as_bytes(),
+            &read_key(&self.key)?,
+            genesis.compute_ledger_id(),
+        )?;
+        // After an interruption, only this ID can tell whether the payment was made.
+        eprintln!("submitting update {id}");
+
+        let policy = RetryPolicy { timeout: *self.ttl, ..RetryPolicy::default() };
+        let client = Client::new(&genesis, self.authorities)?.with_retry_policy(policy);
+        let receipt = client.submit(&[update]).await.remove(0)?;
+        if self.json {
+            print_json(
+                &json!({ "id": id, "digest": receipt.digest, "checkpoint": receipt.checkpoint, "outcome": receipt.outcome }),
+            )?;
+        } else {
+            println!(
+                "saved in checkpoint {} (receipt verified): {}",
+                receipt.checkpoint, receipt.outcome
+            );
+        }
+        ensure!(
+            receipt.outcome == Outcome::Applied,
+            "the update is saved, but had no effect: {}",
+            receipt.outcome
+        );
+        Ok(())
+    }
+}

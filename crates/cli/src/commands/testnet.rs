@@ -1,0 +1,138 @@
+//! `testnet`.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Result;
+use quorumsync::testnet::{Layout, Testnet, generate_load};
+use quorumsync_client::{Client, NodeClient, Url, create_http_builder};
+use quorumsync_node::files::write_key;
+use quorumsync_types::{
+    AccountId, CheckpointNumber, MAX_AUTHORITIES, Parameters, testing::TestLedger,
+};
+
+use super::run_until_signal;
+
+/// This many of the first accounts get a key file.
+const KEY_FILE_COUNT: u64 = 10;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of authorities
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=MAX_AUTHORITIES as i64))]
+    authorities: u16,
+    /// The number of mirrors
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=5_000))]
+    mirrors: u32,
+    /// The number of genesis accounts, each with a balance of 1,000,000,000
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(2..=100_000_000))]
+    accounts: u64,
+    /// Submit this many random transfers per second
+    #[arg(long, default_value_t = 0, value_name = "RATE")]
+    load: u32,
+    /// Keep keys, data and logs in this new directory instead of a temporary one
+    #[arg(long)]
+    directory: Option<PathBuf>,
+    /// Derive all keys from this number instead of a random one
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<()> {
+        let temporary_directory = tempfile::TempDir::with_prefix("quorumsync-testnet-")?;
+        let directory =
+            std::path::absolute(self.directory.as_deref().unwrap_or(temporary_directory.path()))?;
+        let layout = self.create_layout(&directory)?;
+        let mut testnet = Testnet::start(&layout, self.mirrors)?;
+        let (authority_urls, mirror_urls) = (testnet.authority_urls(), testnet.mirror_urls());
+        let serve = async {
+            wait_until_ready(authority_urls.iter().chain(&mirror_urls)).await?;
+            print_instructions(&directory, &layout, &authority_urls, &mirror_urls);
+            let client = Client::new(&layout.ledger().genesis, authority_urls.clone())?;
+            generate_load(layout.ledger(), &client, self.load).await
+        };
+        let result = run_until_signal(async {
+            tokio::select! {
+                result = serve => result,
+                result = testnet.supervise_nodes() => result,
+            }
+        })
+        .await;
+        testnet.stop().await?;
+        result
+    }
+
+    fn create_layout(&self, directory: &Path) -> Result<Layout> {
+        let stream_rate = Parameters::default()
+            .stream_rate
+            .max(2 * u64::from(self.load) / u64::from(self.authorities));
+        let seed = self.seed.unwrap_or_else(rand::random);
+        let ledger = TestLedger::with_parameters(
+            seed,
+            self.authorities,
+            self.accounts,
+            Parameters::with_stream_rate(stream_rate),
+        )?;
+        let layout = Layout::create(directory, ledger)?;
+        for account in (0..self.accounts.min(KEY_FILE_COUNT)).map(AccountId) {
+            write_key(
+                &directory.join(format!("account-{account}.key")),
+                layout.ledger().get_account_key(account),
+            )?;
+        }
+        Ok(layout)
+    }
+}
+
+/// Completes when every node holds the first checkpoint.
+async fn wait_until_ready(urls: impl Iterator<Item = &Url>) -> Result<()> {
+    let http = create_http_builder().build()?;
+    for node in urls.map(|url| NodeClient::with_http_client(url.clone(), http.clone())) {
+        while node.get_checkpoint(CheckpointNumber(1)).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    Ok(())
+}
+
+fn print_instructions(
+    directory: &Path,
+    layout: &Layout,
+    authority_urls: &[Url],
+    mirror_urls: &[Url],
+) {
+    let directory = directory.display();
+    println!(
+        "Ledger {}\nKeys, data and logs are in {directory}\n",
+        layout.ledger().committee.ledger_id()
+    );
+    for (role, urls) in [("authority", authority_urls), ("mirror", mirror_urls)] {
+        urls.iter()
+            .enumerate()
+            .for_each(|(index, url)| println!("  {:<14} {url}", format!("{role}-{index}")));
+    }
+    let join_urls = |urls: &[Url]| urls.iter().map(Url::as_str).collect::<Vec<_>>().join(",");
+    println!(
+        "
+In another terminal:
+
+  curl {mirror}v1/accounts/1/balance
+
+  export QUORUMSYNC_GENESIS='{genesis}'
+  export QUORUMSYNC_AUTHORITIES={authorities}
+  export QUORUMSYNC_MIRROR={mirror}
+  export QUORUMSYNC_NODES=$QUORUMSYNC_AUTHORITIES,{mirrors}
+  quorumsync submit --key '{directory}/account-0.key' --from 0 --to 1 --amount 25
+  quorumsync balance 0 1 --verify
+  quorumsync status
+
+Ready. Press Ctrl-C to stop.",
+        genesis = layout.genesis_path().display(),
+        authorities = join_urls(authority_urls),
+        mirror = mirror_urls[0],
+        mirrors = join_urls(mirror_urls),
+    );
+}

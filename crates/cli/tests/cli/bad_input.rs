@@ -1,0 +1,85 @@
+use std::{io::Write, net::TcpStream};
+
+use quorumsync_client::api::*;
+use quorumsync_types::{testing::TestLedger, *};
+
+use crate::fixture::{AUTHORITY, Cluster, MIRROR, create_transfer, create_update_id};
+
+#[tokio::test]
+async fn bad_requests_and_frames_get_errors_and_do_not_affect_valid_updates() {
+    let cluster = Cluster::start();
+    for node in [AUTHORITY, MIRROR] {
+        TcpStream::connect(cluster.load_settings(node).peer_address)
+            .unwrap()
+            .write_all(&[0xff; 512])
+            .unwrap();
+    }
+
+    let http = reqwest::Client::new();
+    let get = |path: &str| http.get(cluster.get_url(MIRROR).join(path).unwrap());
+    let post = |body: &str| {
+        http.post(cluster.get_url(AUTHORITY).join("v1/updates").unwrap())
+            .header("content-type", "application/json")
+            .body(body.to_owned())
+    };
+    for (request, status, expected) in [
+        (get("v1/accounts/-1/balance"), 400, "-1"),
+        (get("v1/accounts/1/balance?as_of=x"), 400, "as_of"),
+        (get("v1/accounts/1/balance?asof=1"), 400, "unknown field `asof`"),
+        (get("v1/accounts/1/balance?as_of=1&at_least=1"), 400, "exclude each other"),
+        (get("v1/accounts/100/balance?at_least=1"), 404, "account 100 does not exist"),
+        (get("v1/updates/12"), 400, "<expires_at_ms>-<payer>-<nonce>"),
+        (get("v1/checkpoints/1/chunks/9"), 404, "checkpoint 1"),
+        (get("v2"), 404, "no route"),
+        (post("{"), 400, "EOF"),
+        (post(r#"{"updates": []}"#), 400, "0 entries"),
+        (post(r#"{"updates": ["?"]}"#), 400, "updates[0]"),
+        (post(r#"{"updates": ["AAAA"]}"#), 400, "size is 3 bytes"),
+    ] {
+        let response = request.send().await.unwrap();
+        assert_eq!(response.status(), status, "{expected}");
+        let message = response.json::<ApiError>().await.unwrap().message;
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+
+    let (ledger, id, operation) = (&cluster.ledger, create_update_id(1, 0), create_transfer(2, 1));
+    let sign = |id| ledger.sign_update(id, operation, b"");
+    let (updates, expected): (Vec<_>, Vec<_>) = [
+        (
+            TestLedger::new(5, 4, 99).sign_update(create_update_id(1, 1), operation, b""),
+            Err(ErrorCode::InvalidSignature),
+        ),
+        (
+            Update::sign(
+                create_update_id(1, 2),
+                operation,
+                b"",
+                &SecretKey::generate(),
+                ledger.committee.ledger_id(),
+            )
+            .unwrap(),
+            Err(ErrorCode::WrongKey),
+        ),
+        (sign(create_update_id(100, 0)), Err(ErrorCode::UnknownPayer)),
+        (sign(UpdateId { expires_at_ms: 0, ..id }), Err(ErrorCode::Expired)),
+        (sign(UpdateId { expires_at_ms: u64::MAX, ..id }), Err(ErrorCode::ExpiryTooLate)),
+        (sign(id), Ok(Outcome::Applied)),
+    ]
+    .into_iter()
+    .unzip();
+    let summarize = |result: Result<quorumsync_client::Receipt, _>| match result {
+        Ok(receipt) => Ok(receipt.outcome),
+        Err(quorumsync_client::SubmitError::Rejected(error)) => Err(error.code),
+        Err(error) => panic!("{error}"),
+    };
+    assert_eq!(
+        cluster
+            .create_client()
+            .submit(&updates)
+            .await
+            .into_iter()
+            .map(summarize)
+            .collect::<Vec<_>>(),
+        expected
+    );
+}

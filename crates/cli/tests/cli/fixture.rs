@@ -1,0 +1,100 @@
+use std::{
+    io::{BufRead, BufReader},
+    process::{Child, Command, ExitStatus, Stdio},
+};
+
+use quorumsync::testnet::Layout;
+use quorumsync_client::{Client, NodeClient, Url};
+use quorumsync_node::Settings;
+use quorumsync_types::{testing::TestLedger, *};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+pub const AUTHORITY: NodeId = NodeId::Authority(AuthorityIndex(0));
+pub const MIRROR: NodeId = NodeId::Mirror(MirrorId(0));
+
+pub fn create_command(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quorumsync"));
+    command.args(arguments.split(' '));
+    command
+}
+
+/// Returns standard output on success, and standard error on a failure that is not a panic.
+pub fn run_command(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    match output.status.code() {
+        Some(0) => Ok(String::from_utf8(output.stdout).unwrap()),
+        Some(1 | 2) => Err(String::from_utf8(output.stderr).unwrap()),
+        _ => panic!("{command:?} crashed: {output:?}"),
+    }
+}
+
+/// A running `quorumsync testnet`.
+pub struct Cluster {
+    pub ledger: TestLedger,
+    pub directory: TempDir,
+    process: Child,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut command = create_command("testnet --mirrors 1 --accounts 100 --seed 5 --directory");
+        let process = command.arg(directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut cluster = Self { ledger: TestLedger::new(5, 4, 100), directory, process };
+        let mut lines = BufReader::new(cluster.process.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with("Ready")), "testnet exited");
+        cluster
+    }
+
+    pub fn load_settings(&self, node: NodeId) -> Settings {
+        Settings::load(
+            &Layout::open(self.directory.path(), self.ledger.clone()).get_settings_path(node),
+        )
+        .unwrap()
+    }
+
+    pub fn get_url(&self, node: NodeId) -> Url {
+        format!("http://{}", self.load_settings(node).http_address).parse().unwrap()
+    }
+
+    pub fn connect_to(&self, node: NodeId) -> NodeClient {
+        NodeClient::new(self.get_url(node)).unwrap()
+    }
+
+    pub fn create_client(&self) -> Client {
+        let urls = self.ledger.committee.indexes().map(|index| self.get_url(index.into()));
+        Client::new(&self.ledger.genesis, urls.collect()).unwrap()
+    }
+
+    pub fn run_command(&self, arguments: &str) -> Result<String, String> {
+        run_command(
+            create_command(arguments)
+                .current_dir(&self.directory)
+                .env("QUORUMSYNC_GENESIS", "genesis.json")
+                .env("QUORUMSYNC_AUTHORITIES", self.get_url(AUTHORITY).as_str())
+                .env("QUORUMSYNC_MIRROR", self.get_url(MIRROR).as_str()),
+        )
+    }
+
+    pub fn interrupt(&mut self) -> ExitStatus {
+        if self.process.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.process), Signal::INT).unwrap();
+        }
+        self.process.wait().unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.interrupt();
+    }
+}
+
+pub fn create_update_id(payer: u64, nonce: u64) -> UpdateId {
+    UpdateId { expires_at_ms: read_unix_ms() + 120_000, payer: AccountId(payer), nonce }
+}
+
+pub fn create_transfer(payee: u64, amount: u64) -> Operation {
+    Operation::Transfer { payee: AccountId(payee), amount }
+}

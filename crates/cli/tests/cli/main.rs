@@ -1,0 +1,5 @@
+mod bad_input;
+mod commands;
+mod fixture;
+mod reads;
+mod settings;

@@ -1,0 +1,112 @@
+use std::time::Duration;
+
+use quorumsync_client::{ClientError, SubmitError, api::*};
+use quorumsync_types::{testing::INITIAL_BALANCE, *};
+
+use crate::fixture::{AUTHORITY, Cluster, MIRROR, create_transfer, create_update_id};
+
+async fn retry_while_behind<T>(read: impl AsyncFn() -> Result<T, ClientError>) -> T {
+    for _ in 0..60 {
+        match read().await {
+            Err(error) if error.code() == Some(ErrorCode::Behind) => {}
+            result => return result.unwrap(),
+        }
+    }
+    panic!("the mirror stayed behind");
+}
+
+#[tokio::test]
+async fn every_kind_of_read_reflects_a_saved_transfer() {
+    let cluster = Cluster::start();
+    let (mirror, committee) = (cluster.connect_to(MIRROR), &cluster.ledger.committee);
+    let update =
+        cluster.ledger.sign_update(create_update_id(1, 0), create_transfer(2, 40), b"invoice");
+    let receipt = cluster.create_client().submit(&[update]).await.remove(0).unwrap();
+    let (saved_at, before) = (receipt.checkpoint, Consistency::AsOf(receipt.checkpoint.previous()));
+
+    for consistency in [
+        Consistency::Current,
+        Consistency::Bounded(Duration::from_secs(5)),
+        Consistency::AtLeast(saved_at),
+        Consistency::AsOf(saved_at),
+    ] {
+        let reply = retry_while_behind(|| mirror.get_balance(AccountId(2), consistency)).await;
+        assert_eq!(
+            (reply.balance.0, reply.context.consistency),
+            (INITIAL_BALANCE + 40, consistency.label())
+        );
+        let reply =
+            retry_while_behind(|| mirror.get_update(receipt.id, consistency.with_proof())).await;
+        assert_eq!(reply.verify(committee).unwrap().memo.0, "invoice");
+    }
+    assert_eq!(mirror.get_balance(AccountId(2), before).await.unwrap().balance.0, INITIAL_BALANCE);
+    assert_eq!(mirror.get_update(receipt.id, before).await.unwrap().status, UpdateStatus::NotFound);
+    assert_eq!(
+        mirror
+            .get_checkpoint(saved_at)
+            .await
+            .unwrap()
+            .verify(committee)
+            .unwrap()
+            .header
+            .update_count,
+        1
+    );
+
+    let mut reply = mirror
+        .get_balance(AccountId(2), Consistency::AtLeast(saved_at).with_proof())
+        .await
+        .unwrap();
+    assert_eq!(reply.verify(committee), Ok(()));
+    reply.balance.0 += 1;
+    assert!(reply.verify(committee).is_err());
+
+    let error = mirror
+        .get_balance(AccountId(2), Consistency::AtLeast(CheckpointNumber(u64::MAX)))
+        .await
+        .unwrap_err();
+    let ClientError::Api(ApiError { code: ErrorCode::Behind, progress: Some(progress), .. }) =
+        error
+    else {
+        panic!("{error:?}")
+    };
+    assert!(progress.stored_through >= saved_at);
+}
+
+#[tokio::test]
+async fn update_id_is_saved_once_and_keeps_its_receipt_after_expiry() {
+    let cluster = Cluster::start();
+    let (client, mirror) = (cluster.create_client(), cluster.connect_to(MIRROR));
+    let id = UpdateId { expires_at_ms: read_unix_ms() + 10_000, ..create_update_id(1, 0) };
+    let [first, second] =
+        [1, 2].map(|amount| [cluster.ledger.sign_update(id, create_transfer(2, amount), b"")]);
+    let receipt = client.submit(&first).await.remove(0).unwrap();
+    assert!(
+        matches!(&client.submit(&second).await[0], Err(SubmitError::Conflict(saved)) if saved.digest == receipt.digest)
+    );
+
+    let expired_at = loop {
+        let reply = retry_while_behind(|| {
+            mirror.get_update(UpdateId { nonce: 1, ..id }, Consistency::Current)
+        })
+        .await;
+        assert_eq!(
+            reply.status == UpdateStatus::Expired,
+            reply.context.timestamp_ms >= id.expires_at_ms
+        );
+        if reply.status == UpdateStatus::Expired {
+            break reply.context.checkpoint;
+        }
+    };
+    let authority = cluster.connect_to(AUTHORITY);
+    retry_while_behind(|| authority.get_checkpoint(expired_at)).await;
+    let reply = authority.post_updates(vec![first[0].bytes().clone()], false).await.unwrap();
+    assert_eq!(
+        reply.results,
+        [SubmitResult::Saved { id, checkpoint: receipt.checkpoint, outcome: Outcome::Applied }]
+    );
+    assert_eq!(
+        mirror.get_balance(AccountId(2), Consistency::AtLeast(expired_at)).await.unwrap().balance.0,
+        INITIAL_BALANCE + 1
+    );
+}

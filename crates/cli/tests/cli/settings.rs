@@ -1,0 +1,69 @@
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use quorumsync::testnet::Layout;
+use quorumsync_node::Settings;
+use quorumsync_types::testing::TestLedger;
+use tempfile::TempDir;
+
+use crate::fixture::{AUTHORITY, create_command, run_command};
+
+fn write_authority(directory: &Path, ledger: TestLedger, data_directory: PathBuf) -> PathBuf {
+    let settings = Settings {
+        authority_addresses: vec!["127.0.0.1:0".into()],
+        data_directory,
+        ..Settings::default()
+    };
+    Layout::create(directory, ledger).unwrap().write_node(AUTHORITY, settings).unwrap()
+}
+
+fn run_with_settings(command: &str, path: &Path) -> Result<String, String> {
+    run_command(create_command(command).arg("--settings").arg(path))
+}
+
+#[test]
+fn bad_settings_fail_with_the_field_and_value() {
+    let directory = TempDir::new().unwrap();
+    let path = write_authority(directory.path(), TestLedger::new(1, 1, 2), "data".into());
+    let valid = fs::read_to_string(&path).unwrap();
+    for (from, to, expected) in [
+        ("zone =", "zome =", "unknown field `zome`"),
+        ("127.0.0.1:7400", "7400", "peer_address"),
+        ("127.0.0.1:0", "example", "authority_addresses: \"example\" is not host:port"),
+        ("\"127.0.0.1:0\"", "", "0 entries, but genesis has 1 authorities"),
+        ("genesis.json", "missing.json", "missing.json: No such file"),
+    ] {
+        fs::write(&path, valid.replace(from, to)).unwrap();
+        let error = run_with_settings("init", &path).unwrap_err();
+        assert!(error.contains(expected), "{error:?} lacks {expected:?}");
+    }
+
+    fs::write(&path, format!("\u{feff}{}", valid.replace('\n', "\r\n"))).unwrap();
+    run_with_settings("init", &path).unwrap();
+    assert!(run_with_settings("init", &path).unwrap_err().contains("already in use"));
+    assert!(run_with_settings("mirror", &path).unwrap_err().contains("belongs to authority-0"));
+    fs::set_permissions(path.with_file_name("node.key"), PermissionsExt::from_mode(0o644)).unwrap();
+    assert!(run_with_settings("init", &path).unwrap_err().contains("mode 600, not 644"));
+}
+
+#[test]
+fn data_directory_of_another_ledger_fails_with_both_ids() {
+    let directory = TempDir::new().unwrap();
+    let ledgers = [1, 2].map(|seed| TestLedger::new(seed, 1, 2));
+    let [first, second] = [0, 1].map(|index: usize| {
+        write_authority(
+            &directory.path().join(index.to_string()),
+            ledgers[index].clone(),
+            directory.path().join("data"),
+        )
+    });
+    run_with_settings("init", &first).unwrap();
+    let error = run_with_settings("authority", &second).unwrap_err();
+    assert!(
+        ledgers.iter().all(|ledger| error.contains(&ledger.committee.ledger_id().to_string())),
+        "{error}"
+    );
+}

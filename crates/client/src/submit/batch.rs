@@ -1,0 +1,156 @@
+//! What the replies so far prove about a batch of updates.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorumsync_types::{InvalidData, Update, UpdateId, read_unix_ms};
+use tokio::time::Instant;
+
+use super::Client;
+use crate::{
+    ClientError, Receipt, SubmitError,
+    api::{ApiError, ErrorCode, SubmitReply, SubmitResult},
+};
+
+/// One request to one authority.
+pub(super) struct Attempt {
+    pub authority: usize,
+    /// The updates that the request carries.
+    pub indexes: Vec<usize>,
+    /// Asks for the receipts of updates that this authority has already accepted.
+    pub is_follow_up: bool,
+}
+
+/// An update without a result.
+pub(super) struct PendingUpdate {
+    pub resendable_at: Instant,
+    /// The authorities that found it invalid.
+    rejecters: BTreeSet<usize>,
+}
+
+/// Collects the verdicts on one request's worth of updates.
+pub(super) struct Batch<'a> {
+    client: &'a Client,
+    updates: &'a [Update],
+    /// By ID and index.
+    pub pending: BTreeMap<(UpdateId, usize), PendingUpdate>,
+    results: Vec<Option<Result<Receipt, SubmitError>>>,
+    last_failure: String,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(client: &'a Client, updates: &'a [Update]) -> Self {
+        let resendable_at = Instant::now();
+        let keys = updates.iter().map(Update::id).zip(0..);
+        let pending = keys
+            .map(|key| (key, PendingUpdate { resendable_at, rejecters: BTreeSet::new() }))
+            .collect();
+        Self {
+            client,
+            updates,
+            pending,
+            results: vec![None; updates.len()],
+            last_failure: "no reply".to_owned(),
+        }
+    }
+
+    pub fn create_attempt(&self, authority: usize) -> Attempt {
+        let now = Instant::now();
+        let resendable = self.pending.iter().filter(|(_, update)| update.resendable_at <= now);
+        Attempt {
+            authority,
+            indexes: resendable.map(|(&(_, index), _)| index).collect(),
+            is_follow_up: false,
+        }
+    }
+
+    /// Returns a follow-up if the authority accepted updates without saving them, as it does when
+    /// its stream has room for only a part of the batch.
+    pub fn handle_reply(
+        &mut self,
+        attempt: &Attempt,
+        reply: Result<SubmitReply, ClientError>,
+    ) -> Option<Attempt> {
+        let results = match reply.and_then(|reply| Ok(self.handle_proofs(reply)?)) {
+            Ok(results) => results,
+            Err(ClientError::Api(error)) => {
+                vec![SubmitResult::Rejected { error }; attempt.indexes.len()]
+            }
+            Err(error) => {
+                self.last_failure = error.to_string();
+                return None;
+            }
+        };
+        let resendable_at = Instant::now() + self.client.policy.resend_after;
+        let mut indexes = Vec::new();
+        for (&index, result) in attempt.indexes.iter().zip(results) {
+            match (result, self.pending.get_mut(&(self.updates[index].id(), index))) {
+                (SubmitResult::Rejected { error }, _) => {
+                    self.handle_rejection(attempt.authority, index, error)
+                }
+                (SubmitResult::Accepted { .. }, Some(update)) if !attempt.is_follow_up => {
+                    update.resendable_at = resendable_at;
+                    indexes.push(index);
+                }
+                _ => {}
+            }
+        }
+        (!indexes.is_empty()).then_some(Attempt {
+            authority: attempt.authority,
+            indexes,
+            is_follow_up: true,
+        })
+    }
+
+    /// Settles the updates that the reply proves, and returns its unverified results.
+    fn handle_proofs(&mut self, reply: SubmitReply) -> Result<Vec<SubmitResult>, InvalidData> {
+        for proof in reply.proofs {
+            for receipt in Receipt::from_proof(proof.decode_value()?, &self.client.committee)? {
+                for ((_, index), _) in
+                    self.pending.extract_if((receipt.id, 0)..=(receipt.id, usize::MAX), |_, _| true)
+                {
+                    let is_same_update = self.updates[index].compute_digest() == receipt.digest;
+                    let receipt = receipt.clone();
+                    self.results[index] = Some(if is_same_update {
+                        Ok(receipt)
+                    } else {
+                        Err(SubmitError::Conflict(receipt))
+                    });
+                }
+            }
+        }
+        Ok(reply.results)
+    }
+
+    fn handle_rejection(&mut self, authority: usize, index: usize, error: ApiError) {
+        self.last_failure.clone_from(&error.message);
+        let id = self.updates[index].id();
+        let is_permanent = match error.code {
+            // Certified time lags after a stall, so the authority will accept this expiry later.
+            ErrorCode::ExpiryTooLate => id.expires_at_ms > read_unix_ms() + self.client.max_ttl_ms,
+            code => code.http_status() == 400,
+        };
+        let Some(PendingUpdate { rejecters, .. }) =
+            self.pending.get_mut(&(id, index)).filter(|_| is_permanent)
+        else {
+            return;
+        };
+        rejecters.insert(authority);
+        if rejecters.len() > self.client.committee.max_faulty()
+            || rejecters.len() == self.client.authorities.len()
+        {
+            self.pending.remove(&(id, index));
+            self.results[index] = Some(Err(SubmitError::Rejected(error)));
+        }
+    }
+
+    pub fn finish(self) -> Vec<Result<Receipt, SubmitError>> {
+        let time_out = |update: &Update| {
+            Err(SubmitError::TimedOut { id: update.id(), last_failure: self.last_failure.clone() })
+        };
+        self.results
+            .into_iter()
+            .zip(self.updates)
+            .map(|(result, update)| result.unwrap_or_else(|| time_out(update)))
+            .collect()
+    }
+}

@@ -1,0 +1,133 @@
+//! Submission that trusts no single authority.
+
+mod batch;
+mod schedule;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use quorumsync_types::{Committee, Genesis, Update};
+use reqwest::Url;
+use tokio::time::{Instant, sleep_until};
+
+use self::{
+    batch::{Attempt, Batch},
+    schedule::Schedule,
+};
+use crate::{
+    ClientError, NodeClient, Receipt, SubmitError,
+    api::{ApiError, MAX_UPDATES_PER_REQUEST},
+    create_http_builder,
+};
+
+/// How far ahead a client sets an update's expiry by default.
+pub const DEFAULT_TTL: Duration = Duration::from_secs(120);
+
+/// The timing of [`Client::submit`].
+#[derive(Clone, Copy, Debug)]
+pub struct RetryPolicy {
+    /// How long to wait for a receipt before the same bytes also go to another authority.
+    pub resend_after: Duration,
+    /// How long to try in total.
+    pub timeout: Duration,
+}
+
+impl Default for RetryPolicy {
+    fn default() -> Self {
+        Self { resend_after: Duration::from_secs(1), timeout: DEFAULT_TTL }
+    }
+}
+
+/// A client of a ledger's committee. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    committee: Arc<Committee>,
+    max_ttl_ms: u64,
+    authorities: Arc<[NodeClient]>,
+    policy: RetryPolicy,
+}
+
+impl Client {
+    /// `authority_urls` should name more than f authorities, so that one of them is honest.
+    pub fn new(genesis: &Genesis, authority_urls: Vec<Url>) -> Result<Self, ClientError> {
+        Self::with_http_client(genesis, authority_urls, &create_http_builder().build()?)
+    }
+
+    pub fn with_http_client(
+        genesis: &Genesis,
+        authority_urls: Vec<Url>,
+        http: &reqwest::Client,
+    ) -> Result<Self, ClientError> {
+        if authority_urls.is_empty() {
+            return Err(ApiError::invalid_field("authority_urls", "the list is empty").into());
+        }
+        Ok(Self {
+            committee: Arc::new(genesis.to_committee()),
+            max_ttl_ms: genesis.parameters.max_ttl_ms,
+            authorities: authority_urls
+                .into_iter()
+                .map(|url| NodeClient::with_http_client(url, http.clone()))
+                .collect(),
+            policy: RetryPolicy::default(),
+        })
+    }
+
+    #[must_use]
+    pub fn with_retry_policy(self, policy: RetryPolicy) -> Self {
+        Self { policy, ..self }
+    }
+
+    /// Returns, for each update in order, a verified receipt or the reason why there is none.
+    ///
+    /// After a refusal the updates go to another authority at once. When no receipt arrives in time
+    /// they go to another as well. Resending is safe, as an update ID is saved at most once.
+    pub async fn submit(&self, updates: &[Update]) -> Vec<Result<Receipt, SubmitError>> {
+        self.submit_starting_at(rand::random_range(0..self.authorities.len()), updates).await
+    }
+
+    /// Like [`Self::submit`], but starts with the authority whose URL has index `first_index`.
+    pub async fn submit_starting_at(
+        &self,
+        first_index: usize,
+        updates: &[Update],
+    ) -> Vec<Result<Receipt, SubmitError>> {
+        let batches = updates.chunks(MAX_UPDATES_PER_REQUEST).zip(first_index..);
+        let results = join_all(batches.map(|(batch, index)| self.submit_batch(index, batch))).await;
+        results.into_iter().flatten().collect()
+    }
+
+    async fn submit_batch(
+        &self,
+        first_index: usize,
+        updates: &[Update],
+    ) -> Vec<Result<Receipt, SubmitError>> {
+        let mut batch = Batch::new(self, updates);
+        let mut schedule =
+            Schedule::new(self.authorities.len(), first_index, self.policy.resend_after);
+        let send_attempt = |attempt: Attempt| async move {
+            let bodies = attempt.indexes.iter().map(|&index| updates[index].bytes().clone());
+            let reply = self.authorities[attempt.authority].post_updates(bodies.collect(), true);
+            (reply.await, attempt)
+        };
+        let mut attempts = FuturesUnordered::new();
+        let deadline = Instant::now() + self.policy.timeout;
+        while let Some(resendable_at) =
+            batch.pending.values().map(|update| update.resendable_at).min()
+        {
+            tokio::select! {
+                Some((reply, attempt)) = attempts.next() => {
+                    let Attempt { authority, is_follow_up, .. } = attempt;
+                    attempts.extend(batch.handle_reply(&attempt, reply).map(send_attempt));
+                    if !is_follow_up {
+                        schedule.handle_reply(authority);
+                    }
+                }
+                () = sleep_until(schedule.next_attempt_at.max(resendable_at)) => {
+                    attempts.push(send_attempt(batch.create_attempt(schedule.choose_authority())));
+                }
+                () = sleep_until(deadline) => break,
+            }
+        }
+        batch.finish()
+    }
+}

@@ -1,0 +1,173 @@
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use axum::{Json, Router, routing::post};
+use quorumsync_client::{Client, RetryPolicy, SubmitError, api::*};
+use quorumsync_types::{testing::TestLedger, *};
+use tokio::net::TcpListener;
+
+#[derive(Clone, Copy)]
+enum Behavior {
+    Save,
+    SaveDifferentUpdate,
+    ForgeReceipt,
+    Hang,
+    Reject(ErrorCode),
+    AcceptFirstUpdateOnly,
+}
+
+struct MockCommittee {
+    ledger: TestLedger,
+    client: Client,
+    /// The authority index and nonce of each update received.
+    received: Arc<Mutex<Vec<(usize, u64)>>>,
+}
+
+fn create_transfer(ledger: &TestLedger, nonce: u64, amount: u64) -> Update {
+    let id = UpdateId { expires_at_ms: 1, payer: AccountId(1), nonce };
+    ledger.sign_update(id, Operation::Transfer { payee: AccountId(0), amount }, b"")
+}
+
+fn prove_updates(ledger: &TestLedger, updates: &[Update]) -> InclusionProof {
+    let chunks = pack_chunks(updates);
+    let (descriptors, outcomes) = (describe_chunks(&chunks), vec![Outcome::Applied; updates.len()]);
+    let header = CheckpointHeader {
+        number: CheckpointNumber(7),
+        chunk_list_root: compute_chunk_list_root(&descriptors),
+        outcomes_root: compute_outcomes_root(&outcomes),
+        ..ledger.genesis.to_header()
+    };
+    let position = ChunkPosition { checkpoint: header.number, index: 0 };
+    let chunk = VerifiedChunk::new(position, &descriptors[0], chunks[0].clone()).unwrap();
+    let slice = ChunkSlice::build(&chunk, (0..updates.len() as u32).collect());
+    let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) };
+    InclusionProof::build(checkpoint, &descriptors, &outcomes, vec![slice])
+}
+
+async fn create_reply(ledger: &TestLedger, behavior: Behavior, updates: &[Update]) -> SubmitReply {
+    let reject = |code| SubmitResult::Rejected { error: ApiError::new(code, "refused") };
+    let save = |update: &Update| SubmitResult::Saved {
+        id: update.id(),
+        checkpoint: CheckpointNumber(7),
+        outcome: Outcome::Applied,
+    };
+    let saved = updates.iter().map(save).collect();
+    let mut proof = prove_updates(ledger, updates);
+    let (results, proof) = match behavior {
+        Behavior::Hang => std::future::pending().await,
+        Behavior::Reject(code) => (vec![reject(code); updates.len()], None),
+        Behavior::AcceptFirstUpdateOnly if updates.len() == 2 => (
+            vec![SubmitResult::Accepted { id: updates[0].id() }, reject(ErrorCode::RateLimited)],
+            None,
+        ),
+        Behavior::Save | Behavior::AcceptFirstUpdateOnly => (saved, Some(proof)),
+        Behavior::SaveDifferentUpdate => {
+            (saved, Some(prove_updates(ledger, &[create_transfer(ledger, 0, 2)])))
+        }
+        Behavior::ForgeReceipt => {
+            proof.checkpoint.certificate.signatures.pop();
+            (saved, Some(proof))
+        }
+    };
+    SubmitReply {
+        ledger_id: ledger.committee.ledger_id(),
+        results,
+        proofs: proof.iter().map(Base64::from_value).collect(),
+    }
+}
+
+impl MockCommittee {
+    async fn start(behaviors: [Behavior; 4], policy: RetryPolicy) -> Self {
+        let (ledger, received) = (TestLedger::new(1, 4, 2), Arc::new(Mutex::new(Vec::new())));
+        let mut urls = Vec::new();
+        for (index, behavior) in behaviors.into_iter().enumerate() {
+            let (ledger, received) = (ledger.clone(), received.clone());
+            let handle_request = async move |Json(request): Json<SubmitRequest>| {
+                let updates: Vec<_> = request
+                    .updates
+                    .into_iter()
+                    .map(|body| Update::parse(body.0).unwrap())
+                    .collect();
+                received
+                    .lock()
+                    .unwrap()
+                    .extend(updates.iter().map(|update| (index, update.id().nonce)));
+                Json(create_reply(&ledger, behavior, &updates).await)
+            };
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            urls.push(format!("http://{}", listener.local_addr().unwrap()).parse().unwrap());
+            tokio::spawn(
+                axum::serve(listener, Router::new().route("/v1/updates", post(handle_request)))
+                    .into_future(),
+            );
+        }
+        let client = Client::new(&ledger.genesis, urls).unwrap().with_retry_policy(policy);
+        Self { ledger, client, received }
+    }
+
+    async fn submit(&self, update_count: u64) -> Vec<Result<u64, SubmitError>> {
+        let updates: Vec<_> =
+            (0..update_count).map(|nonce| create_transfer(&self.ledger, nonce, 1)).collect();
+        let results = self.client.submit_starting_at(0, &updates).await;
+        results.into_iter().map(|result| result.map(|receipt| receipt.id.nonce)).collect()
+    }
+}
+
+const NO_TIMED_RESEND: RetryPolicy =
+    RetryPolicy { resend_after: Duration::from_secs(600), timeout: Duration::from_secs(60) };
+
+#[tokio::test]
+async fn one_faulty_authority_does_not_prevent_a_receipt() {
+    let policy = RetryPolicy { resend_after: Duration::from_millis(50), ..NO_TIMED_RESEND };
+    for fault in
+        [Behavior::Hang, Behavior::ForgeReceipt, Behavior::Reject(ErrorCode::InvalidSignature)]
+    {
+        let committee =
+            MockCommittee::start([fault, Behavior::Save, Behavior::Save, Behavior::Save], policy)
+                .await;
+        assert_eq!(committee.submit(2).await, [Ok(0), Ok(1)]);
+    }
+}
+
+#[tokio::test]
+async fn refusals_move_the_update_on_and_are_never_final() {
+    let refuse = Behavior::Reject(ErrorCode::RateLimited);
+    let committee =
+        MockCommittee::start([refuse, refuse, refuse, Behavior::Save], NO_TIMED_RESEND).await;
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
+}
+
+#[tokio::test]
+async fn forged_receipts_are_never_returned() {
+    let policy = RetryPolicy { timeout: Duration::from_millis(500), ..NO_TIMED_RESEND };
+    let committee = MockCommittee::start([Behavior::ForgeReceipt; 4], policy).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::TimedOut { .. })]));
+}
+
+#[tokio::test]
+async fn rejection_is_final_after_f_plus_one_authorities() {
+    let committee =
+        MockCommittee::start([Behavior::Reject(ErrorCode::WrongKey); 4], NO_TIMED_RESEND).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
+    assert_eq!(committee.received.lock().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn proof_of_another_update_with_the_same_id_is_a_conflict() {
+    let committee = MockCommittee::start([Behavior::SaveDifferentUpdate; 4], NO_TIMED_RESEND).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Conflict(_))]));
+}
+
+#[tokio::test]
+async fn only_the_refused_part_of_a_batch_goes_to_another_authority() {
+    let behaviors =
+        [Behavior::AcceptFirstUpdateOnly, Behavior::Save, Behavior::Save, Behavior::Save];
+    let committee = MockCommittee::start(behaviors, NO_TIMED_RESEND).await;
+    assert_eq!(committee.submit(2).await, [Ok(0), Ok(1)]);
+    let received = committee.received.lock().unwrap();
+    let resent_nonces: Vec<_> =
+        received.iter().filter(|(authority, _)| *authority != 0).map(|(_, nonce)| *nonce).collect();
+    assert_eq!(resent_nonces, [1]);
+}

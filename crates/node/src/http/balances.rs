@@ -1,0 +1,101 @@
+//! Balance routes.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
+use quorumsync_client::api::{
+    AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
+    Consistency, ErrorCode, MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery,
+};
+use quorumsync_types::AccountId;
+
+use super::{
+    error::{HttpError, HttpResult},
+    extract::{JsonBody, Path, Query},
+    state::ApiState,
+};
+
+/// Read one balance.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{id}/balance",
+    params(("id" = u64, Path, description = "The account number"), ReadQuery),
+    responses((status = 200, body = BalanceReply), (status = "default", body = ApiError)),
+)]
+pub(super) async fn get_balance(
+    State(state): State<Arc<ApiState>>,
+    Path(account): Path<AccountId>,
+    Query(query): Query<ReadQuery>,
+) -> HttpResult<Json<BalanceReply>> {
+    let BalancesReply { context, balances, proof } =
+        read_balances(&state, vec![account], query).await?;
+    let balance = balances[0].balance.ok_or_else(|| {
+        HttpError::new(
+            ErrorCode::NotFound,
+            format!("account {account} does not exist at checkpoint {}", context.checkpoint),
+        )
+    })?;
+    Ok(Json(BalanceReply { context, account, balance, proof }))
+}
+
+/// Read many balances at one checkpoint.
+#[utoipa::path(
+    post,
+    path = "/v1/balances",
+    params(ReadQuery),
+    request_body = BalancesRequest,
+    responses((status = 200, body = BalancesReply), (status = "default", body = ApiError)),
+)]
+pub(super) async fn get_balances(
+    State(state): State<Arc<ApiState>>,
+    Query(query): Query<ReadQuery>,
+    JsonBody(request): JsonBody<BalancesRequest>,
+) -> HttpResult<Json<BalancesReply>> {
+    let account_count = request.accounts.len();
+    if account_count > MAX_ACCOUNTS_PER_REQUEST {
+        return Err(ApiError::invalid_field(
+            "accounts",
+            format!("{account_count} entries exceed the limit of {MAX_ACCOUNTS_PER_REQUEST}"),
+        )
+        .into());
+    }
+    read_balances(&state, request.accounts, query).await.map(Json)
+}
+
+async fn read_balances(
+    state: &ApiState,
+    accounts: Vec<AccountId>,
+    query: ReadQuery,
+) -> HttpResult<BalancesReply> {
+    let consistency = query.to_consistency()?;
+    if query.proof && query.as_of.is_some() {
+        return Err(ApiError::invalid_field(
+            "proof",
+            "not available with as_of: a mirror keeps only the latest state tree",
+        )
+        .into());
+    }
+    state.wait_for_consistency(consistency).await?;
+    let requested = accounts.clone();
+    let (read, proof) = match consistency {
+        Consistency::AsOf(number) => (
+            state.read_store(move |store| store.read_balances_as_of(number, &requested)).await?,
+            None,
+        ),
+        _ if query.proof => {
+            let (read, proof) =
+                state.read_store(move |store| store.prove_balances(&requested)).await?;
+            (read, Some(Base64::from_value(&proof)))
+        }
+        _ => (state.context.store.get_balances(&requested), None),
+    };
+    let to_entry = |(account, balance): (AccountId, Option<u64>)| AccountBalance {
+        account,
+        balance: balance.map(Amount),
+    };
+    Ok(BalancesReply {
+        context: ReadContext::new(&read.header, consistency.label()),
+        balances: accounts.into_iter().zip(read.balances).map(to_entry).collect(),
+        proof,
+    })
+}

@@ -1,0 +1,67 @@
+//! Routes for certified checkpoints and their chunks.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
+use bytes::Bytes;
+use quorumsync_client::api::{ApiError, Base64, CheckpointReply, Consistency, ErrorCode};
+use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_types::{CheckpointNumber, ChunkPosition};
+
+use super::{
+    error::{HttpError, HttpResult},
+    extract::Path,
+    state::ApiState,
+};
+
+/// Read a checkpoint's header, chunk list and cut, with its certificate.
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/{number}",
+    params(("number" = u64, Path, minimum = 1)),
+    responses((status = 200, body = CheckpointReply), (status = "default", body = ApiError)),
+)]
+pub(super) async fn get_checkpoint(
+    State(state): State<Arc<ApiState>>,
+    Path(number): Path<CheckpointNumber>,
+) -> HttpResult<Json<CheckpointReply>> {
+    state.wait_for_consistency(Consistency::AtLeast(number)).await?;
+    state.read_store(move |store| read_checkpoint(store, number)).await.map(Json)
+}
+
+fn read_checkpoint(
+    store: &StoreReader,
+    number: CheckpointNumber,
+) -> Result<CheckpointReply, StorageError> {
+    let manifest =
+        store.read_manifest(number)?.ok_or(StorageError::NotStored { part: "manifest", number })?;
+    Ok(CheckpointReply {
+        digest: manifest.header.compute_digest(),
+        header: manifest.header,
+        chunks: manifest.chunks.clone(),
+        cut: Base64::from_value(&manifest.cut),
+        proof: Base64::from_value(&store.prove_checkpoint(number)?),
+    })
+}
+
+/// Read one chunk of a checkpoint in its wire format.
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/{number}/chunks/{index}",
+    params(("number" = u64, Path, minimum = 1), ("index" = u32, Path)),
+    responses(
+        (status = 200, content_type = "application/octet-stream"),
+        (status = "default", body = ApiError),
+    ),
+)]
+pub(super) async fn get_chunk(
+    State(state): State<Arc<ApiState>>,
+    Path((checkpoint, index)): Path<(CheckpointNumber, u32)>,
+) -> HttpResult<Bytes> {
+    state.wait_for_consistency(Consistency::AtLeast(checkpoint)).await?;
+    let position = ChunkPosition { checkpoint, index };
+    match state.read_store(move |store| store.read_chunk(position)).await? {
+        Some(chunk) => Ok(chunk.bytes().clone()),
+        None => Err(HttpError::new(ErrorCode::NotFound, format!("{position} does not exist"))),
+    }
+}

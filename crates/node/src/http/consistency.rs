@@ -1,0 +1,49 @@
+//! Decides when a mirror may answer a read.
+
+use std::{fmt::Display, time::Duration};
+
+use quorumsync_client::api::{ApiError, Consistency, ErrorCode, Progress};
+
+use super::{
+    error::{HttpError, HttpResult},
+    state::ApiState,
+};
+
+/// How long a read waits for its consistency before the answer is `behind`.
+const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl ApiState {
+    /// Completes once the store satisfies `consistency`. The store only advances, so it still does
+    /// when the caller reads it.
+    pub async fn wait_for_consistency(&self, consistency: Consistency) -> HttpResult<()> {
+        let wait = async {
+            match consistency {
+                Consistency::Current => self.sync.wait_until_current().await,
+                Consistency::Bounded(max_staleness) => {
+                    self.sync.wait_until_fresh(max_staleness).await
+                }
+                Consistency::AtLeast(number) | Consistency::AsOf(number) => {
+                    self.sync.wait_for_watermark(number).await
+                }
+            }
+        };
+        tokio::time::timeout(CONSISTENCY_TIMEOUT, wait).await.map(drop).map_err(|_| {
+            match (self.sync.get_status().behind, consistency) {
+                (Some(cause), _) => self.create_behind_error(cause),
+                (None, Consistency::AtLeast(number) | Consistency::AsOf(number)) => {
+                    self.create_behind_error(format!("the watermark is below checkpoint {number}"))
+                }
+                (None, _) => self.create_behind_error("no freshness probe was satisfied in time"),
+            }
+        })
+    }
+
+    pub fn create_behind_error(&self, cause: impl Display) -> HttpError {
+        let progress = Some(Box::new(Progress::from(&self.sync.get_status())));
+        ApiError {
+            progress,
+            ..ApiError::new(ErrorCode::Behind, format!("this node is behind: {cause}"))
+        }
+        .into()
+    }
+}

@@ -1,0 +1,72 @@
+//! Prometheus metrics. They are the status reply in another format, so the two cannot differ.
+
+use std::{fmt, sync::Arc};
+
+use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use prometheus_client::{
+    encoding::text,
+    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+use quorumsync_client::api::StatusReply;
+use quorumsync_types::AuthorityPhase;
+use serde_json::{Value, json};
+
+use super::{
+    error::{HttpError, HttpResult},
+    state::ApiState,
+    status::collect_status,
+};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Read the node's metrics in the OpenMetrics text format.
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses((status = 200, content_type = "application/openmetrics-text", body = str)),
+)]
+pub(super) async fn get_metrics(
+    State(state): State<Arc<ApiState>>,
+) -> HttpResult<impl IntoResponse> {
+    let body = encode_metrics(&collect_status(&state)).map_err(HttpError::internal)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], body))
+}
+
+fn encode_metrics(status: &StatusReply) -> Result<String, fmt::Error> {
+    let mut fields = json!(status);
+    fields["sync"]["behind"] = status.sync.behind.is_some().into();
+    if let Some(authority) = &status.authority {
+        fields["authority"]["is_active"] = (authority.phase == AuthorityPhase::Active).into();
+    }
+    let mut registry = Registry::with_prefix("quorumsync");
+    register_fields(&mut registry, &fields, false);
+    let mut body = String::new();
+    text::encode(&mut body, &registry).map(|()| body)
+}
+
+/// Registers each number, flag and list length under its path in `object`.
+fn register_fields(registry: &mut Registry, object: &Value, are_counters: bool) {
+    for (name, value) in object.as_object().into_iter().flatten() {
+        let sample = match value {
+            Value::Object(_) if name == "counters" => {
+                register_fields(registry, value, true);
+                continue;
+            }
+            Value::Object(_) => {
+                register_fields(registry.sub_registry_with_prefix(name), value, are_counters);
+                continue;
+            }
+            Value::Null | Value::String(_) => continue,
+            Value::Bool(flag) => f64::from(*flag),
+            Value::Number(number) => number.as_f64().unwrap_or(f64::NAN),
+            Value::Array(items) => items.len() as f64,
+        };
+        let help = format!("The status field {name}");
+        if are_counters {
+            registry.register(name, help, ConstCounter::new(sample));
+        } else {
+            registry.register(name, help, ConstGauge::new(sample));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The HTTP API.
+
+mod balances;
+mod checkpoints;
+mod consistency;
+mod error;
+mod extract;
+mod metrics;
+mod server;
+mod state;
+mod status;
+mod submission;
+mod updates;
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::DefaultBodyLimit,
+    http::{Method, Uri},
+    routing::get,
+};
+use quorumsync_client::api::{ErrorCode, MAX_UPDATES_PER_REQUEST};
+use quorumsync_transport::Transport;
+use quorumsync_types::MAX_UPDATE_BYTES;
+pub(crate) use server::start_server;
+use utoipa::openapi::{Info, OpenApi, Paths};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use self::{error::HttpError, state::ApiState};
+use crate::{NodeContext, authority::AuthorityHandle, sync::SyncHandle};
+
+/// Holds the largest batch of the largest updates in Base64.
+const MAX_BODY_BYTES: usize = MAX_UPDATES_PER_REQUEST * MAX_UPDATE_BYTES * 3 / 2;
+
+/// Returns the routes of an authority if `authority` is given, and else those of a mirror.
+pub(crate) fn create_router(
+    context: Arc<NodeContext>,
+    transport: Arc<Transport>,
+    sync: SyncHandle,
+    authority: Option<AuthorityHandle>,
+) -> Router {
+    let state = Arc::new(ApiState::new(context, transport, sync, authority.clone()));
+    let role_routes = match authority {
+        Some(authority) => OpenApiRouter::new()
+            .routes(routes!(submission::post_updates))
+            .with_state((state.clone(), authority)),
+        None => OpenApiRouter::new()
+            .routes(routes!(balances::get_balance))
+            .routes(routes!(balances::get_balances))
+            .routes(routes!(updates::get_update)),
+    };
+    let document = OpenApi::new(Info::new("Quorumsync", env!("CARGO_PKG_VERSION")), Paths::new());
+    let (router, document) = OpenApiRouter::with_openapi(document)
+        .merge(role_routes)
+        .routes(routes!(checkpoints::get_checkpoint))
+        .routes(routes!(checkpoints::get_chunk))
+        .routes(routes!(status::get_status))
+        .routes(routes!(status::get_evidence))
+        .routes(routes!(status::check_liveness))
+        .routes(routes!(status::check_readiness))
+        .routes(routes!(metrics::get_metrics))
+        .split_for_parts();
+    router
+        .route("/openapi.json", get(async || Json(document)))
+        .fallback(async |uri: Uri| HttpError::new(ErrorCode::NotFound, format!("this node has no route {:?}; authorities accept updates and mirrors answer reads", uri.path())))
+        .method_not_allowed_fallback(async |method: Method| HttpError::new(ErrorCode::MethodNotAllowed, format!("this route has no method {method}")))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(state)
+}

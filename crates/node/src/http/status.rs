@@ -1,0 +1,101 @@
+//! Routes that describe the node.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
+use quorumsync_client::api::{
+    ApiError, Base64, Consistency, ErrorCode, EvidenceRecord, EvidenceReply, StatusReply,
+};
+use quorumsync_storage::StoredEvidence;
+use quorumsync_types::AuthorityPhase;
+
+use super::{
+    error::{HttpError, HttpResult},
+    state::ApiState,
+};
+use crate::authority::AuthorityHandle;
+
+/// Read the node's progress, warnings and counters.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = StatusReply)))]
+pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> Json<StatusReply> {
+    Json(collect_status(&state))
+}
+
+pub(super) fn collect_status(state: &ApiState) -> StatusReply {
+    let context = &state.context;
+    let sync = state.sync.get_status();
+    let describe_rejection =
+        |peer| Some(format!("{peer}: {}", state.transport.get_rejection(peer)?));
+    StatusReply {
+        ledger_id: context.committee.ledger_id(),
+        node: context.identity.node_id(),
+        zone: context.settings.zone.clone(),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        watermark: sync.watermark,
+        stored_through: context.store.get_stored_through(),
+        warnings: context
+            .committee
+            .indexes()
+            .map(Into::into)
+            .filter_map(describe_rejection)
+            .collect(),
+        sync,
+        authority: state.authority.as_ref().map(AuthorityHandle::get_status),
+    }
+}
+
+/// List the saved proofs of misbehavior, and recent incidents.
+#[utoipa::path(
+    get,
+    path = "/v1/evidence",
+    responses((status = 200, body = EvidenceReply), (status = "default", body = ApiError)),
+)]
+pub(super) async fn get_evidence(
+    State(state): State<Arc<ApiState>>,
+) -> HttpResult<Json<EvidenceReply>> {
+    let (ledger_id, store) = (state.context.committee.ledger_id(), state.context.evidence.clone());
+    let to_record = move |StoredEvidence { path, evidence }| EvidenceRecord {
+        offender: evidence.offender(),
+        kind: evidence.kind().to_owned(),
+        path,
+        content: Base64(evidence.encode_file(ledger_id).into()),
+    };
+    let reply = state.read_store(move |_| {
+        Ok(EvidenceReply {
+            ledger_id,
+            evidence: store.list_evidence().into_iter().map(to_record).collect(),
+            incidents: store.list_incidents(),
+        })
+    });
+    reply.await.map(Json)
+}
+
+/// Succeeds while the process serves requests.
+#[utoipa::path(get, path = "/livez", responses((status = 200, body = str)))]
+pub(super) async fn check_liveness() -> &'static str {
+    "ok\n"
+}
+
+/// Succeeds on a mirror that is current, and on an authority that votes.
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    responses((status = 200, body = str), (status = 503, body = ApiError)),
+)]
+pub(super) async fn check_readiness(
+    State(state): State<Arc<ApiState>>,
+) -> HttpResult<&'static str> {
+    let refuse = |cause: &str| {
+        Err(HttpError::new(ErrorCode::Unavailable, format!("this authority is {cause}")))
+    };
+    match state.authority.as_ref().map(AuthorityHandle::get_status) {
+        None => state.wait_for_consistency(Consistency::Current).await,
+        Some(status) if status.is_disk_full => refuse("out of disk space"),
+        Some(status) => match status.phase {
+            AuthorityPhase::Starting => refuse("starting"),
+            AuthorityPhase::Fenced => refuse("fenced"),
+            AuthorityPhase::Active => Ok(()),
+        },
+    }
+    .map(|()| "ok\n")
+}

@@ -1,0 +1,175 @@
+//! The route through which updates enter the ledger.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    extract::{ConnectInfo, State},
+};
+use bytes::Bytes;
+use quorumsync_authority::{ClientId, Rejection};
+use quorumsync_client::api::{
+    ApiError, Base64, ErrorCode, MAX_UPDATES_PER_REQUEST, SubmitQuery, SubmitReply, SubmitRequest,
+    SubmitResult,
+};
+use quorumsync_storage::SavedUpdate;
+use quorumsync_types::{CheckpointNumber, UpdateId, UpdateView};
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    error::HttpResult,
+    extract::{JsonBody, Query},
+    state::ApiState,
+};
+use crate::authority::AuthorityHandle;
+
+/// How long `wait=true` waits before it reports the unsaved updates as accepted.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Submit signed updates.
+///
+/// Each update has its own result. If all are rejected with the same error, that is the reply.
+#[utoipa::path(
+    post,
+    path = "/v1/updates",
+    params(SubmitQuery),
+    request_body = SubmitRequest,
+    responses((status = 200, body = SubmitReply), (status = "default", body = ApiError)),
+)]
+pub(super) async fn post_updates(
+    State((state, authority)): State<(Arc<ApiState>, AuthorityHandle)>,
+    ConnectInfo(client_address): ConnectInfo<SocketAddr>,
+    Query(query): Query<SubmitQuery>,
+    JsonBody(request): JsonBody<SubmitRequest>,
+) -> HttpResult<Json<SubmitReply>> {
+    let bodies: Vec<Bytes> = request.updates.into_iter().map(|update| update.0).collect();
+    if !(1..=MAX_UPDATES_PER_REQUEST).contains(&bodies.len()) {
+        return Err(ApiError::invalid_field(
+            "updates",
+            format!("{} entries, expected 1 to {MAX_UPDATES_PER_REQUEST}", bodies.len()),
+        )
+        .into());
+    }
+    let verdicts = authority.submit(ClientId::Address(client_address.ip()), bodies.clone()).await;
+    // Refused updates must reach another authority at once, so their result does not wait.
+    let is_refused =
+        |verdict: &_| matches!(verdict, Err(Rejection::RateLimited | Rejection::Unavailable));
+    let should_wait = query.wait && !verdicts.iter().any(is_refused);
+    let mut submission = Submission::new(bodies, verdicts);
+    let deadline = Instant::now() + RECEIPT_TIMEOUT;
+    loop {
+        let searched_through = submission.find_saved_updates(&state).await?;
+        let next_checkpoint = state.sync.wait_for_watermark(searched_through.next());
+        if !should_wait
+            || submission.unsaved.is_empty()
+            || timeout_at(deadline, next_checkpoint).await.is_err()
+        {
+            return submission.into_reply(&state).await.map(Json);
+        }
+    }
+}
+
+/// The progress of one request.
+struct Submission {
+    bodies: Vec<Bytes>,
+    results: Vec<SubmitResult>,
+    /// The request index and ID of each update that the store may yet show as saved.
+    unsaved: Vec<(usize, UpdateId)>,
+    /// The indexes of the saved updates within their checkpoints.
+    saved: BTreeMap<CheckpointNumber, Vec<u32>>,
+}
+
+impl Submission {
+    fn new(bodies: Vec<Bytes>, verdicts: Vec<Result<(), Rejection>>) -> Self {
+        let (mut results, mut unsaved) = (Vec::new(), Vec::new());
+        for (index, (body, verdict)) in bodies.iter().zip(verdicts).enumerate() {
+            let id = UpdateView::parse(body).map(|update| update.id).map_err(Rejection::Malformed);
+            // A client that resends a saved update late must not hear that it expired.
+            if let (Ok(id), Ok(()) | Err(Rejection::Expired { .. })) = (&id, &verdict) {
+                unsaved.push((index, *id));
+            }
+            results.push(match verdict.and(id) {
+                Ok(id) => SubmitResult::Accepted { id },
+                Err(rejection) => SubmitResult::Rejected { error: convert_rejection(&rejection) },
+            });
+        }
+        Self { bodies, results, unsaved, saved: BTreeMap::new() }
+    }
+
+    /// Records the updates that the store holds, and returns the last checkpoint that it searched.
+    async fn find_saved_updates(&mut self, state: &ApiState) -> HttpResult<CheckpointNumber> {
+        let ids: Vec<_> = self.unsaved.iter().map(|&(_, id)| id).collect();
+        let search = state.read_store(move |store| store.find_updates(&ids)).await?;
+        for ((index, id), found) in
+            std::mem::take(&mut self.unsaved).into_iter().zip(search.updates)
+        {
+            match found {
+                Some(saved) => self.record_saved_update(index, saved),
+                None if id.expires_at_ms > search.header.timestamp_ms => {
+                    // Intake runs ahead of the store, so only the store can declare an expiry.
+                    self.results[index] = SubmitResult::Accepted { id };
+                    self.unsaved.push((index, id));
+                }
+                None => {
+                    let rejection = Rejection::Expired {
+                        expires_at_ms: id.expires_at_ms,
+                        certified_time_ms: search.header.timestamp_ms,
+                    };
+                    self.results[index] =
+                        SubmitResult::Rejected { error: convert_rejection(&rejection) };
+                }
+            }
+        }
+        Ok(search.header.number)
+    }
+
+    fn record_saved_update(&mut self, request_index: usize, saved: SavedUpdate) {
+        let SavedUpdate { checkpoint, index, update, outcome } = saved;
+        self.saved.entry(checkpoint).or_default().push(index);
+        self.results[request_index] = if *update.bytes() == self.bodies[request_index] {
+            SubmitResult::Saved { id: update.id(), checkpoint, outcome }
+        } else {
+            SubmitResult::Conflict {
+                id: update.id(),
+                checkpoint,
+                saved_digest: update.compute_digest(),
+            }
+        };
+    }
+
+    async fn into_reply(self, state: &ApiState) -> HttpResult<SubmitReply> {
+        let Self { results, saved, .. } = self;
+        if let [first @ SubmitResult::Rejected { error }, others @ ..] = &results[..]
+            && others.iter().all(|other| other == first)
+        {
+            return Err(error.clone().into());
+        }
+        let proofs = state.read_store(move |store| {
+            saved
+                .iter()
+                .map(|(&number, indexes)| {
+                    Ok(Base64::from_value(&store.prove_inclusion(number, indexes)?))
+                })
+                .collect()
+        });
+        Ok(SubmitReply {
+            ledger_id: state.context.committee.ledger_id(),
+            results,
+            proofs: proofs.await?,
+        })
+    }
+}
+
+fn convert_rejection(rejection: &Rejection) -> ApiError {
+    let (code, field) = match rejection {
+        Rejection::Malformed(_) => (ErrorCode::MalformedUpdate, Some("updates")),
+        Rejection::InvalidSignature => (ErrorCode::InvalidSignature, Some("signature")),
+        Rejection::UnknownPayer { .. } => (ErrorCode::UnknownPayer, Some("payer")),
+        Rejection::WrongKey { .. } => (ErrorCode::WrongKey, Some("signer")),
+        Rejection::Expired { .. } => (ErrorCode::Expired, Some("expires_at_ms")),
+        Rejection::ExpiryTooLate { .. } => (ErrorCode::ExpiryTooLate, Some("expires_at_ms")),
+        Rejection::RateLimited => (ErrorCode::RateLimited, None),
+        Rejection::Unavailable => (ErrorCode::Unavailable, None),
+    };
+    ApiError { field: field.map(str::to_owned), ..ApiError::new(code, rejection) }
+}

@@ -1,0 +1,73 @@
+//! The update status route.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
+use quorumsync_client::api::{
+    ApiError, Base64, Consistency, ReadContext, ReadQuery, UpdateRecord, UpdateReply, UpdateStatus,
+};
+use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_types::UpdateId;
+
+use super::{
+    error::HttpResult,
+    extract::{Path, Query},
+    state::ApiState,
+};
+
+/// Read what became of an update.
+#[utoipa::path(
+    get,
+    path = "/v1/updates/{id}",
+    params(
+        (
+            "id" = String,
+            Path,
+            pattern = "^[0-9]{1,19}-[0-9]{1,19}-[0-9]{1,20}$",
+            description = "`<expires_at_ms>-<payer>-<nonce>`",
+        ),
+        ReadQuery,
+    ),
+    responses((status = 200, body = UpdateReply), (status = "default", body = ApiError)),
+)]
+pub(super) async fn get_update(
+    State(state): State<Arc<ApiState>>,
+    Path(id): Path<UpdateId>,
+    Query(query): Query<ReadQuery>,
+) -> HttpResult<Json<UpdateReply>> {
+    let consistency = query.to_consistency()?;
+    state.wait_for_consistency(consistency).await?;
+    state.read_store(move |store| read_update(store, id, consistency, query.proof)).await.map(Json)
+}
+
+fn read_update(
+    store: &StoreReader,
+    id: UpdateId,
+    consistency: Consistency,
+    with_proof: bool,
+) -> Result<UpdateReply, StorageError> {
+    let mut search = store.find_updates(&[id])?;
+    let header = match consistency {
+        Consistency::AsOf(number) => store.read_header(number)?,
+        _ => search.header,
+    };
+    let context = ReadContext::new(&header, consistency.label());
+    let Some(saved) = search.updates.remove(0).filter(|saved| saved.checkpoint <= header.number)
+    else {
+        // Timestamps rise, and a checkpoint admits only updates that expire after its own.
+        let status = if id.expires_at_ms <= header.timestamp_ms {
+            UpdateStatus::Expired
+        } else {
+            UpdateStatus::NotFound
+        };
+        return Ok(UpdateReply { context, status, update: None, proof: None });
+    };
+    let proof =
+        with_proof.then(|| store.prove_inclusion(saved.checkpoint, &[saved.index])).transpose()?;
+    Ok(UpdateReply {
+        context,
+        status: UpdateStatus::Saved,
+        update: Some(UpdateRecord::new(saved.update.view(), saved.checkpoint, saved.outcome)),
+        proof: proof.as_ref().map(Base64::from_value),
+    })
+}

@@ -1,0 +1,172 @@
+//! A node's life cycle: load, initialize, run.
+
+use std::{fs::File, path::Path, sync::Arc};
+
+use futures::{FutureExt, future::pending};
+use quorumsync_storage::{DataDirectory, DiskFileSystem, EvidenceStore, StoreOptions, open_store};
+use quorumsync_transport::{Transport, TransportConfig};
+use quorumsync_types::{Committee, Credential, Genesis, GenesisAccounts, Identity, InvalidData};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::sync::mpsc::unbounded_channel;
+
+use crate::{
+    Middleware, NodeContext, NodeError, Settings, authority, files, http, routing::EventRouter,
+    sync,
+};
+
+/// A node whose settings, genesis and key agree with each other. Its key decides its role.
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub settings: Settings,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub identity: Arc<Identity>,
+}
+
+impl Node {
+    /// Reads a settings file and the files that it names.
+    pub fn load(settings_path: &Path) -> Result<Self, NodeError> {
+        let settings = Settings::load(settings_path)?;
+        let genesis = files::read_genesis(&settings.genesis)?;
+        let committee = genesis.to_committee();
+        let (address_count, authority_count) =
+            (settings.authority_addresses.len(), committee.size());
+        if address_count != authority_count {
+            let detail =
+                format!("{address_count} entries, but genesis has {authority_count} authorities");
+            return files::access_file(settings_path, || {
+                Err(InvalidData::malformed("authority_addresses", detail).into())
+            });
+        }
+        let identity = load_identity(&settings, &committee)?;
+        Ok(Self {
+            settings,
+            genesis: genesis.into(),
+            committee: committee.into(),
+            identity: identity.into(),
+        })
+    }
+
+    /// Creates the data directory of a node that has never run.
+    ///
+    /// For an authority this asserts that its key has signed nothing. One that lost its disk must
+    /// start without it, and then recovers through a fence.
+    pub fn initialize(&self) -> Result<(), NodeError> {
+        let directory =
+            DataDirectory::create(self.open_file_system()?, self.committee.ledger_id())?;
+        if self.identity.node_id().is_authority() {
+            authority::initialize(&directory)?;
+        }
+        Ok(())
+    }
+
+    /// Opens and locks the data directory.
+    pub fn open_data_directory(&self) -> Result<DataDirectory, NodeError> {
+        Ok(DataDirectory::open(self.open_file_system()?, self.committee.ledger_id())?)
+    }
+
+    fn open_file_system(&self) -> Result<Arc<DiskFileSystem>, NodeError> {
+        let path = &self.settings.data_directory;
+        files::access_file(path, || Ok(Arc::new(DiskFileSystem::new(path)?)))
+    }
+
+    /// Runs the node until a task fails. The process may end at any time without losing data.
+    pub async fn run(self, mut middleware: impl Middleware) -> Result<(), NodeError> {
+        let max_open_files = raise_open_file_limit();
+        let directory = self.open_data_directory()?;
+        let Self { settings, genesis, committee, identity } = self;
+        let load_genesis_balances = {
+            let (path, genesis) = (settings.accounts.clone(), genesis.clone());
+            move || {
+                files::access_file(&path, || {
+                    Ok(GenesisAccounts::read_balances(&genesis, File::open(&path)?)?)
+                })
+                .map_err(std::io::Error::other)
+            }
+        };
+        let (store_writer, store) =
+            open_store(&directory, &genesis, load_genesis_balances, StoreOptions::default())?;
+        let evidence = EvidenceStore::open(&directory, &committee)?;
+
+        let (sync_sender, sync_events) = unbounded_channel();
+        let (authority_sender, authority_events) = unbounded_channel();
+        let inbound = middleware
+            .wrap_inbound(Arc::new(EventRouter { sync: sync_sender, authority: authority_sender }));
+        let config = TransportConfig {
+            identity: identity.clone(),
+            committee: committee.clone(),
+            listen_address: settings.peer_address,
+            source_address: settings.source_address,
+        };
+        let transport = Transport::start(config, inbound)?;
+        let outbound = middleware.wrap_outbound(transport.clone());
+        for (index, address) in committee.indexes().zip(&settings.authority_addresses) {
+            outbound.set_address(index.into(), address.clone());
+        }
+
+        let context = Arc::new(NodeContext {
+            settings,
+            genesis,
+            committee,
+            identity,
+            directory,
+            store,
+            evidence,
+            outbound,
+        });
+        let (sync, sync_task) = sync::start(&context, store_writer, sync_events);
+        let (authority, authority_task) = if context.identity.node_id().is_authority() {
+            let (handle, task) = authority::start(context.clone(), sync.clone(), authority_events)?;
+            (Some(handle), task.left_future())
+        } else {
+            drop(authority_events);
+            (None, pending().right_future())
+        };
+        let router = middleware.wrap_router(http::create_router(
+            context.clone(),
+            transport,
+            sync,
+            authority,
+        ));
+        // Clients must not be able to take the descriptors that storage and peers need.
+        let http_task =
+            http::start_server(context.settings.http_address, router, max_open_files / 2)?;
+        tracing::info!(
+            node = %context.identity.node_id(),
+            ledger_id = %context.committee.ledger_id(),
+            stored_through = %context.store.get_stored_through(),
+            http_address = %context.settings.http_address,
+            "started"
+        );
+        let mut tasks = tokio::task::JoinSet::new();
+        tasks.spawn(sync_task);
+        tasks.spawn(authority_task);
+        tasks.spawn(http_task);
+        let first_result = tasks.join_next().await.expect("the set has three tasks");
+        first_result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit, and returns the limit in force.
+fn raise_open_file_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize
+}
+
+fn load_identity(settings: &Settings, committee: &Committee) -> Result<Identity, NodeError> {
+    let key = files::read_key(&settings.key)?;
+    match &settings.certificate {
+        Some(path) => {
+            let credential = Credential::Mirror(files::read_json(path)?);
+            files::access_file(path, || Ok(Identity::new(key, credential, committee)?))
+        }
+        None => files::access_file(&settings.key, || {
+            let public_key = key.public_key();
+            let index = committee.find_index(&public_key).ok_or_else(|| format!("public key {public_key} is not in genesis; a mirror needs the `certificate` setting"))?;
+            Ok(Identity::new(key, Credential::Authority(index), committee)?)
+        }),
+    }
+}

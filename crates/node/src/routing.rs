@@ -1,0 +1,49 @@
+//! Which task handles which network event.
+
+use quorumsync_transport::Inbound;
+use quorumsync_types::{Message, NetworkEvent};
+use tokio::sync::mpsc::UnboundedSender;
+
+/// What each task receives of one network event.
+pub struct RoutedEvent {
+    pub sync: Option<NetworkEvent>,
+    /// A mirror drops this part.
+    pub authority: Option<NetworkEvent>,
+}
+
+/// Gives a message to the task of its protocol, and a connection event to both.
+pub fn route_event(event: NetworkEvent) -> RoutedEvent {
+    let (sync, authority) = match event {
+        NetworkEvent::Connected { peer, lane } => {
+            (Some(NetworkEvent::Connected { peer, lane }), Some(event))
+        }
+        NetworkEvent::Disconnected { peer, lane } => {
+            (Some(NetworkEvent::Disconnected { peer, lane }), Some(event))
+        }
+        NetworkEvent::Received(ref envelope) => match envelope.message {
+            Message::Sync(_) | Message::ProbeReply { .. } => (Some(event), None),
+            Message::Consensus(_) | Message::Authority(_) | Message::Probe { .. } => {
+                (None, Some(event))
+            }
+        },
+    };
+    RoutedEvent { sync, authority }
+}
+
+/// Passes events to the tasks. Leases bound the channels.
+pub(crate) struct EventRouter {
+    pub sync: UnboundedSender<NetworkEvent>,
+    pub authority: UnboundedSender<NetworkEvent>,
+}
+
+impl Inbound for EventRouter {
+    fn deliver(&self, event: NetworkEvent) {
+        let routed = route_event(event);
+        for (channel, event) in [(&self.sync, routed.sync), (&self.authority, routed.authority)] {
+            if let Some(event) = event {
+                // A closed channel belongs to a task that has stopped, or that this role lacks.
+                let _ = channel.send(event);
+            }
+        }
+    }
+}
