@@ -5,7 +5,7 @@
 //! the record alone, without touching a node.
 
 pub mod bench;
-pub mod byzantine_plan;
+pub mod byzantine;
 pub mod checker;
 pub mod clients;
 pub mod disk;

@@ -31,6 +31,10 @@ struct Keys {
 }
 
 impl Keys {
+    fn new(seed: u64) -> Self {
+        Self { seed, accounts: vec![OnceLock::new(); ACCOUNT_KEY_COUNT as usize] }
+    }
+
     fn derive_key(&self, role: &str, index: u64) -> SecretKey {
         SecretKey::from_seed(Domain::new("test-key").hash_value(&(self.seed, role, index)))
     }
@@ -63,7 +67,7 @@ impl TestLedger {
         account_count: u64,
         parameters: Parameters,
     ) -> Result<Self, InvalidData> {
-        let keys = Keys { seed, accounts: vec![OnceLock::new(); ACCOUNT_KEY_COUNT as usize] };
+        let keys = Keys::new(seed);
         let genesis = Genesis::new(
             GENESIS_TIMESTAMP_MS,
             (0..authority_count)
@@ -79,6 +83,15 @@ impl TestLedger {
             genesis: Arc::new(genesis),
             keys: Arc::new(keys),
         })
+    }
+
+    /// Recovers the keys of a `genesis` that was created from `seed`, without hashing its accounts.
+    pub fn from_genesis(seed: u64, genesis: Arc<Genesis>) -> Self {
+        Self {
+            committee: Arc::new(genesis.to_committee()),
+            genesis,
+            keys: Arc::new(Keys::new(seed)),
+        }
     }
 
     pub fn create_accounts(&self) -> GenesisAccounts {

@@ -36,10 +36,11 @@ fn check_certification(
 }
 
 fn check_final_headers(checker: &Checker) -> impl Iterator<Item = String> {
-    checker.record.final_headers.iter().filter_map(|(node, header)| {
-        (checker.get_header(header.number)? != header)
-            .then(|| format!("{node} holds a different checkpoint {}", header.number))
-    })
+    (checker.record.final_headers.iter())
+        .filter(|(_, header)| {
+            checker.get_header(header.number).is_some_and(|known| known != *header)
+        })
+        .map(|(node, header)| format!("{node} holds a different checkpoint {}", header.number))
 }
 
 fn check_watermarks(checker: &Checker) -> impl Iterator<Item = String> {

@@ -14,7 +14,9 @@ use super::Recorder;
 use super::recorder::await_reply;
 use crate::record::SavedEvidence;
 
-const POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// Each reply holds all of a node's proofs, so a large cluster is polled in turns.
+const NODES_PER_POLL: usize = 16;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct EvidenceCollector<'a> {
     recorder: &'a Recorder,
@@ -29,17 +31,19 @@ impl<'a> EvidenceCollector<'a> {
         Self { recorder, directory, proofs: HashMap::new() }
     }
 
-    /// Returns only on an error.
+    /// Returns only on an error, or if no node is honest.
     pub async fn poll_nodes(&mut self) -> Result<()> {
-        loop {
+        let nodes = Vec::from_iter(self.recorder.scenario.list_honest_nodes());
+        for group in nodes.chunks(NODES_PER_POLL).cycle() {
             tokio::time::sleep(POLL_INTERVAL).await;
-            self.collect_evidence().await?;
+            self.collect_evidence(group.iter().copied()).await?;
         }
+        Ok(())
     }
 
-    pub async fn collect_evidence(&mut self) -> Result<()> {
+    pub async fn collect_evidence(&mut self, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
         let recorder = self.recorder;
-        let requests = recorder.scenario.list_honest_nodes().map(|node| async move {
+        let requests = nodes.map(|node| async move {
             let reply = await_reply(recorder.nodes[&node].get_evidence()).await?;
             Some((node, recorder.timeline.read_time_s(), reply.evidence))
         });

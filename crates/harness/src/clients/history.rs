@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use quorumsync_client::NodeClient;
 use quorumsync_client::api::CheckpointReply;
-use quorumsync_client::{ClientError, NodeClient};
 use quorumsync_types::{
     CheckpointNumber, CheckpointProof, Chunk, ChunkPosition, Committee, Manifest, UpdateView,
 };
 use rand::seq::IteratorRandom;
 use rayon::prelude::*;
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use super::Recorder;
@@ -25,9 +26,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long to try for one checkpoint after the load, before concluding that no node serves it.
 const FINAL_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// One download takes several round trips, which may exceed the time between checkpoints.
+const PARALLEL_FETCH_COUNT: usize = 6;
+
 pub async fn follow_history(recorder: Arc<Recorder>) {
-    loop {
-        fetch_next_checkpoint(&recorder).await;
+    let mut checkpoints = (stream::iter(1..).map(CheckpointNumber))
+        .map(|number| fetch_checkpoint(recorder.clone(), number))
+        .buffered(PARALLEL_FETCH_COUNT);
+    while let Some(checkpoint) = checkpoints.next().await {
+        recorder.history.lock().push(checkpoint);
     }
 }
 
@@ -43,21 +50,21 @@ pub async fn wait_for_history(recorder: &Recorder, target: CheckpointNumber) {
     }
 }
 
-async fn fetch_next_checkpoint(recorder: &Arc<Recorder>) {
-    let number = CheckpointNumber(recorder.history.lock().len() as u64 + 1);
-    let source = (recorder.latest_statuses.lock().iter())
-        .filter(|(_, status)| status.stored_through >= number)
-        .choose(&mut rand::rng())
-        .map(|(node, _)| &recorder.nodes[node]);
-    if let Some(source) = source
-        && let Some((reply, chunks)) = await_reply(download_checkpoint(source, number)).await
-    {
-        let decoder = recorder.clone();
-        let checkpoint =
-            tokio::task::spawn_blocking(move || decode_checkpoint(&decoder, reply, chunks));
-        let checkpoint = checkpoint.await.expect("decoding does not panic");
-        recorder.history.lock().push(checkpoint);
-    } else {
+async fn fetch_checkpoint(
+    recorder: Arc<Recorder>,
+    number: CheckpointNumber,
+) -> CertifiedCheckpoint {
+    loop {
+        let source = (recorder.latest_statuses.lock().iter())
+            .filter(|(_, status)| status.stored_through >= number)
+            .choose(&mut rand::rng())
+            .map(|(node, _)| &recorder.nodes[node]);
+        if let Some(source) = source
+            && let Some((reply, chunks)) = download_checkpoint(source, number).await
+        {
+            let decoding = spawn_blocking(move || decode_checkpoint(&recorder, reply, chunks));
+            return decoding.await.expect("decoding does not panic");
+        }
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }
@@ -65,11 +72,16 @@ async fn fetch_next_checkpoint(recorder: &Arc<Recorder>) {
 async fn download_checkpoint(
     source: &NodeClient,
     checkpoint: CheckpointNumber,
-) -> Result<(CheckpointReply, Vec<Bytes>), ClientError> {
-    let reply = source.get_checkpoint(checkpoint).await?;
-    let positions = (0..reply.chunks.len() as u32).map(|index| ChunkPosition { checkpoint, index });
-    let chunks = try_join_all(positions.map(|position| source.get_chunk(position))).await?;
-    Ok((reply, chunks))
+) -> Option<(CheckpointReply, Vec<Bytes>)> {
+    let reply = await_reply(source.get_checkpoint(checkpoint)).await?;
+    let mut downloads = stream::iter(0..reply.chunks.len() as u32)
+        .map(|index| await_reply(source.get_chunk(ChunkPosition { checkpoint, index })))
+        .buffered(PARALLEL_FETCH_COUNT);
+    let mut chunks = Vec::new();
+    while let Some(chunk) = downloads.next().await {
+        chunks.push(chunk?);
+    }
+    Some((reply, chunks))
 }
 
 /// The source is honest, so whatever fails to verify is recorded for the checker, not retried.

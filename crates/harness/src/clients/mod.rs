@@ -54,7 +54,7 @@ pub async fn record_run(
     }
     // Offences are counted before proofs are collected, so that none is counted ahead of its proof.
     try_join_all(monitors.iter_mut().map(HostMonitor::sample_telemetry)).await?;
-    evidence.collect_evidence().await?;
+    evidence.collect_evidence(recorder.scenario.list_honest_nodes()).await?;
     tokio::select! {
         record = finish_record(&recorder) => Ok(record),
         // Other hosts keep their nodes running for as long as they are polled.

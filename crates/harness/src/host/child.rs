@@ -13,11 +13,17 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::record::ResourceUsage;
 
-/// The `quorumsync` binary beside the harness executable.
+/// The `quorumsync` binary beside the harness executable, or else in `PATH`.
 pub fn find_product_binary() -> Result<PathBuf> {
-    let path = env::current_exe()?.with_file_name("quorumsync");
-    ensure!(path.is_file(), "{} does not exist; build or install both binaries", path.display());
-    Ok(path)
+    let sibling = env::current_exe()?.with_file_name("quorumsync");
+    let search_path = env::var_os("PATH").unwrap_or_default();
+    let installed = env::split_paths(&search_path).map(|directory| directory.join("quorumsync"));
+    [sibling.clone()].into_iter().chain(installed).find(|path| path.is_file()).with_context(|| {
+        format!(
+            "{} does not exist, and PATH has no quorumsync; build or install both binaries",
+            sibling.display()
+        )
+    })
 }
 
 /// Returns a command that runs `program` through the harness's `exec-child` subcommand.
@@ -79,6 +85,14 @@ impl ChildProcess {
         let fields = fields.split_whitespace().skip(USER_TIME_FIELD_INDEX).take(2);
         let tick_count = fields.map(str::parse::<f64>).sum::<Result<f64, _>>()?;
         Ok(Duration::from_secs_f64(tick_count / rustix::param::clock_ticks_per_second() as f64))
+    }
+
+    pub fn list_socket_inodes(&self) -> impl Iterator<Item = u64> + use<> {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", self.0.id())).into_iter().flatten();
+        descriptors.filter_map(|entry| {
+            let target = fs::read_link(entry.ok()?.path()).ok()?;
+            target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
+        })
     }
 
     pub fn read_memory_usage(&self) -> ResourceUsage {

@@ -1,12 +1,14 @@
 //! The nodes of one machine: their files, their processes, their proxy and their faults.
 
 pub mod child;
+mod egress;
 mod node_files;
 mod supervisor;
 pub mod telemetry;
 pub(crate) mod topology;
 mod work_directory;
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
@@ -18,15 +20,20 @@ use rayon::prelude::*;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+use self::egress::SocketTable;
 use self::node_files::NodeFiles;
 use self::supervisor::Supervisor;
 use self::telemetry::HostTelemetry;
 pub use self::topology::Topology;
 pub use self::work_directory::WorkDirectory;
-use crate::byzantine_plan::write_json;
+use crate::byzantine::write_json;
 use crate::proxy::Proxy;
-use crate::scenario::{ClusterState, ProcessState, Scenario};
+use crate::scenario::{ClusterState, Metric, ProcessState, Scenario};
 use crate::timeline::Timeline;
+
+/// Listing a large cluster's sockets is slow. Unless an expectation needs the egress within a
+/// window, it is part of one sample in this many.
+const SPARSE_EGRESS_PERIOD: u64 = 8;
 
 pub struct Host {
     scenario: Arc<Scenario>,
@@ -35,6 +42,7 @@ pub struct Host {
     /// Faults up to this time belong to an earlier harness process of the same run.
     resumed_at_s: f64,
     started_unix_ms: u64,
+    sample_count: AtomicU64,
     tasks: Mutex<JoinSet<()>>,
     error: OnceLock<String>,
 }
@@ -53,6 +61,7 @@ impl Host {
                 .map(|network| Proxy::new(network, topology.list_proxy_endpoints(&scenario))),
             resumed_at_s: resumed_at_s.unwrap_or(f64::NEG_INFINITY),
             started_unix_ms: read_unix_ms(),
+            sample_count: AtomicU64::new(0),
             tasks: Mutex::default(),
             error: OnceLock::new(),
             scenario,
@@ -129,13 +138,15 @@ impl Host {
     }
 
     pub fn collect_telemetry(&self) -> HostTelemetry {
-        let mut nodes: Vec<_> =
-            self.supervisors.iter().map(Supervisor::collect_telemetry).collect();
-        if let Some(proxy) = &self.proxy {
-            for telemetry in &mut nodes {
-                telemetry.usage.egress_bytes = proxy.get_egress_bytes(telemetry.node);
-            }
-        }
+        let sample_index = self.sample_count.fetch_add(1, Ordering::Relaxed);
+        let is_expected = (self.scenario.expectations.iter())
+            .any(|expectation| expectation.metric == Metric::AuthorityEgressMaxMbitS);
+        let is_due = is_expected || sample_index.is_multiple_of(SPARSE_EGRESS_PERIOD);
+        // On a kernel without socket diagnostics, the egress metric has no samples.
+        let sockets = is_due.then(SocketTable::read).and_then(Result::ok);
+        let nodes = (self.supervisors.iter())
+            .map(|supervisor| supervisor.collect_telemetry(sockets.as_ref()))
+            .collect();
         HostTelemetry {
             started_unix_ms: self.started_unix_ms,
             nodes,
@@ -161,7 +172,8 @@ fn prepare_nodes(
         if is_new {
             layout.write_node(node, topology.create_settings(scenario, node))?;
         }
-        NodeFiles::open(scenario, layout, node, is_new).map(Supervisor::new)
+        let files = NodeFiles::open(scenario, layout, node, is_new)?;
+        anyhow::Ok(Supervisor::new(files, topology.get_http_port(node)))
     };
     (Vec::from_iter(topology.list_local_nodes()).into_par_iter())
         .map(|node| prepare_node(node).with_context(|| format!("cannot set up {node}")))

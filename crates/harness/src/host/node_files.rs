@@ -9,7 +9,7 @@ use quorumsync::testnet::Layout;
 use quorumsync_types::NodeId;
 
 use super::child::{create_child_command, find_product_binary};
-use crate::byzantine_plan::{ByzantinePlan, write_json};
+use crate::byzantine::{ByzantinePlan, write_json};
 use crate::disk;
 use crate::ledger_spec::LedgerSpec;
 use crate::power_loss::PowerLoss;
@@ -67,7 +67,6 @@ impl NodeFiles {
         let (node, ledger) = (self.node, LedgerSpec::new(scenario));
         ByzantinePlan {
             node,
-            mirror_count: scenario.cluster.mirrors,
             windows: scenario.list_behavior_windows(node),
             accomplices: scenario
                 .byzantine_nodes
@@ -75,7 +74,6 @@ impl NodeFiles {
                 .copied()
                 .filter(|&other| other != node)
                 .collect(),
-            flood_accounts: ledger.get_flood_accounts(node),
             load_start_file: self.directory.join("load-start.json"),
             action_counts_file: self.directory.join("action-counts.json"),
             ledger,

@@ -9,15 +9,17 @@ use rustix::process::Signal;
 use tokio::task::spawn_blocking;
 
 use super::child::ChildProcess;
+use super::egress::{EgressCounter, SocketTable};
 use super::node_files::NodeFiles;
 use super::telemetry::NodeTelemetry;
-use crate::byzantine_plan::ByzantinePlan;
+use crate::byzantine::ByzantinePlan;
 use crate::scenario::{Action, FaultEvent};
 
 const QUIESCENCE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct Supervisor {
     pub files: Arc<NodeFiles>,
+    http_port: u16,
     state: Mutex<State>,
 }
 
@@ -26,11 +28,12 @@ struct State {
     process: Option<ChildProcess>,
     is_paused: bool,
     crashes: Vec<String>,
+    egress: EgressCounter,
 }
 
 impl Supervisor {
-    pub fn new(files: NodeFiles) -> Self {
-        Self { files: Arc::new(files), state: Mutex::default() }
+    pub fn new(files: NodeFiles, http_port: u16) -> Self {
+        Self { files: Arc::new(files), http_port, state: Mutex::default() }
     }
 
     /// Calls must not overlap.
@@ -93,17 +96,22 @@ impl Supervisor {
         self.set_paused(was_paused)
     }
 
-    pub fn collect_telemetry(&self) -> NodeTelemetry {
+    /// Includes an authority's egress if `sockets` is given.
+    pub fn collect_telemetry(&self, sockets: Option<&SocketTable>) -> NodeTelemetry {
         let action_counts =
             self.files.byzantine_plan.as_ref().map(ByzantinePlan::read_action_counts);
         let mut state = self.state.lock();
         self.detect_crash(&mut state);
-        NodeTelemetry {
-            node: self.files.node,
-            usage: state.process.as_ref().map(ChildProcess::read_memory_usage).unwrap_or_default(),
-            crashes: state.crashes.clone(),
-            action_counts,
-        }
+        let State { process, egress, crashes, .. } = &mut *state;
+        let mut usage = process.as_ref().map(ChildProcess::read_memory_usage).unwrap_or_default();
+        usage.egress_bytes = sockets.filter(|_| self.files.node.is_authority()).map(|sockets| {
+            egress.add_sample(
+                sockets,
+                process.iter().flat_map(ChildProcess::list_socket_inodes),
+                self.http_port,
+            )
+        });
+        NodeTelemetry { node: self.files.node, usage, crashes: crashes.clone(), action_counts }
     }
 
     fn detect_crash(&self, state: &mut State) {

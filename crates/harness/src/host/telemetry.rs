@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
 use super::Host;
-use crate::byzantine_plan::ActionCounts;
+use crate::byzantine::ActionCounts;
 use crate::record::ResourceUsage;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);

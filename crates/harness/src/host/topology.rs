@@ -11,7 +11,7 @@ use quorumsync_types::NodeId;
 use tokio::net::TcpSocket;
 
 use crate::proxy::{Endpoint, ListenerKind, Route};
-use crate::scenario::{Action, Metric, Network, Scenario};
+use crate::scenario::{Action, Network, Scenario};
 
 const LOOPBACK: Ipv4Addr = Ipv4Addr::LOCALHOST;
 
@@ -115,6 +115,10 @@ impl Topology {
             .map(|(&node, _)| node)
     }
 
+    pub fn get_http_port(&self, node: NodeId) -> u16 {
+        self.nodes[&node].http_port
+    }
+
     pub fn get_node_url(&self, node: NodeId) -> Result<Url> {
         let addresses = &self.nodes[&node];
         create_url(&self.hosts[addresses.host_index].name, addresses.http_port)
@@ -192,8 +196,6 @@ fn create_url(host_name: &str, port: u16) -> Result<Url> {
 fn needs_proxy(scenario: &Scenario, network: Network) -> bool {
     network != Network::default()
         || scenario.schedule.iter().any(|event| event.action == Action::Partition)
-        || (scenario.expectations.iter())
-            .any(|expectation| expectation.metric == Metric::AuthorityEgressMaxMbitS)
 }
 
 /// Host 0 keeps the record, so by default it runs no node unless it is the only host.

@@ -16,8 +16,8 @@ impl Metrics<'_> {
     pub(super) fn compute_time_to_current(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
         let queries = self.queries.get(&mirror)?;
         let start_s = self.find_catch_up_start(mirror, scope);
-        // The stable period may extend past the window, but must lie within the load.
-        let last_s = scope.until_s.min(self.checker.scenario.duration_s - STABLE_PERIOD_S);
+        // The window selects the start only. The stable period must lie within the load.
+        let last_s = self.checker.scenario.duration_s - STABLE_PERIOD_S;
         let mut answer_times_s: Vec<_> = (queries.iter())
             .filter(|checked| checked.is_right && checked.query.is_current_balance())
             .map(|checked| checked.query.replied_s)

@@ -9,12 +9,12 @@ use crate::record::{ReceivedBytes, Record, ResourceSample, StatusSample};
 use crate::scenario::{Action, BYTES_PER_MBIT};
 
 /// Pairs each sample with the previous one of the same node.
-fn pair_samples<T>(
-    samples: &[T],
+fn pair_samples<'a, T: 'a>(
+    samples: impl IntoIterator<Item = &'a T>,
     get_node: fn(&T) -> NodeId,
-) -> impl Iterator<Item = (Option<&T>, &T)> {
+) -> impl Iterator<Item = (Option<&'a T>, &'a T)> {
     let mut latest = BTreeMap::new();
-    samples.iter().map(move |sample| (latest.insert(get_node(sample), sample), sample))
+    samples.into_iter().map(move |sample| (latest.insert(get_node(sample), sample), sample))
 }
 
 /// For each status sample, the bytes that its node received since the previous one.
@@ -57,7 +57,8 @@ pub(super) fn compute_byte_share(
 
 pub(super) fn compute_max_egress(record: &Record, scope: &Scope) -> Option<f64> {
     let mut intervals: BTreeMap<NodeId, Vec<(f64, f64)>> = BTreeMap::new();
-    for (previous, sample) in pair_samples(&record.resources, |sample| sample.node) {
+    let samples = record.resources.iter().filter(|sample| sample.usage.egress_bytes.is_some());
+    for (previous, sample) in pair_samples(samples, |sample| sample.node) {
         if let Some(previous) = previous
             && let Some((earlier, later)) =
                 previous.usage.egress_bytes.zip(sample.usage.egress_bytes)

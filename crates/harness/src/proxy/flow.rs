@@ -1,7 +1,6 @@
 //! One direction of a proxied connection.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use quorumsync_types::NodeId;
@@ -21,7 +20,6 @@ pub struct Flow<'a> {
     pub receiver: NodeId,
     pub links: Vec<&'a Link>,
     pub delay: Duration,
-    pub egress_counter: Option<&'a AtomicU64>,
     pub partitions: &'a watch::Sender<Partitions>,
 }
 
@@ -62,9 +60,6 @@ impl Flow<'_> {
             let link_times = self.links.iter().map(|link| link.reserve_bytes(now, bytes.len()));
             let departure = link_times.fold(now, Instant::max);
             wait_until(departure).await;
-            if let Some(counter) = self.egress_counter {
-                counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-            }
             let segment =
                 Segment { bytes, arrival: departure + self.delay, _window_permit: permit };
             segments.send(segment).map_err(|_| io::ErrorKind::BrokenPipe)?;

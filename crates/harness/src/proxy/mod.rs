@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use quorumsync_types::NodeId;
@@ -64,7 +63,6 @@ pub enum ListenerKind {
 struct Interface {
     uplink: Option<Link>,
     downlink: Option<Link>,
-    egress_bytes: AtomicU64,
 }
 
 pub struct Proxy {
@@ -82,7 +80,6 @@ impl Proxy {
         let create_interface = || Interface {
             uplink: network.node_mbit_s.map(Link::new),
             downlink: network.node_mbit_s.map(Link::new),
-            egress_bytes: AtomicU64::new(0),
         };
         let local_endpoints = endpoints.iter().filter(|endpoint| endpoint.is_local());
         let zone_links = network.zone_mbit_s.map(|mbit_s| create_zone_links(mbit_s, &endpoints));
@@ -100,11 +97,6 @@ impl Proxy {
     /// Applies a `partition` or `heal`; ignores other events.
     pub fn apply_event(&self, event: &FaultEvent) {
         self.partitions.send_modify(|partitions| partitions.apply_event(event));
-    }
-
-    /// The bytes that the local `node` has sent to its peers.
-    pub fn get_egress_bytes(&self, node: NodeId) -> Option<u64> {
-        Some(self.interfaces.get(&node)?.egress_bytes.load(Ordering::Relaxed))
     }
 
     /// Returns only on an error of the listener. Dropping the future closes its connections.
@@ -186,7 +178,6 @@ impl Proxy {
             receiver: receiver.node,
             links: links.into_iter().flatten().collect(),
             delay: if leaves_zone { self.zone_delay } else { Duration::ZERO },
-            egress_counter: sender_interface.map(|interface| &interface.egress_bytes),
             partitions: &self.partitions,
         }
     }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use frontier::Frontier;
 
-use crate::byzantine_plan::ActionCounts;
+use crate::byzantine::ActionCounts;
 use crate::scenario::FaultEvent;
 
 #[derive(Clone, Debug, Default)]
@@ -182,7 +182,7 @@ pub struct ResourceUsage {
     pub rss_mib: f64,
     /// The highest `rss_mib` since the start of the process.
     pub peak_rss_mib: f64,
-    /// Bytes sent to peers since the start of the proxy, if the run has one.
+    /// Bytes sent to peers since the host's start. Only some samples of authorities have it.
     pub egress_bytes: Option<u64>,
 }
 

@@ -12,6 +12,7 @@ use strum::VariantArray;
 pub use self::charts::create_charts;
 pub use self::html::render_html;
 pub use self::summary::Summary;
+use crate::byzantine::{ActionCounts, ActionKind};
 use crate::checker::{Checker, Violation};
 use crate::metrics::{Metrics, Scope, list_rss_peaks};
 use crate::record::{Crash, SavedEvidence};
@@ -42,8 +43,8 @@ pub struct Report {
     pub checked_receipts: usize,
     pub saved_updates: usize,
     pub checkpoints: usize,
-    /// The actions of each behavior of the scenario, summed over its nodes. Zero fails the run.
-    pub attacks: BTreeMap<Behavior, u64>,
+    /// The actions of each behavior of the scenario, summed over its nodes. None fails the run.
+    pub attacks: BTreeMap<Behavior, BTreeMap<ActionKind, u64>>,
     /// The first proof against each offender.
     pub evidence: Vec<SavedEvidence>,
     pub faults: Vec<FaultEvent>,
@@ -114,7 +115,7 @@ impl Report {
     }
 
     pub fn get_verdict(&self) -> Verdict {
-        let has_missing_attack = self.attacks.values().any(|&action_count| action_count == 0);
+        let has_missing_attack = self.attacks.values().any(BTreeMap::is_empty);
         if !self.violations.is_empty() {
             Verdict::PromiseViolated
         } else if !self.byzantine_crashes.is_empty() {
@@ -127,15 +128,15 @@ impl Report {
     }
 }
 
-fn count_attack_actions(checker: &Checker) -> BTreeMap<Behavior, u64> {
-    let count_actions = |behavior| {
-        let counts = checker.record.action_counts.values();
-        counts.filter_map(|counts| counts.by_behavior.get(&behavior)).sum()
-    };
-    (checker.scenario.byzantine_nodes.iter())
-        .flat_map(|&node| checker.scenario.list_behavior_windows(node))
-        .map(|window| (window.behavior, count_actions(window.behavior)))
-        .collect()
+fn count_attack_actions(checker: &Checker) -> BTreeMap<Behavior, BTreeMap<ActionKind, u64>> {
+    let mut total = ActionCounts::default();
+    checker.record.action_counts.values().for_each(|counts| total.add_counts(counts));
+    for &node in &checker.scenario.byzantine_nodes {
+        for window in checker.scenario.list_behavior_windows(node) {
+            total.by_behavior.entry(window.behavior).or_default();
+        }
+    }
+    total.by_behavior
 }
 
 fn list_memory_intervals(checker: &Checker) -> Vec<MemoryInterval> {

@@ -57,8 +57,11 @@ impl Summary<'_> {
             result.max.iter().try_for_each(|max| write!(output, ", max {max}"))?;
             writeln!(output)?;
         }
-        for (behavior, &count) in &self.report.attacks {
-            writeln!(output, "  {} {behavior} actions = {count}, min 1", format_result(count > 0))?;
+        for (behavior, actions) in &self.report.attacks {
+            let counts: Vec<_> =
+                actions.iter().map(|(kind, count)| format!("{kind} {count}")).collect();
+            let text = if counts.is_empty() { "no action".to_owned() } else { counts.join(", ") };
+            writeln!(output, "  {} attack {behavior}: {text}", format_result(!counts.is_empty()))?;
         }
         writeln!(output)
     }

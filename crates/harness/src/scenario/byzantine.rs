@@ -15,7 +15,8 @@ use super::Selection;
     PartialEq,
     PartialOrd,
     Serialize,
-    strum::Display
+    strum::Display,
+    strum::VariantArray
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]

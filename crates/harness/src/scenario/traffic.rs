@@ -1,11 +1,12 @@
 //! The `[load]` and `[queries]` tables.
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Load {
     /// Steps of `(from_s, updates per second)`. The rate is zero before the first step.
+    #[serde(deserialize_with = "deserialize_rate")]
     pub rate: Vec<(f64, f64)>,
     pub accounts: u64,
     pub zipf: f64,
@@ -18,6 +19,21 @@ pub struct Load {
     pub overdraft_share: f64,
     pub invalid_share: f64,
     pub authority_zipf: f64,
+}
+
+fn deserialize_rate<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<(f64, f64)>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected updates/s, or a list of [from_s, updates/s]")]
+    enum Rate {
+        Constant(f64),
+        Steps(Vec<(f64, f64)>),
+    }
+    Ok(match Rate::deserialize(deserializer)? {
+        Rate::Constant(rate) => vec![(0.0, rate)],
+        Rate::Steps(steps) => steps,
+    })
 }
 
 impl Default for Load {

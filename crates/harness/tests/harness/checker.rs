@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_harness::byzantine_plan::ActionCounts;
+use quorumsync_harness::byzantine::ActionCounts;
 use quorumsync_harness::checker::Promise::{self, *};
 use quorumsync_harness::record::*;
 use quorumsync_types::{AuthorityIndex, CheckpointNumber, CutEntry, Digest};

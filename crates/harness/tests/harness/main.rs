@@ -1,5 +1,6 @@
 //! Tests of the harness, and scenarios that test the product with it.
 
+mod adversary;
 mod checker;
 mod fixture;
 mod metrics;

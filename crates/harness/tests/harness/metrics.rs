@@ -1,6 +1,6 @@
 //! Metrics and reports of records whose figures are known.
 
-use quorumsync_harness::byzantine_plan::ActionCounts;
+use quorumsync_harness::byzantine::{ActionCounts, ActionKind};
 use quorumsync_harness::metrics::Metrics;
 use quorumsync_harness::record::*;
 use quorumsync_harness::report::{Report, Summary, Verdict, create_charts, render_html};
@@ -122,8 +122,8 @@ fn expectation_without_samples_fails() {
 fn attack_that_never_happened_fails() {
     let mut fixture = Fixture::new(BYZANTINE_AUTHORITY_3);
     assert_eq!(create_report(&fixture).get_verdict(), Verdict::ExpectationMissed);
-    let counts =
-        ActionCounts { by_behavior: [(Behavior::WrongBytes, 1)].into(), ..ActionCounts::default() };
+    let mut counts = ActionCounts::default();
+    counts.add_actions(Behavior::WrongBytes, ActionKind::AlteredChunks, 1);
     fixture.record.action_counts.insert(AUTHORITY_3, counts);
     assert_eq!(create_report(&fixture).get_verdict(), Verdict::Passed);
 }

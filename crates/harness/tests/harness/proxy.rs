@@ -81,11 +81,10 @@ async fn caps_and_delay_apply_in_both_directions() {
         Network { zone_rtt_ms: 200.0, ..Network::default() },
     ] {
         for is_relayed in [false, true] {
-            let (proxy, mut source, mut target) = connect_nodes(network, is_relayed).await;
+            let (_, mut source, mut target) = connect_nodes(network, is_relayed).await;
             let forward = transfer_bytes(&mut source, &mut target, 125_000).await;
             let backward = transfer_bytes(&mut target, &mut source, 125_000).await;
             assert!(forward.min(backward) >= Duration::from_millis(89), "{network:?}");
-            assert_eq!(proxy.get_egress_bytes(MIRROR_0), Some(125_000));
         }
     }
 }

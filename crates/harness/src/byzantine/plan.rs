@@ -1,16 +1,15 @@
 //! What the harness tells a Byzantine node, and what the node reports back.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use quorumsync_types::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::ActionCounts;
 use crate::ledger_spec::LedgerSpec;
-use crate::scenario::{Behavior, BehaviorWindow};
+use crate::scenario::BehaviorWindow;
 
 /// The content of the file given to `byzantine-node --plan`. It is the same at every restart.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -18,25 +17,13 @@ pub struct ByzantinePlan {
     /// This node, and with it its role.
     pub node: NodeId,
     pub ledger: LedgerSpec,
-    pub mirror_count: u32,
     pub windows: Vec<BehaviorWindow>,
     /// The other Byzantine nodes.
     pub accomplices: Vec<NodeId>,
-    /// Accounts that only this node uses. Empty on a mirror.
-    pub flood_accounts: Range<u64>,
     /// Appears once the load's start is known, and holds that time in Unix milliseconds.
     pub load_start_file: PathBuf,
     /// Where the node keeps its [`ActionCounts`], across restarts too.
     pub action_counts_file: PathBuf,
-}
-
-/// What a Byzantine node has really done.
-#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
-pub struct ActionCounts {
-    /// Messages or requests that each behavior dropped, delayed, altered or added.
-    pub by_behavior: BTreeMap<Behavior, u64>,
-    /// How often the node gave an honest node all that is needed to prove it faulty.
-    pub provable_offence_count: u64,
 }
 
 impl ByzantinePlan {

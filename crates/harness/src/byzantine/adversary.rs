@@ -1,0 +1,240 @@
+//! Passes a node's traffic through the attacks whose windows are open.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumsync_simulator::{Interceptor, InterceptorOutput};
+use quorumsync_types::testing::TestLedger;
+use quorumsync_types::{Lease, Message, NetworkEvent, NodeId, Now, Update};
+use rand::prelude::*;
+
+use super::ActionCounts;
+use super::attack::{Attack, FalseReply, Outgoing};
+use super::attacks::create_attacks;
+use super::context::Context;
+use crate::scenario::BehaviorWindow;
+
+const INJECTION_INTERVAL: Duration = Duration::from_millis(100);
+
+/// After a longer pause of the process, floods do not make up for all of the lost time.
+const MAX_INJECTION_BUDGET: Duration = Duration::from_secs(1);
+
+/// Beyond this count, a message that should be delayed is dropped.
+const MAX_DELAYED_OUTPUTS: usize = 16_384;
+
+pub struct AdversaryConfig {
+    pub node: NodeId,
+    pub ledger: TestLedger,
+    pub windows: Vec<BehaviorWindow>,
+    /// The other Byzantine nodes.
+    pub accomplices: Vec<NodeId>,
+    /// Accounts that only this node uses. Must not be empty on an authority.
+    pub flood_accounts: Range<u64>,
+    /// Must differ at each restart, or floods would sign one position twice.
+    pub seed: u64,
+}
+
+/// The Byzantine behaviors of one node. It changes nothing before [`Self::set_scenario_time`].
+pub struct Adversary {
+    context: Context,
+    attacks: Vec<(BehaviorWindow, Box<dyn Attack>)>,
+    /// The scenario's time minus the monotonic clock.
+    time_offset_s: f64,
+    injected_at: Duration,
+    /// By release time and sequence number.
+    delayed: BTreeMap<(Duration, u64), InterceptorOutput>,
+    next_sequence: u64,
+    outputs: VecDeque<InterceptorOutput>,
+}
+
+impl Adversary {
+    pub fn new(config: AdversaryConfig) -> Self {
+        let attacks = (config.windows.iter())
+            .flat_map(|&window| {
+                create_attacks(&window).into_iter().map(move |attack| (window, attack))
+            })
+            .collect();
+        Self {
+            context: Context::new(config),
+            attacks,
+            time_offset_s: f64::NEG_INFINITY,
+            injected_at: Duration::ZERO,
+            delayed: BTreeMap::new(),
+            next_sequence: 0,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// States that `now` is `time_s` on the time axis of the behaviors' windows.
+    pub fn set_scenario_time(&mut self, now: Now, time_s: f64) {
+        self.time_offset_s = time_s - now.monotonic.as_secs_f64();
+    }
+
+    pub fn action_counts(&self) -> &ActionCounts {
+        &self.context.counts
+    }
+
+    /// Returns the reply for a client whose `updates` are kept from the node.
+    pub fn intercept_submission(&mut self, now: Now, updates: &[Bytes]) -> Option<FalseReply> {
+        self.set_time(now);
+        let updates: Vec<_> = updates.iter().cloned().flat_map(Update::parse).collect();
+        self.draw_attack_indexes().into_iter().find_map(|index| {
+            let (attack, context) = self.select_attack(index);
+            attack.intercept_submission(context, &updates)
+        })
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.context.now = now;
+        self.context.time_s = self.time_offset_s + now.monotonic.as_secs_f64();
+    }
+
+    fn observe_message(&mut self, sender: NodeId, message: &Message) {
+        self.context.observe_message(sender, message);
+        for (_, attack) in &mut self.attacks {
+            attack.observe_message(&mut self.context, sender, message);
+        }
+    }
+
+    /// The attacks that apply to one message, in random order.
+    fn draw_attack_indexes(&mut self) -> Vec<usize> {
+        let Context { rng, time_s, .. } = &mut self.context;
+        let mut indexes: Vec<_> = (self.attacks.iter().enumerate())
+            .filter(|(_, (window, _))| window.contains(*time_s) && rng.random_bool(window.share))
+            .map(|(index, _)| index)
+            .collect();
+        indexes.shuffle(rng);
+        indexes
+    }
+
+    fn select_attack(&mut self, index: usize) -> (&mut dyn Attack, &mut Context) {
+        let (window, attack) = &mut self.attacks[index];
+        self.context.behavior = window.behavior;
+        (attack.as_mut(), &mut self.context)
+    }
+
+    /// Accomplices get the true message.
+    fn forge_message(&mut self, outgoing: Outgoing) -> Vec<Outgoing> {
+        let [honest, byzantine] = outgoing.split_recipients(|node| self.context.is_honest(node));
+        if honest.recipients.is_empty() {
+            return vec![outgoing];
+        }
+        let forgeries = self.draw_attack_indexes().into_iter().find_map(|index| {
+            let (attack, context) = self.select_attack(index);
+            attack.forge_outbound(context, &honest)
+        });
+        forgeries.map_or_else(|| vec![outgoing], |forgeries| [forgeries, vec![byzantine]].concat())
+    }
+
+    /// Takes `lease` if the message leaves at once, for one recipient.
+    fn send_message(&mut self, outgoing: Outgoing, lease: &mut Lease) {
+        if outgoing.recipients.is_empty() {
+            return;
+        }
+        let filtered =
+            self.draw_attack_indexes().into_iter().try_fold(outgoing, |outgoing, index| {
+                let (attack, context) = self.select_attack(index);
+                attack.filter_outbound(context, outgoing)
+            });
+        let Some(Outgoing { recipients, message, delay, is_provable_offence }) = filtered else {
+            return;
+        };
+        // A late reply may find its request withdrawn, and is then not examined.
+        self.context.counts.provable_offence_count +=
+            u64::from(is_provable_offence && delay.is_zero());
+        let takes_lease = recipients.len() == 1 && delay.is_zero();
+        let lease = if takes_lease { mem::take(lease) } else { Lease::default() };
+        self.push_output(InterceptorOutput::Send { recipients, message, lease }, delay);
+    }
+
+    fn send_injected_messages(&mut self) {
+        for outgoing in mem::take(&mut self.context.injected) {
+            self.send_message(outgoing, &mut Lease::default());
+        }
+    }
+
+    fn push_output(&mut self, output: InterceptorOutput, delay: Duration) {
+        if delay.is_zero() {
+            self.outputs.push_back(output);
+        } else if self.delayed.len() < MAX_DELAYED_OUTPUTS {
+            self.delayed.insert((self.context.now.monotonic + delay, self.next_sequence), output);
+            self.next_sequence += 1;
+        }
+    }
+
+    fn inject_messages(&mut self, elapsed: Duration) {
+        for index in 0..self.attacks.len() {
+            let window = self.attacks[index].0;
+            let budget_s = elapsed.as_secs_f64() * window.share * window.rate_multiple;
+            if window.contains(self.context.time_s) && budget_s > 0.0 {
+                let (attack, context) = self.select_attack(index);
+                attack.inject_messages(context, budget_s);
+            }
+        }
+        self.send_injected_messages();
+    }
+}
+
+impl Interceptor for Adversary {
+    fn handle_inbound(&mut self, now: Now, event: NetworkEvent) {
+        self.set_time(now);
+        let mut delay = Some(Duration::ZERO);
+        if let NetworkEvent::Received(envelope) = &event {
+            self.observe_message(envelope.sender, &envelope.message);
+            delay =
+                self.draw_attack_indexes().into_iter().try_fold(Duration::ZERO, |delay, index| {
+                    let (attack, context) = self.select_attack(index);
+                    Some(delay.max(attack.intercept_inbound(
+                        context,
+                        envelope.sender,
+                        &envelope.message,
+                    )?))
+                });
+            self.send_injected_messages();
+        }
+        if let Some(delay) = delay {
+            self.push_output(InterceptorOutput::Deliver(event), delay);
+        }
+    }
+
+    fn handle_outbound(
+        &mut self,
+        now: Now,
+        recipients: &[NodeId],
+        message: Message,
+        mut lease: Lease,
+    ) {
+        self.set_time(now);
+        self.observe_message(self.context.node, &message);
+        for outgoing in self.forge_message(Outgoing::new(recipients.to_vec(), message)) {
+            self.send_message(outgoing, &mut lease);
+        }
+    }
+
+    fn handle_submission(&mut self, now: Now, updates: &[Bytes]) -> bool {
+        self.intercept_submission(now, updates).is_none()
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        self.set_time(now);
+        let due = self.delayed.extract_if(..=(now.monotonic, u64::MAX), |_, _| true);
+        self.outputs.extend(due.map(|(_, output)| output));
+        let elapsed = now.monotonic.saturating_sub(self.injected_at);
+        if elapsed >= INJECTION_INTERVAL {
+            self.injected_at = now.monotonic;
+            self.inject_messages(elapsed.min(MAX_INJECTION_BUDGET));
+        }
+    }
+
+    fn get_deadline(&self) -> Duration {
+        let next_release = self.delayed.keys().next().map_or(Duration::MAX, |&(time, _)| time);
+        next_release.min(self.injected_at + INJECTION_INTERVAL)
+    }
+
+    fn poll_output(&mut self) -> Option<InterceptorOutput> {
+        self.outputs.pop_front()
+    }
+}

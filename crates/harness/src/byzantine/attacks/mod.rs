@@ -1,0 +1,42 @@
+//! The attacks of which the behaviors consist.
+
+mod clients;
+mod delays;
+mod equivocation;
+mod false_heights;
+mod false_offers;
+mod forgery;
+mod replay;
+mod request_flood;
+mod sketches;
+mod stream_flood;
+mod withholding;
+mod wrong_data;
+
+use self::wrong_data::{Alteration, WrongData};
+use super::attack::Attack;
+use crate::scenario::{Behavior, BehaviorWindow};
+
+pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
+    // A dishonest server does harm only when it is asked, so it also competes for requests.
+    let create_server = |attack: Box<dyn Attack>| vec![attack, Box::new(false_offers::FalseOffers)];
+    let create_liar = |alteration| create_server(Box::new(WrongData::new(alteration, window)));
+    match window.behavior {
+        Behavior::Silent => vec![Box::new(delays::Silence)],
+        Behavior::Drip => create_server(Box::new(delays::Drip)),
+        Behavior::SwallowUpdates => vec![Box::new(clients::FalseAcceptance)],
+        Behavior::WithholdProposals => vec![Box::<withholding::WithheldProposals>::default()],
+        Behavior::SelectiveSend => create_server(Box::new(withholding::SelectiveSend)),
+        Behavior::WrongBytes => create_liar(Alteration::SignedChange),
+        Behavior::OmitUpdates => create_liar(Alteration::SignedOmission),
+        Behavior::UnsignedGarbage => create_liar(Alteration::UnsignedChange),
+        Behavior::FalseHeight => vec![Box::new(false_heights::FalseHeights)],
+        Behavior::FalseReceipt => vec![Box::new(clients::FalseReceipts)],
+        Behavior::BadSketch => create_server(Box::<sketches::BadSketches>::default()),
+        Behavior::ReplayOld => create_server(Box::<replay::Replay>::default()),
+        Behavior::ReplayCommitments => vec![Box::<stream_flood::ReplayedUpdates>::default()],
+        Behavior::FloodUpdates => vec![Box::<stream_flood::NewUpdates>::default()],
+        Behavior::FloodRequests => vec![Box::<request_flood::RequestFlood>::default()],
+        Behavior::Equivocate => vec![Box::<equivocation::Equivocation>::default()],
+    }
+}

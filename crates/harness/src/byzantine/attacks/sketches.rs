@@ -1,0 +1,122 @@
+//! `bad_sketch`: a lossy feed makes peers ask for sketches, and no sketch is right.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use quorumsync_iblt::{CellCount, HashKey, Sketch};
+use quorumsync_sync::{RECENT_CHECKPOINT_COUNT, derive_sketch_key};
+use quorumsync_types::{
+    CheckpointNumber, CommitmentDigest, Message, NodeId, SyncMessage, UpdateDigest,
+};
+use rand::prelude::*;
+
+use crate::byzantine::ActionKind;
+use crate::byzantine::attack::{Attack, Outgoing};
+use crate::byzantine::context::Context;
+
+/// Bounds the updates that are remembered from frames whose commitments are not ordered yet.
+const MAX_TAGGED_UPDATES: usize = 1024;
+
+/// Spoils most of a child's guesses, yet delivers enough that the child keeps its parent.
+pub fn withhold_frame(context: &mut Context) -> Option<Vec<Outgoing>> {
+    context.rng.random_ratio(1, 5).then(|| {
+        context.count_actions(ActionKind::DroppedMessages, 1);
+        Vec::new()
+    })
+}
+
+#[derive(Default)]
+pub struct BadSketches {
+    /// One update of each recent commitment in the feed, newest first.
+    tagged_updates: VecDeque<(CommitmentDigest, UpdateDigest)>,
+    /// For recent checkpoints: the hash key of their sketches, and one of their updates.
+    checkpoints: BTreeMap<CheckpointNumber, (HashKey, UpdateDigest)>,
+}
+
+impl BadSketches {
+    fn alter_sketch(
+        &self,
+        context: &mut Context,
+        checkpoint: CheckpointNumber,
+        cells: &[u8],
+    ) -> Option<Bytes> {
+        let rng = &mut context.rng;
+        let (key, member) = self.checkpoints.get(&checkpoint).copied().unwrap_or_default();
+        let mut sketch = Sketch::from_bytes(key, cells).ok()?;
+        sketch.insert(&rng.random());
+        let mut altered = cells.to_vec();
+        match rng.random_range(0..5) {
+            0 => altered.truncate(rng.random_range(0..cells.len())),
+            1 => rng.fill_bytes(&mut altered),
+            // An element in only half of its cells: peeling it fills the other half, endlessly.
+            2 => altered[..cells.len() / 2].copy_from_slice(&sketch.to_bytes()[..cells.len() / 2]),
+            // It decodes and matches the certified count, but names an update that does not exist.
+            _ => {
+                sketch.remove(&member.0);
+                altered = sketch.to_bytes();
+            }
+        }
+        Some(altered.into())
+    }
+}
+
+impl Attack for BadSketches {
+    fn observe_message(&mut self, _: &mut Context, _: NodeId, message: &Message) {
+        match message {
+            Message::Sync(SyncMessage::Feed(frame)) => {
+                for batch in &frame.body.batches {
+                    if let Some(update) = batch.updates.first() {
+                        self.tagged_updates.push_front((batch.commitment, update.compute_digest()));
+                    }
+                }
+                self.tagged_updates.truncate(MAX_TAGGED_UPDATES);
+            }
+            Message::Sync(SyncMessage::Window(window))
+                if let Some(manifest) = window.manifests.last() =>
+            {
+                let member = (self.tagged_updates.iter())
+                    .find(|(tag, _)| manifest.cut.entries.iter().any(|entry| entry.digest == *tag))
+                    .map_or_else(UpdateDigest::default, |&(_, digest)| digest);
+                let header = &manifest.header;
+                self.checkpoints.insert(header.number, (derive_sketch_key(header), member));
+                if self.checkpoints.len() > 2 * RECENT_CHECKPOINT_COUNT as usize {
+                    self.checkpoints.pop_first();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn forge_outbound(
+        &mut self,
+        context: &mut Context,
+        outgoing: &Outgoing,
+    ) -> Option<Vec<Outgoing>> {
+        match outgoing.message {
+            Message::Sync(SyncMessage::Feed(_)) => withhold_frame(context),
+            Message::Sync(SyncMessage::Sketch { checkpoint, ref cells }) => {
+                let cells = self.alter_sketch(context, checkpoint, cells)?;
+                context.count_actions(ActionKind::AlteredSketches, 1);
+                Some(vec![
+                    outgoing.with_message(Message::Sync(SyncMessage::Sketch { checkpoint, cells })),
+                ])
+            }
+            _ => None,
+        }
+    }
+
+    /// Races the replies of the peers that were really asked.
+    fn inject_messages(&mut self, context: &mut Context, _: f64) {
+        let mirrors = context.honest_peers.iter().filter(|peer| !peer.is_authority());
+        let (checkpoint, empty) = (context.stored_through, vec![0; CellCount::MIN.byte_count()]);
+        if let Some(&mirror) = mirrors.choose(&mut context.rng)
+            && let Some(cells) = self.alter_sketch(context, checkpoint, &empty)
+        {
+            context.count_actions(ActionKind::UnsolicitedSketches, 1);
+            context.inject_message(
+                vec![mirror],
+                Message::Sync(SyncMessage::Sketch { checkpoint, cells }),
+            );
+        }
+    }
+}

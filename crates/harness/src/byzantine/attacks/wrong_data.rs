@@ -1,0 +1,205 @@
+//! `wrong_bytes`, `omit_updates` and `unsigned_garbage`.
+//!
+//! Altered data stays well-formed, so that only a check against the certified digest rejects it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumsync_types::{
+    AuthorityMessage, Chunk, ChunkDigest, ChunkReply, Credential, DataClaim, DataRequest,
+    FeedFrame, MIN_UPDATE_BYTES, ManifestWindow, Message, NodeId, Signed, SignedClaim, SyncMessage,
+    Update, UpdateDigest, pack_chunks,
+};
+use rand::prelude::*;
+
+use super::forgery::{create_commitment, create_transfer, forge_window};
+use super::sketches::withhold_frame;
+use crate::byzantine::ActionKind;
+use crate::byzantine::attack::{Attack, Outgoing};
+use crate::byzantine::context::Context;
+use crate::scenario::BehaviorWindow;
+
+/// The offset of a transfer's amount in its encoding.
+const AMOUNT_OFFSET: usize = 65;
+
+/// One invalid update makes a receiver verify the valid ones before it twice.
+const INVALID_COMMITMENT_UPDATE_COUNT: u64 = 8;
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Alteration {
+    SignedChange,
+    SignedOmission,
+    UnsignedChange,
+}
+
+pub struct WrongData {
+    alteration: Alteration,
+    /// When the next commitment to an invalid update is due. It gets the node banned everywhere,
+    /// so the first waits until the node is proven faulty anyway, or half of its window is over.
+    invalid_commitment_s: f64,
+    is_proven: bool,
+}
+
+impl WrongData {
+    pub fn new(alteration: Alteration, window: &BehaviorWindow) -> Self {
+        Self {
+            alteration,
+            invalid_commitment_s: window.from_s.midpoint(window.until_s),
+            is_proven: false,
+        }
+    }
+
+    fn is_signed(&self) -> bool {
+        self.alteration != Alteration::UnsignedChange
+    }
+
+    /// Omits one update, or changes its amount.
+    fn alter_bodies(&self, context: &mut Context, bodies: &mut Vec<Bytes>) -> Option<()> {
+        let index = (0..bodies.len()).choose(&mut context.rng)?;
+        let mut body = bodies.remove(index).to_vec();
+        if self.alteration != Alteration::SignedOmission {
+            *body.get_mut(AMOUNT_OFFSET)? ^= 1;
+            bodies.insert(index, body.into());
+        }
+        Some(())
+    }
+
+    /// Signs `actual`. Unsigned data keeps the claim of the right data, or gets a claim that is
+    /// attributed to an honest authority.
+    fn replace_claim(&self, context: &mut Context, claim: &mut SignedClaim, actual: DataClaim) {
+        let signed = SignedClaim::new(actual, &context.identity);
+        if self.is_signed() {
+            *claim = signed;
+        } else if let Some(&NodeId::Authority(index)) =
+            context.honest_authorities.choose(&mut context.rng)
+            && context.rng.random()
+        {
+            *claim = SignedClaim { server: Credential::Authority(index), ..signed };
+        }
+    }
+
+    fn alter_chunk(&self, context: &mut Context, reply: &mut ChunkReply) -> Option<ActionKind> {
+        let chunk = Chunk::parse(reply.bytes.clone()).ok()?;
+        let mut bodies = chunk.bodies().map(|body| chunk.bytes().slice_ref(body)).collect();
+        self.alter_bodies(context, &mut bodies)?;
+        reply.bytes = pack_chunks(&bodies).first().map(Chunk::bytes).cloned().unwrap_or_default();
+        let (position, digest) = (reply.position, ChunkDigest::compute(&reply.bytes));
+        self.replace_claim(context, &mut reply.claim, DataClaim::Chunk { position, digest });
+        Some(ActionKind::AlteredChunks)
+    }
+
+    fn alter_claimed_bodies(
+        &self,
+        context: &mut Context,
+        bodies: &mut Vec<Bytes>,
+        claim: &mut SignedClaim,
+    ) -> Option<ActionKind> {
+        let digests: Vec<_> = bodies.iter().map(|body| UpdateDigest::compute(body)).collect();
+        self.alter_bodies(context, bodies)?;
+        self.replace_claim(context, claim, DataClaim::for_received_updates(&digests, bodies));
+        Some(ActionKind::AlteredBodies)
+    }
+
+    /// A relay cannot sign a frame, so in the signed variants it withholds frames instead.
+    fn alter_frame(
+        &self,
+        context: &mut Context,
+        frame: &mut Signed<FeedFrame>,
+    ) -> Option<ActionKind> {
+        let batch = frame.body.batches.choose_mut(&mut context.rng)?;
+        let mut bodies = batch.updates.iter().map(|update| update.bytes().clone()).collect();
+        self.alter_bodies(context, &mut bodies)?;
+        batch.updates = bodies.into_iter().flat_map(Update::parse).collect();
+        if self.is_signed() {
+            frame.signature = context.identity.sign(&frame.body);
+        }
+        Some(ActionKind::AlteredFrames)
+    }
+
+    fn alter_message(&self, context: &mut Context, message: &mut Message) -> Option<ActionKind> {
+        match message {
+            Message::Sync(SyncMessage::Chunk(reply)) => self.alter_chunk(context, reply),
+            Message::Sync(SyncMessage::Updates(reply)) => {
+                self.alter_claimed_bodies(context, &mut reply.bodies, &mut reply.claim)
+            }
+            Message::Authority(AuthorityMessage::PulledCommitment { batch, claim }) => {
+                self.alter_claimed_bodies(context, &mut Arc::make_mut(batch).bodies, claim)
+            }
+            Message::Sync(SyncMessage::Feed(frame)) => {
+                self.alter_frame(context, Arc::make_mut(frame))
+            }
+            // The messages below carry no signature of their sender over the data.
+            _ if self.is_signed() => None,
+            Message::Authority(AuthorityMessage::Commitment(batch)) => {
+                self.alter_bodies(context, &mut Arc::make_mut(batch).bodies)?;
+                Some(ActionKind::AlteredBodies)
+            }
+            Message::Sync(SyncMessage::Window(window)) => alter_window(context, window),
+            Message::Sync(SyncMessage::Refusal(DataRequest::Window { first, .. })) => {
+                *message = forge_window(context, *first);
+                Some(ActionKind::ForgedCertificates)
+            }
+            _ => None,
+        }
+    }
+}
+
+fn alter_window(context: &mut Context, window: &mut ManifestWindow) -> Option<ActionKind> {
+    let manifest = window.manifests.choose_mut(&mut context.rng)?;
+    match (manifest.chunks.first_mut(), context.rng.random_range(0..3)) {
+        (Some(descriptor), 0) => descriptor.byte_count = u32::MAX,
+        (_, 1) => manifest.cut.timestamp_ms += 1,
+        _ => manifest.header.cumulative_byte_count = u64::MAX,
+    }
+    Some(ActionKind::AlteredWindows)
+}
+
+impl Attack for WrongData {
+    fn observe_message(&mut self, context: &mut Context, _: NodeId, message: &Message) {
+        if let Message::Sync(SyncMessage::PollReply(reply)) = message
+            && reply.offenders.contains(&context.node)
+            && !self.is_proven
+        {
+            (self.is_proven, self.invalid_commitment_s) = (true, context.time_s);
+        }
+    }
+
+    fn forge_outbound(
+        &mut self,
+        context: &mut Context,
+        outgoing: &Outgoing,
+    ) -> Option<Vec<Outgoing>> {
+        if self.is_signed()
+            && !context.node.is_authority()
+            && let Message::Sync(SyncMessage::Feed(_)) = outgoing.message
+        {
+            return withhold_frame(context);
+        }
+        let mut forgery = outgoing.clone();
+        let kind = self.alter_message(context, &mut forgery.message)?;
+        context.count_actions(kind, outgoing.recipients.len());
+        forgery.is_provable_offence = self.is_signed() && kind != ActionKind::AlteredFrames;
+        Some(vec![forgery])
+    }
+
+    fn inject_messages(&mut self, context: &mut Context, _: f64) {
+        if self.alteration != Alteration::SignedChange
+            || !context.node.is_authority()
+            || context.time_s < self.invalid_commitment_s
+        {
+            return;
+        }
+        self.invalid_commitment_s = context.time_s + 1.0;
+        let update_count =
+            INVALID_COMMITMENT_UPDATE_COUNT.min(context.ledger.genesis.parameters.stream_rate);
+        let mut bodies =
+            (0..update_count).map(|_| create_transfer(context, MIN_UPDATE_BYTES)).collect();
+        self.alter_bodies(context, &mut bodies);
+        let position = context.rng.random();
+        if let Some(message) = create_commitment(context, position, bodies) {
+            context.count_actions(ActionKind::InvalidCommitments, 1);
+            // It is no provable offence, since a receiver drops it unchecked at the owner's cap.
+            context.inject_message(context.honest_authorities.clone(), message);
+        }
+    }
+}

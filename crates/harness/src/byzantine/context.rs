@@ -1,0 +1,125 @@
+//! What the attacks of one node share: its keys, its knowledge of the cluster and its counters.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use quorumsync_types::testing::TestLedger;
+use quorumsync_types::{
+    AuthorityIndex, AuthorityMessage, CheckpointNumber, Holdings, Identity, ManifestWindow,
+    Message, NodeId, Now, PollReply, SyncMessage,
+};
+use rand_chacha::ChaCha8Rng;
+
+use super::attack::Outgoing;
+use super::{ActionCounts, ActionKind, AdversaryConfig};
+use crate::random::create_rng;
+use crate::scenario::Behavior;
+
+pub(super) struct Context {
+    pub node: NodeId,
+    pub identity: Identity,
+    /// Attacks sign only for this node, its accomplices and its flood accounts.
+    pub ledger: TestLedger,
+    pub flood_accounts: Range<u64>,
+    pub byzantine_nodes: BTreeSet<NodeId>,
+    /// In ascending order.
+    pub honest_authorities: Vec<NodeId>,
+    /// The honest authorities, and the honest mirrors that have sent this node a message.
+    pub honest_peers: BTreeSet<NodeId>,
+    /// The highest checkpoint that the node has reported as stored.
+    pub stored_through: CheckpointNumber,
+    /// The last window that the node sent, or received from an honest peer.
+    pub latest_window: Option<Box<ManifestWindow>>,
+    pub rng: ChaCha8Rng,
+    pub now: Now,
+    /// Seconds from the start of the load.
+    pub time_s: f64,
+    /// The behavior of the attack that is being called.
+    pub behavior: Behavior,
+    pub counts: ActionCounts,
+    pub injected: Vec<Outgoing>,
+}
+
+impl Context {
+    pub fn new(config: AdversaryConfig) -> Self {
+        let AdversaryConfig { node, ledger, accomplices, flood_accounts, seed, .. } = config;
+        let byzantine_nodes: BTreeSet<_> = accomplices.into_iter().chain([node]).collect();
+        let honest_authorities: Vec<_> = (ledger.committee.indexes().map(NodeId::from))
+            .filter(|authority| !byzantine_nodes.contains(authority))
+            .collect();
+        Self {
+            node,
+            identity: ledger.derive_identity(node),
+            ledger,
+            flood_accounts,
+            byzantine_nodes,
+            honest_peers: honest_authorities.iter().copied().collect(),
+            honest_authorities,
+            stored_through: CheckpointNumber::GENESIS,
+            latest_window: None,
+            rng: create_rng(seed, &format!("adversary {node}")),
+            now: Now::default(),
+            time_s: f64::NEG_INFINITY,
+            behavior: Behavior::Silent,
+            counts: ActionCounts::default(),
+            injected: Vec::new(),
+        }
+    }
+
+    pub fn is_honest(&self, node: NodeId) -> bool {
+        !self.byzantine_nodes.contains(&node)
+    }
+
+    pub fn list_byzantine_authorities(&self) -> impl Iterator<Item = AuthorityIndex> + Clone {
+        self.byzantine_nodes.iter().filter_map(|node| node.as_authority())
+    }
+
+    /// Splits the honest nodes in two, identically on all accomplices for one `position`. With f
+    /// accomplices, the victims are f authorities, and the others form a bare quorum with them.
+    pub fn is_victim(&self, node: NodeId, position: u64) -> bool {
+        let honest_count = self.honest_authorities.len() as u64;
+        match node {
+            NodeId::Authority(_) => {
+                self.honest_authorities.binary_search(&node).is_ok_and(|index| {
+                    position.wrapping_add(index as u64) % honest_count < honest_count / 2
+                })
+            }
+            NodeId::Mirror(id) => self.is_honest(node) && position % 2 == u64::from(id.0 % 2),
+        }
+    }
+
+    /// A number that changes every `period_s`, at the same time on all accomplices.
+    pub fn get_period_index(&self, period_s: f64) -> u64 {
+        (self.time_s / period_s) as u64
+    }
+
+    pub fn count_actions(&mut self, kind: ActionKind, count: usize) {
+        self.counts.add_actions(self.behavior, kind, count as u64);
+    }
+
+    pub fn inject_message(&mut self, recipients: Vec<NodeId>, message: Message) {
+        self.injected.push(Outgoing::new(recipients, message));
+    }
+
+    pub fn observe_message(&mut self, sender: NodeId, message: &Message) {
+        let is_own = sender == self.node;
+        if self.is_honest(sender) {
+            self.honest_peers.insert(sender);
+        }
+        match message {
+            Message::Sync(SyncMessage::Window(window)) if is_own || self.is_honest(sender) => {
+                self.latest_window = Some(window.clone());
+            }
+            Message::Sync(
+                SyncMessage::Holdings(Holdings { stored_through, .. })
+                | SyncMessage::PollReply(PollReply {
+                    holdings: Holdings { stored_through, .. }, ..
+                }),
+            ) if is_own => self.stored_through = *stored_through,
+            Message::Authority(AuthorityMessage::Have(have)) if is_own => {
+                self.stored_through = have.progress.certified_through;
+            }
+            _ => {}
+        }
+    }
+}

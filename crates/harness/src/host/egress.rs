@@ -1,0 +1,104 @@
+//! The bytes that a process has sent to its peers, from the kernel's TCP counters (`sock_diag(7)`).
+
+use std::collections::HashMap;
+use std::io::{self, Read, Write};
+
+use socket2::{Domain, Protocol, Socket, Type};
+
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const INET_DIAG_INFO: u16 = 2;
+
+/// The sizes of `nlmsghdr`, `inet_diag_req_v2` and `inet_diag_msg`.
+const HEADER_SIZE: usize = 16;
+const REQUEST_SIZE: usize = 56;
+const DESCRIPTION_SIZE: usize = 72;
+
+/// The offsets of two fields of `inet_diag_msg`, and of `tcpi_bytes_acked` in its attribute.
+const LOCAL_PORT_OFFSET: usize = 4;
+const INODE_OFFSET: usize = 68;
+const ACKNOWLEDGED_BYTES_OFFSET: usize = 124;
+
+/// The local port and the acknowledged bytes of each IPv4 TCP socket, by inode.
+pub struct SocketTable(HashMap<u64, (u16, u64)>);
+
+impl SocketTable {
+    pub fn read() -> io::Result<Self> {
+        let protocol = Protocol::from(libc::NETLINK_SOCK_DIAG);
+        let mut socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::DGRAM, Some(protocol))?;
+        socket.write_all(&encode_request())?;
+        let (mut sockets, mut buffer) = (HashMap::new(), vec![0; 64 << 10]);
+        loop {
+            let size = socket.read(&mut buffer)?;
+            for message in split_records(&buffer[..size]) {
+                match read_field(message, 4).map(u16::from_ne_bytes) {
+                    Some(SOCK_DIAG_BY_FAMILY) => sockets.extend(parse_socket(message)),
+                    Some(kind) if kind == libc::NLMSG_DONE as u16 => return Ok(Self(sockets)),
+                    _ => return Err(io::ErrorKind::Unsupported.into()),
+                }
+            }
+        }
+    }
+}
+
+fn encode_request() -> Vec<u8> {
+    let mut request = ((HEADER_SIZE + REQUEST_SIZE) as u32).to_ne_bytes().to_vec();
+    request.extend(SOCK_DIAG_BY_FAMILY.to_ne_bytes());
+    request.extend(((libc::NLM_F_REQUEST | libc::NLM_F_DUMP) as u16).to_ne_bytes());
+    request.resize(HEADER_SIZE, 0);
+    request.extend([libc::AF_INET as u8, libc::IPPROTO_TCP as u8, 1 << (INET_DIAG_INFO - 1), 0]);
+    let all_states = u32::MAX;
+    request.extend(all_states.to_ne_bytes());
+    request.resize(HEADER_SIZE + REQUEST_SIZE, 0);
+    request
+}
+
+/// Netlink messages and their attributes both start with their length, and are aligned to 4 bytes.
+fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let length = usize::from(u16::from_le_bytes(read_field(bytes, 0)?));
+        bytes.split_off(..length.next_multiple_of(4)).filter(|record| !record.is_empty())
+    })
+}
+
+fn parse_socket(message: &[u8]) -> Option<(u64, (u16, u64))> {
+    let (description, attributes) =
+        message.get(HEADER_SIZE..)?.split_at_checked(DESCRIPTION_SIZE)?;
+    let tcp_info = split_records(attributes)
+        .find(|attribute| read_field(attribute, 2) == Some(INET_DIAG_INFO.to_ne_bytes()))?;
+    let inode = u32::from_ne_bytes(read_field(description, INODE_OFFSET)?);
+    let local_port = u16::from_be_bytes(read_field(description, LOCAL_PORT_OFFSET)?);
+    let byte_count = u64::from_ne_bytes(read_field(tcp_info, ACKNOWLEDGED_BYTES_OFFSET)?);
+    Some((inode.into(), (local_port, byte_count)))
+}
+
+fn read_field<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {
+    bytes.get(offset..)?.first_chunk().copied()
+}
+
+/// One node's total, across its restarts. What a socket sends after its last sample is missed.
+#[derive(Default)]
+pub struct EgressCounter {
+    total: u64,
+    by_inode: HashMap<u64, u64>,
+}
+
+impl EgressCounter {
+    /// Samples the sockets among `inodes`, except those of `http_port`, and returns the new total.
+    pub fn add_sample(
+        &mut self,
+        table: &SocketTable,
+        inodes: impl Iterator<Item = u64>,
+        http_port: u16,
+    ) -> u64 {
+        let previous = std::mem::take(&mut self.by_inode);
+        for inode in inodes {
+            if let Some(&(local_port, byte_count)) = table.0.get(&inode)
+                && local_port != http_port
+                && self.by_inode.insert(inode, byte_count).is_none()
+            {
+                self.total += byte_count.saturating_sub(previous.get(&inode).copied().unwrap_or(0));
+            }
+        }
+        self.total
+    }
+}
