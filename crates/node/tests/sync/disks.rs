@@ -79,6 +79,17 @@ fn power_loss_at_any_write_of_a_catch_up_is_recovered() {
 }
 
 #[test]
+fn scrub_of_a_growing_log_returns_to_old_checkpoints() {
+    let mut cluster = Cluster::start_with_feed(5, 1);
+    cluster.run_load(4 * 70, 1);
+    let disk = &cluster.replicas[&MIRROR].disk;
+    let path = disk.list_files().into_iter().find(|path| path.ends_with(".chunks")).unwrap();
+    disk.corrupt_file(&path, Corruption::Delete).unwrap();
+    cluster.run_load(4 * 70, 0);
+    assert!(cluster.get_counters(MIRROR).chunks_repaired >= 4 * 70);
+}
+
+#[test]
 fn damage_to_any_file_is_repaired_and_frames_nobody() {
     let mut cluster = Cluster::start(4, 1, 2);
     cluster.create_history(300, 2);

@@ -10,12 +10,19 @@ const MAX_STEP_BYTES: u64 = 32 << 20;
 /// What a read is charged at least, so that a step over small or missing data is bounded too.
 const MIN_READ_BYTES: u64 = 4096;
 
+/// The maintenance steps that the scrub skips after a pass without damage, so that a short log is
+/// not read again every second.
+pub const SCRUB_PAUSE_STEP_COUNT: usize = 60;
+
 /// Cycles through the stored checkpoints and verifies their manifests, chunks and index runs.
 #[derive(Default)]
 pub(super) struct Scrubber {
     last_verified: CheckpointNumber,
     /// The size of the log at the previous step.
     log_byte_count: u64,
+    /// Whether damage was known during this pass. A damaged manifest hides that of its chunks.
+    has_seen_damage: bool,
+    remaining_pause_steps: usize,
 }
 
 impl Scrubber {
@@ -27,9 +34,11 @@ impl Scrubber {
         self.log_byte_count += growth;
         let mut budget = (MIN_STEP_BYTES + 2 * growth).min(MAX_STEP_BYTES);
         let report_count = reader.shared.damage.len();
-        if self.last_verified == index.header.number {
-            self.last_verified = CheckpointNumber::GENESIS;
+        if self.remaining_pause_steps > 0 && report_count == 0 {
+            self.remaining_pause_steps -= 1;
+            return Ok(false);
         }
+        self.remaining_pause_steps = 0;
         while budget > 0 && self.last_verified < index.header.number {
             let number = self.last_verified.next();
             budget = budget.saturating_sub(verify_checkpoint(reader, number)?);
@@ -39,6 +48,13 @@ impl Scrubber {
                 skip_unavailable(reader.shared.run_files.verify_run(run))?;
             }
             self.last_verified = number;
+        }
+        self.has_seen_damage |= reader.shared.damage.len() > 0;
+        if self.last_verified == index.header.number {
+            self.last_verified = CheckpointNumber::GENESIS;
+            if !std::mem::take(&mut self.has_seen_damage) {
+                self.remaining_pause_steps = SCRUB_PAUSE_STEP_COUNT;
+            }
         }
         Ok(reader.shared.damage.len() > report_count)
     }
