@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use quorumsync_harness::bench::{Benchmark, run_benchmark};
+use quorumsync_harness::byzantine::{ByzantineNodeArguments, run_byzantine_node};
 use quorumsync_harness::host::child::{ExecChildArguments, exec_child};
 use quorumsync_harness::report::Verdict;
 use quorumsync_harness::run::{RunArguments, run_scenario};
@@ -21,6 +22,9 @@ enum Command {
     /// Measure real processes.
     #[command(subcommand)]
     Bench(Benchmark),
+    /// Run a node with Byzantine behaviors. `run` starts such nodes itself.
+    #[command(hide = true)]
+    ByzantineNode(ByzantineNodeArguments),
     /// Run a program that is killed when its parent exits. The harness starts nodes this way.
     #[command(hide = true)]
     ExecChild(ExecChildArguments),
@@ -38,6 +42,9 @@ fn execute_command(command: Command) -> Result<Verdict> {
     match command {
         Command::Run(arguments) => run_scenario(&arguments),
         Command::Bench(benchmark) => run_benchmark(&benchmark).map(|()| Verdict::Passed),
+        Command::ByzantineNode(arguments) => {
+            run_byzantine_node(&arguments).map(|()| Verdict::Passed)
+        }
         Command::ExecChild(arguments) => match exec_child(arguments)? {},
     }
 }

@@ -9,8 +9,10 @@ mod attacks;
 mod context;
 mod counts;
 mod plan;
+mod process;
 
 pub use adversary::{Adversary, AdversaryConfig};
 pub use attack::FalseReply;
 pub use counts::{ActionCounts, ActionKind};
 pub use plan::{ByzantinePlan, read_json, write_json};
+pub use process::{ByzantineNodeArguments, run_byzantine_node};
