@@ -1,0 +1,63 @@
+//! P4: a mirror never takes a stale checkpoint for current.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use quorumsync_types::{AuthorityIndex, CheckpointNumber, NodeId};
+
+use crate::{Violation, report::ensure};
+
+/// A checkpoint counts as certified as soon as the faulty authorities could complete its
+/// certificate in secret, which may be before any node holds one.
+pub(super) struct FreshnessChecker {
+    required_honest_votes: usize,
+    honest_signers: BTreeMap<CheckpointNumber, BTreeSet<AuthorityIndex>>,
+    /// When each new highest checkpoint was certified, ascending.
+    certifications: Vec<(Duration, CheckpointNumber)>,
+}
+
+impl FreshnessChecker {
+    pub fn new(required_honest_votes: usize) -> Self {
+        Self { required_honest_votes, honest_signers: BTreeMap::new(), certifications: Vec::new() }
+    }
+
+    pub fn record_honest_vote(
+        &mut self,
+        now: Duration,
+        signer: AuthorityIndex,
+        number: CheckpointNumber,
+    ) {
+        let signers = self.honest_signers.entry(number).or_default();
+        signers.insert(signer);
+        if signers.len() >= self.required_honest_votes {
+            self.record_certified(now, number);
+        }
+    }
+
+    pub fn record_certified(&mut self, now: Duration, number: CheckpointNumber) {
+        if self.certifications.last().is_none_or(|&(_, highest)| number > highest) {
+            self.certifications.push((now, number));
+        }
+    }
+
+    /// A mirror answers every read that arrived before `fresh_time` from `stored_through`.
+    pub fn check_mirror(
+        &self,
+        node: NodeId,
+        fresh_time: Option<Duration>,
+        stored_through: CheckpointNumber,
+    ) -> Result<(), Violation> {
+        let count = self.certifications.partition_point(|&(time, _)| Some(time) < fresh_time);
+        if let Some(&(time, number)) = self.certifications[..count].last() {
+            ensure!(
+                Freshness,
+                stored_through >= number,
+                "{node} takes checkpoint {stored_through} for current at {fresh_time:?}, \
+                 but checkpoint {number} was certified at {time:?}"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,113 @@
+//! The one certified history (P1, P2), recorded where checkpoints originate: at the authorities.
+
+use std::collections::BTreeSet;
+
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, Manifest, UpdateId, VerifiedChunk, VerifiedWindow,
+    testing::TestLedger,
+};
+
+use super::{fairness::FairnessChecker, validity::ValidityChecker};
+use crate::{Violation, report::ensure};
+
+pub(crate) struct Checkpoint {
+    pub header: CheckpointHeader,
+    /// The model's balances.
+    pub balances: Vec<u64>,
+}
+
+pub(crate) struct History {
+    ledger: TestLedger,
+    quorum: usize,
+    /// Indexed by number, from genesis.
+    checkpoints: Vec<Checkpoint>,
+    validity: ValidityChecker,
+    fairness: FairnessChecker,
+}
+
+impl History {
+    pub fn new(ledger: &TestLedger, quorum: usize) -> Self {
+        let genesis = Checkpoint {
+            header: ledger.genesis.to_header(),
+            balances: ledger.create_accounts().balances,
+        };
+        Self {
+            ledger: ledger.clone(),
+            quorum,
+            checkpoints: vec![genesis],
+            validity: ValidityChecker::new(ledger),
+            fairness: FairnessChecker::new(&ledger.genesis),
+        }
+    }
+
+    pub fn get_checkpoint(&self, number: CheckpointNumber) -> Option<&Checkpoint> {
+        self.checkpoints.get(number.0 as usize)
+    }
+
+    pub fn get_newest_header(&self) -> CheckpointHeader {
+        self.checkpoints.last().expect("genesis is never removed").header
+    }
+
+    pub fn is_saved(&self, id: UpdateId) -> bool {
+        self.validity.is_saved(id)
+    }
+
+    pub fn add_window(
+        &mut self,
+        window: &VerifiedWindow,
+        chunks: &[VerifiedChunk],
+    ) -> Result<(), Violation> {
+        let votes =
+            window.certificate().votes().filter(|vote| vote.verify(&self.ledger.committee).is_ok());
+        let signer_count = votes.map(|vote| vote.signer).collect::<BTreeSet<_>>().len();
+        let last = window.last_number();
+        ensure!(
+            Completeness,
+            signer_count >= self.quorum,
+            "checkpoint {last} has only {signer_count} signers"
+        );
+        for manifest in window.manifests() {
+            let number = manifest.header.number;
+            match self.get_checkpoint(number) {
+                Some(known) => {
+                    ensure!(
+                        Durability,
+                        known.header == manifest.header,
+                        "two different checkpoints {number} are certified"
+                    );
+                }
+                None => self.append_checkpoint(manifest, chunks)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn append_checkpoint(
+        &mut self,
+        manifest: &Manifest,
+        chunks: &[VerifiedChunk],
+    ) -> Result<(), Violation> {
+        let (header, parent) = (manifest.header, self.get_newest_header());
+        ensure!(
+            Durability,
+            header.number == parent.number.next()
+                && header.parent_digest == parent.compute_digest()
+                && header.timestamp_ms > parent.timestamp_ms,
+            "checkpoint {} does not extend checkpoint {}",
+            header.number,
+            parent.number
+        );
+        tracing::debug!(
+            view = manifest.cut.view,
+            header.update_count,
+            "checkpoint {} is certified",
+            header.number
+        );
+        let chunks = chunks.iter().filter(|chunk| chunk.position().checkpoint == header.number);
+        let balances =
+            self.validity.execute_checkpoint(&header, chunks.flat_map(|chunk| chunk.bodies()))?;
+        self.fairness.check_cut(&manifest.cut, header.timestamp_ms - parent.timestamp_ms)?;
+        self.checkpoints.push(Checkpoint { header, balances });
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! Clients that submit valid, conflicting and invalid updates, and read from mirrors.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumsync_types::{
+    AccountId, LedgerId, Operation, Update, UpdateId,
+    testing::{INITIAL_BALANCE, TestLedger},
+};
+use rand::{RngExt, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    CLIENT_ACCOUNTS, HostIndex, LoadPlan, Plan,
+    checker::History,
+    host::to_unix_ms,
+    process::Input,
+    scheduler::{Event, Scheduler},
+};
+
+const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+/// Together these exceed one chunk.
+const BURST_UPDATE_COUNT: usize = 80;
+const BURST_MEMO_BYTES: usize = 3_500;
+/// The share of submissions that are accompanied by one irregular update.
+const IRREGULAR_PROBABILITY: f64 = 0.3;
+
+/// Valid updates that are resent together until each is saved or has expired.
+struct PendingBatch {
+    updates: Vec<Update>,
+    created_at: Duration,
+    resend_time: Duration,
+}
+
+pub(crate) struct Clients {
+    ledger: TestLedger,
+    load: LoadPlan,
+    authorities: Vec<HostIndex>,
+    mirrors: Vec<HostIndex>,
+    /// Oldest first.
+    pending: Vec<PendingBatch>,
+    created_updates: Vec<Update>,
+    /// The creation time of the newest update that is saved.
+    newest_saved_time: Option<Duration>,
+}
+
+impl Clients {
+    pub fn new(plan: &Plan, ledger: TestLedger) -> Self {
+        let (authorities, mirrors) =
+            (0..plan.hosts.len()).partition(|&host| plan.hosts[host].node.is_authority());
+        Self {
+            ledger,
+            load: plan.load.clone(),
+            authorities,
+            mirrors,
+            pending: Vec::new(),
+            created_updates: Vec::new(),
+            newest_saved_time: None,
+        }
+    }
+
+    /// Whether every update from before `time` is saved or expired, and a later one is saved.
+    pub fn are_settled_through(&self, time: Duration) -> bool {
+        self.newest_saved_time > Some(time)
+            && self.pending.first().is_none_or(|batch| batch.created_at > time)
+    }
+
+    /// Returns this tick's requests, and schedules the next tick.
+    pub fn run_tick(
+        &mut self,
+        scheduler: &mut Scheduler,
+        history: &History,
+    ) -> Vec<(HostIndex, Input)> {
+        let delay = scheduler.draw_delay(self.load.interval * 2);
+        scheduler.schedule_after(delay, Event::ClientTick);
+        let (now, rng) = (scheduler.now, &mut scheduler.rng);
+        self.remove_settled_updates(history);
+        self.create_batch(now, rng);
+
+        let mut submissions = Vec::new();
+        for batch in self.pending.iter_mut().filter(|batch| batch.resend_time <= now) {
+            batch.resend_time = now + RESEND_INTERVAL;
+            submissions.push(batch.updates.iter().map(|update| update.bytes().clone()).collect());
+        }
+        if rng.random_bool(IRREGULAR_PROBABILITY) {
+            submissions.extend(self.create_irregular_update(rng).map(|body| vec![body]));
+        }
+        let mut requests = Vec::new();
+        for bodies in submissions {
+            requests.extend(
+                self.authorities.choose(rng).map(|&host| (host, Input::Submission(bodies))),
+            );
+        }
+        requests.extend(self.mirrors.choose(rng).map(|&host| (host, Input::CurrentRead)));
+        requests
+    }
+
+    fn remove_settled_updates(&mut self, history: &History) {
+        let certified_time_ms = history.get_newest_header().timestamp_ms;
+        self.pending.retain_mut(|batch| {
+            if batch.updates.extract_if(.., |update| history.is_saved(update.id())).count() > 0 {
+                self.newest_saved_time = self.newest_saved_time.max(Some(batch.created_at));
+            }
+            batch.updates.retain(|update| update.id().expires_at_ms > certified_time_ms);
+            !batch.updates.is_empty()
+        });
+    }
+
+    fn create_batch(&mut self, now: Duration, rng: &mut ChaCha8Rng) {
+        // One burst at a time, or bursts alone could exceed the capacity of slow streams.
+        let (update_count, memo_bytes) =
+            if rng.random_bool(self.load.burst_probability) && !self.has_pending_burst() {
+                (BURST_UPDATE_COUNT, BURST_MEMO_BYTES)
+            } else {
+                (
+                    rng.random_range(1..=self.load.max_batch_updates),
+                    rng.random_range(0..=self.load.max_memo_bytes),
+                )
+            };
+        let max_ttl_ms = self.ledger.genesis.parameters.max_ttl_ms;
+        let create_update = |_| {
+            let id = UpdateId {
+                expires_at_ms: to_unix_ms(now) + rng.random_range(1..=max_ttl_ms),
+                payer: AccountId(rng.random_range(CLIENT_ACCOUNTS)),
+                nonce: rng.random(),
+            };
+            self.ledger.sign_update(id, draw_transfer(rng), &vec![0; memo_bytes])
+        };
+        let updates: Vec<_> = (0..update_count).map(create_update).collect();
+        self.created_updates.extend_from_slice(&updates);
+        self.pending.push(PendingBatch { updates, created_at: now, resend_time: now });
+    }
+
+    fn has_pending_burst(&self) -> bool {
+        self.pending.iter().any(|batch| batch.updates.len() > self.load.max_batch_updates)
+    }
+
+    /// Returns an update that must not be saved, or not in addition to an earlier one.
+    fn create_irregular_update(&self, rng: &mut ChaCha8Rng) -> Option<Bytes> {
+        let (earlier, newest) = (self.created_updates.choose(rng)?, self.created_updates.last()?);
+        let mut id = UpdateId { nonce: rng.random(), ..newest.id() };
+        let (mut signer, mut ledger_id) = (id.payer, self.ledger.committee.ledger_id());
+        match rng.random_range(0..6) {
+            0 => return Some(earlier.bytes().clone()),
+            1 => return Some(earlier.bytes().slice(..rng.random_range(0..earlier.bytes().len()))),
+            2 => id = newest.id(),
+            3 => id.expires_at_ms += 100 * self.ledger.genesis.parameters.max_ttl_ms,
+            4 => signer = AccountId(0),
+            _ => ledger_id = LedgerId::default(),
+        }
+        let key = self.ledger.get_account_key(signer);
+        Some(Update::sign(id, draw_transfer(rng), &[], key, ledger_id).ok()?.bytes().clone())
+    }
+}
+
+/// The amounts are large enough for frequent overdrafts, which make outcomes depend on order.
+fn draw_transfer(rng: &mut ChaCha8Rng) -> Operation {
+    let payee = if rng.random_bool(0.02) { u64::MAX } else { rng.random_range(CLIENT_ACCOUNTS) };
+    Operation::Transfer { payee: AccountId(payee), amount: rng.random_range(1..INITIAL_BALANCE) }
+}

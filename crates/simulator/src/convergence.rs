@@ -1,0 +1,108 @@
+//! The liveness check: what a healed cluster must achieve, while its Byzantine nodes continue.
+
+use std::time::Duration;
+
+use quorumsync_storage::StoreReader;
+use quorumsync_types::{AuthorityPhase, CheckpointNumber, SyncStatus};
+
+use crate::{
+    HostPlan, Role, Violation, host::Host, process::Process, report::ensure, simulation::Simulation,
+};
+
+/// Virtual time from healing until a run counts as stalled.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub(crate) struct Convergence {
+    /// Set once the clients' updates are settled: the newest checkpoint then, and the time.
+    target: Option<(CheckpointNumber, Duration)>,
+}
+
+impl Convergence {
+    pub fn has_converged(&mut self, simulation: &Simulation) -> Result<bool, Violation> {
+        let Some(obstacle) = self.find_obstacle(simulation) else { return Ok(true) };
+        tracing::debug!("not converged: {obstacle}");
+        ensure!(
+            Liveness,
+            simulation.scheduler.now < simulation.plan.heal_time + CONVERGENCE_TIMEOUT,
+            "{CONVERGENCE_TIMEOUT:?} after healing, {obstacle}{}",
+            describe_hosts(simulation)
+        );
+        Ok(false)
+    }
+
+    fn find_obstacle(&mut self, simulation: &Simulation) -> Option<String> {
+        let Simulation { plan, hosts, clients, checker, scheduler, .. } = simulation;
+        if !clients.are_settled_through(plan.heal_time) {
+            return Some("the clients' updates are not saved".into());
+        }
+        let newest = checker.history.get_newest_header().number;
+        let (number, time) = *self.target.get_or_insert((newest, scheduler.now));
+        let mut honest_hosts =
+            plan.hosts.iter().zip(hosts).filter(|(plan, _)| plan.role == Role::Honest);
+        honest_hosts.find_map(|(plan, host)| {
+            Some(format!("{} {}", plan.node, find_host_obstacle(host, number, time)?))
+        })
+    }
+}
+
+fn find_host_obstacle(
+    host: &Host,
+    target: CheckpointNumber,
+    target_time: Duration,
+) -> Option<&'static str> {
+    let Some(process) = &host.process else {
+        return host.is_restart_pending.then_some("has not restarted");
+    };
+    let (machine, store) = (&process.sync.machine, &process.sync.store);
+    match &process.authority {
+        _ if store.get_stored_through() < target => Some("has not caught up"),
+        None if machine.get_fresh_time() < Some(target_time) => Some("is not current"),
+        Some(task) if task.machine.get_status().phase != AuthorityPhase::Active => {
+            Some("is not active")
+        }
+        Some(task) if task.machine.get_status().built_through < target => {
+            Some("builds no checkpoints")
+        }
+        _ => (!is_history_readable(store, target)).then_some("has unrepaired damage"),
+    }
+}
+
+/// Reads everything, as clients could, so that all damage is reported for repair at once.
+fn is_history_readable(store: &StoreReader, last: CheckpointNumber) -> bool {
+    let is_readable = |number| {
+        let Ok(Some(manifest)) = store.read_manifest(number) else { return false };
+        manifest.positions().all(|(position, _)| matches!(store.read_chunk(position), Ok(Some(_))))
+            && store.prove_checkpoint(number).is_ok()
+    };
+    (1..=last.0).filter(|&number| !is_readable(CheckpointNumber(number))).count() == 0
+}
+
+fn describe_hosts(simulation: &Simulation) -> String {
+    let describe_host = |(plan, host): (&HostPlan, &Host)| {
+        let state = host.process.as_ref().map_or("stopped".into(), describe_process);
+        format!("\n  {} ({:?}): {state}", plan.node, plan.role)
+    };
+    simulation.plan.hosts.iter().zip(&simulation.hosts).map(describe_host).collect()
+}
+
+fn describe_process(process: &Process) -> String {
+    let SyncStatus { stored_through, target, behind, .. } = process.sync.machine.get_status();
+    let damage = process.sync.store.list_damage();
+    let sync = format!(
+        "stored {stored_through} of {target}, behind {behind:?}, first damage {:?}",
+        damage.first()
+    );
+    let Some(authority) = &process.authority else { return sync };
+    let status = authority.machine.get_status();
+    format!(
+        "{:?}, view {}, timeouts x{}, finalized {}, built {}, signed {}, certified {}, {sync}",
+        status.phase,
+        status.finalized_view,
+        authority.consensus.get_timeout_multiplier(),
+        status.finalized_through,
+        status.built_through,
+        status.signed_through,
+        status.certified_through,
+    )
+}

@@ -1,0 +1,160 @@
+//! Carries out fault actions, and starts and ends processes.
+
+use std::time::Duration;
+
+use quorumsync_node::NodeError;
+use quorumsync_storage::{Fault, MemoryFileSystem};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{
+    FaultAction, HostAction, HostIndex, InterceptorContext, Role, Statistics, Violation,
+    process::{Input, Process},
+    report::ensure,
+    scheduler::Event,
+    simulation::Simulation,
+};
+
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(1);
+
+impl Simulation<'_> {
+    pub fn apply_fault(&mut self, action: FaultAction) -> Result<(), Violation> {
+        tracing::info!("{action:?}");
+        match action {
+            FaultAction::Host(host, action) => return self.apply_host_action(host, action),
+            FaultAction::Partition(hosts) => {
+                self.network.set_partition(&mut self.scheduler, &hosts)
+            }
+            FaultAction::RouteTwins(hosts) => self.network.route_twins(&mut self.scheduler, &hosts),
+            FaultAction::SetConditions(conditions) => self.network.set_conditions(conditions),
+        }
+        Ok(())
+    }
+
+    fn apply_host_action(&mut self, index: HostIndex, action: HostAction) -> Result<(), Violation> {
+        if let HostAction::WipeDisk | HostAction::RestoreDisk | HostAction::CorruptDisk(_) = action
+        {
+            self.kill_process(index);
+            // An empty disk is always detected, so its authority must still never vote twice.
+            self.checker.excuse_data_loss(index, !matches!(action, HostAction::WipeDisk));
+            self.statistics.add_count("disks_damaged", 1);
+        }
+        let (host, rng) = (&mut self.hosts[index], &mut self.scheduler.rng);
+        match action {
+            HostAction::Start if host.process.is_none() => self.start_process(index)?,
+            HostAction::Start => {}
+            HostAction::Kill => self.kill_process(index),
+            HostAction::LosePower => self.cut_power(index),
+            HostAction::SetPaused(true) => {
+                host.paused_inputs.get_or_insert_default();
+            }
+            HostAction::SetPaused(false) => {
+                for input in host.paused_inputs.take().unwrap_or_default() {
+                    self.deliver_input(index, input)?;
+                }
+            }
+            HostAction::FailDisk { after_mutation_count, fault } => {
+                host.expects_io_error = fault != Fault::DiskFull;
+                host.disk.fail_after(after_mutation_count, fault);
+            }
+            HostAction::RepairDisk => {
+                host.expects_io_error = false;
+                host.disk.clear_faults();
+            }
+            HostAction::WipeDisk => host.disk = MemoryFileSystem::new(rng.random()),
+            HostAction::BackUpDisk => host.backup = Some(host.disk.create_backup()),
+            HostAction::RestoreDisk => {
+                host.disk = host.backup.as_ref().unwrap_or(&host.disk).create_backup()
+            }
+            HostAction::CorruptDisk(corruption) => {
+                if let Some(path) = host.disk.list_files().choose(rng) {
+                    tracing::info!("corrupting {path}");
+                    host.disk.corrupt_file(path, corruption).expect("the listed file exists");
+                }
+            }
+            HostAction::SetClockOffset { milliseconds } => host.clock_offset_ms = milliseconds,
+            HostAction::ResetConnections => {
+                self.network.reset_connections(&mut self.scheduler, index)
+            }
+        }
+        Ok(())
+    }
+
+    pub fn start_process(&mut self, index: HostIndex) -> Result<(), Violation> {
+        let host = &mut self.hosts[index];
+        host.process_id.start_count += 1;
+        (host.paused_inputs, host.timer_time) = (None, Duration::MAX);
+        let (disk, ledger) = (host.disk.clone(), self.ledger.clone());
+        let (slot, mut environment) = self.borrow_process(index);
+        match Process::start(&mut environment, &ledger, &disk) {
+            Ok(process) => *slot = Some(process),
+            Err(error) => return self.handle_process_failure(index, &error),
+        }
+        let (now, plan) = (environment.now, &self.plan.hosts[index]);
+        if plan.role == Role::Byzantine {
+            let seed = self.scheduler.rng.random();
+            let context = InterceptorContext { node: plan.node, ledger: &ledger, now, seed };
+            self.hosts[index].interceptor = Some((self.create_interceptor)(context));
+        }
+        self.network.attach_host(&mut self.scheduler, index);
+        self.deliver_input(index, Input::Timer)
+    }
+
+    /// Ends a process whose disk failed, with or without a power loss, and restarts it later.
+    pub fn handle_process_failure(
+        &mut self,
+        index: HostIndex,
+        error: &NodeError,
+    ) -> Result<(), Violation> {
+        let (host, node) = (&mut self.hosts[index], self.plan.hosts[index].node);
+        ensure!(Robustness, std::mem::take(&mut host.expects_io_error), "{node} stopped: {error}");
+        tracing::info!("{node} stopped: {error}");
+        self.statistics.add_count("crashes_at_a_write", 1);
+        if host.disk.has_crashed() && self.scheduler.rng.random_bool(0.8) {
+            self.cut_power(index);
+        } else {
+            host.disk.clear_faults();
+            self.kill_process(index);
+        }
+        let host = &mut self.hosts[index];
+        host.is_restart_pending = true;
+        host.timer_time = self.scheduler.now + self.scheduler.draw_delay(MAX_RESTART_DELAY);
+        self.scheduler.schedule_at(host.timer_time, Event::Input(host.process_id, Input::Timer));
+        Ok(())
+    }
+
+    fn kill_process(&mut self, index: HostIndex) {
+        self.end_process(index);
+        self.network.detach_host(&mut self.scheduler, index);
+        self.network.reset_connections(&mut self.scheduler, index);
+    }
+
+    fn cut_power(&mut self, index: HostIndex) {
+        self.end_process(index);
+        self.network.detach_host(&mut self.scheduler, index);
+        self.hosts[index].disk.lose_power();
+        self.statistics.add_count("power_losses", 1);
+    }
+
+    pub fn end_process(&mut self, index: HostIndex) {
+        let host = &mut self.hosts[index];
+        (host.interceptor, host.is_restart_pending) = (None, false);
+        if let Some(process) = host.process.take() {
+            add_counters(&mut self.statistics, &process);
+        }
+    }
+}
+
+fn add_counters(statistics: &mut Statistics, process: &Process) {
+    let counters = process.sync.machine.get_status().counters;
+    statistics.add_count("checkpoints_from_feed", counters.checkpoints_from_feed);
+    statistics.add_count("checkpoints_from_sketch", counters.checkpoints_from_sketch);
+    statistics.add_count("checkpoints_from_chunks", counters.checkpoints_from_chunks);
+    statistics.add_count("fallbacks_to_chunks", counters.fallbacks_to_chunks);
+    statistics.add_count("chunks_repaired", counters.chunks_repaired);
+    if let Some(authority) = &process.authority {
+        let counters = authority.machine.get_status().counters;
+        statistics.add_count("cuts_rejected", counters.cuts_rejected);
+        statistics.add_count("messages_throttled", counters.messages_throttled);
+        statistics.add_count("pulls_served", counters.pulls_served);
+    }
+}

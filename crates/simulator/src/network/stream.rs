@@ -1,0 +1,119 @@
+//! The queues of one direction of a connection, under the transport's own limits.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use quorumsync_transport::LaneLimits;
+use quorumsync_types::{Envelope, Lease};
+
+/// What the receiver's kernel holds before the sender has to stop.
+const SOCKET_BUFFER_BYTES: usize = 256 << 10;
+
+pub(super) struct Stream {
+    limits: LaneLimits,
+    /// Each envelope holds its sender's lease.
+    send_queue: VecDeque<Envelope>,
+    send_queue_cost: usize,
+    /// How much of the first queued frame is transmitted.
+    transmitted_bytes: usize,
+    /// When the newest segment will have left the sender.
+    pub busy_until: Duration,
+    pub last_arrival: Duration,
+    pub is_transmit_scheduled: bool,
+    pub is_read_scheduled: bool,
+    socket_buffer: VecDeque<Envelope>,
+    socket_buffer_bytes: usize,
+    /// The cost of the messages whose leases the receiver holds.
+    leased_cost: Arc<AtomicUsize>,
+}
+
+impl Stream {
+    pub fn new(limits: LaneLimits) -> Self {
+        Self {
+            limits,
+            send_queue: VecDeque::new(),
+            send_queue_cost: 0,
+            transmitted_bytes: 0,
+            busy_until: Duration::ZERO,
+            last_arrival: Duration::ZERO,
+            is_transmit_scheduled: false,
+            is_read_scheduled: false,
+            socket_buffer: VecDeque::new(),
+            socket_buffer_bytes: 0,
+            leased_cost: Arc::default(),
+        }
+    }
+
+    /// Discards every frame. Leases outlive the connection.
+    pub fn discard_frames(&mut self) {
+        *self = Self { leased_cost: self.leased_cost.clone(), ..Self::new(self.limits) };
+    }
+
+    /// Drops `frame` if the send queue is full.
+    pub fn enqueue_frame(&mut self, frame: Envelope) {
+        if self.send_queue_cost < self.limits.send_budget {
+            self.send_queue_cost += LaneLimits::compute_send_cost(frame.byte_count);
+            self.send_queue.push_back(frame);
+        }
+    }
+
+    pub fn can_transmit(&self) -> bool {
+        !self.send_queue.is_empty() && self.socket_buffer_bytes < SOCKET_BUFFER_BYTES
+    }
+
+    /// Advances through the first queued frame, and returns the size of the segment.
+    pub fn take_segment(&mut self, max_bytes: usize) -> usize {
+        let frame_bytes = self.send_queue.front().map_or(0, |frame| frame.byte_count);
+        let byte_count = max_bytes.min(frame_bytes - self.transmitted_bytes);
+        self.transmitted_bytes += byte_count;
+        byte_count
+    }
+
+    /// Dequeues the first frame if all of it is transmitted, and releases its sender's lease.
+    pub fn take_transmitted_frame(&mut self) -> Option<Envelope> {
+        let frame =
+            self.send_queue.pop_front_if(|frame| frame.byte_count == self.transmitted_bytes)?;
+        self.send_queue_cost -= LaneLimits::compute_send_cost(frame.byte_count);
+        self.transmitted_bytes = 0;
+        Some(Envelope { lease: Lease::default(), ..frame })
+    }
+
+    pub fn buffer_arrival(&mut self, frame: Envelope) {
+        self.socket_buffer_bytes += frame.byte_count;
+        self.socket_buffer.push_back(frame);
+    }
+
+    pub fn has_unread_frames(&self) -> bool {
+        !self.socket_buffer.is_empty()
+    }
+
+    /// Returns the next arrived frame, unless the receiver holds too many leases.
+    pub fn read_frame(&mut self) -> Option<Envelope> {
+        let cost = self.limits.compute_receive_cost(self.socket_buffer.front()?.byte_count);
+        if self.leased_cost.load(Ordering::Relaxed) + cost > self.limits.receive_budget {
+            return None;
+        }
+        let frame = self.socket_buffer.pop_front()?;
+        self.socket_buffer_bytes -= frame.byte_count;
+        self.leased_cost.fetch_add(cost, Ordering::Relaxed);
+        let lease = Lease::new(ReceiveGuard { cost, leased_cost: self.leased_cost.clone() });
+        Some(Envelope { lease, ..frame })
+    }
+}
+
+struct ReceiveGuard {
+    cost: usize,
+    leased_cost: Arc<AtomicUsize>,
+}
+
+impl Drop for ReceiveGuard {
+    fn drop(&mut self) {
+        self.leased_cost.fetch_sub(self.cost, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,114 @@
+//! Which hosts reach each other, and with what delay and bandwidth.
+
+use std::time::Duration;
+
+use quorumsync_types::NodeId;
+use rand::RngExt;
+
+use crate::{
+    HostIndex, NetworkConditions, Plan, Role,
+    scheduler::{Bandwidth, Scheduler},
+};
+
+const RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub(crate) struct Topology<'a> {
+    pub plan: &'a Plan,
+    pub conditions: NetworkConditions,
+    pub interfaces: Vec<Interface>,
+    /// Indexed by the sending and then the receiving zone.
+    zone_links: Vec<Vec<Bandwidth>>,
+    hosts_by_node: foldhash::HashMap<NodeId, Vec<HostIndex>>,
+}
+
+/// One host's attachment to the network.
+pub(crate) struct Interface {
+    pub is_listening: bool,
+    pub partition_side: bool,
+    pub twin_side: bool,
+    uplink: Bandwidth,
+    downlink: Bandwidth,
+}
+
+impl<'a> Topology<'a> {
+    pub fn new(plan: &'a Plan) -> Self {
+        let zone_count = plan.hosts.iter().map(|host| host.zone + 1).max().unwrap_or(0);
+        let zone_link = Bandwidth::new(plan.network.zone_bytes_per_second);
+        let mut hosts_by_node = foldhash::HashMap::<_, Vec<_>>::default();
+        let mut interfaces = Vec::new();
+        for (index, host) in plan.hosts.iter().enumerate() {
+            hosts_by_node.entry(host.node).or_default().push(index);
+            interfaces.push(Interface {
+                is_listening: false,
+                partition_side: false,
+                twin_side: false,
+                uplink: Bandwidth::new(host.link_bytes_per_second),
+                downlink: Bandwidth::new(host.link_bytes_per_second),
+            });
+        }
+        let zone_links = vec![vec![zone_link; zone_count]; zone_count];
+        Self {
+            plan,
+            conditions: NetworkConditions::default(),
+            interfaces,
+            zone_links,
+            hosts_by_node,
+        }
+    }
+
+    pub fn get_node(&self, host: HostIndex) -> NodeId {
+        self.plan.hosts[host].node
+    }
+
+    /// Returns the host that `source` finds at the address of `node`.
+    pub fn resolve_node(&self, source: HostIndex, node: NodeId) -> Option<HostIndex> {
+        let hosts = self.hosts_by_node.get(&node).filter(|_| node != self.get_node(source))?;
+        hosts.iter().copied().find(|&host| self.has_route([source, host]))
+    }
+
+    pub fn has_route(&self, hosts: [HostIndex; 2]) -> bool {
+        let [first, second] = hosts.map(|host| match self.plan.hosts[host].role {
+            Role::Twin { side } => (true, side),
+            Role::Honest | Role::Byzantine => (false, self.interfaces[host].twin_side),
+        });
+        let involves_twin = first.0 || second.0;
+        !involves_twin || first.1 == second.1
+    }
+
+    pub fn is_reachable(&self, hosts: [HostIndex; 2]) -> bool {
+        let [first, second] = hosts.map(|host| &self.interfaces[host]);
+        first.is_listening
+            && second.is_listening
+            && first.partition_side == second.partition_side
+            && self.has_route(hosts)
+    }
+
+    /// Charges a segment to every link on its path, and returns when the slowest has carried it.
+    /// A connection has one segment in transfer at a time, so busy ones share a link equally.
+    pub fn reserve_path(
+        &mut self,
+        now: Duration,
+        [sender, receiver]: [HostIndex; 2],
+        byte_count: usize,
+    ) -> Duration {
+        let sent = self.interfaces[sender].uplink.reserve_transfer(now, byte_count);
+        let received = self.interfaces[receiver].downlink.reserve_transfer(now, byte_count);
+        let [source, destination] = [sender, receiver].map(|host| self.plan.hosts[host].zone);
+        let mut end = sent.max(received);
+        if source != destination {
+            end = end.max(self.zone_links[source][destination].reserve_transfer(now, byte_count));
+        }
+        end
+    }
+
+    pub fn draw_one_way_delay(&self, scheduler: &mut Scheduler, hosts: [HostIndex; 2]) -> Duration {
+        let [first, second] = hosts.map(|host| self.plan.hosts[host].zone);
+        let network = &self.plan.network;
+        let base = if first == second { network.local_delay } else { network.zone_delay };
+        let mut delay = base + self.conditions.extra_delay;
+        if scheduler.rng.random_bool(self.conditions.retransmit_probability) {
+            delay += RETRANSMIT_TIMEOUT;
+        }
+        delay + scheduler.draw_delay(base / 8 + self.conditions.max_jitter)
+    }
+}

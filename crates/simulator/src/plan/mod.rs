@@ -1,0 +1,132 @@
+//! The description of one simulation.
+
+mod random;
+
+use std::{ops::Range, time::Duration};
+
+use quorumsync_storage::{Corruption, Fault, StoreOptions};
+use quorumsync_types::{NodeId, Parameters};
+
+/// The accounts that the clients pay from and to.
+pub const CLIENT_ACCOUNTS: Range<u64> = 1..12;
+/// The accounts that are left to Byzantine nodes. They are the ledger's last.
+pub const ADVERSARY_ACCOUNTS: Range<u64> = 12..16;
+
+/// An index into [`Plan::hosts`].
+pub type HostIndex = usize;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Seeds the keys and every random choice during the run.
+    pub seed: u64,
+    pub parameters: Parameters,
+    pub store_options: StoreOptions,
+    pub hosts: Vec<HostPlan>,
+    pub network: NetworkPlan,
+    pub load: LoadPlan,
+    /// Actions with the same time run in this order. Every host starts at time 0.
+    pub faults: Vec<(Duration, FaultAction)>,
+    /// From this time on, the honest hosts that run must converge.
+    pub heal_time: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct HostPlan {
+    pub node: NodeId,
+    pub role: Role,
+    pub zone: usize,
+    /// In each direction.
+    pub link_bytes_per_second: u64,
+    pub disk_bytes_per_second: u64,
+    /// The most that one disk operation waits, apart from its transfer time.
+    pub max_disk_latency: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Honest,
+    /// Runs behind an [`crate::Interceptor`].
+    Byzantine,
+    /// One of two hosts that run the unmodified node under one key. It reaches only the hosts that
+    /// [`FaultAction::RouteTwins`] assigns to its `side`.
+    Twin {
+        side: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct NetworkPlan {
+    /// One way, inside a zone.
+    pub local_delay: Duration,
+    /// One way, between zones.
+    pub zone_delay: Duration,
+    /// What one whole zone can send to another.
+    pub zone_bytes_per_second: u64,
+    /// Connections share a link in units of this size. A larger one takes fewer events.
+    pub segment_bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct LoadPlan {
+    /// The mean time between two submissions, and between two `current` reads.
+    pub interval: Duration,
+    pub max_batch_updates: usize,
+    pub max_memo_bytes: usize,
+    /// The share of submissions that are large enough to fill more than one chunk.
+    pub burst_probability: f64,
+}
+
+/// Degradation of the whole network. The default is none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NetworkConditions {
+    pub extra_delay: Duration,
+    pub max_jitter: Duration,
+    /// Per frame: a lost packet, which delays its connection by a retransmission timeout.
+    pub retransmit_probability: f64,
+    /// Per frame: a silent loss, as on a full send queue.
+    pub drop_probability: f64,
+}
+
+#[derive(Clone, Debug)]
+pub enum FaultAction {
+    Host(HostIndex, HostAction),
+    /// The listed hosts reach only each other. An empty list ends the partition.
+    Partition(Vec<HostIndex>),
+    /// The listed hosts reach the twins of side `true`, and all others those of side `false`.
+    RouteTwins(Vec<HostIndex>),
+    SetConditions(NetworkConditions),
+}
+
+/// An action that replaces or corrupts the disk first kills the process.
+#[derive(Clone, Copy, Debug)]
+pub enum HostAction {
+    /// Starts the process unless it runs.
+    Start,
+    Kill,
+    /// Tears unsynced writes, and leaves the peers' connections open.
+    LosePower,
+    SetPaused(bool),
+    /// Injects `fault` at a later disk mutation. If the process fails, it restarts after a delay.
+    FailDisk {
+        after_mutation_count: u64,
+        fault: Fault,
+    },
+    /// Frees space, and cancels a `FailDisk` that has not struck.
+    RepairDisk,
+    WipeDisk,
+    BackUpDisk,
+    RestoreDisk,
+    /// Damages one random file.
+    CorruptDisk(Corruption),
+    SetClockOffset {
+        milliseconds: i64,
+    },
+    ResetConnections,
+}
+
+impl Plan {
+    pub fn count_authorities(&self) -> u16 {
+        let indexes = self.hosts.iter().filter_map(|host| host.node.as_authority());
+        indexes.map(|index| index.0 + 1).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,270 @@
+//! Draws a plan from a seed.
+//!
+//! Each plan enables only a random subset of the kinds of fault (swarm testing). A run then repeats
+//! a few kinds often enough to make them overlap, which a uniform mix of all kinds rarely does.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use quorumsync_storage::{Corruption, Fault, StoreOptions};
+use quorumsync_types::{AuthorityIndex, MirrorId, NodeId, Parameters};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use strum::VariantArray;
+
+use super::{
+    FaultAction, HostAction, HostIndex, HostPlan, LoadPlan, NetworkConditions, NetworkPlan, Plan,
+    Role,
+};
+
+const BYTES_PER_MBIT: u64 = 125_000;
+
+#[derive(Clone, Copy, VariantArray)]
+enum FaultKind {
+    Crash,
+    CrashAtWrite,
+    ClusterPowerLoss,
+    Pause,
+    FullDisk,
+    WipedDisk,
+    OldDisk,
+    CorruptDisk,
+    ClockStep,
+    Partition,
+    SlowNetwork,
+    LossyNetwork,
+    ConnectionReset,
+}
+
+impl Plan {
+    /// Draws a cluster and its load, with no fault and no Byzantine node.
+    pub fn generate_fault_free(seed: u64, authority_count: u16, mirror_count: u32) -> Self {
+        draw_cluster(&mut ChaCha8Rng::seed_from_u64(seed), seed, authority_count, mirror_count)
+    }
+
+    /// Draws a plan under which every promise must hold: the authorities that are Byzantine, have
+    /// a twin, lose disk contents or never return are at most f in all.
+    pub fn generate(seed: u64, authority_counts: RangeInclusive<u16>) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (authority_count, mirror_count) =
+            (rng.random_range(authority_counts), rng.random_range(2..=5));
+        let plan = draw_cluster(&mut rng, seed, authority_count, mirror_count);
+        let mirrors: Vec<_> = (authority_count.into()..plan.hosts.len()).collect();
+        let mut generator = FaultGenerator {
+            rng,
+            plan,
+            unreliable_disks: mirrors.clone(),
+            unreliable_clocks: mirrors,
+            lost_hosts: Vec::new(),
+        };
+        generator.assign_roles();
+        generator.add_faults();
+        generator.add_healing();
+        generator.plan.faults.sort_by_key(|(time, _)| *time);
+        generator.plan
+    }
+}
+
+fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
+    *values.choose(rng).expect("values is not empty")
+}
+
+fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_count: u32) -> Plan {
+    let zone_count = rng.random_range(1..=3);
+    let authorities = (0..authority_count).map(|index| NodeId::from(AuthorityIndex(index)));
+    let nodes = authorities.chain((0..mirror_count).map(|id| MirrorId(id).into()));
+    // An authority sends everything to every other one, so its link scales with the committee.
+    let min_link_rate = u64::from(authority_count) * 3 * BYTES_PER_MBIT;
+    let draw_host = |node| HostPlan {
+        node,
+        role: Role::Honest,
+        zone: rng.random_range(0..zone_count),
+        link_bytes_per_second: min_link_rate * choose_value(rng, &[1, 10, 100]),
+        disk_bytes_per_second: choose_value(rng, &[10, 100, 1_000]) << 20,
+        max_disk_latency: Duration::from_millis(choose_value(rng, &[1, 1, 5, 10, 50])),
+    };
+    Plan {
+        seed,
+        hosts: nodes.map(draw_host).collect(),
+        parameters: Parameters {
+            max_ttl_ms: choose_value(rng, &[9_000, 30_000, 180_000]),
+            ..Parameters::with_stream_rate(choose_value(rng, &[20, 50, 100, 500]))
+        },
+        // Small runs make a short history span several index runs and snapshots.
+        store_options: StoreOptions {
+            run_byte_count: choose_value(rng, &[256 << 10, 1 << 20, 128 << 20]),
+        },
+        network: NetworkPlan {
+            local_delay: Duration::from_micros(rng.random_range(100..2_000)),
+            zone_delay: Duration::from_millis(rng.random_range(5..80)),
+            zone_bytes_per_second: min_link_rate * choose_value(rng, &[10, 100]),
+            segment_bytes: 16 << 10,
+        },
+        load: LoadPlan {
+            interval: Duration::from_millis(choose_value(rng, &[100, 250, 1_000])),
+            max_batch_updates: choose_value(rng, &[1, 4, 8]),
+            max_memo_bytes: choose_value(rng, &[0, 700]),
+            burst_probability: choose_value(rng, &[0.0, 0.0, 0.02]),
+        },
+        faults: Vec::new(),
+        heal_time: Duration::from_millis(rng.random_range(5_000..20_000)),
+    }
+}
+
+struct FaultGenerator {
+    rng: ChaCha8Rng,
+    plan: Plan,
+    /// The hosts whose disks may be wiped, restored or corrupted.
+    unreliable_disks: Vec<HostIndex>,
+    unreliable_clocks: Vec<HostIndex>,
+    /// The hosts that stay down after healing, so that progress needs every other authority.
+    lost_hosts: Vec<HostIndex>,
+}
+
+impl FaultGenerator {
+    fn assign_roles(&mut self) {
+        let authority_count = usize::from(self.plan.count_authorities());
+        let hosts = &mut self.plan.hosts;
+        // The first mirror is always honest.
+        for mirror in &mut hosts[authority_count + 1..] {
+            if self.rng.random_bool(0.2) {
+                mirror.role = Role::Byzantine;
+            }
+        }
+        let mut authorities: Vec<_> = (0..authority_count).collect();
+        authorities.shuffle(&mut self.rng);
+        // Wrong clocks and liars together must not be a majority.
+        self.unreliable_clocks.extend(&authorities[..authority_count / 2]);
+        for &host in &authorities[..(authority_count - 1) / 3] {
+            match self.rng.random_range(0..10) {
+                0..4 => hosts[host].role = Role::Byzantine,
+                4..6 => {
+                    hosts[host].role = Role::Twin { side: false };
+                    hosts.push(HostPlan { role: Role::Twin { side: true }, ..hosts[host] });
+                }
+                6..9 => self.unreliable_disks.extend([host; 3]),
+                _ => self.lost_hosts.push(host),
+            }
+        }
+    }
+
+    fn add_faults(&mut self) {
+        let kind_count = self.rng.random_range(1..=6);
+        let kinds: Vec<_> =
+            FaultKind::VARIANTS.sample(&mut self.rng, kind_count).copied().collect();
+        for _ in 0..self.rng.random_range(2..=2 * self.plan.hosts.len()) {
+            let kind = choose_value(&mut self.rng, &kinds);
+            let start = self.draw_duration(self.plan.heal_time);
+            let max_duration =
+                Duration::from_millis(choose_value(&mut self.rng, &[200, 2_000, 10_000]));
+            let end = self.plan.heal_time.min(start + self.draw_duration(max_duration));
+            self.add_fault(kind, start, end);
+        }
+        if self.plan.hosts.iter().any(|host| matches!(host.role, Role::Twin { .. })) {
+            let mut time = Duration::ZERO;
+            while time < self.plan.heal_time {
+                let routes = FaultAction::RouteTwins(self.draw_hosts(0.5));
+                self.plan.faults.push((time, routes));
+                time += self.draw_duration(Duration::from_secs(4));
+            }
+        }
+    }
+
+    fn add_fault(&mut self, kind: FaultKind, start: Duration, end: Duration) {
+        use HostAction::*;
+        let host = match kind {
+            FaultKind::WipedDisk | FaultKind::OldDisk | FaultKind::CorruptDisk => {
+                choose_value(&mut self.rng, &self.unreliable_disks)
+            }
+            FaultKind::ClockStep => choose_value(&mut self.rng, &self.unreliable_clocks),
+            _ => self.rng.random_range(0..self.plan.hosts.len()),
+        };
+        let address_host =
+            |begin, undo| [begin, undo].map(|action| FaultAction::Host(host, action));
+        let degrade_network =
+            |conditions| [conditions, NetworkConditions::default()].map(FaultAction::SetConditions);
+        let [begin, undo] = match kind {
+            FaultKind::Crash => {
+                address_host(choose_value(&mut self.rng, &[Kill, LosePower]), Start)
+            }
+            FaultKind::CrashAtWrite => {
+                let fault =
+                    choose_value(&mut self.rng, &[Fault::Crash, Fault::Crash, Fault::IoError]);
+                address_host(self.draw_disk_failure(fault), Start)
+            }
+            FaultKind::ClusterPowerLoss => {
+                self.add_to_all_hosts(start, LosePower);
+                return self.add_to_all_hosts(end.min(start + Duration::from_secs(1)), Start);
+            }
+            FaultKind::Pause => address_host(SetPaused(true), SetPaused(false)),
+            FaultKind::FullDisk => {
+                address_host(self.draw_disk_failure(Fault::DiskFull), RepairDisk)
+            }
+            FaultKind::WipedDisk => address_host(WipeDisk, Start),
+            FaultKind::OldDisk => {
+                let backup_time = self.draw_duration(start);
+                self.plan.faults.push((backup_time, FaultAction::Host(host, BackUpDisk)));
+                address_host(RestoreDisk, Start)
+            }
+            FaultKind::CorruptDisk => {
+                let modes = [Corruption::Flip, Corruption::Truncate, Corruption::Delete];
+                address_host(CorruptDisk(choose_value(&mut self.rng, &modes)), Start)
+            }
+            FaultKind::ClockStep => {
+                let limit = choose_value(&mut self.rng, &[1_000, 600_000, 100_000_000_000]);
+                let milliseconds = self.rng.random_range(-limit..=limit);
+                address_host(SetClockOffset { milliseconds }, SetClockOffset { milliseconds: 0 })
+            }
+            FaultKind::ConnectionReset => address_host(ResetConnections, ResetConnections),
+            FaultKind::Partition => {
+                let share = choose_value(&mut self.rng, &[0.2, 0.5]);
+                [self.draw_hosts(share), Vec::new()].map(FaultAction::Partition)
+            }
+            FaultKind::SlowNetwork => degrade_network(NetworkConditions {
+                extra_delay: self.draw_duration(Duration::from_millis(700)),
+                max_jitter: self.draw_duration(Duration::from_millis(700)),
+                ..NetworkConditions::default()
+            }),
+            FaultKind::LossyNetwork => degrade_network(NetworkConditions {
+                retransmit_probability: self.rng.random_range(0.0..0.2),
+                drop_probability: choose_value(&mut self.rng, &[0.01, 0.1, 0.3]),
+                ..NetworkConditions::default()
+            }),
+        };
+        self.plan.faults.extend([(start, begin), (end, undo)]);
+    }
+
+    /// Byzantine nodes and twins continue.
+    fn add_healing(&mut self) {
+        use HostAction::*;
+        let time = self.plan.heal_time;
+        for action in [RepairDisk, SetClockOffset { milliseconds: 0 }, SetPaused(false), Start] {
+            self.add_to_all_hosts(time, action);
+        }
+        let network = [
+            FaultAction::Partition(Vec::new()),
+            FaultAction::SetConditions(NetworkConditions::default()),
+        ];
+        let kills = self.lost_hosts.iter().map(|&host| FaultAction::Host(host, Kill));
+        self.plan.faults.extend(kills.chain(network).map(|action| (time, action)));
+    }
+
+    fn add_to_all_hosts(&mut self, time: Duration, action: HostAction) {
+        let hosts = 0..self.plan.hosts.len();
+        self.plan.faults.extend(hosts.map(|host| (time, FaultAction::Host(host, action))));
+    }
+
+    fn draw_disk_failure(&mut self, fault: Fault) -> HostAction {
+        HostAction::FailDisk { after_mutation_count: self.rng.random_range(0..60), fault }
+    }
+
+    fn draw_hosts(&mut self, share: f64) -> Vec<HostIndex> {
+        (0..self.plan.hosts.len()).filter(|_| self.rng.random_bool(share)).collect()
+    }
+
+    fn draw_duration(&mut self, limit: Duration) -> Duration {
+        Duration::from_millis(self.rng.random_range(0..=limit.as_millis() as u64))
+    }
+}

@@ -1,0 +1,73 @@
+//! The result of a simulation.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+/// What a simulation checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Property {
+    /// P1: what a node stores is certified by a quorum, and its balances are the model's.
+    Completeness,
+    /// P2: a certified checkpoint is never replaced, and an intact disk never loses one.
+    Durability,
+    /// P3: a mirror's watermark never falls.
+    Monotonicity,
+    /// P4: a satisfied probe covers every checkpoint that was certified before it.
+    Freshness,
+    /// P4: a healed cluster converges.
+    Liveness,
+    /// P5: no proof names an honest node.
+    Evidence,
+    /// P6: only valid updates are saved, each once, with the model's outcomes.
+    Validity,
+    /// P7: no stream orders more than its rate.
+    Fairness,
+    /// An honest authority never contradicts its own vote.
+    VoteConsistency,
+    /// A node stops only on an injected disk error, never panics, and sends no oversized message.
+    Robustness,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub property: Property,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.property, self.detail)
+    }
+}
+
+/// Returns a [`Violation`] of `$property` from the enclosing function unless `$condition` holds.
+macro_rules! ensure {
+    ($property:ident, $condition:expr, $($detail:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            let property = $crate::Property::$property;
+            return Err($crate::Violation { property, detail: format!($($detail)+) });
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// Counts by name of what happened, which show that a batch of runs reached the rare paths.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Statistics(pub BTreeMap<&'static str, u64>);
+
+impl Statistics {
+    pub fn add_count(&mut self, name: &'static str, count: u64) {
+        *self.0.entry(name).or_default() += count;
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The first violation, which ends the run.
+    pub violation: Option<Violation>,
+    /// The virtual time at which the run ended.
+    pub end_time: Duration,
+    /// A hash of the time of every event and of the certified history, to compare replays.
+    pub trace_hash: u64,
+    pub statistics: Statistics,
+}

@@ -1,0 +1,113 @@
+//! Plans that break the protocol's assumptions, which the checkers must then notice.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use quorumsync_simulator::{
+    FaultAction, HostAction, HostPlan, Interceptor, InterceptorOutput, Plan, Property, Report,
+    Role, run_simulation,
+};
+use quorumsync_types::{CheckpointNumber, Lease, Message, NetworkEvent, NodeId, Now};
+
+const MIRROR: usize = 4;
+
+/// Answers every freshness probe with height 0.
+#[derive(Default)]
+struct StaleHeights(VecDeque<InterceptorOutput>);
+
+impl Interceptor for StaleHeights {
+    fn handle_inbound(&mut self, _now: Now, event: NetworkEvent) {
+        self.0.push_back(InterceptorOutput::Deliver(event));
+    }
+
+    fn handle_outbound(
+        &mut self,
+        _now: Now,
+        recipients: &[NodeId],
+        mut message: Message,
+        lease: Lease,
+    ) {
+        if let Message::ProbeReply { height, .. } = &mut message {
+            *height = CheckpointNumber::GENESIS;
+        }
+        self.0.push_back(InterceptorOutput::Send { recipients: recipients.into(), message, lease });
+    }
+
+    fn handle_submission(&mut self, _now: Now, _updates: &[Bytes]) -> bool {
+        true
+    }
+
+    fn handle_timeout(&mut self, _now: Now) {}
+
+    fn get_deadline(&self) -> Duration {
+        Duration::MAX
+    }
+
+    fn poll_output(&mut self) -> Option<InterceptorOutput> {
+        self.0.pop_front()
+    }
+}
+
+fn run_plan(edit_plan: impl FnOnce(&mut Plan)) -> Report {
+    let mut plan = Plan::generate_fault_free(1, 4, 1);
+    plan.heal_time = Duration::from_secs(10);
+    edit_plan(&mut plan);
+    run_simulation(&plan, &|_| Box::new(StaleHeights::default()))
+}
+
+fn assert_violation(expected: Property, edit_plan: impl FnOnce(&mut Plan)) {
+    let violation = run_plan(edit_plan).violation.expect("the run must fail");
+    assert_eq!(violation.property, expected, "{violation}");
+}
+
+#[test]
+fn fault_free_cluster_converges_and_replays_exactly() {
+    let report = run_plan(|_| {});
+    assert_eq!(report.violation, None);
+    assert!(report.statistics.0["updates_saved"] > 0);
+    assert_eq!(report, run_plan(|_| {}));
+    assert_ne!(report.trace_hash, run_plan(|plan| plan.seed += 1).trace_hash);
+}
+
+#[test]
+fn more_than_f_twins_fork_the_ledger() {
+    assert_violation(Property::Durability, |plan| {
+        plan.hosts.truncate(MIRROR);
+        for host in 0..2 {
+            plan.hosts[host].role = Role::Twin { side: false };
+            plan.hosts.push(HostPlan { role: Role::Twin { side: true }, ..plan.hosts[host] });
+        }
+        let split = [FaultAction::RouteTwins(vec![3]), FaultAction::Partition(vec![3, 4, 5])];
+        plan.faults.extend(split.map(|action| (Duration::ZERO, action)));
+    });
+}
+
+#[test]
+fn quorum_of_false_probe_replies_makes_a_stale_answer_current() {
+    assert_violation(Property::Freshness, |plan| {
+        plan.hosts[..3].iter_mut().for_each(|host| host.role = Role::Byzantine);
+        plan.faults.push((Duration::ZERO, FaultAction::Host(MIRROR, HostAction::Kill)));
+        plan.faults.push((plan.heal_time, FaultAction::Host(MIRROR, HostAction::Start)));
+    });
+}
+
+#[test]
+fn more_than_f_stopped_authorities_stall_the_cluster() {
+    assert_violation(Property::Liveness, |plan| {
+        let kills = [0, 1].map(|host| (plan.heal_time, FaultAction::Host(host, HostAction::Kill)));
+        plan.faults.extend(kills);
+    });
+}
+
+#[test]
+fn host_link_below_the_live_rate_stalls_its_mirror() {
+    assert_violation(Property::Liveness, |plan| plan.hosts[MIRROR].link_bytes_per_second = 100);
+}
+
+#[test]
+fn zone_link_below_the_live_rate_stalls_its_mirror() {
+    assert_violation(Property::Liveness, |plan| {
+        plan.hosts.iter_mut().for_each(|host| host.zone = host.node.is_authority().into());
+        plan.network.zone_bytes_per_second = 100;
+    });
+}
