@@ -9,6 +9,7 @@ use quorumsync_harness::byzantine::{ByzantineNodeArguments, run_byzantine_node};
 use quorumsync_harness::host::child::{ExecChildArguments, exec_child};
 use quorumsync_harness::report::Verdict;
 use quorumsync_harness::run::{RunArguments, run_scenario};
+use quorumsync_harness::simulate::{SimulateArguments, run_simulations};
 
 /// Tests and measures Quorumsync clusters.
 #[derive(Debug, Parser)]
@@ -19,6 +20,10 @@ enum Command {
     /// Exit status: 0 if everything holds, 1 if a promise is violated, 2 for a bad file or a
     /// failed set-up, 3 if only an expectation is missed.
     Run(RunArguments),
+    /// Run whole clusters on virtual time, under faults that derive from a seed.
+    ///
+    /// Exit status: 0 if every seed keeps every promise and converges after healing, otherwise 1.
+    Simulate(SimulateArguments),
     /// Measure real processes.
     #[command(subcommand)]
     Bench(Benchmark),
@@ -45,6 +50,7 @@ fn execute_command(command: Command) -> Result<Verdict> {
         Command::ByzantineNode(arguments) => {
             run_byzantine_node(&arguments).map(|()| Verdict::Passed)
         }
+        Command::Simulate(arguments) => run_simulations(&arguments),
         Command::ExecChild(arguments) => match exec_child(arguments)? {},
     }
 }

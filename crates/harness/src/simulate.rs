@@ -1,0 +1,148 @@
+//! `quorumsync-harness simulate`: runs seeds of the simulator with the Byzantine behaviors.
+
+use std::{
+    io::IsTerminal,
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use indicatif::ProgressBar;
+use quorumsync_simulator::{
+    ADVERSARY_ACCOUNTS, Interceptor, InterceptorContext, Plan, Report, Role, Statistics,
+    run_simulation,
+};
+use quorumsync_types::{MAX_AUTHORITIES, NodeId};
+use rand::prelude::*;
+use rayon::prelude::*;
+use strum::VariantArray;
+use tracing_subscriber::EnvFilter;
+
+use crate::{
+    byzantine::{Adversary, AdversaryConfig},
+    random::create_rng,
+    report::Verdict,
+    scenario::{Behavior, BehaviorWindow},
+};
+
+#[derive(Debug, clap::Args)]
+pub struct SimulateArguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many consecutive seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The committee size, or a range from which each seed draws one.
+    #[arg(long, default_value = "4-7", value_parser = parse_authority_counts)]
+    authorities: RangeInclusive<u16>,
+    /// How many seeds run at once. The default is one per core.
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Print the plan, the faults and the nodes' logs that pass this filter, such as `info`.
+    #[arg(long, value_name = "FILTER", conflicts_with = "count")]
+    log: Option<String>,
+}
+
+pub fn run_simulations(arguments: &SimulateArguments) -> Result<Verdict> {
+    let SimulateArguments { seed, count, ref authorities, jobs, ref log } = *arguments;
+    if let Some(filter) = log {
+        let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(filter)?);
+        subscriber.with_ansi(std::io::stdout().is_terminal()).without_time().init();
+    }
+    let (started_at, progress) = (Instant::now(), ProgressBar::new(count));
+    let run_seed = |seed| {
+        let plan = Plan::generate(seed, authorities.clone());
+        let report = simulate_plan(&plan);
+        if let Some(violation) = &report.violation {
+            let (min, max, time) = (authorities.start(), authorities.end(), report.end_time);
+            progress.suspend(|| {
+                println!(
+                    "FAILED --seed {seed} --authorities {min}-{max} at {time:.3?}: {violation}"
+                )
+            });
+        }
+        progress.inc(1);
+        (seed, report.end_time.saturating_sub(plan.heal_time), report)
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(jobs.unwrap_or(0)).build()?;
+    let seeds = seed..seed.saturating_add(count);
+    let results: Vec<_> = pool.install(|| seeds.par_bridge().map(run_seed).collect());
+    progress.finish_and_clear();
+
+    print_totals(&results);
+    let failure_count = results.iter().filter(|(.., report)| report.violation.is_some()).count();
+    println!("{} seeds, {failure_count} failed, in {:.1?}", results.len(), started_at.elapsed());
+    Ok(if failure_count == 0 { Verdict::Passed } else { Verdict::PromiseViolated })
+}
+
+/// Runs `plan`, with behaviors for its Byzantine hosts that derive from its seed.
+pub fn simulate_plan(plan: &Plan) -> Report {
+    tracing::info!("{plan:?}");
+    run_simulation(plan, &|context| create_adversary(plan, context))
+}
+
+fn create_adversary(plan: &Plan, context: InterceptorContext) -> Box<dyn Interceptor> {
+    let InterceptorContext { node, ledger, now, seed } = context;
+    let windows = draw_behaviors(plan, node);
+    tracing::info!("{node} has {windows:?}");
+    let accomplices =
+        plan.hosts.iter().filter(|host| host.role != Role::Honest && host.node != node);
+    let mut adversary = Adversary::new(AdversaryConfig {
+        node,
+        ledger: ledger.clone(),
+        windows,
+        accomplices: accomplices.map(|host| host.node).collect(),
+        flood_accounts: ADVERSARY_ACCOUNTS,
+        seed,
+    });
+    adversary.set_scenario_time(now, now.monotonic.as_secs_f64());
+    Box::new(adversary)
+}
+
+/// In half of the plans all Byzantine nodes act alike. No behavior ends, not even after healing.
+fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
+    let mut rng = create_rng(plan.seed, "behaviors");
+    if rng.random() {
+        rng = create_rng(plan.seed, &format!("behaviors of {node}"));
+    }
+    let behavior_count = rng.random_range(1..=4);
+    let behaviors = Behavior::VARIANTS.sample(&mut rng, behavior_count);
+    let draw_window = |&behavior| BehaviorWindow {
+        behavior,
+        from_s: plan.heal_time.as_secs_f64() * rng.random_range(-1.0..1.0f64).max(0.0),
+        until_s: f64::INFINITY,
+        share: if rng.random_bool(0.7) { 1.0 } else { rng.random_range(0.1..1.0) },
+        rate_multiple: if rng.random_bool(0.8) { 1.0 } else { 3.0 },
+    };
+    behaviors.map(draw_window).collect()
+}
+
+/// Takes each seed with its time from healing to its end.
+fn print_totals(results: &[(u64, Duration, Report)]) {
+    let (mut totals, mut trace_hash) = (Statistics::default(), 0);
+    for (.., report) in results {
+        report.statistics.0.iter().for_each(|(name, &count)| totals.add_count(name, count));
+        totals.add_count("virtual_milliseconds", report.end_time.as_millis() as u64);
+        trace_hash ^= report.trace_hash;
+    }
+    for (name, count) in totals.0 {
+        println!("{name:<26}{count:>16}");
+    }
+    println!("{:<26}{trace_hash:016x}", "trace_hash");
+    if let Some((seed, duration, _)) =
+        results.iter().max_by_key(|(seed, duration, _)| (duration, seed))
+    {
+        println!("longest run after healing: {duration:.2?} of virtual time, seed {seed}");
+    }
+}
+
+fn parse_authority_counts(text: &str) -> Result<RangeInclusive<u16>> {
+    let (min, max) = text.split_once('-').unwrap_or((text, text));
+    let (min, max): (u16, u16) = (min.parse()?, max.parse()?);
+    ensure!(
+        1 <= min && min <= max && usize::from(max) <= MAX_AUTHORITIES,
+        "expected N or MIN-MAX within 1-{MAX_AUTHORITIES}"
+    );
+    Ok(min..=max)
+}

@@ -1,0 +1,23 @@
+//! The fixed set of simulator seeds that every change must pass.
+
+use quorumsync_harness::simulate::simulate_plan;
+use quorumsync_simulator::{Plan, Role};
+use rayon::prelude::*;
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_converge() {
+    (0..48).into_par_iter().for_each(|seed| {
+        if let Some(violation) = simulate_plan(&Plan::generate(seed, 4..=7)).violation {
+            panic!("replay with `quorumsync-harness simulate --seed {seed}`: {violation}");
+        }
+    });
+}
+
+#[test]
+fn seeds_with_byzantine_nodes_replay_exactly() {
+    let plans = (100..).map(|seed| Plan::generate(seed, 4..=7));
+    let has_adversary = |plan: &Plan| plan.hosts.iter().any(|host| host.role == Role::Byzantine);
+    for plan in plans.filter(has_adversary).take(4) {
+        assert_eq!(simulate_plan(&plan), simulate_plan(&plan), "seed {}", plan.seed);
+    }
+}
