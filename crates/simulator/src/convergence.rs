@@ -6,7 +6,8 @@ use quorumsync_storage::StoreReader;
 use quorumsync_types::{AuthorityPhase, CheckpointNumber, SyncStatus};
 
 use crate::{
-    HostPlan, Role, Violation, host::Host, process::Process, report::ensure, simulation::Simulation,
+    HostPlan, Role, Violation, checker::Checker, host::Host, process::Process, report::ensure,
+    simulation::Simulation,
 };
 
 /// Virtual time from healing until a run counts as stalled.
@@ -41,13 +42,14 @@ impl Convergence {
         let mut honest_hosts =
             plan.hosts.iter().zip(hosts).filter(|(plan, _)| plan.role == Role::Honest);
         honest_hosts.find_map(|(plan, host)| {
-            Some(format!("{} {}", plan.node, find_host_obstacle(host, number, time)?))
+            Some(format!("{} {}", plan.node, find_host_obstacle(host, checker, number, time)?))
         })
     }
 }
 
 fn find_host_obstacle(
     host: &Host,
+    checker: &Checker,
     target: CheckpointNumber,
     target_time: Duration,
 ) -> Option<&'static str> {
@@ -63,6 +65,9 @@ fn find_host_obstacle(
         }
         Some(task) if task.machine.get_status().built_through < target => {
             Some("builds no checkpoints")
+        }
+        Some(_) if !checker.has_notarized_since(host.process_id.host, target_time) => {
+            Some("votes for no cut")
         }
         _ => (!is_history_readable(store, target)).then_some("has unrepaired damage"),
     }

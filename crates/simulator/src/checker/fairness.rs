@@ -7,7 +7,7 @@ use crate::{Violation, report::ensure};
 pub(super) struct FairnessChecker {
     /// Per second: updates, then bytes.
     rates: [u64; 2],
-    burst_ms: u64,
+    burst_seconds: u64,
     /// By stream, in thousandths of the units of `rates`.
     levels: Vec<[u64; 2]>,
 }
@@ -17,7 +17,7 @@ impl FairnessChecker {
         let committee = genesis.to_committee();
         Self {
             rates: [genesis.parameters.stream_rate, genesis.parameters.stream_byte_rate],
-            burst_ms: (committee.max_faulty() as u64 + 1) * 1_000,
+            burst_seconds: committee.max_faulty() as u64 + 1,
             levels: vec![[0; 2]; committee.size()],
         }
     }
@@ -30,9 +30,10 @@ impl FairnessChecker {
             for entry in &cut.entries {
                 let level = &mut self.levels[entry.owner.as_usize()][unit];
                 *level += 1_000 * u64::from([entry.update_count, entry.byte_count][unit]);
+                // Allowances are whole units, so one may be earned a fraction of a unit early.
                 ensure!(
                     Fairness,
-                    *level <= rate * self.burst_ms,
+                    *level / 1_000 <= rate * self.burst_seconds,
                     "by checkpoint {}, authority {} has exceeded its rate of {rate}/s",
                     cut.number,
                     entry.owner

@@ -10,6 +10,7 @@ mod votes;
 use std::{collections::BTreeSet, time::Duration};
 
 pub(crate) use history::History;
+use quorumsync_ordering::{VoteBody, decode_vote};
 use quorumsync_storage::StoreReader;
 use quorumsync_sync::SyncMachine;
 use quorumsync_types::{
@@ -31,6 +32,7 @@ pub(crate) struct Checker {
 struct HonestHost {
     node: NodeId,
     replica: ReplicaChecker,
+    last_notarize_time: Duration,
     /// `None` once the disk may have lost votes undetectably.
     votes: Option<VoteChecker>,
 }
@@ -46,6 +48,7 @@ impl Checker {
         let create_host = |node| HonestHost {
             node,
             replica: ReplicaChecker::default(),
+            last_notarize_time: Duration::ZERO,
             votes: Some(VoteChecker::default()),
         };
         Self {
@@ -58,6 +61,11 @@ impl Checker {
                 .collect(),
             faulty_nodes,
         }
+    }
+
+    /// Whether the honest `host` has proposed or accepted a cut after `time`.
+    pub fn has_notarized_since(&self, host: HostIndex, time: Duration) -> bool {
+        self.hosts[host].as_ref().is_some_and(|host| host.last_notarize_time > time)
     }
 
     pub fn excuse_data_loss(&mut self, host: HostIndex, may_be_undetectable: bool) {
@@ -85,8 +93,12 @@ impl Checker {
     ) -> Result<(), Violation> {
         let Some(host) = &mut self.hosts[sender] else { return Ok(()) };
         match (message, &mut host.votes) {
-            (Message::Consensus(message), Some(votes)) => {
-                votes.check_consensus_vote(host.node, message)
+            (Message::Consensus(message), votes) => {
+                let Some(vote) = decode_vote(message) else { return Ok(()) };
+                if let VoteBody::Notarize(_) = vote {
+                    host.last_notarize_time = now;
+                }
+                votes.as_mut().map_or(Ok(()), |votes| votes.check_consensus_vote(host.node, vote))
             }
             (Message::Authority(AuthorityMessage::CheckpointVote(vote)), votes)
                 if host.node == vote.signer.into() =>

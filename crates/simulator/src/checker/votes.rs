@@ -4,10 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use quorumsync_ordering::{VoteBody, decode_vote};
-use quorumsync_types::{
-    CheckpointDigest, CheckpointNumber, CheckpointVote, ConsensusMessage, NodeId, Round,
-};
+use quorumsync_ordering::VoteBody;
+use quorumsync_types::{CheckpointDigest, CheckpointNumber, CheckpointVote, NodeId, Round};
 
 use crate::{Violation, report::ensure};
 
@@ -18,12 +16,7 @@ pub(super) struct VoteChecker {
 }
 
 impl VoteChecker {
-    pub fn check_consensus_vote(
-        &mut self,
-        node: NodeId,
-        message: &ConsensusMessage,
-    ) -> Result<(), Violation> {
-        let Some(vote) = decode_vote(message) else { return Ok(()) };
+    pub fn check_consensus_vote(&mut self, node: NodeId, vote: VoteBody) -> Result<(), Violation> {
         let earlier_votes = self.consensus_votes.entry(vote.get_round()).or_default();
         for earlier in earlier_votes.iter() {
             ensure!(
