@@ -59,7 +59,7 @@ pub(super) async fn post_updates(
     let deadline = Instant::now() + RECEIPT_TIMEOUT;
     loop {
         let searched_through = submission.find_saved_updates(&state).await?;
-        let next_checkpoint = state.sync.wait_for_watermark(searched_through.next());
+        let next_checkpoint = state.sync.wait_until_stored(searched_through.next());
         if !should_wait
             || submission.unsaved.is_empty()
             || timeout_at(deadline, next_checkpoint).await.is_err()

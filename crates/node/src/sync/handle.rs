@@ -80,6 +80,10 @@ impl SyncHandle {
         wait_for_value(&self.0.watermark, |watermark| *watermark >= Some(number)).await;
     }
 
+    pub async fn wait_until_stored(&self, number: CheckpointNumber) {
+        wait_for_value(&self.0.stored_through, |stored_through| *stored_through >= number).await;
+    }
+
     pub fn watch_stored_through(&self) -> watch::Receiver<CheckpointNumber> {
         self.0.stored_through.subscribe()
     }

@@ -311,7 +311,7 @@ impl Cluster {
         let machine = &mut replica.process.as_mut().unwrap().machine;
         machine.advance(now);
         assert!(machine.get_deadline() > self.now, "{id} would busy-loop");
-        if let watermark @ Some(_) = machine.get_watermark().filter(|_| !id.is_authority()) {
+        if let watermark @ Some(_) = machine.get_watermark() {
             assert!(watermark >= replica.highest_watermark, "the watermark of {id} fell");
             replica.highest_watermark = watermark;
         }

@@ -181,10 +181,9 @@ impl SyncMachine {
     }
 
     /// A mirror has no watermark until a probe is satisfied, because its disk may be older than a
-    /// watermark that it reported before this start.
+    /// watermark that it reported before this start. For that reason an authority never has one.
     pub fn get_watermark(&self) -> Option<CheckpointNumber> {
-        (self.context.is_authority() || self.get_fresh_time().is_some())
-            .then(|| self.get_stored_through())
+        self.get_fresh_time().map(|_| self.get_stored_through())
     }
 
     pub fn get_status(&self) -> SyncStatus {

@@ -167,6 +167,9 @@ impl PeerTable {
         };
         let limit = match kind {
             IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage => MAX_BACK_OFF,
+            // The cause may be this replica's own guess, and the peer may be the only source of
+            // the chunks that are needed now. So the peer only loses rank.
+            IncidentKind::BadSketch => Duration::ZERO,
             _ => MAX_BENIGN_BACK_OFF,
         };
         let factor = 2u32.saturating_pow(peer.count_failures(now));

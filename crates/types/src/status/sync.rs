@@ -10,7 +10,7 @@ use crate::{CheckpointNumber, NodeId};
 /// A replica's progress.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct SyncStatus {
-    /// Absent on a mirror until a freshness probe of this process has been satisfied.
+    /// Absent on an authority, and on a mirror until a probe of this process has been satisfied.
     pub watermark: Option<CheckpointNumber>,
     /// The last checkpoint that is verified and durable. It is lower after a disk is restored.
     pub stored_through: CheckpointNumber,
