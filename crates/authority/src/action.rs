@@ -10,7 +10,7 @@ use quorumsync_types::{
 
 use crate::{
     CheckedCommitments, CheckedSubmissions, CommitmentCheck, SubmissionCheck, SubmissionId,
-    SubmissionResults, WriteBatch,
+    SubmissionResults, WriteBatch, chain::HashedCut,
 };
 
 /// An output of [`crate::Authority::poll_action`].
@@ -69,7 +69,7 @@ pub enum Completion {
 /// The next finalized cut with its verified commitments.
 #[derive(Debug)]
 pub struct BuildJob {
-    pub(crate) cut: Arc<Cut>,
+    pub(crate) cut: HashedCut,
     pub(crate) batches: Vec<Arc<CommitmentBatch>>,
 }
 

@@ -77,6 +77,10 @@ impl CutChain {
         self.finalized.get(&number)
     }
 
+    pub fn iter_finalized(&self, after: CheckpointNumber) -> impl Iterator<Item = &HashedCut> {
+        self.finalized.range(after.next()..).map(|(_, cut)| cut)
+    }
+
     pub fn find_cut(&self, digest: &CutDigest) -> Option<&HashedCut> {
         let mut others = self.announced.values().chain(self.finalized.values());
         self.candidates.get(digest).or_else(|| others.find(|cut| cut.digest == *digest))
@@ -92,10 +96,7 @@ impl CutChain {
         &self,
         stored_through: CheckpointNumber,
     ) -> impl Iterator<Item = &HashedCut> {
-        self.finalized
-            .range(stored_through.next()..)
-            .map(|(_, cut)| cut)
-            .chain(self.candidates.values())
+        self.iter_finalized(stored_through).chain(self.candidates.values())
     }
 
     pub fn collect_candidate_commitments(&self) -> BTreeSet<CommitmentDigest> {
@@ -135,8 +136,9 @@ impl CutChain {
         self.ordered.extend(
             cut.entries.iter().map(|entry| ((entry.expires_at_ms, entry.digest), cut.number)),
         );
-        self.candidates
-            .retain(|_, candidate| candidate.view > cut.view && candidate.number > cut.number);
+        self.candidates.retain(|_, candidate| {
+            candidate.get_round() > cut.get_round() && candidate.number > cut.number
+        });
         self.finalized.insert(cut.number, cut.clone());
         self.head = cut;
     }

@@ -5,11 +5,17 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use quorumsync_types::{
-    Allowance, AuthorityIndex, ClockReading, CommitmentDigest, Committee, Cut, CutEntry,
+    Allowance, AuthorityIndex, ClockReading, CommitmentDigest, Committee, Complaint, Cut, CutEntry,
     FenceNonce, InvalidData, ProposalContext, Signable, SignatureCheck, Signed, verify_batch,
 };
 
-use crate::{Limits, MAX_CUT_ENTRIES};
+use crate::{
+    Limits, MAX_CUT_ENTRIES,
+    leaders::{collect_accused_leaders, compute_penalties, count_majority},
+};
+
+/// A complaint may appear in this many cuts after the one that it names.
+pub(crate) const COMPLAINT_LIFETIME: u64 = 8;
 
 /// The rule that a proposal breaks. Its leader is at fault.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +40,10 @@ pub enum InvalidCut {
     TooLarge { max_cut_bytes: u64 },
     #[error("commitment {0} contradicts its entry")]
     WrongEntry(CommitmentDigest),
+    #[error("the complaint of authority {0} is not recent or names too many leaders")]
+    UnusableComplaint(AuthorityIndex),
+    #[error("the parent ends the epoch, so only the parent may be proposed")]
+    EpochEnded,
     #[error(transparent)]
     Invalid(#[from] InvalidData),
 }
@@ -56,21 +66,16 @@ struct Usage {
     digests: BTreeSet<CommitmentDigest>,
 }
 
-/// The number of clock readings in a cut. Their lowest is the cut's timestamp, so only a majority
-/// of the committee can move time forward.
-pub(crate) fn count_required_readings(committee: &Committee) -> usize {
-    committee.size() / 2 + 1
-}
-
 impl CutRules<'_> {
     /// Builds a valid cut. It takes one entry from each of `streams` in turn, and stops taking from a
     /// stream at the first entry that does not fit, so that small commitments cannot starve large ones.
     ///
-    /// `clock_readings` and `fences` must be verified and sorted by signer.
+    /// `clock_readings`, `fences` and `complaints` must be verified and sorted by signer.
     pub fn create_cut(
         &self,
         clock_readings: Vec<Signed<ClockReading>>,
         fences: Vec<Signed<FenceNonce>>,
+        mut complaints: Vec<Signed<Complaint>>,
         streams: impl IntoIterator<Item = impl Iterator<Item = CutEntry>>,
     ) -> Cut {
         let mut usage = self.create_usage(&clock_readings);
@@ -85,6 +90,11 @@ impl CutRules<'_> {
                 rotation.push_back(stream);
             }
         }
+        complaints.retain(|complaint| self.is_usable(&complaint.body));
+        if collect_accused_leaders(self.committee, &self.parent.penalties, &complaints).is_empty() {
+            complaints.clear();
+        }
+        let penalties = compute_penalties(self.committee, self.parent, self.context, &complaints);
         Cut {
             number: self.parent.number.next(),
             epoch: self.context.round.epoch,
@@ -95,6 +105,9 @@ impl CutRules<'_> {
             entries,
             allowances: usage.allowances,
             fences,
+            complaints,
+            ends_epoch: penalties != self.parent.penalties,
+            penalties,
         }
     }
 
@@ -106,8 +119,7 @@ impl CutRules<'_> {
         require(cut.epoch == self.context.round.epoch, "epoch")?;
         require(cut.view == self.context.round.view, "view")?;
         require(cut.parent_digest == self.context.parent, "parent_digest")?;
-        let (actual, expected) =
-            (cut.clock_readings.len(), count_required_readings(self.committee));
+        let (actual, expected) = (cut.clock_readings.len(), count_majority(self.committee));
         if actual != expected {
             return Err(InvalidCut::ClockReadingCount { actual, expected });
         }
@@ -118,13 +130,28 @@ impl CutRules<'_> {
             self.charge_entry(&mut usage, entry)?;
         }
         require(cut.allowances == usage.allowances, "allowances")?;
+        if let Some(stale) = cut.complaints.iter().find(|signed| !self.is_usable(&signed.body)) {
+            return Err(InvalidCut::UnusableComplaint(stale.signer));
+        }
+        let penalties =
+            compute_penalties(self.committee, self.parent, self.context, &cut.complaints);
+        require(cut.penalties == penalties, "penalties")?;
+        require(cut.ends_epoch == (penalties != self.parent.penalties), "ends_epoch")?;
         let mut checks = self.collect_signature_checks(&cut.clock_readings, "clock_readings")?;
         checks.extend(self.collect_signature_checks(&cut.fences, "fences")?);
+        checks.extend(self.collect_signature_checks(&cut.complaints, "complaints")?);
         Ok(verify_batch(&checks)?)
+    }
+
+    fn is_usable(&self, complaint: &Complaint) -> bool {
+        let age = self.parent.number.0.checked_sub(complaint.number.0);
+        age.is_some_and(|age| age < COMPLAINT_LIFETIME)
+            && complaint.leaders.len() <= self.committee.size()
     }
 
     fn create_usage(&self, clock_readings: &[Signed<ClockReading>]) -> Usage {
         let parent_ms = self.parent.timestamp_ms;
+        // The lowest of a majority, so that only a majority can move time forward.
         let lowest_reading = clock_readings.iter().map(|reading| reading.body.unix_ms).min();
         let timestamp_ms = lowest_reading.unwrap_or(0).max(parent_ms.saturating_add(1));
         // A difference of totals, so that rounding loses nothing over a run of short intervals.

@@ -4,7 +4,8 @@ use std::{mem, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{
-    AuthorityIndex, CheckpointNumber, CommitmentBatch, Cut, Finalization, NewestVotes, encoded_len,
+    AuthorityIndex, CheckpointNumber, CommitmentBatch, ConsensusFloor, Cut, CutDigest,
+    Finalization, NewestVotes, encoded_len,
 };
 
 /// The log is rewritten when it has grown to this multiple of its last snapshot.
@@ -29,8 +30,19 @@ pub struct SigningState {
     pub fence: FenceState,
     /// No signature for a later checkpoint has left this authority.
     pub signed_through: CheckpointNumber,
-    /// Finalizes the cut of `signed_through` or a descendant. Consensus restarts from it.
+    /// The cut of `signed_through`. It is final, so a restart builds it again without any peer.
+    pub signed_cut: CutDigest,
+    /// The newest known finalization. Consensus restarts from it.
     pub finalization: Option<Finalization>,
+    /// The newest epoch in which this authority may have voted; `None` for epoch 0.
+    pub epoch_start: Option<EpochStart>,
+}
+
+/// What starts the consensus engine of one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochStart {
+    pub floor: ConsensusFloor,
+    pub leaders: Vec<AuthorityIndex>,
 }
 
 /// Whether the signing state can be trusted to cover every earlier vote.
@@ -46,7 +58,17 @@ pub enum FenceState {
 impl SigningState {
     /// Returns a state that records no signature.
     pub fn new(fence: FenceState) -> Self {
-        Self { fence, signed_through: CheckpointNumber::GENESIS, finalization: None }
+        Self {
+            fence,
+            signed_through: CheckpointNumber::GENESIS,
+            signed_cut: CutDigest::default(),
+            finalization: None,
+            epoch_start: None,
+        }
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch_start.as_ref().map_or(0, |start| start.floor.get_round().epoch)
     }
 }
 
@@ -115,8 +137,9 @@ impl WriteQueue {
         self.open_batch.id
     }
 
-    pub fn store_signing_state(&mut self, state: &SigningState) {
+    pub fn store_signing_state(&mut self, state: &SigningState) -> WriteId {
         self.open_batch.signing_state = Some(state.clone());
+        self.open_batch.id
     }
 
     pub fn is_compaction_due(&self) -> bool {

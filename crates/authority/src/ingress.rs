@@ -5,7 +5,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumsync_types::{AuthorityMessage, Envelope, MAX_HAVE_DIGESTS, Message, NodeId};
+use quorumsync_types::{
+    AuthorityMessage, ConsensusChannel, Envelope, MAX_HAVE_DIGESTS, Message, NodeId,
+};
 
 use crate::{
     Limits,
@@ -112,14 +114,26 @@ fn classify_message(envelope: &Envelope) -> TrafficClass {
     }
 }
 
+pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
+    match message {
+        Message::Consensus(message) => message.channel == ConsensusChannel::Certificate,
+        Message::Authority(
+            AuthorityMessage::Finalization(_) | AuthorityMessage::Certificate(_),
+        ) => true,
+        _ => false,
+    }
+}
+
 fn compute_cost(envelope: &Envelope) -> Cost {
-    use AuthorityMessage::{Certificate, Commitment, Fence, Finalization, Have, PulledCommitment};
+    use AuthorityMessage::{
+        Certificate, Commitment, Complaint, Fence, Finalization, Have, PulledCommitment,
+    };
     let (message_count, digest_count) = match &envelope.message {
         Message::Authority(Commitment(batch) | PulledCommitment { batch, .. }) => {
             (1, batch.commitment.body.update_digests.len().max(batch.bodies.len()))
         }
         Message::Authority(Have(have)) => (1, have.digests.len()),
-        Message::Authority(Finalization(_) | Certificate(_) | Fence(_)) => {
+        Message::Authority(Finalization(_) | Certificate(_) | Fence(_) | Complaint(_)) => {
             (SIGNED_MESSAGE_WEIGHT, 0)
         }
         _ => (1, 0),

@@ -1,15 +1,143 @@
-//! The order in which authorities lead.
+//! Who leads in which order, as a function of the chain of cuts.
+//!
+//! Each cut carries the penalties in force after it. A cut that changes them ends its epoch, so a
+//! committee without faults stays in one epoch.
 
-use quorumsync_types::{AuthorityIndex, Committee};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
-/// Returns a permutation of the committee; the leader of view `v` is at index `v % n`.
+use quorumsync_types::{
+    AuthorityIndex, CheckpointNumber, Committee, Complaint, Cut, Penalty, ProposalContext, Signed,
+};
+
+/// The length of a first suspension in cuts: about 30 s.
+const BASE_SUSPENSION: u64 = 128;
+/// Each further strike makes a suspension four times as long, up to about half an hour.
+const MAX_STRIKES: u8 = 4;
+/// A penalty is forgotten this many lengths of its suspension after its last strike.
+const PENALTY_LIFETIME_FACTOR: u64 = 8;
+
+/// More than half of the committee. At least this many authorities lead, and it takes this many to
+/// advance the ledger's time or to uphold a complaint.
+pub(crate) fn count_majority(committee: &Committee) -> usize {
+    committee.size() / 2 + 1
+}
+
+/// Returns the leaders of `epoch`, given the `penalties` of the cut that precedes any of its cuts.
+/// The leader of view `v` is at index `v % len`.
 ///
-/// Consecutive leaders are at least f indexes apart. Authorities that fail together, such as those
-/// of one zone, usually have adjacent indexes, and so their views do not time out in a row.
-pub fn compute_leader_schedule(committee: &Committee) -> Vec<AuthorityIndex> {
+/// Authorities that fail together, such as those of one zone, usually have adjacent indexes, so
+/// the order takes strides of f. Leaders that have failed before are spread evenly among the rest.
+pub fn compute_leader_schedule(
+    committee: &Committee,
+    epoch: u64,
+    penalties: &[Penalty],
+) -> Vec<AuthorityIndex> {
     let size = committee.size();
     let is_permutation =
         |stride: &usize| (1..size).all(|step| !(step * stride).is_multiple_of(size));
     let stride = (committee.max_faulty().max(1)..).find(is_permutation).unwrap_or(1);
-    (0..size).map(|step| AuthorityIndex((step * stride % size) as u16)).collect()
+    let first_step = (epoch % size as u64) as usize;
+    let mut leaders: Vec<_> = (first_step..first_step + size)
+        .map(|step| AuthorityIndex((step * stride % size) as u16))
+        .filter(|&leader| !is_suspended(penalties, leader))
+        .collect();
+
+    let mut suspects: Vec<_> = penalties.iter().filter(|penalty| !penalty.is_suspended).collect();
+    suspects.sort_by_key(|penalty| Reverse(penalty.strike_count));
+    let leader_count = leaders.len();
+    suspects.truncate(leader_count / 2);
+    leaders.retain(|&leader| suspects.iter().all(|suspect| suspect.leader != leader));
+    for (rank, suspect) in suspects.iter().enumerate() {
+        leaders.insert(rank * leader_count / suspects.len(), suspect.leader);
+    }
+    leaders
+}
+
+pub(crate) fn get_leader(schedule: &[AuthorityIndex], view: u64) -> AuthorityIndex {
+    schedule[(view % schedule.len() as u64) as usize]
+}
+
+/// Whether a fault that was observed when cut `number` was the newest can still give a strike.
+pub(crate) fn is_punishable(
+    penalties: &[Penalty],
+    leader: AuthorityIndex,
+    number: CheckpointNumber,
+) -> bool {
+    find_penalty(penalties, leader)
+        .is_none_or(|penalty| !penalty.is_suspended && penalty.struck_at <= number)
+}
+
+/// Returns the leaders that a majority of `complaints` names. The signers must be distinct.
+pub(crate) fn collect_accused_leaders(
+    committee: &Committee,
+    penalties: &[Penalty],
+    complaints: &[Signed<Complaint>],
+) -> BTreeSet<AuthorityIndex> {
+    let is_accused = |leader: &AuthorityIndex| {
+        let accusers = complaints.iter().filter(|Signed { body, .. }| {
+            body.leaders.contains(leader) && is_punishable(penalties, *leader, body.number)
+        });
+        accusers.count() >= count_majority(committee)
+    };
+    committee.indexes().filter(is_accused).collect()
+}
+
+/// Returns the penalties of the child of `parent` in `context` that holds `complaints`.
+pub(crate) fn compute_penalties(
+    committee: &Committee,
+    parent: &Cut,
+    context: ProposalContext,
+    complaints: &[Signed<Complaint>],
+) -> Vec<Penalty> {
+    let number = parent.number.next();
+    let mut offenders = collect_accused_leaders(committee, &parent.penalties, complaints);
+    let failed_views = context.parent_view + 1..context.round.view;
+    // A longer run of failed views had an honest leader, so the network was at fault.
+    if (1..=committee.max_faulty()).contains(&failed_views.size_hint().0) {
+        let schedule = compute_leader_schedule(committee, context.round.epoch, &parent.penalties);
+        offenders.extend(failed_views.map(|view| get_leader(&schedule, view)));
+    }
+    let is_served = |penalty: &Penalty| penalty.is_suspended && compute_end(penalty, 1) <= number;
+    if offenders.is_empty() && !parent.penalties.iter().any(is_served) {
+        return parent.penalties.clone();
+    }
+
+    let mut penalties: BTreeMap<_, _> = (parent.penalties.iter())
+        .filter(|penalty| compute_end(penalty, PENALTY_LIFETIME_FACTOR) > number)
+        .map(|&penalty| {
+            let is_suspended = penalty.is_suspended && !is_served(&penalty);
+            (penalty.leader, Penalty { is_suspended, ..penalty })
+        })
+        .collect();
+    for leader in offenders {
+        let previous_count = penalties.get(&leader).map_or(0, |penalty| penalty.strike_count);
+        let strike_count = (previous_count + 1).min(MAX_STRIKES);
+        let penalty = Penalty { leader, strike_count, struck_at: number, is_suspended: true };
+        penalties.insert(leader, penalty);
+    }
+    // A majority keeps leading, so that some leaders are honest whoever was struck.
+    let mut suspended: Vec<_> =
+        penalties.values_mut().filter(|penalty| penalty.is_suspended).collect();
+    suspended.sort_by_key(|penalty| Reverse(compute_end(penalty, 1)));
+    for penalty in suspended.into_iter().skip(committee.size() - count_majority(committee)) {
+        penalty.is_suspended = false;
+    }
+    penalties.into_values().collect()
+}
+
+/// Returns the cut that follows the last strike by `factor` lengths of the suspension.
+fn compute_end(penalty: &Penalty, factor: u64) -> CheckpointNumber {
+    let length = BASE_SUSPENSION << (2 * (penalty.strike_count - 1));
+    CheckpointNumber(penalty.struck_at.0 + factor * length)
+}
+
+fn find_penalty(penalties: &[Penalty], leader: AuthorityIndex) -> Option<&Penalty> {
+    penalties.iter().find(|penalty| penalty.leader == leader)
+}
+
+fn is_suspended(penalties: &[Penalty], leader: AuthorityIndex) -> bool {
+    find_penalty(penalties, leader).is_some_and(|penalty| penalty.is_suspended)
 }

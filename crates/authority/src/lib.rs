@@ -26,13 +26,17 @@ mod peer;
 mod pool;
 mod pull;
 mod recent;
+mod samples;
 mod stream;
+mod timings;
 
 pub use action::{Action, BuildJob, Completion, Job};
 pub use check::{CheckedCommitments, CheckedSubmissions, CommitmentCheck, SubmissionCheck};
 pub use client::{ClientId, Rejection};
 pub use cut_rules::{CutRules, InvalidCut};
-pub use durable::{FenceState, LogRecord, RecoveredState, SigningState, WriteBatch, WriteId};
+pub use durable::{
+    EpochStart, FenceState, LogRecord, RecoveredState, SigningState, WriteBatch, WriteId,
+};
 pub use intake::{SubmissionId, SubmissionResults};
 pub use leaders::compute_leader_schedule;
 pub use limits::{CUT_INTERVAL, Limits, MAX_CUT_ENTRIES};

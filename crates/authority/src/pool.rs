@@ -7,8 +7,8 @@ use std::{
 };
 
 use quorumsync_types::{
-    AuthorityIndex, CheckpointNumber, Commitment, CommitmentBatch, CommitmentDigest, CutEntry,
-    Signed,
+    AuthorityIndex, CheckpointNumber, Commitment, CommitmentBatch, CommitmentDigest, Committee,
+    CutEntry, Signed,
 };
 
 use crate::{
@@ -37,6 +37,8 @@ pub(crate) struct HeldCommitment {
     /// The authorities whose `Have` listed it, this one included.
     pub holders: AuthoritySet,
     pub arrival_time: Duration,
+    /// When `holders` became a quorum.
+    pub available_time: Option<Duration>,
     /// The admissible updates, until they are published to the feed.
     pub unpublished_updates: Vec<CheckedUpdate>,
 }
@@ -45,6 +47,7 @@ pub(crate) struct HeldCommitment {
 type StreamPosition = (AuthorityIndex, u64, u64);
 
 pub(crate) struct CommitmentPool {
+    quorum: usize,
     owner_cap: Cost,
     commitments: BTreeMap<CommitmentDigest, HeldCommitment>,
     positions: BTreeMap<StreamPosition, CommitmentDigest>,
@@ -57,8 +60,10 @@ pub(crate) struct CommitmentPool {
 }
 
 impl CommitmentPool {
-    pub fn new(limits: &Limits, authority_count: usize) -> Self {
+    pub fn new(limits: &Limits, committee: &Committee) -> Self {
+        let authority_count = committee.size();
         Self {
+            quorum: committee.quorum(),
             owner_cap: limits.compute_stream_cost().multiply(RECEIVER_BACKLOG_SECONDS),
             commitments: BTreeMap::new(),
             positions: BTreeMap::new(),
@@ -118,21 +123,27 @@ impl CommitmentPool {
             retention,
             holders,
             arrival_time: now,
+            available_time: None,
             unpublished_updates,
         };
         self.commitments.insert(entry.digest, held);
         entry.digest
     }
 
-    /// Records one digest of a `Have`. Returns the number of holders if the pool has the commitment.
+    /// Records one digest of a `Have`. Returns whether that made a held commitment available.
     pub fn add_holder(
         &mut self,
+        now: Duration,
         digest: CommitmentDigest,
         holder: AuthorityIndex,
-    ) -> Option<usize> {
+    ) -> bool {
         if let Some(held) = self.commitments.get_mut(&digest) {
             held.holders.insert(holder);
-            return Some(held.holders.len());
+            let is_new_quorum = held.available_time.is_none() && held.holders.len() >= self.quorum;
+            if is_new_quorum {
+                held.available_time = Some(now);
+            }
+            return is_new_quorum;
         }
         let queue = &mut self.unmatched_by_sender[holder.as_usize()];
         if queue.len() >= UNMATCHED_HAVES_PER_STREAM * self.unordered.len()
@@ -146,7 +157,7 @@ impl CommitmentPool {
         }
         queue.push_back(digest);
         self.unmatched_holders.entry(digest).or_default().insert(holder);
-        None
+        false
     }
 
     pub fn take_unpublished_updates(&mut self, digest: &CommitmentDigest) -> Vec<CheckedUpdate> {

@@ -17,6 +17,8 @@ pub(crate) struct OwnStream {
     /// The commitment that is being filled, and its updates.
     open_commitment: Commitment,
     open_updates: Vec<CheckedUpdate>,
+    /// When the open commitment took its first update.
+    open_time: Duration,
     next_close_time: Duration,
     /// The updates of this incarnation that are not yet in a stored checkpoint's cut or expired.
     pending_digests: BTreeSet<UpdateDigest>,
@@ -29,6 +31,7 @@ impl OwnStream {
             budget: Budget::new(limits.compute_stream_cost(), 1),
             open_commitment: create_empty_commitment(incarnation, 0),
             open_updates: Vec::new(),
+            open_time: Duration::ZERO,
             next_close_time: Duration::ZERO,
             pending_digests: BTreeSet::new(),
         }
@@ -36,6 +39,10 @@ impl OwnStream {
 
     pub fn get_budget(&self) -> &Budget {
         &self.budget
+    }
+
+    pub fn get_open_time(&self) -> Duration {
+        self.open_time
     }
 
     pub fn contains_update(&self, digest: &UpdateDigest) -> bool {
@@ -54,6 +61,9 @@ impl OwnStream {
         let (digest, update) = (checked.digest, &checked.update);
         self.budget.charge(now, Cost::from_update(update.bytes()));
         self.pending_digests.insert(digest);
+        if self.open_updates.is_empty() {
+            self.open_time = now;
+        }
         let commitment = &mut self.open_commitment;
         commitment.update_digests.push(digest);
         commitment.byte_count += update.bytes().len() as u32;

@@ -66,7 +66,7 @@ pub struct Finalization {
 }
 
 /// The finalized cut from which an engine starts. The engine votes only in later views.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ConsensusFloor {
     /// View 0 of `epoch`, with `digest` as the parent of the epoch's first cut.
     Genesis {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AuthorityIndex, CheckpointNumber, CommitmentDigest, CutDigest, Domain, Signable, Signed,
+    AuthorityIndex, CheckpointNumber, CommitmentDigest, CutDigest, Domain, Round, Signable, Signed,
 };
 
 /// The input of one checkpoint.
@@ -21,11 +21,25 @@ pub struct Cut {
     /// What each stream may still order after this cut, by authority index.
     pub allowances: Vec<Allowance>,
     pub fences: Vec<Signed<FenceNonce>>,
+    /// The complaints that justify new `penalties`, sorted by signer.
+    pub complaints: Vec<Signed<Complaint>>,
+    /// The penalties in force after this cut, sorted by leader. They fix the leader schedule.
+    pub penalties: Vec<Penalty>,
+    /// Whether `penalties` differ from the parent's, so that the next cut begins a new epoch.
+    pub ends_epoch: bool,
 }
 
 impl Cut {
     pub fn compute_digest(&self) -> CutDigest {
         CutDigest(const { Domain::new("cut") }.hash_value(self))
+    }
+
+    pub fn get_round(&self) -> Round {
+        Round { epoch: self.epoch, view: self.view }
+    }
+
+    pub fn get_child_epoch(&self) -> u64 {
+        self.epoch.saturating_add(self.ends_epoch.into())
     }
 }
 
@@ -62,4 +76,27 @@ pub struct FenceNonce(pub u128);
 
 impl Signable for FenceNonce {
     const DOMAIN: Domain = Domain::new("sign-fence");
+}
+
+/// One authority's opinion that `leaders` delay, censor or are down.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Complaint {
+    /// The signer's newest finalized cut.
+    pub number: CheckpointNumber,
+    pub leaders: Vec<AuthorityIndex>,
+}
+
+impl Signable for Complaint {
+    const DOMAIN: Domain = Domain::new("sign-complaint");
+}
+
+/// The record of an authority that recently failed as a leader. It never affects its vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Penalty {
+    pub leader: AuthorityIndex,
+    pub strike_count: u8,
+    /// The cut that gave the last strike.
+    pub struck_at: CheckpointNumber,
+    /// A suspended authority leads no view.
+    pub is_suspended: bool,
 }

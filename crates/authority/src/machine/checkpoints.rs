@@ -9,7 +9,7 @@ use quorumsync_types::{
 };
 
 use super::Authority;
-use crate::{Action, BuildJob, Job, LogRecord, chain::HashedCut};
+use crate::{Action, BuildJob, Job, LogRecord, chain::HashedCut, timings::Milestone};
 
 /// A builder that is further behind the certified height is too stale for intake.
 const MAX_BUILDER_LAG: u64 = 8;
@@ -91,6 +91,7 @@ impl Authority {
     }
 
     fn raise_stored_through(&mut self, stored_through: CheckpointNumber) {
+        self.record_milestones(self.heights.stored_through, stored_through, Milestone::Stored);
         self.heights.stored_through = self.heights.stored_through.max(stored_through);
         let dissenting_votes = self.certifier.prune(self.heights.stored_through);
         self.relay_dissenting_vote(dissenting_votes);
@@ -129,14 +130,15 @@ impl Authority {
             self.actions.push_back(Action::Execute(Job::Replay));
         } else if let Some(job) = self.create_build_job() {
             self.heights.activity = BuilderActivity::Building;
-            // This authority may not have voted for the cut, and its signature needs it in the log.
-            self.writes.append_record(LogRecord::Cut(job.cut.clone()));
+            if !self.voted_cuts.contains(&job.cut.digest) {
+                self.writes.append_record(LogRecord::Cut(job.cut.cut.clone()));
+            }
             self.actions.push_back(Action::Execute(Job::Build(job)));
         }
     }
 
     fn create_build_job(&self) -> Option<BuildJob> {
-        let cut = self.chain.get_finalized(self.heights.built_through.next())?.cut.clone();
+        let cut = self.chain.get_finalized(self.heights.built_through.next())?.clone();
         let batches =
             cut.entries.iter().map(|entry| Some(self.pool.get(&entry.digest)?.batch.clone()));
         Some(BuildJob { batches: batches.collect::<Option<_>>()?, cut })
@@ -174,8 +176,8 @@ impl Authority {
 
     /// Signs each built checkpoint once its payload and its number are durable.
     ///
-    /// The payload is durable as the finalization, the cut and its commitments, from which a restart
-    /// builds the same header. None of them depends on the build, so their fsync overlaps with it.
+    /// The payload is durable as the cut and its commitments, from which a restart builds the same
+    /// header. Nothing that is written depends on the build, so the fsync overlaps with it.
     pub(super) fn sign_checkpoints(&mut self) {
         if !self.is_active() {
             return;
@@ -187,13 +189,17 @@ impl Authority {
         } else {
             built_through
         };
-        if logged_through > self.signing_state.signed_through.max(certified_through) {
+        if logged_through > self.signing_state.signed_through.max(certified_through)
+            && let Some(cut) = self.chain.get_finalized(logged_through)
+        {
             self.signing_state.signed_through = logged_through;
+            self.signing_state.signed_cut = cut.digest;
             self.writes.store_signing_state(&self.signing_state);
         }
         let unsigned = self.certifier.iter_built(voted_through.max(certified_through));
         let votes: Vec<_> = unsigned.take_while(|vote| vote.number <= signable_through).collect();
         for vote in votes {
+            self.record_milestones(self.heights.voted_through, vote.number, Milestone::Signed);
             self.heights.voted_through = vote.number;
             self.heights.signed_through = self.heights.signed_through.max(vote.number);
             let vote = self.sign(vote);
@@ -252,6 +258,10 @@ impl Authority {
         let Some(certificate) = numbers.find_map(|number| self.find_certificate(number)) else {
             return false;
         };
+        // A checkpoint may be certified before this authority signs it.
+        for milestone in [Milestone::Signed, Milestone::Certified] {
+            self.record_milestones(after, certificate.header.number, milestone);
+        }
         self.heights.submitted_through = certificate.header.number;
         self.record_certificate(certificate.clone());
         match self.certifier.create_window(after, certificate) {

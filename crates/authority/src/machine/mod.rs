@@ -1,6 +1,8 @@
 //! [`Authority`]: its state, its inputs and its outputs. Each submodule adds one part of the protocol.
 
 mod checkpoints;
+mod complaints;
+mod epochs;
 mod network;
 mod ordering;
 mod proposals;
@@ -17,15 +19,15 @@ use std::{
 };
 
 use quorumsync_types::{
-    AuthorityCounters, AuthorityIndex, Committee, ConsensusVerifier, FenceNonce, Genesis, Identity,
-    NodeId, Now, Signable, Signed,
+    AuthorityCounters, AuthorityIndex, Committee, ConsensusVerifier, CutDigest, FenceNonce,
+    Genesis, Identity, NodeId, Now, Signable, Signed,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use self::{
-    checkpoints::Heights, proposals::Proposal, receiving::Reception, recovery::Phase,
-    sending::IntakeSchedule,
+    checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, proposals::Proposal,
+    receiving::Reception, recovery::Phase, sending::IntakeSchedule,
 };
 use crate::{
     Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
@@ -40,6 +42,7 @@ use crate::{
     pull::Puller,
     recent::RecentUpdates,
     stream::OwnStream,
+    timings::StageTimings,
 };
 
 /// The period of everything that is repeated until it takes effect.
@@ -71,6 +74,7 @@ pub struct Authority {
     phase: Phase,
     /// The latest value, which may not be durable yet.
     signing_state: SigningState,
+    engine: EngineState,
     writes: WriteQueue,
 
     ingress: Ingress,
@@ -88,10 +92,13 @@ pub struct Authority {
     /// The verified nonces of fenced peers that no finalized cut holds yet.
     fence_requests: BTreeMap<AuthorityIndex, Signed<FenceNonce>>,
     chain: CutChain,
+    /// The last few cuts that this authority logged in order to vote, so signing need not.
+    voted_cuts: VecDeque<CutDigest>,
     /// The open request of consensus.
     proposal: Option<Proposal>,
     next_proposal_time: Duration,
     puller: Puller,
+    monitor: LeaderMonitor,
 
     heights: Heights,
     certifier: Certifier,
@@ -99,6 +106,7 @@ pub struct Authority {
     /// By offender and kind of evidence. One proof of each is reported per process.
     proven_offences: BTreeSet<(NodeId, &'static str)>,
     counters: AuthorityCounters,
+    timings: StageTimings,
 }
 
 impl Authority {
@@ -115,6 +123,7 @@ impl Authority {
         let others = committee.indexes().filter(|&other| other != index);
         let mut authority = Self {
             phase: Phase::OpeningJournal,
+            engine: EngineState::default(),
             writes: WriteQueue::new(),
             ingress: Ingress::new(limits, size),
             peers: others.map(|other| (other, Peer::new(&limits, size))).collect(),
@@ -122,18 +131,21 @@ impl Authority {
             intake_schedule: IntakeSchedule::default(),
             stream: OwnStream::new(limits, rng.random()),
             reception: Reception::new(&limits),
-            pool: CommitmentPool::new(&limits, size),
+            pool: CommitmentPool::new(&limits, &committee),
             recent_updates: RecentUpdates::default(),
             clock_readings: ClockReadings::default(),
             fence_requests: BTreeMap::new(),
             chain: CutChain::new(&genesis),
+            voted_cuts: VecDeque::new(),
             proposal: None,
             next_proposal_time: Duration::ZERO,
             puller: Puller::default(),
+            monitor: LeaderMonitor::default(),
             heights: Heights::new(recovered.stored_through, signing_state.signed_through),
             certifier: Certifier::default(),
             proven_offences: BTreeSet::new(),
             counters: AuthorityCounters::default(),
+            timings: StageTimings::default(),
             next_retry_time: now.monotonic + RETRY_INTERVAL,
             actions: VecDeque::new(),
             index,
@@ -224,8 +236,10 @@ impl Authority {
             missing.extend(self.advance_proposal());
             missing.extend(self.list_missing_ordered_commitments());
             self.puller.set_targets(self.now.monotonic, missing);
+            self.enter_epoch();
         }
         self.lift_fence();
+        self.start_engine();
         self.start_ledger_job();
         self.sign_checkpoints();
         self.certify_checkpoints();

@@ -6,7 +6,7 @@ use quorumsync_types::{
 };
 
 use super::Authority;
-use crate::Action;
+use crate::{Action, ingress::has_quorum_signatures};
 
 impl Authority {
     /// Handles consensus, authority and probe messages and connection events, and ignores the rest.
@@ -31,6 +31,8 @@ impl Authority {
         let peer_index = sender.as_authority().filter(|index| self.peers.contains_key(index));
         match (message, peer_index) {
             (Message::Probe { nonce }, _) => self.answer_probe(sender, nonce),
+            (message, Some(sender))
+                if has_quorum_signatures(&message) && self.is_backed_off(sender) => {}
             (Message::Consensus(message), Some(sender)) => {
                 self.deliver_consensus_message(sender, message)
             }
@@ -71,6 +73,7 @@ impl Authority {
             AuthorityMessage::Certificate(certificate) => {
                 self.receive_certificate(sender, *certificate)
             }
+            AuthorityMessage::Complaint(complaint) => self.receive_complaint(sender, complaint),
             AuthorityMessage::Fence(nonce) => self.receive_fence_request(sender, nonce),
             AuthorityMessage::StartCheck { nonce } => self.answer_start_check(sender, nonce),
             AuthorityMessage::StartCheckReply { nonce, votes } => {

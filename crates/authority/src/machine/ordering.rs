@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use quorumsync_types::{
-    AuthorityIndex, CheckpointNumber, ConsensusEvent, Cut, Finalization, IncidentKind, Message,
-    Now, PullTarget, Round,
+    AuthorityIndex, CheckpointNumber, ConsensusEvent, Cut, CutDigest, Finalization, IncidentKind,
+    Message, Now, PullTarget, Round,
 };
 
 use super::{Authority, pulls::MissingData};
 use crate::{
     Action, MAX_CUT_ENTRIES,
     chain::{Ancestry, HashedCut, MAX_UNSTORED_CUTS},
+    timings::Milestone,
 };
 
 /// Stored cuts and their commitments stay available to pulls for this many checkpoints. A peer that
@@ -76,10 +77,17 @@ impl Authority {
     }
 
     pub(super) fn receive_cut(&mut self, sender: AuthorityIndex, cut: Arc<Cut>) {
-        let per_authority_lengths =
-            [cut.clock_readings.len(), cut.allowances.len(), cut.fences.len()];
+        let mut per_authority_lengths = [
+            cut.clock_readings.len(),
+            cut.allowances.len(),
+            cut.fences.len(),
+            cut.complaints.len(),
+            cut.penalties.len(),
+        ]
+        .into_iter()
+        .chain(cut.complaints.iter().map(|complaint| complaint.body.leaders.len()));
         if cut.entries.len() > MAX_CUT_ENTRIES
-            || per_authority_lengths.iter().any(|&length| length > self.committee.size())
+            || per_authority_lengths.any(|length| length > self.committee.size())
         {
             return self.report_incident(
                 sender,
@@ -100,19 +108,32 @@ impl Authority {
 
     /// Moves the head toward the newest finalization. Returns the cut that it lacks for that.
     pub(super) fn extend_finalized_chain(&mut self) -> MissingData {
-        let head_view = self.chain.get_head().view;
-        let finalization = self.signing_state.finalization.as_ref();
-        let Some(finalization) =
-            finalization.filter(|finalization| finalization.round.view > head_view)
-        else {
-            return Vec::new();
-        };
-        match self.chain.trace_ancestry(finalization.digest) {
+        // After a restart, the log may lack the cuts between the signed one and the finalization.
+        let mut missing = Vec::new();
+        if self.signing_state.signed_through > self.chain.get_head().number {
+            missing = self.finalize_through(self.signing_state.signed_cut);
+        }
+        if let Some(finalization) = &self.signing_state.finalization
+            && finalization.round > self.chain.get_head().get_round()
+        {
+            missing.extend(self.finalize_through(finalization.digest));
+        }
+        missing
+    }
+
+    fn finalize_through(&mut self, digest: CutDigest) -> MissingData {
+        let head_round = self.chain.get_head().get_round();
+        match self.chain.trace_ancestry(digest) {
             Ancestry::Missing(digest) => return vec![(PullTarget::Cut(digest), None)],
             Ancestry::Complete(cuts) => {
                 let max_number = self.heights.get_settled_through().0 + MAX_UNSTORED_CUTS;
                 for cut in cuts.into_iter().take_while(|cut| cut.number.0 <= max_number) {
+                    self.check_view_duration(&cut);
+                    self.record_milestone(&cut, Milestone::Finalized);
                     self.append_finalized_cut(cut);
+                }
+                if self.chain.get_head().get_round() > head_round {
+                    self.broadcast_complaint();
                 }
             }
             // Two finalized chains need more than f faults. The authority follows neither further.
@@ -148,6 +169,7 @@ impl Authority {
         );
         for held in removed.iter().filter(|held| held.entry.owner == self.index) {
             self.stream.release_commitment(&held.batch.commitment.body);
+            self.timings.finish_trace(&held.entry.digest);
         }
         self.raise_certified_time(settled_time_ms);
     }

@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, ConsensusCommand, CutDigest, CutEntry, IncidentKind,
-    ProposalContext, PullTarget,
+    ProposalContext, PullTarget, Round,
 };
 
 use super::{Authority, pulls::MissingData};
 use crate::{
     CUT_INTERVAL, CutRules, InvalidCut, LogRecord, WriteId,
     chain::{Ancestry, HashedCut, collect_commitments},
+    timings::Milestone,
 };
 
 /// Voting pauses while more finalized cuts than this lack a certificate, so that ordering cannot
@@ -21,6 +22,7 @@ pub(super) struct Proposal {
     context: ProposalContext,
     /// Whether consensus asked for a proposal, not for a verdict.
     is_own: bool,
+    open_time: Duration,
     stage: Stage,
 }
 
@@ -45,6 +47,12 @@ enum Step {
     Reject(CutDigest, InvalidCut),
 }
 
+/// Returns the parent if it is the last cut of the proposal's epoch. Leaders propose that cut again
+/// until it is finalized, because only then can the next epoch start from it.
+fn find_epoch_end(context: ProposalContext, ancestors: &[HashedCut]) -> Option<&HashedCut> {
+    ancestors.last().filter(|parent| parent.get_child_epoch() > context.round.epoch)
+}
+
 impl Authority {
     /// Replaces the open request: consensus has left its view. `digest` is `None` for the leader.
     pub(super) fn open_proposal(&mut self, context: ProposalContext, digest: Option<CutDigest>) {
@@ -52,7 +60,12 @@ impl Authority {
             self.next_proposal_time = self.now.monotonic + CUT_INTERVAL;
         }
         let stage = digest.map_or(Stage::Pacing, Stage::Validating);
-        self.proposal = Some(Proposal { context, is_own: digest.is_none(), stage });
+        self.proposal = Some(Proposal {
+            context,
+            is_own: digest.is_none(),
+            open_time: self.now.monotonic,
+            stage,
+        });
     }
 
     /// Returns the leader of the open proposal, if it waits for the cut `digest`.
@@ -71,7 +84,9 @@ impl Authority {
     pub(super) fn advance_proposal(&mut self) -> MissingData {
         while let Some(proposal) = self.proposal.take() {
             let (round, leader) = (proposal.context.round, proposal.context.leader);
-            if round <= self.get_finalized_round() {
+            if round <= self.get_finalized_round()
+                || round.epoch < self.chain.get_head().get_child_epoch()
+            {
                 break;
             }
             match self.run_stage(&proposal) {
@@ -110,7 +125,7 @@ impl Authority {
         Vec::new()
     }
 
-    fn run_stage(&mut self, Proposal { context, stage, .. }: &Proposal) -> Step {
+    fn run_stage(&mut self, Proposal { context, open_time, stage, .. }: &Proposal) -> Step {
         match *stage {
             Stage::Pacing if self.now.monotonic < self.next_proposal_time => Step::Wait(Vec::new()),
             Stage::Pacing => Step::Continue(Stage::Creating),
@@ -119,7 +134,7 @@ impl Authority {
             }
             Stage::Creating => self.create_proposal(*context).unwrap_or_else(Step::Wait),
             Stage::Validating(digest) => {
-                self.validate_proposal(*context, digest).unwrap_or_else(Step::Wait)
+                self.validate_proposal(*context, digest, *open_time).unwrap_or_else(Step::Wait)
             }
             Stage::Collecting(ref cut) => self.collect_commitments(context.leader, cut),
             Stage::Persisting(digest, write) if self.writes.is_durable(write) => {
@@ -136,11 +151,15 @@ impl Authority {
 
     fn create_proposal(&mut self, context: ProposalContext) -> Result<Step, MissingData> {
         let ancestors = self.collect_ancestors(context)?;
+        if let Some(parent) = find_epoch_end(context, &ancestors) {
+            return Ok(Step::Continue(Stage::Collecting(parent.clone())));
+        }
         let clock_readings =
             self.clock_readings.select_readings(&self.committee).ok_or_else(Vec::new)?;
         let fences = self.fence_requests.values().copied().collect();
+        let complaints = self.monitor.complaints.values().cloned().collect();
         // The first owner rotates, so that a full cut does not always favor the same streams.
-        let (size, quorum) = (self.committee.size(), self.committee.quorum());
+        let size = self.committee.size();
         let owners = self
             .committee
             .indexes()
@@ -150,14 +169,15 @@ impl Authority {
         let streams = owners.map(|owner| {
             self.pool
                 .iter_unordered(owner)
-                .filter(|held| held.holders.len() >= quorum)
+                .filter(|held| held.available_time.is_some())
                 .map(|held| held.entry)
         });
         let cut = self.apply_rules(context, &ancestors, |rules| {
-            rules.create_cut(clock_readings, fences, streams)
+            rules.create_cut(clock_readings, fences, complaints, streams)
         });
         let cut = HashedCut::new(Arc::new(cut));
         self.broadcast_message(AuthorityMessage::Cut(cut.cut.clone()));
+        self.record_milestone(&cut, Milestone::Proposed);
         self.chain.add_candidate(cut.clone());
         self.next_proposal_time = self.now.monotonic + CUT_INTERVAL;
         Ok(Step::Continue(Stage::Collecting(cut)))
@@ -167,17 +187,30 @@ impl Authority {
         &mut self,
         context: ProposalContext,
         digest: CutDigest,
+        open_time: Duration,
     ) -> Result<Step, MissingData> {
         let ancestors = self.collect_ancestors(context);
+        if let Ok(ancestors) = &ancestors
+            && let Some(parent) = find_epoch_end(context, ancestors)
+        {
+            return Ok(if digest == parent.digest {
+                Step::Continue(Stage::Collecting(parent.clone()))
+            } else {
+                Step::Reject(digest, InvalidCut::EpochEnded)
+            });
+        }
         let Some(cut) = self.chain.find_cut(&digest).cloned() else {
             let mut missing = ancestors.err().unwrap_or_default();
             missing.push((PullTarget::Cut(digest), Some(context.leader)));
             return Err(missing);
         };
-        if let Err(error) = self.apply_rules(context, &ancestors?, |rules| rules.validate_cut(&cut))
+        let ancestors = ancestors?;
+        if let Err(error) = self.apply_rules(context, &ancestors, |rules| rules.validate_cut(&cut))
         {
             return Ok(Step::Reject(digest, error));
         }
+        self.check_censorship(context.leader, &cut, &ancestors, open_time);
+        self.record_milestone(&cut, Milestone::Proposed);
         self.chain.add_candidate(cut.clone());
         Ok(Step::Continue(Stage::Collecting(cut)))
     }
@@ -194,6 +227,8 @@ impl Authority {
             return Step::Wait(missing);
         }
         let write = self.writes.append_record(LogRecord::Cut(cut.cut.clone()));
+        self.voted_cuts.truncate(MAX_UNCERTIFIED_CUTS as usize);
+        self.voted_cuts.push_front(cut.digest);
         Step::Continue(Stage::Persisting(cut.digest, write))
     }
 
@@ -203,7 +238,8 @@ impl Authority {
         context: ProposalContext,
     ) -> Result<Vec<HashedCut>, MissingData> {
         // A proposal that skips the head can never be finalized.
-        if context.parent_view < self.chain.get_head().view {
+        let parent_round = Round { view: context.parent_view, ..context.round };
+        if parent_round < self.chain.get_head().get_round() {
             return Err(Vec::new());
         }
         match self.chain.trace_ancestry(context.parent) {

@@ -4,8 +4,8 @@ use std::{mem, sync::Arc, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, ClockReading, CommitmentBatch, CommitmentDigest, CutEntry,
-    Evidence, FairQueue, FairQueueLimits, Have, IncidentKind, Lease, MAX_HAVE_DIGESTS, PullTarget,
-    SignedClaim,
+    DataClaim, Evidence, FairQueue, FairQueueLimits, Have, IncidentKind, Lease, MAX_HAVE_DIGESTS,
+    PullTarget, SignedClaim,
 };
 
 use super::Authority;
@@ -14,6 +14,7 @@ use crate::{
     check::{CheckedUpdate, Fault, ReceivedCommitment},
     limits::RECEIVER_BACKLOG_SECONDS,
     pool::Retention,
+    timings::Milestone,
 };
 
 const MAX_RUNNING_CHECKS: usize = 4;
@@ -82,6 +83,15 @@ impl Authority {
         lease: Lease,
     ) {
         let (entry, is_pulled) = (batch.commitment.to_cut_entry(), claim.is_some());
+        // A false claim is evidence by itself, even in a reply that is no longer needed.
+        if let Some(&claim) = claim.as_deref()
+            && matches!(claim.claim, DataClaim::Updates { named, served } if named != served)
+        {
+            self.report_evidence(Evidence::WrongUpdates { claim });
+        }
+        if !is_pulled {
+            self.repeat_acknowledgement(entry.digest);
+        }
         let is_expected = if is_pulled {
             self.puller.is_missing(PullTarget::Commitment(entry.digest))
         } else {
@@ -103,6 +113,15 @@ impl Authority {
                     .is_ok()
             };
         self.counters.commitments_dropped += u64::from(!is_queued);
+    }
+
+    /// An owner resends a commitment when it lacks the `Have`, which others may have missed too.
+    fn repeat_acknowledgement(&mut self, digest: CommitmentDigest) {
+        if self.pool.get(&digest).is_some_and(|held| held.holders.contains(self.index))
+            && !self.reception.unannounced.contains(&digest)
+        {
+            self.reception.unannounced.push(digest);
+        }
     }
 
     /// Returns `None` for a commitment that is already held, already built, or over its owner's cap
@@ -246,7 +265,8 @@ impl Authority {
     }
 
     fn record_holder(&mut self, digest: CommitmentDigest, holder: AuthorityIndex) {
-        if self.pool.add_holder(digest, holder) >= Some(self.committee.quorum()) {
+        if self.pool.add_holder(self.now.monotonic, digest, holder) {
+            self.timings.record_milestone(self.now.monotonic, &digest, Milestone::Available);
             self.publish_to_feed(digest);
         }
     }

@@ -1,13 +1,13 @@
 //! The start check and the fence, which keep an authority with a lost or old disk from voting twice.
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, AuthorityPhase, CheckpointNumber, ConsensusCommand,
-    ConsensusFloor, Cut, CutDigest, FenceNonce, JournalState, NewestVotes, Round, Signed,
+    AuthorityIndex, AuthorityMessage, AuthorityPhase, FenceNonce, JournalState, NewestVotes, Round,
+    Signed,
 };
 use rand::RngExt;
 
 use super::Authority;
-use crate::{FenceState, LogRecord, authority_set::AuthoritySet, compute_leader_schedule};
+use crate::{FenceState, LogRecord, authority_set::AuthoritySet, chain::HashedCut};
 
 pub(super) enum Phase {
     /// Waits for consensus to report the state of its journal.
@@ -30,7 +30,7 @@ pub(super) struct Fence {
     /// New at every start, so no vote of an earlier incarnation can follow its finalization.
     nonce: Signed<FenceNonce>,
     /// The first finalized cut that holds `nonce`.
-    ordered_at: Option<(CheckpointNumber, Round)>,
+    ordered_at: Option<HashedCut>,
 }
 
 impl Phase {
@@ -49,6 +49,9 @@ impl Authority {
     }
 
     pub(super) fn begin_recovery(&mut self, journal: JournalState) {
+        if let JournalState::Intact { newest_vote: Some(round) } = journal {
+            self.engine.journal_epoch = round.epoch;
+        }
         match (self.signing_state.fence, journal) {
             (FenceState::Overridden, _) => self.activate(journal == JournalState::Lost),
             (FenceState::Fenced, _) => {
@@ -56,6 +59,11 @@ impl Authority {
             }
             (FenceState::Clear, JournalState::Lost) => {
                 self.raise_fence("its consensus journal is missing or damaged")
+            }
+            (FenceState::Clear, _)
+                if self.engine.journal_epoch > self.signing_state.get_epoch() =>
+            {
+                self.raise_fence("its signing state is older than its consensus journal")
             }
             (FenceState::Clear, JournalState::Intact { newest_vote }) => {
                 let known_round = newest_vote.unwrap_or_default().max(self.get_finalized_round());
@@ -161,49 +169,35 @@ impl Authority {
         }
     }
 
-    pub(super) fn record_ordered_fences(&mut self, cut: &Cut) {
+    pub(super) fn record_ordered_fences(&mut self, cut: &HashedCut) {
         self.fence_requests.retain(|_, nonce| !cut.fences.contains(nonce));
         if let Phase::Fenced(fence) = &mut self.phase
             && cut.fences.contains(&fence.nonce)
         {
-            fence
-                .ordered_at
-                .get_or_insert((cut.number, Round { epoch: cut.epoch, view: cut.view }));
+            fence.ordered_at.get_or_insert_with(|| cut.clone());
         }
     }
 
     /// Resumes once the store and the consensus floor have both reached the cut with the nonce.
     /// Every vote and signature of an earlier incarnation is at or below that cut.
     pub(super) fn lift_fence(&mut self) {
-        if let Phase::Fenced(Fence { ordered_at: Some((number, round)), .. }) = self.phase
-            && self.heights.stored_through >= number
-            && self.get_finalized_round() >= round
+        if let Phase::Fenced(Fence { ordered_at: Some(cut), .. }) = &self.phase
+            && self.heights.stored_through >= cut.number
+            && self.get_finalized_round() >= cut.get_round()
         {
-            self.signing_state.signed_through = self.signing_state.signed_through.max(number);
+            self.signing_state.signed_through = cut.number;
+            self.signing_state.signed_cut = cut.digest;
             self.activate(true);
         }
     }
 
     /// Voting need not wait for the cleared fence to be durable: a crash before then fences again.
     fn activate(&mut self, discard_journal: bool) {
-        tracing::info!(
-            "authority {} votes after view {}",
-            self.index,
-            self.get_finalized_round().view
-        );
         self.phase = Phase::Active;
         if self.signing_state.fence != FenceState::Clear {
             self.signing_state.fence = FenceState::Clear;
             self.writes.store_signing_state(&self.signing_state);
         }
-        let genesis_floor =
-            ConsensusFloor::Genesis { epoch: 0, digest: CutDigest(self.committee.ledger_id().0) };
-        let floor = self
-            .signing_state
-            .finalization
-            .clone()
-            .map_or(genesis_floor, ConsensusFloor::Finalized);
-        let leaders = compute_leader_schedule(&self.committee);
-        self.send_consensus_command(ConsensusCommand::Start { floor, leaders, discard_journal });
+        self.engine.is_journal_obsolete = discard_journal;
     }
 }

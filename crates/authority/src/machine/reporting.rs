@@ -3,13 +3,13 @@
 use std::{fmt::Display, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, AuthorityStatus, CheckpointVote, Evidence, Incident,
-    IncidentKind, NodeId, Signed, VerifiedEvidence,
+    AuthorityIndex, AuthorityMessage, AuthorityStatus, CheckpointNumber, CheckpointVote, Cut,
+    Evidence, Incident, IncidentKind, NodeId, Signed, VerifiedEvidence,
 };
 use rand::seq::IteratorRandom;
 
 use super::Authority;
-use crate::Action;
+use crate::{Action, timings::Milestone};
 
 const MAX_CLOCK_OFFSET_MS: u64 = 5000;
 /// The least time between incidents about one peer, each of which is a disk write.
@@ -20,10 +20,14 @@ impl Authority {
         let clock_offset_ms = self.clock_readings.compute_offset_ms();
         let unordered_costs =
             self.committee.indexes().map(|owner| self.pool.compute_unordered_cost(owner));
+        let head = self.chain.get_head();
+        let suspensions = head.penalties.iter().filter(|penalty| penalty.is_suspended);
         AuthorityStatus {
             phase: self.phase.to_status(),
+            epoch: head.get_child_epoch(),
+            suspended_leaders: suspensions.map(|penalty| penalty.leader).collect(),
             finalized_view: self.get_finalized_round().view,
-            finalized_through: self.chain.get_head().number,
+            finalized_through: head.number,
             built_through: self.heights.built_through,
             signed_through: self.heights.signed_through,
             certified_through: self.heights.get_certified_through(),
@@ -31,7 +35,27 @@ impl Authority {
             is_disk_full: self.writes.is_disk_full(),
             clock_offset_ms,
             is_clock_skewed: clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS,
+            latencies: self.timings.compute_latencies(),
             counters: self.counters.clone(),
+        }
+    }
+
+    pub(super) fn record_milestone(&mut self, cut: &Cut, milestone: Milestone) {
+        for entry in cut.entries.iter().filter(|entry| entry.owner == self.index) {
+            self.timings.record_milestone(self.now.monotonic, &entry.digest, milestone);
+        }
+    }
+
+    /// Records `milestone` for the finalized cuts after `after` through `through`.
+    pub(super) fn record_milestones(
+        &mut self,
+        after: CheckpointNumber,
+        through: CheckpointNumber,
+        milestone: Milestone,
+    ) {
+        let cuts = self.chain.iter_finalized(after).take_while(|cut| cut.number <= through);
+        for cut in cuts.cloned().collect::<Vec<_>>() {
+            self.record_milestone(&cut, milestone);
         }
     }
 
@@ -48,6 +72,12 @@ impl Authority {
         if self.proven_offences.insert((evidence.offender(), evidence.kind())) {
             self.actions.push_back(Action::ReportEvidence(evidence));
         }
+    }
+
+    /// Whether `index` recently caused an incident. Its own votes still count, but quorums that it
+    /// relays are ignored: they are costly to check, and honest peers relay them too.
+    pub(super) fn is_backed_off(&self, index: AuthorityIndex) -> bool {
+        self.peers.get(&index).is_some_and(|peer| self.now.monotonic < peer.next_incident_time)
     }
 
     pub(super) fn report_incident(

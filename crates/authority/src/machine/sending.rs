@@ -9,6 +9,7 @@ use super::Authority;
 use crate::{
     Action, CheckedSubmissions, ClientId, Job, Rejection, SubmissionCheck, SubmissionId,
     budget::Cost, check::CheckedUpdate, limits::OWNER_BACKLOG_SECONDS, pool::Retention,
+    timings::Milestone,
 };
 
 const MAX_UPDATES_PER_CHECK: usize = 256;
@@ -145,7 +146,10 @@ impl Authority {
         let (commitment, updates) = self.stream.close_commitment(self.now.monotonic);
         let bodies = updates.iter().map(|checked| checked.update.bytes().clone()).collect();
         let batch = Arc::new(CommitmentBatch { commitment: self.sign(commitment), bodies });
-        let cost = Cost::from_entry(&batch.commitment.to_cut_entry());
+        let entry = batch.commitment.to_cut_entry();
+        self.timings.start_trace(self.stream.get_open_time(), entry.digest);
+        self.timings.record_milestone(self.now.monotonic, &entry.digest, Milestone::Published);
+        let cost = Cost::from_entry(&entry);
         for peer in self.peers.values_mut() {
             peer.stream_budget.charge(self.now.monotonic, cost);
         }

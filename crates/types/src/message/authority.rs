@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Certificate, CheckpointNumber, CheckpointVote, ClockReading, CommitmentBatch, CommitmentDigest,
-    ConsensusMessage, Cut, CutDigest, FenceNonce, Finalization, Lane, Round, Signed, SignedClaim,
+    Complaint, ConsensusMessage, Cut, CutDigest, FenceNonce, Finalization, Lane, Round, Signed,
+    SignedClaim,
 };
 
 /// The most digests in one [`Have`].
@@ -42,6 +43,8 @@ pub enum AuthorityMessage {
         nonce: u64,
         votes: Box<NewestVotes>,
     },
+    /// Replaces the sender's previous complaint.
+    Complaint(Signed<Complaint>),
 }
 
 impl AuthorityMessage {

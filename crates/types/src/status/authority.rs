@@ -3,12 +3,16 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::CheckpointNumber;
+use crate::{AuthorityIndex, CheckpointNumber};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuthorityStatus {
     pub phase: AuthorityPhase,
-    /// The view of the newest known finalization.
+    /// The epoch of the next cut. It rises whenever the leader schedule changes.
+    pub epoch: u64,
+    /// The authorities that lead no view of `epoch` because they failed, delayed or censored.
+    pub suspended_leaders: Vec<AuthorityIndex>,
+    /// The view of the newest known finalization. Each epoch counts from 1.
     pub finalized_view: u64,
     /// The newest finalized cut whose ancestors are all known.
     pub finalized_through: CheckpointNumber,
@@ -23,7 +27,34 @@ pub struct AuthorityStatus {
     pub clock_offset_ms: i64,
     /// A warning that `clock_offset_ms` exceeds five seconds in either direction.
     pub is_clock_skewed: bool,
+    pub latencies: StageLatencies,
     pub counters: AuthorityCounters,
+}
+
+/// How long this authority's last 256 stored commitments spent in each of consecutive stages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageLatencies {
+    /// From the acceptance of its first update until the commitment is sent.
+    pub batching: Percentiles,
+    /// Until a quorum has acknowledged it.
+    pub replication: Percentiles,
+    /// Until a valid proposal names it.
+    pub proposal: Percentiles,
+    /// Until a cut that names it is finalized.
+    pub agreement: Percentiles,
+    /// Until this authority has built and signed the checkpoint.
+    pub signing: Percentiles,
+    /// Until the checkpoint has a certificate.
+    pub certification: Percentiles,
+    /// Until the store holds the checkpoint.
+    pub storage: Percentiles,
+    pub total: Percentiles,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Percentiles {
+    pub p50_ms: u64,
+    pub p99_ms: u64,
 }
 
 /// Only an active authority votes, signs, accepts updates and answers freshness probes.

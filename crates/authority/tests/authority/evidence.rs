@@ -1,0 +1,99 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumsync_authority::*;
+use quorumsync_types::*;
+
+use crate::{fixture::*, peers::*};
+
+fn list_proofs(node: &Node) -> Vec<(u16, &'static str)> {
+    let proofs = collect_actions!(node, Action::ReportEvidence(evidence) => evidence).into_iter();
+    proofs.map(|proof| (proof.offender().as_authority().unwrap().0, proof.kind())).collect()
+}
+
+fn list_incidents(node: &Node) -> Vec<(NodeId, IncidentKind)> {
+    collect_actions!(node, Action::ReportIncident(incident) => (incident.peer, incident.kind))
+}
+
+/// Returns a commitment of authority 2 with the body of another update.
+fn create_altered_batch(peers: &mut Peers) -> Arc<CommitmentBatch> {
+    let [first, second] = [(); 2].map(|()| peers.create_commitment(2, 1));
+    Arc::new(CommitmentBatch {
+        commitment: first.commitment.clone(),
+        bodies: second.bodies.clone(),
+    })
+}
+
+#[test]
+fn forged_update_is_proof_against_its_committer_alone() {
+    let mut node = Node::new();
+    let updates = [node.peers.create_update(1, EXPIRY_MS), node.peers.create_forged_update()];
+    let forged = node.peers.commit_updates(1, &updates);
+    let [first, honest] = [3, 2].map(|owner| node.peers.create_commitment(owner, 1));
+    // The last two share a signature batch.
+    for batch in [&first, &forged, &honest] {
+        node.receive_from(batch.commitment.signer.0, AuthorityMessage::Commitment(batch.clone()));
+    }
+    node.advance_ms(100);
+    assert_eq!(list_proofs(&node), [(1, "invalid_update")]);
+    assert!(node.has_acknowledged(&honest) && !node.has_acknowledged(&forged));
+}
+
+#[test]
+fn malformed_committed_update_is_proof() {
+    let mut node = Node::new();
+    let body = Bytes::from_static(b"not an update");
+    let mut commitment = node.peers.create_commitment(1, 1).commitment.body.clone();
+    commitment.update_digests = vec![UpdateDigest::compute(&body)];
+    let commitment = node.peers.sign(1, commitment);
+    node.receive_commitment(&Arc::new(CommitmentBatch { commitment, bodies: vec![body] }));
+    assert_eq!(list_proofs(&node), [(1, "invalid_update")]);
+}
+
+#[test]
+fn understated_byte_count_is_an_incident() {
+    let mut node = Node::new();
+    let mut batch = Arc::unwrap_or_clone(node.peers.create_commitment(1, 1));
+    batch.commitment = node.peers.sign(1, Commitment { byte_count: 1, ..batch.commitment.body });
+    node.receive_commitment(&Arc::new(batch));
+    assert_eq!(list_incidents(&node), [(AuthorityIndex(1).into(), IncidentKind::InvalidMessage)]);
+    assert_eq!(node.get_status().counters.commitments_accepted, 0);
+}
+
+#[test]
+fn forked_stream_is_proven_once() {
+    let mut node = Node::new();
+    for _ in 0..3 {
+        let mut batch = Arc::unwrap_or_clone(node.peers.create_commitment(1, 1));
+        batch.commitment = node.peers.sign(1, Commitment { sequence: 0, ..batch.commitment.body });
+        node.receive_commitment(&Arc::new(batch));
+    }
+    assert_eq!(list_proofs(&node), [(1, "conflicting_commitments")]);
+}
+
+#[test]
+fn altered_bodies_are_proof_only_against_a_server_that_signed_them() {
+    let mut node = Node::new();
+    let batch = create_altered_batch(&mut node.peers);
+    node.receive_commitment(&batch);
+    assert_eq!(list_proofs(&node), []);
+    assert_eq!(list_incidents(&node), [(AuthorityIndex(2).into(), IncidentKind::UnsignedGarbage)]);
+    node.receive_from(3, node.peers.create_pull_reply(3, batch));
+    assert_eq!(list_proofs(&node), [(3, "wrong_updates")]);
+}
+
+#[test]
+fn vote_for_an_uncertified_header_is_relayed_and_completes_a_proof_elsewhere() {
+    let (mut deceived, mut other) = (Node::new(), Node::new());
+    let certified = other.disk.store[0].0.header.to_vote();
+    other.receive_vote(3, certified);
+    deceived.receive_vote(3, CheckpointVote { digest: CheckpointDigest([7; 32]), ..certified });
+    (0..2).for_each(|_| deceived.store_checkpoint(&[]));
+    let votes = collect_sent!(deceived, AuthorityMessage::CheckpointVote(vote) => *vote);
+    let relayed = votes.into_iter().find(|vote| vote.signer != OWN).unwrap();
+
+    let framing = Signed { signer: AuthorityIndex(2), ..relayed };
+    other.receive_from(1, AuthorityMessage::CheckpointVote(framing));
+    other.receive_from(1, AuthorityMessage::CheckpointVote(relayed));
+    assert_eq!(list_proofs(&other), [(3, "conflicting_headers")]);
+}

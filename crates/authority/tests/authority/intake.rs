@@ -1,0 +1,130 @@
+use quorumsync_authority::*;
+use quorumsync_types::*;
+
+use crate::{fixture::*, peers::*};
+
+fn count_committed_updates(node: &Node) -> usize {
+    collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.bodies.len()).iter().sum()
+}
+
+#[test]
+fn invalid_updates_get_their_own_errors_and_do_not_affect_valid_ones() {
+    let mut node = Node::new();
+    let peers = &mut node.peers;
+    let valid = peers.create_update(1, EXPIRY_MS);
+    let (other_key, ledger_id) =
+        (peers.ledger.get_account_key(AccountId(2)), peers.ledger.committee.ledger_id());
+    let updates = [
+        Update::sign(valid.id(), valid.view().operation, b"", other_key, ledger_id).unwrap(),
+        peers.create_forged_update(),
+        peers.create_update(99, EXPIRY_MS),
+        peers.create_update(1, START_MS),
+        peers.create_update(1, START_MS + 3_600_000),
+        valid,
+    ];
+    let id = node.submit_updates(1, &updates);
+    let results = node.wait_for_results(id);
+    assert!(
+        matches!(
+            results[..],
+            [
+                Err(Rejection::WrongKey { .. }),
+                Err(Rejection::InvalidSignature),
+                Err(Rejection::UnknownPayer { .. }),
+                Err(Rejection::Expired { .. }),
+                Err(Rejection::ExpiryTooLate { .. }),
+                Ok(()),
+            ]
+        ),
+        "{results:?}"
+    );
+    assert_eq!(count_committed_updates(&node), 1);
+}
+
+#[test]
+fn local_clock_expires_nothing_and_its_skew_is_reported() {
+    let mut node = Node::new();
+    node.now.unix_ms += 3_600_000;
+    for sender in 1..=3 {
+        let clock = node.peers.sign(sender, ClockReading { unix_ms: START_MS });
+        let have = Have { digests: Vec::new(), clock, progress: AuthorityProgress::default() };
+        node.receive_from(sender, AuthorityMessage::Have(have));
+    }
+    let updates = node.peers.create_updates(1);
+    let id = node.submit_updates(1, &updates);
+    assert_eq!(node.wait_for_results(id), [Ok(())]);
+    assert!(node.get_status().is_clock_skewed);
+}
+
+#[test]
+fn pending_or_saved_update_is_not_committed_again() {
+    let mut node = Node::new();
+    let updates = node.peers.create_updates(2);
+    let saved = node.peers.commit_updates(1, &updates[..1]);
+    node.receive_commitment(&saved);
+    node.store_checkpoint(&[saved]);
+    for _ in 0..2 {
+        node.advance_ms(2000);
+        let id = node.submit_updates(1, &updates);
+        assert_eq!(node.wait_for_results(id), [Ok(()), Ok(())]);
+    }
+    assert_eq!(count_committed_updates(&node), 1);
+}
+
+#[test]
+fn available_commitment_of_a_peer_suppresses_an_update_for_one_second() {
+    let mut node = Node::new();
+    let updates = node.peers.create_updates(1);
+    let batches = [node.peers.commit_updates(1, &updates)];
+    node.receive_commitment(&batches[0]);
+    (1..=2).for_each(|sender| node.receive_have(sender, &batches));
+    for expected_count in [0, 1] {
+        node.submit_updates(1, &updates);
+        node.advance_ms(1000);
+        assert_eq!(count_committed_updates(&node), expected_count);
+    }
+}
+
+#[test]
+fn flooding_client_is_rate_limited_and_displaces_no_other_client() {
+    let mut node = Node::new();
+    for _ in 0..10 {
+        let (flood, modest) = (node.peers.create_updates(200), node.peers.create_updates(1));
+        let (flood_id, modest_id) =
+            (node.submit_updates(1, &flood), node.submit_updates(2, &modest));
+        assert_eq!(node.wait_for_results(modest_id), [Ok(())]);
+        assert!(node.wait_for_results(flood_id).contains(&Err(Rejection::RateLimited)));
+        let batches = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.clone());
+        node.store_checkpoint(&batches);
+    }
+    // Four seconds have passed, and the burst is one more.
+    let committed_count = count_committed_updates(&node) as u64;
+    assert!((4 * STREAM_RATE..=5 * STREAM_RATE).contains(&committed_count), "{committed_count}");
+}
+
+#[test]
+fn commitment_is_resent_across_a_restart_to_the_peers_that_lack_it() {
+    let mut node = Node::new();
+    let updates = node.peers.create_updates(1);
+    node.submit_updates(1, &updates);
+    node.advance_ms(100);
+    let batches = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.clone());
+    let mut node = node.restart();
+    node.pass_start_check();
+    for _ in 0..4 {
+        node.receive_have(1, &batches);
+        node.receive_have(2, &[]);
+        node.advance_ms(500);
+    }
+    let resends = collect_actions!(
+        node,
+        Action::Send(peer, Message::Authority(AuthorityMessage::Commitment(batch))) => (*peer, batch)
+    );
+    assert_eq!(resends, [(AuthorityIndex(2).into(), &batches[0])]);
+
+    let updates = node.peers.create_updates(1);
+    node.submit_updates(1, &updates);
+    node.advance_ms(100);
+    let incarnations = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.commitment.body.incarnation);
+    assert_ne!(incarnations[0], incarnations[1]);
+}

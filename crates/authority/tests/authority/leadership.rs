@@ -1,0 +1,168 @@
+//! Penalties, complaints and the change of epoch.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use proptest::{collection::vec, prelude::*};
+use quorumsync_authority::*;
+use quorumsync_types::*;
+
+use crate::{fixture::*, peers::*};
+
+fn create_empty_cut(peers: &Peers, failed_view_count: u64) -> Cut {
+    peers.create_cut(failed_view_count, START_MS, Vec::new(), Vec::new())
+}
+
+fn sign_complaints(peers: &Peers, signers: Range<u16>, leaders: &[u16]) -> Vec<Signed<Complaint>> {
+    let leaders = leaders.iter().copied().map(AuthorityIndex).collect();
+    let complaint = Complaint { number: peers.head.number, leaders };
+    signers.map(|signer| peers.sign(signer, complaint.clone())).collect()
+}
+
+/// Stores an empty checkpoint after `delay_ms`, and returns the leaders that the node then accuses.
+fn run_view(node: &mut Node, delay_ms: u64) -> Vec<AuthorityIndex> {
+    node.actions.clear();
+    node.advance_ms(delay_ms);
+    (1..=3).for_each(|sender| node.receive_have(sender, &[]));
+    node.store_checkpoint(&[]);
+    collect_sent!(node, AuthorityMessage::Complaint(signed) => signed.body.leaders.clone()).concat()
+}
+
+#[test]
+fn failed_leader_is_suspended_for_longer_each_time_and_then_leads_again() {
+    let mut peers = Peers::new(4);
+    let offender = AuthorityIndex(2);
+    for expected_length in [128, 512] {
+        while peers.compute_leader(0) != offender {
+            peers.finalize_cut(create_empty_cut(&peers, 0));
+        }
+        peers.finalize_cut(create_empty_cut(&peers, 1));
+        let Cut { number, epoch, .. } = peers.head;
+        while !peers.compute_schedule().contains(&offender) {
+            peers.finalize_cut(create_empty_cut(&peers, 0));
+        }
+        assert_eq!(
+            (peers.head.number.0 - number.0, peers.head.epoch),
+            (expected_length, epoch + 1)
+        );
+    }
+}
+
+#[test]
+fn outage_of_more_than_f_views_penalizes_nobody() {
+    let cut = create_empty_cut(&Peers::new(4), 2);
+    assert!(cut.penalties.is_empty() && !cut.ends_epoch);
+}
+
+#[test]
+fn complaints_need_a_majority_and_count_once() {
+    let mut peers = Peers::new(7);
+    let complaints = sign_complaints(&peers, 0..4, &[6]);
+    for (complaint_count, expected_strikes) in [(3, 0), (4, 1), (4, 1)] {
+        peers.finalize_cut(peers.create_cut(
+            0,
+            START_MS,
+            complaints[..complaint_count].to_vec(),
+            Vec::new(),
+        ));
+        let strike_count: u8 =
+            peers.head.penalties.iter().map(|penalty| penalty.strike_count).sum();
+        assert_eq!(strike_count, expected_strikes);
+    }
+}
+
+#[test]
+fn authority_complains_about_a_slow_leader_but_not_about_a_slow_network() {
+    let mut node = Node::new();
+    for _ in 0..8 {
+        assert_eq!(run_view(&mut node, 500), []);
+    }
+    let leader = node.peers.compute_leader(0);
+    assert_eq!(run_view(&mut node, 800), [leader]);
+}
+
+#[test]
+fn authority_complains_about_a_leader_that_omits_its_stream() {
+    for (age_ms, expected) in [(50, vec![]), (200, vec![AuthorityIndex(1)])] {
+        let mut node = Node::new();
+        let updates = node.peers.create_updates(1);
+        node.submit_updates(1, &updates);
+        node.advance_ms(10);
+        let batches = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.clone());
+        (1..=2).for_each(|sender| node.receive_have(sender, &batches));
+        node.advance_ms(age_ms);
+        node.request_verdict(&node.create_cut(&[]));
+        assert_eq!(node.list_verdicts(), [true]);
+        assert_eq!(run_view(&mut node, 0), expected);
+    }
+}
+
+#[test]
+fn last_cut_of_an_epoch_has_no_child_in_that_epoch() {
+    let mut node = Node::new();
+    let last = create_empty_cut(&node.peers, 1);
+    node.receive_from(1, AuthorityMessage::Cut(last.clone().into()));
+    let parent = last.compute_digest();
+    for (view, digest) in [(last.view + 1, CutDigest([1; 32])), (last.view + 2, parent)] {
+        let (round, leader) = (Round { epoch: 0, view }, AuthorityIndex(2));
+        let context = ProposalContext { round, leader, parent_view: last.view, parent };
+        node.report_event(ConsensusEvent::Verify { context, digest });
+    }
+    assert_eq!(node.list_verdicts(), [false, true]);
+}
+
+#[test]
+fn next_engine_starts_once_its_epoch_is_durable() {
+    let mut node = Node::new();
+    node.set_disk_mode(DiskMode::Stalled);
+    node.finalize_cut(create_empty_cut(&node.peers, 1));
+    assert_eq!(node.list_engine_starts(), []);
+    node.set_disk_mode(DiskMode::Working);
+    let expected = ConsensusCommand::Start {
+        floor: ConsensusFloor::Genesis { epoch: 1, digest: node.peers.head.compute_digest() },
+        leaders: [1, 3, 0].map(AuthorityIndex).into(),
+        discard_journal: false,
+    };
+    assert_eq!(collect_actions!(node, Action::Consensus(command) => command), [&expected]);
+
+    let mut node = node.restart();
+    node.pass_start_check();
+    assert_eq!(collect_actions!(node, Action::Consensus(command) => command), [&expected]);
+    node.request_verdict(&node.create_cut(&[]));
+    assert_eq!(node.list_verdicts(), [true]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn majority_leads_whatever_the_faults(steps in vec((0..5_u64, vec(0..10_u16, 0..4)), 1..20)) {
+        let mut peers = Peers::new(10);
+        for (failed_view_count, accused) in steps {
+            let complaints = sign_complaints(&peers, 0..6, &accused);
+            let cut = peers.create_cut(failed_view_count, START_MS, complaints, Vec::new());
+            let verdict = peers.apply_rules(failed_view_count, |rules| rules.validate_cut(&cut));
+            prop_assert_eq!(verdict, Ok(()));
+            peers.finalize_cut(cut);
+            let schedule = peers.compute_schedule();
+            prop_assert_eq!(BTreeSet::from_iter(&schedule).len(), schedule.len());
+            prop_assert!(schedule.len() >= 6);
+        }
+    }
+
+    #[test]
+    fn reinstated_leaders_are_never_consecutive(
+        suspects in proptest::collection::btree_set(0..40_u16, 0..=13),
+        epoch in any::<u64>(),
+    ) {
+        let create_penalty = |&index| Penalty {
+            leader: AuthorityIndex(index),
+            strike_count: 1,
+            struck_at: CheckpointNumber(1),
+            is_suspended: false,
+        };
+        let penalties: Vec<_> = suspects.iter().map(create_penalty).collect();
+        let schedule = compute_leader_schedule(&Peers::new(40).ledger.committee, epoch, &penalties);
+        let is_suspect = |view: usize| suspects.contains(&schedule[view % 40].0);
+        prop_assert!((0..40).all(|view| !(is_suspect(view) && is_suspect(view + 1))));
+    }
+}

@@ -1,0 +1,12 @@
+//! Tests of one authority, for which the test plays the peers, consensus, the disk and the clock.
+
+mod certification;
+mod cut_rules;
+mod evidence;
+mod fixture;
+mod intake;
+mod leadership;
+mod peers;
+mod rate_limits;
+mod recovery;
+mod voting;
