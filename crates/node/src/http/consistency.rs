@@ -22,6 +22,10 @@ impl ApiState {
                 Consistency::Bounded(max_staleness) => {
                     self.sync.wait_until_fresh(max_staleness).await
                 }
+                // An authority has no watermark, and serves only certified checkpoints this way.
+                Consistency::AtLeast(number) if self.authority.is_some() => {
+                    self.sync.wait_until_stored(number).await
+                }
                 Consistency::AtLeast(number) | Consistency::AsOf(number) => {
                     self.sync.wait_for_watermark(number).await
                 }
