@@ -1,4 +1,4 @@
-.PHONY: build demo lint test
+.PHONY: attacks build demo lint test
 
 build:
 	cargo build --locked --workspace --release
@@ -12,3 +12,7 @@ lint:
 
 test:
 	cargo test --locked --workspace
+
+# Each Byzantine behavior alone and all together, at 10 and at 40 authorities: about 20 minutes.
+attacks:
+	cargo test --locked --workspace --tests -- --ignored --nocapture --test-threads 1 attacks::

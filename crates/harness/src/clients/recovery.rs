@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use quorumsync_types::{AccountId, NodeId};
+use quorumsync_types::{AccountId, CheckpointNumber, NodeId};
 
 use super::Recorder;
 use crate::record::{Consistency, Subject};
@@ -11,20 +11,31 @@ use crate::scenario::{ClusterState, is_mirror};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Waits for a new checkpoint, and for a `current` answer from each mirror that reaches a quorum.
+/// Waits for a new checkpoint, and for each node that reaches a quorum to resume its work.
 pub async fn wait_for_recovery(recorder: &Recorder) {
     let live_nodes = ClusterState::list_finally_live_nodes(&recorder.scenario);
-    if !live_nodes.is_empty() {
-        let mirrors = live_nodes.into_iter().filter(is_mirror);
-        let recoveries = join_all(mirrors.map(|mirror| wait_until_current(recorder, mirror)));
-        tokio::join!(wait_for_new_checkpoint(recorder), recoveries);
-    }
+    let last = recorder.get_latest_checkpoint();
+    let wait_for_node = async |node: NodeId| {
+        if is_mirror(&node) {
+            wait_until_current(recorder, node).await;
+        } else {
+            wait_until_active(recorder, node, last).await;
+        }
+    };
+    join_all(live_nodes.into_iter().map(wait_for_node)).await;
 }
 
-async fn wait_for_new_checkpoint(recorder: &Recorder) {
+/// Waits until `authority` has both signed and stored a checkpoint after `last`.
+async fn wait_until_active(recorder: &Recorder, authority: NodeId, last: CheckpointNumber) {
     let deadline_s = recorder.timeline.read_time_s() + recorder.scenario.recovery_timeout_s;
-    let last = recorder.get_latest_checkpoint();
-    while recorder.get_latest_checkpoint() == last && recorder.timeline.read_time_s() < deadline_s {
+    while recorder.timeline.read_time_s() < deadline_s {
+        let height = (recorder.latest_statuses.lock().get(&authority)).and_then(|status| {
+            Some(status.authority.as_ref()?.signed_through.min(status.stored_through))
+        });
+        if height > Some(last) {
+            recorder.record.lock().active_authorities.insert(authority);
+            return;
+        }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -8,6 +8,8 @@ pub mod telemetry;
 pub(crate) mod topology;
 mod work_directory;
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use quorumsync::testnet::Layout;
 use quorumsync_types::read_unix_ms;
 use rayon::prelude::*;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
 use self::egress::SocketTable;
@@ -72,7 +74,7 @@ impl Host {
         let Some(proxy) = &self.proxy else { return Ok(()) };
         for (address, kind) in topology.list_proxy_listeners() {
             let context = format!("the proxy cannot accept connections on {address}");
-            let listener = TcpListener::bind(address).await.context(context.clone())?;
+            let listener = bind_shared_listener(address).context(context.clone())?;
             let server = proxy.clone().serve_listener(listener, kind);
             self.spawn_task(async move { server.await.context(context) });
         }
@@ -160,6 +162,14 @@ impl Host {
         try_join_all(self.supervisors.iter().map(Supervisor::kill_process)).await?;
         Ok(())
     }
+}
+
+fn bind_shared_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.set_reuseport(true)?;
+    socket.bind(address)?;
+    socket.listen(libc::SOMAXCONN as u32)
 }
 
 fn prepare_nodes(

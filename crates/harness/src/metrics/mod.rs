@@ -147,6 +147,9 @@ impl<'a> Metrics<'a> {
             Metric::AuthorityRssMaxMib => {
                 resources::compute_max_rss(record, scope, &scope.authorities)
             }
+            Metric::ActiveAuthorityCount => {
+                Some(record.active_authorities.intersection(&scope.authorities).count() as f64)
+            }
             Metric::HostRestartCount => {
                 let times = record.host_restart_times_s.iter();
                 Some(times.filter(|&&time_s| scope.contains_time(time_s)).count() as f64)

@@ -124,6 +124,12 @@ impl Proxy {
         let [Some(source), Some(target)] = indexes.map(|index| self.endpoints.get(index)) else {
             return Err(io::ErrorKind::InvalidData.into());
         };
+        if matches!(kind, ListenerKind::Advertised(_)) && !source.is_local() {
+            // Hosts on one machine share the advertised ports, and the kernel chose the wrong one.
+            let mut outbound = connect_route(&source.route, indexes).await?;
+            [&inbound, &outbound].iter().try_for_each(|stream| stream.set_nodelay(true))?;
+            return tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await.map(drop);
+        }
         if !self.partitions.borrow().are_connected(source.node, target.node) {
             return Err(io::ErrorKind::HostUnreachable.into());
         }

@@ -34,6 +34,8 @@ pub struct Record {
     pub history: Vec<CertifiedCheckpoint>,
     /// The newest header of each node that answered after the load.
     pub final_headers: BTreeMap<NodeId, CheckpointHeader>,
+    /// The honest authorities that signed a new checkpoint after the load.
+    pub active_authorities: BTreeSet<NodeId>,
     pub evidence: Vec<SavedEvidence>,
     pub action_counts: BTreeMap<NodeId, ActionCounts>,
     pub crashes: BTreeSet<Crash>,

@@ -37,6 +37,7 @@ pub enum Metric {
     MirrorRssMaxMib,
     AuthorityRssMaxMib,
     HostRestartCount,
+    ActiveAuthorityCount,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -1,10 +1,13 @@
 //! Tests of the harness, and scenarios that test the product with it.
 
 mod adversary;
+mod attacks;
 mod checker;
 mod fixture;
 mod metrics;
 mod power_loss;
 mod proxy;
+mod run;
+mod sandbox;
 mod scenario;
 mod workload;

@@ -1,0 +1,118 @@
+//! Scenarios on real processes.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use quorumsync_types::read_unix_ms;
+
+use crate::sandbox::Sandbox;
+use crate::scenario::SCENARIO_DIRECTORY;
+
+const SMALL_SCENARIO: &str = "name = 'small'\ncluster = {authorities = 4, mirrors = 1}\n";
+
+#[track_caller]
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is still false after the timeout");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn assert_scenario_passes(name: &str) {
+    let mut sandbox = Sandbox::new();
+    sandbox
+        .run_harness(&fs::read_to_string(format!("{SCENARIO_DIRECTORY}/{name}.toml")).unwrap(), 0);
+    let report = sandbox.read_report();
+    assert!(
+        report["checked_answers"].as_u64() > Some(0)
+            && report["checked_receipts"].as_u64() > Some(0)
+    );
+}
+
+#[test]
+fn promises_hold_through_kills_and_pauses() {
+    assert_scenario_passes("faults/kill-and-pause");
+}
+
+#[test]
+fn saved_updates_survive_power_loss_on_all_nodes() {
+    assert_scenario_passes("faults/power-loss");
+}
+
+#[test]
+fn watermark_survives_empty_and_old_disks() {
+    assert_scenario_passes("faults/wipe-and-restore");
+}
+
+#[test]
+fn corrupted_files_never_reach_an_answer() {
+    assert_scenario_passes("faults/corruption");
+}
+
+#[test]
+fn partitioned_mirrors_answer_behind() {
+    assert_scenario_passes("faults/partition");
+}
+
+#[test]
+fn one_authority_runs_without_mirrors_or_load() {
+    let scenario = "name = 'empty'\nduration_s = 1\ncluster = {authorities = 1, mirrors = 0}";
+    Sandbox::new().run_harness(&format!("{scenario}\nload = {{rate = 0}}"), 0);
+}
+
+#[test]
+fn hosts_run_one_scenario_together() {
+    let mut sandbox = Sandbox::new();
+    sandbox.write_scenario(&format!(
+        "{SMALL_SCENARIO}duration_s = 3
+        load = {{rate = 50}}
+        network = {{node_mbit_s = 100}}
+        byzantine = [{{behavior = 'silent', authorities = '3'}}]
+        expect = [{{metric = 'saved_share', min = 1}},
+                  {{metric = 'authority_egress_max_mbit_s', min = 0.01}}]"
+    ));
+    // The hosts need consecutive ports, which the operating system does not allocate.
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
+    let base_port = candidates.find(|&first| (first..first + 32).all(is_free)).unwrap();
+    let start_s = read_unix_ms() / 1000 + 12;
+    let hosts = [0, 1, 2].map(|index| {
+        sandbox.start_harness(&format!(
+            "--hosts 127.0.0.1,127.0.0.2,127.0.0.3 --host-index {index} --start-at {start_s} \
+             --base-port {base_port} --work-dir host-{index}"
+        ))
+    });
+    for host in hosts {
+        sandbox.wait_for_harness(host, 0);
+    }
+}
+
+#[test]
+fn bad_file_exits_with_status_2() {
+    let output = Sandbox::new().run_harness(&format!("{SMALL_SCENARIO}duration_s = -1"), 2);
+    assert!(output.contains("scenario.toml: duration_s: -1 is outside"), "{output}");
+}
+
+#[test]
+fn missed_expectation_exits_with_status_3() {
+    let mut sandbox = Sandbox::new();
+    let expectation = "expect = [{metric = 'proven_peer_count', min = 1}]";
+    sandbox.run_harness(&format!("{SMALL_SCENARIO}duration_s = 1\n{expectation}"), 3);
+    let expected = serde_json::json!(
+        [{"metric": "proven_peer_count", "value": 0.0, "min": 1.0, "max": null, "passed": false}]
+    );
+    assert_eq!(sandbox.read_report()["expectations"], expected);
+}
+
+#[test]
+fn nodes_do_not_outlive_a_killed_harness() {
+    let sandbox = Sandbox::new();
+    sandbox.write_scenario(&format!("{SMALL_SCENARIO}duration_s = 120"));
+    let mut harness = sandbox.start_harness("--work-dir .");
+    wait_until(|| sandbox.get_path("report.json").exists() && sandbox.count_processes() == 5);
+    harness.kill().unwrap();
+    harness.wait().unwrap();
+    wait_until(|| sandbox.count_processes() == 0);
+}
