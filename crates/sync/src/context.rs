@@ -123,14 +123,19 @@ impl Context {
         self.actions.push_back(Action::Execute(job));
     }
 
-    /// Returns a random one of the best-ranked usable peers that pass `is_eligible`. A starved
-    /// mirror ranks authorities first, because only they are known to be mostly honest.
-    pub fn choose_source(&mut self, is_eligible: impl Fn(&Peer) -> bool) -> Option<NodeId> {
+    /// Returns a random one of the best-ranked usable peers that pass `is_eligible`. Authorities
+    /// rank first for a retry and on a starved mirror: only they are known to be mostly honest.
+    pub fn choose_source(
+        &mut self,
+        is_retry: bool,
+        is_eligible: impl Fn(&Peer) -> bool,
+    ) -> Option<NodeId> {
         let now = self.clock.now;
         let candidates = self.peers.list_usable(now).filter(|peer| is_eligible(peer));
         let source = candidates.min_by_key(|peer| {
-            let is_preferred =
-                self.progress.is_starved && peer.id.is_authority() && peer.is_reliable(now);
+            let is_preferred = (is_retry || self.progress.is_starved)
+                && peer.id.is_authority()
+                && peer.is_reliable(now);
             (!is_preferred, peer.compute_rank(now), self.rng.next_u32())
         });
         source.map(|peer| peer.id)

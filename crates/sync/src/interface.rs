@@ -8,6 +8,7 @@ use quorumsync_types::{
     VerifiedWindow,
 };
 
+use crate::UpdateSet;
 pub use crate::verification::ExpectedChunk;
 
 /// A request from another task of the same node.
@@ -54,6 +55,8 @@ pub enum Job {
     /// At most one is outstanding.
     Store(StoreBatch),
     Serve(ReplyTicket, DataRequest),
+    /// Lets `Serve` reconcile a checkpoint that is not stored yet.
+    CacheUpdates(Box<CheckpointHeader>, Payload),
     ListDamage,
     /// Selects the stored chunk with this index, counted from genesis, for an audit.
     LocateChunk {
@@ -63,12 +66,20 @@ pub enum Job {
     SaveIncidents(Vec<Incident>),
 }
 
+/// All updates of a checkpoint, verified against its header.
+#[derive(Debug)]
+pub enum Payload {
+    Hashed(UpdateSet),
+    Chunks(Vec<VerifiedChunk>),
+}
+
 /// The result of a [`Job`] or of an [`Action::SendReply`].
 #[derive(Debug)]
 pub enum Completion {
     Stored(Box<StoreReport>),
     Served(ReplyTicket, SyncMessage),
     Sent(ReplyTicket),
+    UpdatesCached(CheckpointNumber),
     DamageListed(DamageList),
     ChunkLocated(Option<ExpectedChunk>),
     /// Holds the evidence again if the disk was full.

@@ -36,6 +36,9 @@ pub(crate) struct Progress {
     /// Whether this replica gains less than the required margin on the live rate.
     pub is_starved: bool,
     pub bytes_per_second: u64,
+    /// Extrapolates the rate at which the gap shrank in the last interval, if it did.
+    pub time_left_s: Option<u64>,
+    gap_at_interval_start: u64,
     target: CheckpointNumber,
     stored_at: Duration,
     /// When the replica last stored a checkpoint or fell behind `target`, whichever is later.
@@ -69,6 +72,8 @@ impl Progress {
             verified: stored,
             is_starved: false,
             bytes_per_second: 0,
+            time_left_s: None,
+            gap_at_interval_start: 0,
             target: stored.number,
             stored_at: now,
             waiting_since: now,
@@ -160,6 +165,10 @@ impl Progress {
         let stored_span_ms = self.stored.timestamp_ms.saturating_sub(first_stored.timestamp_ms);
         let has_progressed = byte_count > 0 || self.stored.number > first_stored.number;
         self.bytes_per_second = byte_count * 1000 / elapsed_ms;
+        let gap = self.target.0 - self.stored.number.0;
+        let gain = std::mem::replace(&mut self.gap_at_interval_start, gap).saturating_sub(gap);
+        self.time_left_s =
+            gap.saturating_mul(elapsed_ms).checked_div(gain).map(|time_ms| time_ms.div_ceil(1000));
         if was_lagging && self.is_lagging() {
             self.is_starved =
                 !(has_progressed && has_margin(self.bytes_per_second, self.estimate_live_rate()));

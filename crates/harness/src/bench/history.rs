@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use crate::random::create_rng;
 
 pub(super) const UPDATE_BYTES: usize = 512;
-const UPDATES_PER_CHECKPOINT: usize = 5_000;
+pub(super) const UPDATES_PER_CHECKPOINT: usize = 5_000;
 const UPDATES_PER_COMMITMENT: usize = 50;
 const CHECKPOINT_INTERVAL_MS: u64 = 250;
 const TTL_MS: u64 = 120_000;
@@ -46,7 +46,7 @@ pub(super) struct ExpectedAnswers {
     pub updates: Vec<(CheckpointNumber, UpdateId, Outcome)>,
 }
 
-struct Workload<'a> {
+pub(super) struct Workload<'a> {
     ledger: &'a TestLedger,
     seed: u64,
     ranks: Zipf<f64>,
@@ -59,8 +59,7 @@ pub(super) fn generate_history(
     update_count: usize,
     path: &Path,
 ) -> Result<ExpectedAnswers> {
-    let workload =
-        Workload { ledger, seed, ranks: Zipf::new(ledger.genesis.account_count as f64, 1.0)? };
+    let workload = Workload::new(ledger, seed)?;
     let mut writer = create_store(ledger, path)?;
     let accounts = ledger.create_accounts();
     let mut balances = accounts.balances.clone();
@@ -120,7 +119,7 @@ fn store_checkpoint(
     Ok(())
 }
 
-fn apply_transfer(balances: &mut [u64], update: &Update) -> Outcome {
+pub(super) fn apply_transfer(balances: &mut [u64], update: &Update) -> Outcome {
     let payer = update.id().payer.0 as usize;
     match update.view().operation {
         Operation::Transfer { payee, amount } if amount <= balances[payer] => {
@@ -144,14 +143,18 @@ impl ExpectedAnswers {
     }
 }
 
-impl Workload<'_> {
+impl<'a> Workload<'a> {
+    pub(super) fn new(ledger: &'a TestLedger, seed: u64) -> Result<Self> {
+        Ok(Self { ledger, seed, ranks: Zipf::new(ledger.genesis.account_count as f64, 1.0)? })
+    }
+
     fn draw_account(&self, rng: &mut impl RngExt) -> AccountId {
         let rank = rng.sample(self.ranks) as u128;
         AccountId((rank * RANK_MULTIPLIER % u128::from(self.ledger.genesis.account_count)) as u64)
     }
 
     /// Signs one transfer with an incompressible memo for each of `nonces`.
-    fn sign_transfers(&self, timestamp_ms: u64, nonces: &[u64]) -> Vec<Update> {
+    pub(super) fn sign_transfers(&self, timestamp_ms: u64, nonces: &[u64]) -> Vec<Update> {
         let mut rng = create_rng(self.seed, &format!("transfers from nonce {}", nonces[0]));
         let sign_transfer = |&nonce: &u64| {
             let expires_at_ms = timestamp_ms + TTL_MS - rng.random_range(0..CHECKPOINT_INTERVAL_MS);
@@ -166,7 +169,7 @@ impl Workload<'_> {
     }
 
     /// Returns a cut of realistic size. A mirror that catches up stores cuts without reading them.
-    fn create_cut(&self, number: CheckpointNumber, update_count: usize) -> Cut {
+    pub(super) fn create_cut(&self, number: CheckpointNumber, update_count: usize) -> Cut {
         let committee = &self.ledger.committee;
         let timestamp_ms = self.ledger.genesis.timestamp_ms + number.0 * CHECKPOINT_INTERVAL_MS;
         let mut rng = create_rng(self.seed, &format!("cut {number}"));

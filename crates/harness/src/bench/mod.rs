@@ -4,19 +4,27 @@ mod authorities;
 mod catch_up;
 mod history;
 mod mirror;
+mod reconcile;
 
 use anyhow::Result;
 pub use catch_up::CatchUpArguments;
+pub use reconcile::ReconcileArguments;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Benchmark {
     /// Time a new mirror, syncing from one other mirror, until its first right `current` answer.
     CatchUp(CatchUpArguments),
+    /// Compare an IBLT, a digest list and chunks over the size of a mirror's gap.
+    Reconcile(ReconcileArguments),
 }
 
 pub fn run_benchmark(benchmark: &Benchmark) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     match benchmark {
         Benchmark::CatchUp(arguments) => runtime.block_on(catch_up::run_catch_up(arguments)),
+        // The source and the proxy run in this process, and must not wait for each other.
+        Benchmark::Reconcile(arguments) => {
+            tokio::runtime::Runtime::new()?.block_on(reconcile::run_reconcile(arguments))
+        }
     }
 }

@@ -7,6 +7,7 @@ mod fixture;
 mod metrics;
 mod power_loss;
 mod proxy;
+mod reconciliation;
 mod run;
 mod sandbox;
 mod scenario;

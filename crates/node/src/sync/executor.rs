@@ -52,6 +52,10 @@ impl SyncExecutor {
             Job::Serve(ticket, request) => {
                 Completion::Served(ticket, self.responder.build_reply(request)?)
             }
+            Job::CacheUpdates(header, payload) => {
+                self.responder.cache_updates(&header, payload);
+                Completion::UpdatesCached(header.number)
+            }
             Job::ListDamage => Completion::DamageListed(self.list_damage()?),
             Job::LocateChunk { chunk_index } => Completion::ChunkLocated(
                 skip_recoverable(self.locate_chunk(chunk_index))?.flatten(),

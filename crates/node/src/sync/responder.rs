@@ -1,18 +1,18 @@
 //! Builds the replies to data requests.
 //!
-//! A claim is signed only over bytes that the store has just checked against their certified
+//! A claim is signed only over bytes that were checked, in memory, against their certified
 //! digest, so a damaged disk yields a refusal and never evidence against this node.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use quorumsync_iblt::{CellCount, HashKey};
 use quorumsync_storage::{EvidenceStore, StorageError, StoreReader};
-use quorumsync_sync::{RECENT_CHECKPOINT_COUNT, UpdateSet, derive_sketch_key};
+use quorumsync_sync::{Payload, RECENT_CHECKPOINT_COUNT, UpdateSet, derive_sketch_key};
 use quorumsync_types::{
-    CheckpointNumber, ChunkReply, DataClaim, DataRequest, Evidence, Identity, NodeId, SignedClaim,
-    SyncMessage, UpdateDigest, UpdatesReply, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, ChunkReply, DataClaim, DataRequest, Evidence, Identity,
+    NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply, VerifiedChunk,
 };
 
 use super::skip_recoverable;
@@ -25,18 +25,24 @@ struct HashedCheckpoint {
 }
 
 impl HashedCheckpoint {
+    fn new(header: &CheckpointHeader, updates: UpdateSet) -> Self {
+        Self { updates, sketch_key: derive_sketch_key(header), sketches: Mutex::default() }
+    }
+
     fn get_sketch(&self, cell_count: CellCount) -> Bytes {
         let encode_sketch = || self.updates.encode_sketch(self.sketch_key, cell_count).into();
         self.sketches.lock().entry(cell_count).or_insert_with(encode_sketch).clone()
     }
 }
 
+type CheckpointCache = BTreeMap<CheckpointNumber, Arc<HashedCheckpoint>>;
+
 pub(super) struct Responder {
     store: StoreReader,
     evidence: EvidenceStore,
     identity: Arc<Identity>,
     /// Holds every checkpoint that may be reconciled, so requests cannot force repeated hashing.
-    recent_checkpoints: Mutex<BTreeMap<CheckpointNumber, Arc<HashedCheckpoint>>>,
+    recent_checkpoints: Mutex<CheckpointCache>,
 }
 
 impl Responder {
@@ -47,6 +53,16 @@ impl Responder {
     pub fn build_reply(&self, request: DataRequest) -> Result<SyncMessage, StorageError> {
         let reply = skip_recoverable(self.read_reply(&request))?;
         Ok(reply.flatten().unwrap_or(SyncMessage::Refusal(request)))
+    }
+
+    pub fn cache_updates(&self, header: &CheckpointHeader, payload: Payload) {
+        // The lock is taken first, so that a request waits for this hashing instead of repeating it.
+        let (mut cache, _) = self.lock_cache();
+        let updates = match payload {
+            Payload::Hashed(updates) => updates,
+            Payload::Chunks(chunks) => UpdateSet::from_chunks(&chunks),
+        };
+        cache.insert(header.number, Arc::new(HashedCheckpoint::new(header, updates)));
     }
 
     fn read_reply(&self, request: &DataRequest) -> Result<Option<SyncMessage>, StorageError> {
@@ -69,7 +85,7 @@ impl Responder {
                 .filter(|hashed| hashed.updates.update_count() <= DataRequest::MAX_LISTED_DIGESTS)
                 .map(|hashed| SyncMessage::DigestList {
                     checkpoint,
-                    digests: hashed.updates.list_digests(),
+                    digests: hashed.updates.digests().collect(),
                 }),
             DataRequest::Updates { checkpoint, ref digests } => self
                 .load_checkpoint(checkpoint)?
@@ -104,20 +120,24 @@ impl Responder {
         Some(SyncMessage::Evidence(Box::new(Evidence::clone(&proof.evidence))))
     }
 
-    /// Returns `None` unless checkpoint `number` is stored and recent.
+    /// Evicts old checkpoints. Also returns the numbers that may be loaded from the store.
+    fn lock_cache(&self) -> (MutexGuard<'_, CheckpointCache>, RangeInclusive<CheckpointNumber>) {
+        let stored_through = self.store.get_stored_through();
+        let oldest = CheckpointNumber(stored_through.0.saturating_sub(RECENT_CHECKPOINT_COUNT));
+        let mut cache = self.recent_checkpoints.lock();
+        cache.retain(|&cached, _| cached >= oldest);
+        (cache, oldest..=stored_through)
+    }
+
+    /// Returns `None` unless checkpoint `number` is recent, and cached or stored.
     fn load_checkpoint(
         &self,
         number: CheckpointNumber,
     ) -> Result<Option<Arc<HashedCheckpoint>>, StorageError> {
-        let stored_through = self.store.get_stored_through();
-        let oldest = CheckpointNumber(stored_through.0.saturating_sub(RECENT_CHECKPOINT_COUNT));
-        if !(oldest..=stored_through).contains(&number) {
-            return Ok(None);
-        }
         // Concurrent requests name the same checkpoint, so they wait here for one of them to hash it.
-        let mut cache = self.recent_checkpoints.lock();
-        cache.retain(|&cached, _| cached >= oldest);
+        let (mut cache, loadable) = self.lock_cache();
         if !cache.contains_key(&number)
+            && loadable.contains(&number)
             && let Some(checkpoint) = self.hash_checkpoint(number)?
         {
             cache.insert(number, Arc::new(checkpoint));
@@ -130,12 +150,11 @@ impl Responder {
         number: CheckpointNumber,
     ) -> Result<Option<HashedCheckpoint>, StorageError> {
         let Some(manifest) = self.store.read_manifest(number)? else { return Ok(None) };
-        let mut updates = UpdateSet::default();
+        let mut chunks = Vec::new();
         for (position, _) in manifest.positions() {
             let Some(chunk) = self.store.read_chunk(position)? else { return Ok(None) };
-            updates.add_chunk(&chunk);
+            chunks.push(chunk);
         }
-        let sketch_key = derive_sketch_key(&manifest.header);
-        Ok(Some(HashedCheckpoint { updates, sketch_key, sketches: Mutex::default() }))
+        Ok(Some(HashedCheckpoint::new(&manifest.header, UpdateSet::from_chunks(&chunks))))
     }
 }

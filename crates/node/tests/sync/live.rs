@@ -55,6 +55,19 @@ fn sketch_recovers_exactly_the_lost_updates() {
 }
 
 #[test]
+fn relays_serve_sketches_without_waiting_for_their_disks() {
+    let mut cluster = Cluster::start_with_feed(13, 30);
+    (0..30).for_each(|id| cluster.get_replica(mirror(id)).fsync_latency = 60 * MILLISECOND);
+    run_inexact_feed(&mut cluster, 100, 3, 0);
+    for id in (0..30).map(mirror) {
+        let status = cluster.get_status(id);
+        assert_eq!(status.stored_through, cluster.chain.get_header().number, "{id}");
+        let has_root_parent = status.feed_parent.unwrap().is_authority();
+        assert_eq!(status.counters.update_bytes_from_authorities > 0, has_root_parent, "{id}");
+    }
+}
+
+#[test]
 fn extra_updates_are_set_aside_without_a_pull() {
     let mut cluster = Cluster::start_with_feed(3, 1);
     run_inexact_feed(&mut cluster, 500, 0, 40);

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use quorumsync_iblt::{CellCount, Difference};
 use quorumsync_types::{
-    Committee, DataRequest, Manifest, NodeId, SyncMessage, UpdateDigest, UpdatesReply,
+    Committee, DataRequest, InvalidData, Manifest, NodeId, SyncMessage, UpdateDigest, UpdatesReply,
+    VerifiedChunk,
 };
 
-use super::{FeedPool, UpdateSet, derive_sketch_key};
+use super::{FeedPool, UpdateSet, derive_sketch_key, update_set::HashedUpdate};
 use crate::{
     context::Context,
     verification::{CertifiedCheckpoint, WrongData, verify_updates_reply},
@@ -58,6 +59,8 @@ pub(super) struct Attempt {
     pub correction: Option<Correction>,
     /// The digests of each unanswered pull.
     pulls: Vec<Vec<UpdateDigest>>,
+    /// The missing updates that were found so far.
+    recovered: Vec<HashedUpdate>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,8 +77,8 @@ impl Attempt {
         summary_kind: SummaryKind,
         started_at: Duration,
     ) -> Self {
-        let (request, correction, pulls) = Default::default();
-        Self { checkpoint, guess, summary_kind, started_at, request, correction, pulls }
+        let (request, correction, pulls, recovered) = Default::default();
+        Self { checkpoint, guess, summary_kind, started_at, request, correction, pulls, recovered }
     }
 
     pub fn has_pulls(&self) -> bool {
@@ -100,20 +103,16 @@ impl Attempt {
     pub fn apply_summary(&mut self, summary: Summary, pool: &mut FeedPool) -> Option<Correction> {
         let Difference { inserted: missing, removed: extra } = self.compute_difference(summary)?;
         let (missing_count, extra_count) = (missing.len(), extra.len());
-        for digest in extra {
-            self.guess.0.remove(&UpdateDigest(digest))?;
-        }
+
         let certified_count = self.checkpoint.manifest().header.update_count as usize;
-        if self.guess.update_count() + missing_count != certified_count {
+        if !self.guess.remove_updates(extra.into_iter().map(UpdateDigest).collect())
+            || self.guess.update_count() + missing_count != certified_count
+        {
             return None;
         }
-        let mut pulled = Vec::new();
-        for digest in missing.into_iter().map(UpdateDigest) {
-            match pool.take_update(&digest) {
-                Some(update) => self.guess.0.extend([(digest, update)]),
-                None => pulled.push(digest),
-            }
-        }
+        let mut missing = missing.into_iter().map(UpdateDigest).collect();
+        self.recovered = pool.take_updates(&mut missing);
+        let pulled = Vec::from_iter(missing);
         self.pulls = pulled.chunks(DataRequest::MAX_PULLED_UPDATES).map(<[_]>::to_vec).collect();
         self.correction =
             Some(Correction { missing_count, pulled_count: pulled.len(), extra_count });
@@ -137,8 +136,14 @@ impl Attempt {
         committee: &Committee,
     ) -> Result<(), WrongData> {
         let (index, updates) = verify_updates_reply(reply, &self.pulls, committee)?;
-        self.guess.0.extend(self.pulls.swap_remove(index).into_iter().zip(updates));
+        self.recovered.extend(self.pulls.swap_remove(index).into_iter().zip(updates));
         Ok(())
+    }
+
+    /// Completes the guess, and checks it against the certified root.
+    pub fn pack_payload(&mut self) -> Result<Vec<VerifiedChunk>, InvalidData> {
+        self.guess.add_updates(self.recovered.drain(..));
+        self.guess.pack_payload(self.checkpoint.manifest())
     }
 
     fn compute_difference(&self, summary: Summary) -> Option<Difference> {

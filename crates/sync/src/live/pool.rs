@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{CommitmentDigest, Cut, FeedBatch, Update, UpdateDigest};
+use quorumsync_types::{CommitmentDigest, Cut, FeedBatch, UpdateDigest};
 
-use super::UpdateSet;
+use super::{UpdateSet, update_set::HashedUpdate};
 
 /// Beyond this the oldest batches are dropped. It holds about five seconds of the design load.
 pub(super) const MAX_POOL_BYTES: usize = 64 << 20;
@@ -18,15 +18,13 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Debug)]
 struct PooledBatch {
-    digests: Vec<UpdateDigest>,
+    updates: Vec<HashedUpdate>,
     byte_count: usize,
     received_at: Duration,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct FeedPool {
-    /// Each is listed by a batch, so dropping all batches empties the pool.
-    updates: BTreeMap<UpdateDigest, Update>,
     batches: BTreeMap<CommitmentDigest, PooledBatch>,
     arrival_order: BTreeSet<(Duration, CommitmentDigest)>,
     byte_count: usize,
@@ -37,34 +35,39 @@ impl FeedPool {
         if self.batches.contains_key(&batch.commitment) {
             return;
         }
-        let digests: Vec<_> = batch.updates.iter().map(Update::compute_digest).collect();
-        self.updates.extend(digests.iter().copied().zip(batch.updates.iter().cloned()));
-        let byte_count = batch.count_bytes() + (digests.len() + 1) * ENTRY_OVERHEAD_BYTES;
+        let updates: Vec<_> =
+            batch.updates.iter().map(|update| (update.compute_digest(), update.clone())).collect();
+        let byte_count = batch.count_bytes() + (updates.len() + 1) * ENTRY_OVERHEAD_BYTES;
         self.byte_count += byte_count;
         self.batches
-            .insert(batch.commitment, PooledBatch { digests, byte_count, received_at: now });
+            .insert(batch.commitment, PooledBatch { updates, byte_count, received_at: now });
         self.arrival_order.insert((now, batch.commitment));
         self.evict_batches(now);
     }
 
     /// Removes and returns the updates that are tagged with the commitments of `cut`.
     pub fn take_guess(&mut self, cut: &Cut, now: Duration) -> UpdateSet {
-        let batches = cut.entries.iter().flat_map(|entry| self.take_batch(entry.digest));
-        let guess = UpdateSet(batches.collect());
+        let mut guess = UpdateSet::default();
+        guess.add_updates(cut.entries.iter().flat_map(|entry| self.take_batch(entry.digest)));
         self.evict_batches(now);
         guess
     }
 
-    /// Removes an update that was tagged with a commitment other than the one that was ordered.
-    pub fn take_update(&mut self, digest: &UpdateDigest) -> Option<Update> {
-        self.updates.remove(digest)
+    /// Removes those of `digests` that were tagged with a commitment other than the ordered one,
+    /// from both the pool and `digests`.
+    pub fn take_updates(&mut self, digests: &mut BTreeSet<UpdateDigest>) -> Vec<HashedUpdate> {
+        let mut taken = Vec::new();
+        for batch in self.batches.values_mut() {
+            taken.extend(batch.updates.extract_if(.., |(digest, _)| digests.remove(digest)));
+        }
+        taken
     }
 
-    fn take_batch(&mut self, commitment: CommitmentDigest) -> Vec<(UpdateDigest, Update)> {
+    fn take_batch(&mut self, commitment: CommitmentDigest) -> Vec<HashedUpdate> {
         let Some(batch) = self.batches.remove(&commitment) else { return Vec::new() };
         self.arrival_order.remove(&(batch.received_at, commitment));
         self.byte_count -= batch.byte_count;
-        batch.digests.iter().filter_map(|digest| self.updates.remove_entry(digest)).collect()
+        batch.updates
     }
 
     fn evict_batches(&mut self, now: Duration) {

@@ -10,8 +10,8 @@ use std::{
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
-    CheckpointNumber, DataRequest, Evidence, IncidentKind, Manifest, NodeId, UpdatesReply,
-    VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, DataRequest, Evidence, IncidentKind, Manifest, NodeId,
+    UpdatesReply, VerifiedChunk,
 };
 
 use super::{
@@ -32,7 +32,10 @@ const MAX_HIDDEN_DIFFERENCES: usize = 10_000;
 /// How the live path ended for one checkpoint.
 #[derive(Debug)]
 pub(crate) enum Resolution {
+    /// The guess was exact.
     Complete(Vec<VerifiedChunk>),
+    /// The guess was corrected to this set.
+    Corrected(Vec<VerifiedChunk>, Box<CheckpointHeader>, UpdateSet),
     NeedsChunks(CertifiedCheckpoint),
 }
 
@@ -95,6 +98,21 @@ impl Reconciler {
             {
                 attempt.request_summary(context, peer);
             }
+        }
+    }
+
+    /// Asks the feed parent, which can reconcile `checkpoint` although it has not stored it yet.
+    pub fn accept_offer(
+        &mut self,
+        context: &mut Context,
+        parent: NodeId,
+        checkpoint: CheckpointNumber,
+    ) {
+        if is_preferred_parent(context, parent)
+            && let Some(attempt) = self.attempts.get_mut(&checkpoint)
+            && attempt.request.is_none()
+        {
+            attempt.request_summary(context, parent);
         }
     }
 
@@ -175,13 +193,13 @@ impl Reconciler {
     }
 
     /// Checks the corrected guess against the certified root once no pull is outstanding.
-    fn continue_attempt(&mut self, context: &mut Context, peer: NodeId, attempt: Attempt) {
-        let manifest = attempt.checkpoint.manifest();
+    fn continue_attempt(&mut self, context: &mut Context, peer: NodeId, mut attempt: Attempt) {
+        let header = attempt.checkpoint.manifest().header;
         if attempt.has_pulls() {
-            self.attempts.insert(manifest.header.number, attempt);
+            self.attempts.insert(header.number, attempt);
             return;
         }
-        match attempt.guess.pack_payload(manifest) {
+        match attempt.pack_payload() {
             Ok(chunks) => {
                 let (counters, correction) =
                     (&mut context.counters, attempt.correction.unwrap_or_default());
@@ -189,7 +207,11 @@ impl Reconciler {
                 counters.updates_missing_from_guess += correction.missing_count as u64;
                 counters.updates_recovered_by_sketch += correction.pulled_count as u64;
                 counters.extra_updates_in_guess += correction.extra_count as u64;
-                self.resolutions.push_back(Resolution::Complete(chunks));
+                self.resolutions.push_back(Resolution::Corrected(
+                    chunks,
+                    Box::new(header),
+                    attempt.guess,
+                ));
             }
             Err(error) => {
                 context.penalize_peer(peer, IncidentKind::BadSketch, error);
@@ -223,6 +245,16 @@ impl Reconciler {
     }
 }
 
+/// Tells whether the feed parent is asked in preference to all other peers.
+fn is_preferred_parent(context: &Context, parent: NodeId) -> bool {
+    let now = context.clock.now;
+    !context.progress.is_starved
+        && context
+            .peers
+            .get(parent)
+            .is_some_and(|peer| peer.is_usable(now) && peer.is_reliable(now))
+}
+
 /// Picks a peer that has stored `checkpoint`: the feed parent, else a mirror, else an authority.
 fn choose_peer(
     context: &mut Context,
@@ -233,16 +265,14 @@ fn choose_peer(
     let now = context.clock.now;
     let has_checkpoint = |peer: &Peer| peer.stored_through >= checkpoint;
     if context.progress.is_starved {
-        return context.choose_source(has_checkpoint);
+        return context.choose_source(false, has_checkpoint);
     }
     let parent = feed_parent.and_then(|id| context.peers.get(id));
-    if parent.is_some_and(|peer| {
-        peer.is_usable(now) && has_checkpoint(peer) && peer.count_failures(now) == 0
-    }) {
+    if parent.is_some_and(|peer| has_checkpoint(peer) && is_preferred_parent(context, peer.id)) {
         return feed_parent;
     }
     let allows_any = context.clock.is_due(waiting_since + AUTHORITY_DELAY);
-    context.choose_source(|peer| {
+    context.choose_source(false, |peer| {
         let is_preferred = Some(peer.id) == feed_parent || peer.is_local_mirror();
         has_checkpoint(peer) && (allows_any || (is_preferred && peer.is_reliable(now)))
     })

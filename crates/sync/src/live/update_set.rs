@@ -1,12 +1,12 @@
 //! The set that reconciliation works on.
 
-use std::collections::BTreeMap;
-
 use quorumsync_iblt::{CellCount, Difference, HashKey, Sketch, SketchError};
 use quorumsync_types::{
-    CheckpointHeader, Chunk, Domain, InvalidData, Manifest, Update, UpdateDigest, VerifiedChunk,
+    CheckpointHeader, Domain, InvalidData, Manifest, Update, UpdateDigest, VerifiedChunk,
     pack_chunks,
 };
+
+pub(super) type HashedUpdate = (UpdateDigest, Update);
 
 /// Derives the hash key of a checkpoint's sketches. It is unknown until the checkpoint's set is
 /// fixed, so nobody can choose updates that collide, and all peers can share one cached sketch.
@@ -15,34 +15,56 @@ pub fn derive_sketch_key(header: &CheckpointHeader) -> HashKey {
     std::array::from_fn(|index| hash[index])
 }
 
-/// Updates by digest: a checkpoint's content, or a guess at it.
+/// A checkpoint's content, or a guess at it: distinct updates, in the order of their digests.
 #[derive(Clone, Debug, Default)]
-pub struct UpdateSet(pub(super) BTreeMap<UpdateDigest, Update>);
+pub struct UpdateSet(Vec<HashedUpdate>);
 
 impl UpdateSet {
-    /// Hashes the updates of `chunk` and adds them without copying.
-    pub fn add_chunk(&mut self, chunk: &Chunk) {
-        let bodies = chunk.bodies().map(|body| chunk.bytes().slice_ref(body));
+    /// Hashes the updates of `chunks` without copying them.
+    pub fn from_chunks(chunks: &[VerifiedChunk]) -> Self {
+        let bodies = chunks
+            .iter()
+            .flat_map(|chunk| chunk.bodies().map(|body| chunk.bytes().slice_ref(body)));
         let updates = bodies.filter_map(|body| Update::parse(body).ok());
-        self.0.extend(updates.map(|update| (update.compute_digest(), update)));
+        let mut set = Self::default();
+        set.add_updates(updates.map(|update| (update.compute_digest(), update)));
+        set
     }
 
     pub fn get(&self, digest: &UpdateDigest) -> Option<&Update> {
-        self.0.get(digest)
+        let index = self.0.binary_search_by(|(held, _)| held.cmp(digest)).ok()?;
+        Some(&self.0[index].1)
     }
 
     pub fn encode_sketch(&self, key: HashKey, cell_count: CellCount) -> Vec<u8> {
         let mut sketch = Sketch::new(key, cell_count);
-        sketch.extend(self.0.keys().map(|digest| digest.0));
+        sketch.extend(self.digests().map(|digest| digest.0));
         sketch.to_bytes()
     }
 
-    pub fn list_digests(&self) -> Vec<UpdateDigest> {
-        self.0.keys().copied().collect()
+    pub fn digests(&self) -> impl Iterator<Item = UpdateDigest> {
+        self.0.iter().map(|&(digest, _)| digest)
     }
 
     pub fn update_count(&self) -> usize {
         self.0.len()
+    }
+
+    pub(super) fn add_updates(&mut self, updates: impl IntoIterator<Item = HashedUpdate>) {
+        self.0.extend(updates);
+        // The integer prefix gives the same order as the digest, and decides nearly every comparison.
+        self.0.sort_by_key(|&(digest, _)| {
+            (u64::from_be_bytes(std::array::from_fn(|index| digest.0[index])), digest)
+        });
+        self.0.dedup_by_key(|&mut (digest, _)| digest);
+    }
+
+    /// Returns `false` unless `digests` are distinct and were all in the set.
+    pub(super) fn remove_updates(&mut self, mut digests: Vec<UpdateDigest>) -> bool {
+        digests.sort_unstable();
+        let mut remaining = digests.iter().peekable();
+        self.0.retain(|(digest, _)| remaining.next_if_eq(&digest).is_none());
+        remaining.next().is_none()
     }
 
     /// Subtracts this set from an encoded sketch. `inserted` is then what this set lacks.
@@ -52,7 +74,7 @@ impl UpdateSet {
         cells: &[u8],
     ) -> Result<Difference, SketchError> {
         let mut sketch = Sketch::from_bytes(key, cells)?;
-        self.0.keys().for_each(|digest| sketch.remove(&digest.0));
+        self.digests().for_each(|digest| sketch.remove(&digest.0));
         sketch.decode()
     }
 
@@ -61,12 +83,12 @@ impl UpdateSet {
         if !digests.is_sorted_by(|first, second| first < second) {
             return None;
         }
-        let (mut difference, mut held) = (Difference::default(), self.0.keys().peekable());
+        let (mut difference, mut held) = (Difference::default(), self.digests().peekable());
         for digest in digests {
-            while let Some(extra) = held.next_if(|&held| held < digest) {
+            while let Some(extra) = held.next_if(|held| held < digest) {
                 difference.removed.push(extra.0);
             }
-            if held.next_if_eq(&digest).is_none() {
+            if held.next_if_eq(digest).is_none() {
                 difference.inserted.push(digest.0);
             }
         }
@@ -79,7 +101,7 @@ impl UpdateSet {
         &self,
         manifest: &Manifest,
     ) -> Result<Vec<VerifiedChunk>, InvalidData> {
-        let mut updates: Vec<&Update> = self.0.values().collect();
+        let mut updates: Vec<&Update> = self.0.iter().map(|(_, update)| update).collect();
         updates.sort_by_cached_key(|update| update.id());
         manifest.verify_chunks(pack_chunks(&updates))
     }

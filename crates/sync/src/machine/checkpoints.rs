@@ -7,7 +7,7 @@ use quorumsync_types::{CheckpointHeader, VerifiedChunk, VerifiedWindow};
 
 use super::SyncMachine;
 use crate::{
-    StoreReport,
+    Job, Payload, StoreReport,
     live::Resolution,
     range::{REORDER_WINDOW_BYTES, REORDER_WINDOW_CHUNKS},
     verification::CertifiedCheckpoint,
@@ -49,8 +49,16 @@ impl SyncMachine {
         if self.store_queue.is_full() {
             return;
         }
-        if self.has_manifest_capacity() {
-            self.extend_manifests(&window);
+        if self.has_manifest_capacity()
+            && self.extend_manifests(&window)
+            && self.relay.child_count() > 0
+            && let [manifest] = window.manifests()
+            && chunks.len() == manifest.chunks.len().max(1)
+        {
+            self.context.start_job(Job::CacheUpdates(
+                Box::new(manifest.header),
+                Payload::Chunks(chunks.clone()),
+            ));
         }
         self.admit_checkpoints();
         for chunk in chunks {
@@ -89,6 +97,13 @@ impl SyncMachine {
         while let Some(resolution) = self.reconciler.poll_resolution() {
             match resolution {
                 Resolution::Complete(chunks) => {
+                    chunks.into_iter().for_each(|chunk| self.accept_chunk(chunk));
+                }
+                Resolution::Corrected(chunks, header, updates) => {
+                    // The children have the same guess, and need not wait for this node's disk.
+                    if self.relay.child_count() > 0 {
+                        self.context.start_job(Job::CacheUpdates(header, Payload::Hashed(updates)));
+                    }
                     chunks.into_iter().for_each(|chunk| self.accept_chunk(chunk));
                 }
                 Resolution::NeedsChunks(checkpoint) => {

@@ -78,6 +78,10 @@ impl SyncMachine {
             },
             SyncMessage::Subscribe => self.relay.handle_subscribe(context, peer),
             SyncMessage::Unsubscribe => self.relay.remove_child(peer),
+            SyncMessage::SketchOffer(number) if self.subscription.parent() == Some(peer) => {
+                self.reconciler.accept_offer(context, peer, number);
+            }
+            SyncMessage::SketchOffer(_) => return false,
 
             SyncMessage::Request(request) => {
                 return self.server.enqueue_request(context, peer, request);

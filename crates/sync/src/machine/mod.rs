@@ -6,7 +6,7 @@ mod messages;
 use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{
-    BehindCause, CheckpointHeader, CheckpointNumber, NetworkEvent, Now, SyncStatus,
+    BehindCause, CheckpointHeader, CheckpointNumber, NetworkEvent, Now, SyncMessage, SyncStatus,
 };
 
 use crate::{
@@ -120,6 +120,9 @@ impl SyncMachine {
             Completion::Stored(report) => self.handle_store_report(*report),
             Completion::Served(ticket, reply) => self.server.handle_served(context, ticket, reply),
             Completion::Sent(ticket) => self.server.handle_sent(ticket),
+            Completion::UpdatesCached(number) => {
+                self.relay.send_to_children(context, SyncMessage::SketchOffer(number));
+            }
             Completion::DamageListed(damage) => {
                 self.repairer.handle_damage(damage, &mut self.downloader.missing, now.monotonic);
             }
@@ -195,6 +198,7 @@ impl SyncMachine {
             behind: self.find_behind_cause(),
             missing_bytes: progress.estimate_missing_bytes(),
             bytes_per_second: progress.bytes_per_second,
+            time_left_s: progress.time_left_s.filter(|_| progress.is_lagging()),
             usable_peer_count: peers.list_usable(clock.now).count() as u64,
             feed_parent: self.subscription.parent(),
             feed_child_count: self.relay.child_count() as u64,

@@ -262,8 +262,13 @@ impl Downloader {
             self.requests_since_remote = self.requests_since_remote.saturating_add(1);
         }
         let sent_at = context.clock.now;
-        let deadline =
-            context.clock.schedule_after(self.get_estimator(is_remote).compute_timeout());
+        let estimator = self.get_estimator(is_remote);
+        let timeout = if context.progress.is_lagging() {
+            estimator.compute_timeout()
+        } else {
+            estimator.compute_live_timeout()
+        };
+        let deadline = context.clock.schedule_after(timeout);
         let request = Request { expected, cost, sent_at, deadline, is_remote, is_overdue: false };
         self.requests.insert((peer, position), request);
         context.send_message(peer, SyncMessage::Request(DataRequest::Chunk(position)));

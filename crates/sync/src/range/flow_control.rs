@@ -44,6 +44,15 @@ impl TimeoutEstimator {
         ((self.median * 3 + TIMEOUT_MARGIN) * (1 << self.doubling_count)).min(MAX_TIMEOUT)
     }
 
+    /// The timeout while reads wait for the data. Only replies raise it, so silent peers cannot.
+    pub fn compute_live_timeout(&self) -> Duration {
+        if self.samples.is_empty() {
+            INITIAL_LATENCY + TIMEOUT_MARGIN
+        } else {
+            self.median * 3 + TIMEOUT_MARGIN
+        }
+    }
+
     pub fn record_latency(&mut self, latency: Duration) {
         if self.samples.len() == SAMPLE_COUNT {
             self.samples.pop_front();

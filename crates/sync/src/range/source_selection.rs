@@ -31,6 +31,8 @@ pub(super) struct SourcePolicy {
     /// Whether little is missing, and a mirror in this zone advertises the oldest chunk.
     is_zone_sufficient: bool,
     allows_authorities: bool,
+    /// Whether little is missing and a request has failed. Reads cannot wait for a second failure.
+    prefers_authorities: bool,
     is_starved: bool,
     feed_parent: Option<NodeId>,
 }
@@ -58,6 +60,7 @@ impl SourcePolicy {
                 && !oldest.has_failed
                 && local_mirrors.clone().any(has_oldest),
             allows_authorities,
+            prefers_authorities: !progress.is_lagging() && oldest.has_failed,
             is_starved: progress.is_starved,
             feed_parent,
         }
@@ -67,6 +70,8 @@ impl SourcePolicy {
     pub fn get_cost_factor(&self, peer: &Peer) -> Option<u32> {
         if peer.is_local_mirror() {
             Some(1)
+        } else if self.prefers_authorities && peer.id.is_authority() {
+            Some(0)
         } else if self.is_zone_sufficient {
             None
         } else if self.is_starved {

@@ -109,7 +109,8 @@ impl WindowFetcher {
         let now = context.clock.now;
         let is_eligible =
             |peer: &Peer| peer.manifests_through >= first && !self.requests.contains_key(&peer.id);
-        let peer = context.choose_source(is_eligible)?;
+        let peer = context
+            .choose_source(!self.is_backlog_long && self.is_waiting_for(first), is_eligible)?;
         self.advertised.take_if(|(number, _)| *number != first);
         let (_, advertised_at) = *self.advertised.get_or_insert((first, now));
         context.clock.is_due(advertised_at + delay).then_some(peer)

@@ -90,7 +90,9 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         SyncMessage::Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }) => {
             FREQUENT_MESSAGE_COST + holdings.new_chunks.len() as u64 / 4
         }
-        SyncMessage::Poll { .. } | SyncMessage::Unsubscribe => FREQUENT_MESSAGE_COST,
+        SyncMessage::Poll { .. } | SyncMessage::Unsubscribe | SyncMessage::SketchOffer(_) => {
+            FREQUENT_MESSAGE_COST
+        }
         SyncMessage::Register(_)
         | SyncMessage::PeersRequest { .. }
         | SyncMessage::Peers(_)

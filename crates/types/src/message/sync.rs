@@ -54,6 +54,8 @@ pub enum SyncMessage {
     /// The relays from the root authority to the sender. An empty path ends the subscription.
     FeedPath(Vec<NodeId>),
     Feed(Arc<Signed<FeedFrame>>),
+    /// A feed parent has corrected its own guess, and can serve sketches before it has stored.
+    SketchOffer(CheckpointNumber),
 }
 
 impl SyncMessage {
@@ -74,6 +76,7 @@ impl SyncMessage {
             | Self::Subscribe
             | Self::Unsubscribe
             | Self::FeedPath(_)
+            | Self::SketchOffer(_)
             | Self::Feed(_) => Lane::Live,
             Self::Chunk(_) | Self::Evidence(_) => Lane::Bulk,
         }

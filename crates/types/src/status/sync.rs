@@ -22,6 +22,8 @@ pub struct SyncStatus {
     pub missing_bytes: u64,
     /// The recent rate of verified chunk bytes.
     pub bytes_per_second: u64,
+    /// The estimated seconds until `target` is stored; absent unless the replica lags and gains.
+    pub time_left_s: Option<u64>,
     /// Peers that answer and are neither banned nor in back-off.
     pub usable_peer_count: u64,
     pub feed_parent: Option<NodeId>,
