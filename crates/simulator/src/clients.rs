@@ -4,20 +4,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumsync_types::{
-    AccountId, LedgerId, Operation, Update, UpdateId,
+    AccountId, LedgerId, Operation, SecretKey, Update, UpdateId,
     testing::{INITIAL_BALANCE, TestLedger},
 };
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    CLIENT_ACCOUNTS, HostIndex, LoadPlan, Plan,
+    HostIndex, LoadPlan, Plan,
     checker::History,
     host::to_unix_ms,
     process::Input,
     scheduler::{Event, Scheduler},
 };
 
+const REGISTRAR: AccountId = AccountId(0);
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// Together these exceed one chunk.
 const BURST_UPDATE_COUNT: usize = 80;
@@ -75,7 +76,7 @@ impl Clients {
         scheduler.schedule_after(delay, Event::ClientTick);
         let (now, rng) = (scheduler.now, &mut scheduler.rng);
         self.remove_settled_updates(history);
-        self.create_batch(now, rng);
+        self.create_batch(now, history.get_newest_header().account_count, rng);
 
         let mut submissions = Vec::new();
         for batch in self.pending.iter_mut().filter(|batch| batch.resend_time <= now) {
@@ -106,7 +107,7 @@ impl Clients {
         });
     }
 
-    fn create_batch(&mut self, now: Duration, rng: &mut ChaCha8Rng) {
+    fn create_batch(&mut self, now: Duration, account_count: u64, rng: &mut ChaCha8Rng) {
         // One burst at a time, or bursts alone could exceed the capacity of slow streams.
         let (update_count, memo_bytes) =
             if rng.random_bool(self.load.burst_probability) && !self.has_pending_burst() {
@@ -121,14 +122,26 @@ impl Clients {
         let create_update = |_| {
             let id = UpdateId {
                 expires_at_ms: to_unix_ms(now) + rng.random_range(1..=max_ttl_ms),
-                payer: AccountId(rng.random_range(CLIENT_ACCOUNTS)),
+                payer: AccountId(rng.random_range(0..account_count)),
                 nonce: rng.random(),
             };
-            self.ledger.sign_update(id, draw_transfer(rng), &vec![0; memo_bytes])
+            let operation = if id.payer == REGISTRAR || rng.random_bool(0.02) {
+                Operation::OpenAccount { key: self.get_key(AccountId(account_count)).public_key() }
+            } else {
+                draw_transfer(account_count, rng)
+            };
+            let ledger_id = self.ledger.committee.ledger_id();
+            Update::sign(id, operation, &vec![0; memo_bytes], self.get_key(id.payer), ledger_id)
+                .expect("the memo fits in an update")
         };
         let updates: Vec<_> = (0..update_count).map(create_update).collect();
         self.created_updates.extend_from_slice(&updates);
         self.pending.push(PendingBatch { updates, created_at: now, resend_time: now });
+    }
+
+    /// All accounts that are opened after genesis share one key.
+    fn get_key(&self, account: AccountId) -> &SecretKey {
+        self.ledger.get_account_key(AccountId(account.0.min(self.ledger.genesis.account_count)))
     }
 
     fn has_pending_burst(&self) -> bool {
@@ -145,16 +158,17 @@ impl Clients {
             1 => return Some(earlier.bytes().slice(..rng.random_range(0..earlier.bytes().len()))),
             2 => id = newest.id(),
             3 => id.expires_at_ms += 100 * self.ledger.genesis.parameters.max_ttl_ms,
-            4 => signer = AccountId(0),
+            4 => signer = AccountId((id.payer == REGISTRAR).into()),
             _ => ledger_id = LedgerId::default(),
         }
-        let key = self.ledger.get_account_key(signer);
-        Some(Update::sign(id, draw_transfer(rng), &[], key, ledger_id).ok()?.bytes().clone())
+        let (key, transfer) =
+            (self.get_key(signer), draw_transfer(self.ledger.genesis.account_count, rng));
+        Some(Update::sign(id, transfer, &[], key, ledger_id).ok()?.bytes().clone())
     }
 }
 
-/// The amounts are large enough for frequent overdrafts, which make outcomes depend on order.
-fn draw_transfer(rng: &mut ChaCha8Rng) -> Operation {
-    let payee = if rng.random_bool(0.02) { u64::MAX } else { rng.random_range(CLIENT_ACCOUNTS) };
+/// Overdrafts, and payees that are not opened yet, make the outcomes depend on order.
+fn draw_transfer(account_count: u64, rng: &mut ChaCha8Rng) -> Operation {
+    let payee = rng.random_range(0..=account_count);
     Operation::Transfer { payee: AccountId(payee), amount: rng.random_range(1..INITIAL_BALANCE) }
 }

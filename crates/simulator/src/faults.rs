@@ -25,6 +25,9 @@ impl Simulation<'_> {
                 self.network.set_partition(&mut self.scheduler, &hosts)
             }
             FaultAction::RouteTwins(hosts) => self.network.route_twins(&mut self.scheduler, &hosts),
+            FaultAction::StallStreams(streams) => {
+                self.network.stall_streams(&mut self.scheduler, streams)
+            }
             FaultAction::SetConditions(conditions) => self.network.set_conditions(conditions),
         }
         Ok(())
@@ -59,6 +62,9 @@ impl Simulation<'_> {
             HostAction::RepairDisk => {
                 host.expects_io_error = false;
                 host.disk.clear_faults();
+            }
+            HostAction::StallDisk(duration) => {
+                host.disk_bandwidth.reserve_transfer(self.scheduler.now + duration, 0);
             }
             HostAction::WipeDisk => host.disk = MemoryFileSystem::new(rng.random()),
             HostAction::BackUpDisk => host.backup = Some(host.disk.create_backup()),

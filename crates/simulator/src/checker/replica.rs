@@ -4,7 +4,7 @@ use quorumsync_storage::StoreReader;
 use quorumsync_types::{AccountId, CheckpointNumber, NodeId};
 
 use super::History;
-use crate::{ADVERSARY_ACCOUNTS, Violation, report::ensure};
+use crate::{Violation, report::ensure};
 
 /// Earlier balances are read at one in this many checkpoints.
 const AS_OF_READ_PERIOD: u64 = 10;
@@ -37,7 +37,8 @@ impl ReplicaChecker {
         if number == previous {
             return Ok(());
         }
-        let accounts: Vec<_> = (0..ADVERSARY_ACCOUNTS.end).map(AccountId).collect();
+        let accounts: Vec<_> =
+            (0..=history.get_newest_header().account_count).map(AccountId).collect();
         // A read of history may meet damage, and then gives no answer.
         let earlier =
             number.0.is_multiple_of(AS_OF_READ_PERIOD).then_some(CheckpointNumber(number.0 / 2));
@@ -47,7 +48,9 @@ impl ReplicaChecker {
         {
             let is_correct = history.get_checkpoint(number).is_some_and(|expected| {
                 answer.header == expected.header
-                    && expected.balances.iter().copied().map(Some).eq(answer.balances)
+                    && (0..accounts.len())
+                        .map(|index| expected.balances.get(index).copied())
+                        .eq(answer.balances)
             });
             ensure!(
                 Completeness,

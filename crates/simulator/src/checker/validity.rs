@@ -3,16 +3,19 @@
 use std::collections::BTreeSet;
 
 use quorumsync_types::{
-    CheckpointHeader, Operation, Outcome, UpdateId, UpdateView, compute_balances_root,
-    compute_outcomes_root, compute_state_root, testing::TestLedger,
+    CheckpointHeader, Digest, Operation, Outcome, PublicKey, UpdateId, UpdateView,
+    compute_balances_root, compute_outcomes_root, compute_state_root, extend_keys_digest,
+    testing::TestLedger,
 };
 
 use crate::{Property, Violation, report::ensure};
 
-/// A ledger of transfers that shares no code with the product's.
+/// A ledger that shares no admission or execution code with the product's.
 pub(super) struct ValidityChecker {
     ledger: TestLedger,
     balances: Vec<u64>,
+    keys: Vec<PublicKey>,
+    keys_digest: Digest,
     saved_ids: BTreeSet<UpdateId>,
 }
 
@@ -21,6 +24,8 @@ impl ValidityChecker {
         Self {
             ledger: ledger.clone(),
             balances: ledger.create_accounts().balances,
+            keys: ledger.create_accounts().keys,
+            keys_digest: ledger.genesis.keys_digest,
             saved_ids: BTreeSet::new(),
         }
     }
@@ -44,10 +49,8 @@ impl ValidityChecker {
             self.check_admission(&update, header.timestamp_ms)?;
             outcomes.push(self.execute_update(&update));
         }
-        let state_root = compute_state_root(
-            compute_balances_root(&self.balances),
-            self.ledger.genesis.keys_digest,
-        );
+        let state_root =
+            compute_state_root(compute_balances_root(&self.balances), self.keys_digest);
         ensure!(
             Validity,
             (header.outcomes_root, header.state_root)
@@ -60,8 +63,7 @@ impl ValidityChecker {
 
     fn check_admission(&mut self, update: &UpdateView, timestamp_ms: u64) -> Result<(), Violation> {
         let (id, genesis) = (update.id, &self.ledger.genesis);
-        let is_authentic = id.payer.0 < genesis.account_count
-            && *update.signer == self.ledger.get_account_key(id.payer).public_key()
+        let is_authentic = self.keys.get(id.payer.0 as usize) == Some(update.signer)
             && update.to_signature_check(self.ledger.committee.ledger_id()).verify().is_ok();
         ensure!(Validity, is_authentic, "update {id} is not signed by its payer");
         let valid_expiries = timestamp_ms + 1..=timestamp_ms + genesis.parameters.max_ttl_ms;
@@ -75,19 +77,28 @@ impl ValidityChecker {
     }
 
     fn execute_update(&mut self, update: &UpdateView) -> Outcome {
-        // The registrar submits nothing.
-        let Operation::Transfer { payee, amount } = update.operation else {
-            return Outcome::NotRegistrar;
-        };
-        let (payer, payee) = (update.id.payer.0 as usize, payee.0 as usize);
-        if payee >= self.balances.len() {
-            return Outcome::UnknownPayee;
+        let payer = update.id.payer;
+        match update.operation {
+            Operation::OpenAccount { .. } if payer != self.ledger.genesis.registrar => {
+                return Outcome::NotRegistrar;
+            }
+            Operation::OpenAccount { key } => {
+                self.balances.push(0);
+                self.keys.push(key);
+                self.keys_digest = extend_keys_digest(self.keys_digest, &[key]);
+            }
+            Operation::Transfer { payee, amount } => {
+                let (payer, payee) = (payer.0 as usize, payee.0 as usize);
+                if payee >= self.balances.len() {
+                    return Outcome::UnknownPayee;
+                }
+                if self.balances[payer] < amount {
+                    return Outcome::InsufficientFunds;
+                }
+                self.balances[payer] -= amount;
+                self.balances[payee] += amount;
+            }
         }
-        if self.balances[payer] < amount {
-            return Outcome::InsufficientFunds;
-        }
-        self.balances[payer] -= amount;
-        self.balances[payee] += amount;
         Outcome::Applied
     }
 }

@@ -70,6 +70,7 @@ pub(crate) struct Network<'a> {
     connection_indexes: HashMap<([HostIndex; 2], Lane), usize>,
     /// By host, the mirrors that it can dial. Every host can dial every authority.
     known_mirrors: Vec<HashSet<NodeId>>,
+    stalled_streams: HashSet<([HostIndex; 2], Lane)>,
     deliveries: VecDeque<(HostIndex, NetworkEvent)>,
 }
 
@@ -80,6 +81,7 @@ impl<'a> Network<'a> {
             connections: Vec::new(),
             connection_indexes: HashMap::default(),
             known_mirrors: vec![HashSet::default(); plan.hosts.len()],
+            stalled_streams: HashSet::default(),
             deliveries: VecDeque::new(),
         }
     }
@@ -164,6 +166,15 @@ impl<'a> Network<'a> {
         for (host, interface) in self.topology.interfaces.iter_mut().enumerate() {
             interface.twin_side = hosts.contains(&host);
         }
+        self.apply_reachability(scheduler, |_| true);
+    }
+
+    pub fn stall_streams(
+        &mut self,
+        scheduler: &mut Scheduler,
+        streams: Vec<([HostIndex; 2], Lane)>,
+    ) {
+        self.stalled_streams = streams.into_iter().collect();
         self.apply_reachability(scheduler, |_| true);
     }
 
@@ -279,13 +290,14 @@ impl<'a> Network<'a> {
     }
 
     fn transmit_frames(&mut self, scheduler: &mut Scheduler, endpoint: Endpoint) {
-        let hosts = self.connections[endpoint.connection].hosts;
+        let Connection { hosts, lane, .. } = self.connections[endpoint.connection];
         let path = [hosts[endpoint.side], hosts[1 - endpoint.side]];
         loop {
             let stream = &mut self.connections[endpoint.connection].streams[endpoint.side];
             if stream.is_transmit_scheduled
                 || !stream.can_transmit()
                 || !self.topology.is_reachable(path)
+                || self.stalled_streams.contains(&(path, lane))
             {
                 return;
             }

@@ -5,11 +5,9 @@ mod random;
 use std::{ops::Range, time::Duration};
 
 use quorumsync_storage::{Corruption, Fault, StoreOptions};
-use quorumsync_types::{NodeId, Parameters};
+use quorumsync_types::{Lane, NodeId, Parameters};
 
-/// The accounts that the clients pay from and to.
-pub const CLIENT_ACCOUNTS: Range<u64> = 1..12;
-/// The accounts that are left to Byzantine nodes. They are the ledger's last.
+/// The accounts that Byzantine nodes may pay from. They are the last in genesis.
 pub const ADVERSARY_ACCOUNTS: Range<u64> = 12..16;
 
 /// An index into [`Plan::hosts`].
@@ -94,6 +92,9 @@ pub enum FaultAction {
     Partition(Vec<HostIndex>),
     /// The listed hosts reach the twins of side `true`, and all others those of side `false`.
     RouteTwins(Vec<HostIndex>),
+    /// Holds back what the first host of each entry sends to the second on one lane, until a later
+    /// list omits that entry.
+    StallStreams(Vec<([HostIndex; 2], Lane)>),
     SetConditions(NetworkConditions),
 }
 
@@ -113,6 +114,8 @@ pub enum HostAction {
     },
     /// Frees space, and cancels a `FailDisk` that has not struck.
     RepairDisk,
+    /// Delays every disk operation that starts within this time until its end.
+    StallDisk(Duration),
     WipeDisk,
     BackUpDisk,
     RestoreDisk,

@@ -6,7 +6,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use quorumsync_storage::{Corruption, Fault, StoreOptions};
-use quorumsync_types::{AuthorityIndex, MirrorId, NodeId, Parameters};
+use quorumsync_types::{AuthorityIndex, Lane, MirrorId, NodeId, Parameters};
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -20,6 +20,10 @@ use super::{
 };
 
 const BYTES_PER_MBIT: u64 = 125_000;
+/// The share of plans that are six times as long, and the share with five times the mirrors.
+const LARGE_PLAN_PROBABILITY: f64 = 0.02;
+/// The share of faults that strike many hosts at the same instant.
+const CORRELATED_FAULT_PROBABILITY: f64 = 0.15;
 
 #[derive(Clone, Copy, VariantArray)]
 enum FaultKind {
@@ -36,6 +40,8 @@ enum FaultKind {
     SlowNetwork,
     LossyNetwork,
     ConnectionReset,
+    StalledStreams,
+    StalledDisk,
 }
 
 impl Plan {
@@ -48,9 +54,13 @@ impl Plan {
     /// a twin, lose disk contents or never return are at most f in all.
     pub fn generate(seed: u64, authority_counts: RangeInclusive<u16>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (authority_count, mirror_count) =
-            (rng.random_range(authority_counts), rng.random_range(2..=5));
-        let plan = draw_cluster(&mut rng, seed, authority_count, mirror_count);
+        let authority_count = rng.random_range(authority_counts);
+        let mirror_count =
+            rng.random_range(2..=4) * if rng.random_bool(LARGE_PLAN_PROBABILITY) { 5 } else { 1 };
+        let mut plan = draw_cluster(&mut rng, seed, authority_count, mirror_count);
+        if rng.random_bool(LARGE_PLAN_PROBABILITY) {
+            plan.heal_time *= 6;
+        }
         let mirrors: Vec<_> = (authority_count.into()..plan.hosts.len()).collect();
         let mut generator = FaultGenerator {
             rng,
@@ -109,7 +119,7 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
             burst_probability: choose_value(rng, &[0.0, 0.0, 0.02]),
         },
         faults: Vec::new(),
-        heal_time: Duration::from_millis(rng.random_range(5_000..20_000)),
+        heal_time: Duration::from_millis(rng.random_range(4_000..16_000)),
     }
 }
 
@@ -147,6 +157,10 @@ impl FaultGenerator {
                 6..9 => self.unreliable_disks.extend([host; 3]),
                 _ => self.lost_hosts.push(host),
             }
+            // A liar may help to finalize a cut, and then leave with the data.
+            if self.rng.random_bool(0.25) {
+                self.lost_hosts.push(host);
+            }
         }
     }
 
@@ -157,10 +171,12 @@ impl FaultGenerator {
         for _ in 0..self.rng.random_range(2..=2 * self.plan.hosts.len()) {
             let kind = choose_value(&mut self.rng, &kinds);
             let start = self.draw_duration(self.plan.heal_time);
-            let max_duration =
-                Duration::from_millis(choose_value(&mut self.rng, &[200, 2_000, 10_000]));
+            let max_duration = self.plan.heal_time / choose_value(&mut self.rng, &[1, 5, 50]);
             let end = self.plan.heal_time.min(start + self.draw_duration(max_duration));
-            self.add_fault(kind, start, end);
+            let is_correlated = self.rng.random_bool(CORRELATED_FAULT_PROBABILITY);
+            for _ in 0..if is_correlated { self.plan.hosts.len() } else { 1 } {
+                self.add_fault(kind, start, end);
+            }
         }
         if self.plan.hosts.iter().any(|host| matches!(host.role, Role::Twin { .. })) {
             let mut time = Duration::ZERO;
@@ -218,12 +234,18 @@ impl FaultGenerator {
                 address_host(SetClockOffset { milliseconds }, SetClockOffset { milliseconds: 0 })
             }
             FaultKind::ConnectionReset => address_host(ResetConnections, ResetConnections),
+            FaultKind::StalledDisk => {
+                address_host(StallDisk(end - start), StallDisk(Duration::ZERO))
+            }
+            FaultKind::StalledStreams => {
+                [self.draw_streams(), Vec::new()].map(FaultAction::StallStreams)
+            }
             FaultKind::Partition => {
                 let share = choose_value(&mut self.rng, &[0.2, 0.5]);
                 [self.draw_hosts(share), Vec::new()].map(FaultAction::Partition)
             }
             FaultKind::SlowNetwork => degrade_network(NetworkConditions {
-                extra_delay: self.draw_duration(Duration::from_millis(700)),
+                extra_delay: self.draw_duration(self.plan.heal_time / 15),
                 max_jitter: self.draw_duration(Duration::from_millis(700)),
                 ..NetworkConditions::default()
             }),
@@ -240,11 +262,15 @@ impl FaultGenerator {
     fn add_healing(&mut self) {
         use HostAction::*;
         let time = self.plan.heal_time;
+        if self.rng.random_bool(0.25) {
+            self.add_to_all_hosts(time, LosePower);
+        }
         for action in [RepairDisk, SetClockOffset { milliseconds: 0 }, SetPaused(false), Start] {
             self.add_to_all_hosts(time, action);
         }
         let network = [
             FaultAction::Partition(Vec::new()),
+            FaultAction::StallStreams(Vec::new()),
             FaultAction::SetConditions(NetworkConditions::default()),
         ];
         let kills = self.lost_hosts.iter().map(|&host| FaultAction::Host(host, Kill));
@@ -262,6 +288,23 @@ impl FaultGenerator {
 
     fn draw_hosts(&mut self, share: f64) -> Vec<HostIndex> {
         (0..self.plan.hosts.len()).filter(|_| self.rng.random_bool(share)).collect()
+    }
+
+    /// Selects streams one by one, or all that some hosts receive.
+    fn draw_streams(&mut self) -> Vec<([HostIndex; 2], Lane)> {
+        let lanes = choose_value(
+            &mut self.rng,
+            &[&Lane::ALL[..], &[Lane::Control], &[Lane::Live], &[Lane::Live, Lane::Bulk]],
+        );
+        let (receiver_share, sender_share) =
+            choose_value(&mut self.rng, &[(1.0, 0.15), (1.0, 0.4), (0.3, 1.0), (0.7, 1.0)]);
+        let mut streams = Vec::new();
+        for receiver in self.draw_hosts(receiver_share) {
+            for sender in self.draw_hosts(sender_share) {
+                streams.extend(lanes.iter().map(|&lane| ([sender, receiver], lane)));
+            }
+        }
+        streams
     }
 
     fn draw_duration(&mut self, limit: Duration) -> Duration {
