@@ -110,9 +110,8 @@ impl DataDirectory {
     /// Creates the subdirectory `path` if needed, and returns its file names, sorted. It removes
     /// temporary files and syncs the entries, which a crashed process may have left unsynced.
     pub(crate) fn open_subdirectory(&self, path: &str) -> Result<Vec<String>> {
-        let file_system = &self.shared.file_system;
-        self.check_io(path, file_system.create_directory(path))?;
-        let mut names = self.check_io(path, file_system.list_directory(path))?;
+        self.check_io(path, self.shared.file_system.create_directory(path))?;
+        let mut names = self.list_directory(path)?;
         for name in names.extract_if(.., |name| name.ends_with(TEMPORARY_SUFFIX)) {
             self.remove_file(&format!("{path}/{name}"))?;
         }
@@ -165,8 +164,29 @@ impl DataDirectory {
             offset += part.len() as u64;
         }
         file.sync()?;
-        self.check_io(path, self.shared.file_system.rename_file(&temporary_path, path))?;
-        self.sync_directory(get_parent(path))
+        self.rename_file(&temporary_path, path)
+    }
+
+    /// Durably renames a file within one subdirectory.
+    pub(crate) fn rename_file(&self, from: &str, to: &str) -> Result<()> {
+        self.check_io(to, self.shared.file_system.rename_file(from, to))?;
+        self.sync_directory(get_parent(to))
+    }
+
+    pub(crate) fn list_directory(&self, path: &str) -> Result<Vec<String>> {
+        self.check_io(path, self.shared.file_system.list_directory(path))
+    }
+
+    pub(crate) fn remove_numbered_files(
+        &self,
+        path: &str,
+        extension: &str,
+        is_obsolete: impl Fn(u64) -> bool,
+    ) -> Result<()> {
+        let numbers = parse_numbered_names(&self.list_directory(path)?, extension);
+        let mut obsolete = numbers.into_iter().filter(|&number| is_obsolete(number));
+        obsolete
+            .try_for_each(|number| self.remove_file(&format_numbered_path(path, number, extension)))
     }
 
     /// Removes `path` if it exists. The removal is not yet durable.

@@ -19,6 +19,9 @@ pub enum StorageError {
     /// The request names data that the store does not hold.
     #[error("this node does not store the requested {part} of checkpoint {number}")]
     NotStored { part: &'static str, number: CheckpointNumber },
+    /// The answer may depend on history that this node has pruned or never held.
+    #[error("this node holds no history before checkpoint {}", through.next())]
+    Pruned { through: CheckpointNumber },
     #[error("cannot load the genesis balances: {0}")]
     Genesis(io::Error),
     #[error("execution contradicts a certified checkpoint: {0}")]
@@ -45,7 +48,13 @@ impl StorageError {
 
     /// Tells whether the process must stop. Otherwise the operation can be retried later.
     pub fn is_fatal(&self) -> bool {
-        !matches!(self, Self::DiskFull { .. } | Self::Unavailable { .. } | Self::NotStored { .. })
+        !matches!(
+            self,
+            Self::DiskFull { .. }
+                | Self::Unavailable { .. }
+                | Self::NotStored { .. }
+                | Self::Pruned { .. }
+        )
     }
 
     pub(crate) fn from_io(path: String, source: io::Error) -> Self {

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use quorumsync_types::{
-    CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, Manifest, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, Manifest,
+    VerifiedChunk,
 };
 
 use super::cache::Cache;
@@ -20,7 +21,7 @@ use crate::{
     file_system::{AlignedBuffer, BLOCK_SIZE, OpenMode},
 };
 
-const DIRECTORY: &str = "chunks";
+pub(super) const DIRECTORY: &str = "chunks";
 const EXTENSION: &str = "chunks";
 const KIND: FileKind = *b"QSCH";
 /// A chunk belongs to the 64 MiB segment in which it starts, and may extend past its end.
@@ -40,7 +41,6 @@ pub(super) struct ChunkSlot {
 }
 
 impl ChunkSlot {
-    /// A chunk starts at block `earlier bytes / BLOCK_SIZE + earlier chunks`.
     pub(super) fn list_slots(manifest: &Manifest) -> impl Iterator<Item = Self> {
         let own_byte_count: u64 =
             manifest.chunks.iter().map(|chunk| u64::from(chunk.byte_count)).sum();
@@ -48,13 +48,13 @@ impl ChunkSlot {
         let first_chunk = manifest.header.cumulative_chunk_count - manifest.chunks.len() as u64;
         manifest.positions().zip(first_chunk..).map(
             move |((position, &descriptor), chunk_count)| {
-                let start_block = byte_count / BLOCK_SIZE as u64 + chunk_count;
+                let start_block = compute_start_block(byte_count, chunk_count);
                 byte_count += u64::from(descriptor.byte_count);
                 Self {
                     position,
                     descriptor,
                     start_block,
-                    end_block: byte_count / BLOCK_SIZE as u64 + chunk_count + 1,
+                    end_block: compute_start_block(byte_count, chunk_count + 1),
                 }
             },
         )
@@ -112,6 +112,13 @@ impl ChunkLog {
             output: Mutex::default(),
             cache: Cache::new(CACHE_BYTES),
         })
+    }
+
+    /// Removes the segments that hold no chunk of a checkpoint after `base`.
+    pub(super) fn remove_through(&self, base: &CheckpointHeader) -> Result<()> {
+        let first = compute_start_block(base.cumulative_byte_count, base.cumulative_chunk_count)
+            / BLOCKS_PER_SEGMENT;
+        self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
     }
 
     pub(super) fn is_pending(&self, position: ChunkPosition) -> bool {
@@ -261,6 +268,10 @@ impl ChunkLog {
         }
         Ok(file)
     }
+}
+
+fn compute_start_block(earlier_byte_count: u64, earlier_chunk_count: u64) -> u64 {
+    earlier_byte_count / BLOCK_SIZE as u64 + earlier_chunk_count
 }
 
 fn format_path(segment: u64) -> String {

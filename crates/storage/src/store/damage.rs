@@ -47,6 +47,13 @@ impl DamageReports {
         self.0.lock().remove(&damage)
     }
 
+    pub(super) fn remove_through(&self, base: CheckpointNumber) {
+        self.0.lock().retain(|damage| match damage {
+            Damage::Manifest(number) => *number > base,
+            Damage::Chunk(position) => position.checkpoint > base,
+        });
+    }
+
     pub(super) fn contains(&self, damage: Damage) -> bool {
         self.0.lock().contains(&damage)
     }

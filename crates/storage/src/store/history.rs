@@ -66,6 +66,7 @@ impl StoreReader {
         if number > latest.header.number {
             return Err(StorageError::NotStored { part: "balances", number });
         }
+        index.check_retained(number.next())?;
         let header = self.read_header(number)?;
         let does_exist = |account: &AccountId| account.0 < header.account_count;
         let existing = accounts.iter().copied().filter(does_exist).collect();
@@ -79,14 +80,12 @@ impl StoreReader {
         })
     }
 
-    /// Finds the saved updates with `ids`, reading each chunk once.
+    /// Finds the saved updates with `ids`, reading each chunk once. It fails if an ID is not found
+    /// and a pruned checkpoint could have admitted it.
     pub fn find_updates(&self, ids: &[UpdateId]) -> Result<UpdateSearch> {
         let index = self.get_index();
-        let mut candidates = index.find_candidates(
-            &self.shared.run_files,
-            ids,
-            self.shared.genesis.parameters.max_ttl_ms,
-        )?;
+        let max_ttl_ms = self.shared.genesis.parameters.max_ttl_ms;
+        let mut candidates = index.find_candidates(&self.shared.run_files, ids, max_ttl_ms)?;
         candidates.sort_unstable();
         let mut cursor = UpdateCursor::new(self, &index);
         let mut updates = vec![None; ids.len()];
@@ -95,6 +94,10 @@ impl StoreReader {
             if saved.update.id() == ids[id_index] {
                 updates[id_index] = Some(saved);
             }
+        }
+        let mut missing = ids.iter().zip(&updates).filter(|(_, saved)| saved.is_none());
+        if missing.any(|(id, _)| id.expires_at_ms <= index.base.timestamp_ms + max_ttl_ms) {
+            index.check_retained(index.base.number)?;
         }
         Ok(UpdateSearch { header: index.header, updates })
     }
@@ -108,6 +111,7 @@ impl StoreReader {
         limit: usize,
     ) -> Result<HistoryPage> {
         let index = self.get_index();
+        index.check_retained(start.checkpoint)?;
         let mut page = HistoryPage { header: index.header, entries: Vec::new(), next: None };
         if account.0 >= index.header.account_count {
             return Ok(page);

@@ -30,7 +30,7 @@ use crate::{
     record::RecordCodec,
 };
 
-const DIRECTORY: &str = "manifests";
+pub(super) const DIRECTORY: &str = "manifests";
 const EXTENSION: &str = "manifests";
 const KIND: FileKind = *b"QSMF";
 const HEADER_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<u32>();
@@ -128,6 +128,14 @@ impl ManifestLog {
         }
         self.last_number.fetch_max(window.last_number().0, Ordering::Release);
         Ok(())
+    }
+
+    /// Removes the segments that hold no checkpoint after `base`, and continues the log after it.
+    pub(super) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {
+        let first = get_segment(base.next());
+        self.last_number.fetch_max(base.0, Ordering::Release);
+        self.tables.lock().retain(|&segment, _| segment >= first);
+        self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
     }
 
     pub(super) fn sync(&self) -> Result<()> {

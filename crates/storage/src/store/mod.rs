@@ -11,6 +11,7 @@ mod history;
 mod index;
 mod manifest_log;
 mod proofs;
+mod pruning;
 mod reader;
 mod rebuild;
 mod replay;
@@ -46,11 +47,13 @@ pub struct StoreOptions {
     /// The log bytes that one index run covers, where each checkpoint counts as 32 KiB more than
     /// its chunks; at most 1 GiB. It also bounds the work of a commit and the index in memory.
     pub run_byte_count: u64,
+    /// Prunes history that is this much older than the last stored checkpoint. `None` keeps all.
+    pub retention_ms: Option<u64>,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { run_byte_count: 128 << 20 }
+        Self { run_byte_count: 128 << 20, retention_ms: None }
     }
 }
 
@@ -60,6 +63,7 @@ struct Shared {
     manifests: ManifestLog,
     chunks: ChunkLog,
     run_files: RunFiles,
+    snapshots: Snapshots,
     damage: DamageReports,
     published: RwLock<Published>,
 }
@@ -81,20 +85,22 @@ pub fn open_store(
     load_genesis_balances: impl Fn() -> io::Result<Vec<u64>> + Send + Sync + 'static,
     options: StoreOptions,
 ) -> Result<(StoreWriter, StoreReader)> {
-    let snapshots = Snapshots::open(directory, genesis, Box::new(load_genesis_balances))?;
-    let replay = snapshots.load_newest(..)?;
-    let (run_files, runs) = RunFiles::open(directory, &replay.header)?;
+    let (snapshots, base, replay) =
+        Snapshots::open(directory, genesis, Box::new(load_genesis_balances))?;
+    let (run_files, runs) = RunFiles::open(directory, &base, &replay.header)?;
     let index =
-        Arc::new(IndexView { header: replay.header, runs: runs.into(), recent: Vec::new() });
+        Arc::new(IndexView { base, header: replay.header, runs: runs.into(), recent: Vec::new() });
     let shared = Arc::new(Shared {
         genesis: genesis.clone(),
         manifests: ManifestLog::open(directory, replay.header.number)?,
         chunks: ChunkLog::open(directory)?,
         run_files,
+        snapshots,
         damage: DamageReports::default(),
         published: RwLock::new(Published { state: replay.state.clone(), index }),
     });
     directory.restore_identity()?;
     let reader = StoreReader { shared };
-    Ok((StoreWriter::recover(reader.clone(), snapshots, replay, options)?, reader))
+    pruning::remove_history_through(&reader, base)?;
+    Ok((StoreWriter::recover(reader.clone(), replay, options)?, reader))
 }

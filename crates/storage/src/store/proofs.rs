@@ -1,9 +1,10 @@
-//! Proofs that clients verify against genesis.
+//! Proofs that clients and peers verify against genesis.
 
 use std::collections::BTreeMap;
 
 use quorumsync_types::{
     AccountId, BalanceProof, CheckpointNumber, CheckpointProof, ChunkSlice, InclusionProof,
+    SnapshotOffer, SnapshotPart,
 };
 
 use super::{Balances, StoreReader, history::find_update_slot};
@@ -31,6 +32,28 @@ impl StoreReader {
         };
         let proof = opening.into_proof(self.prove_checkpoint(balances.header.number)?);
         Ok((balances, proof))
+    }
+
+    /// Describes the newest snapshot; `None` if there is none or it is damaged.
+    pub fn read_snapshot_offer(&self) -> Result<Option<SnapshotOffer>> {
+        let Some(file) = self.shared.snapshots.list_files(..).pop() else { return Ok(None) };
+        let checkpoint = self.prove_checkpoint(file.header.number)?;
+        Ok(file
+            .read_digests(&self.shared.genesis)?
+            .map(|digests| SnapshotOffer { checkpoint, digests }))
+    }
+
+    /// Returns `None` unless the snapshot at `number` was offered, still exists and has `part`.
+    pub fn read_snapshot_part(
+        &self,
+        number: CheckpointNumber,
+        part: SnapshotPart,
+    ) -> Result<Option<Vec<u8>>> {
+        self.shared
+            .snapshots
+            .list_files(number..=number)
+            .pop()
+            .map_or(Ok(None), |file| file.read_part(part))
     }
 
     /// Proves the updates at `indexes` of the stored checkpoint `number`, with their outcomes.

@@ -24,7 +24,8 @@ pub struct Balances {
 ///
 /// Methods named `get_`, `has_` and `list_` do no I/O. Everything that is read from disk is
 /// checked first; a read that meets damage reports it for repair and fails with
-/// [`StorageError::Unavailable`].
+/// [`StorageError::Unavailable`]. One that needs pruned history fails with
+/// [`StorageError::Pruned`].
 #[derive(Clone)]
 pub struct StoreReader {
     pub(super) shared: Arc<Shared>,
@@ -41,6 +42,11 @@ impl StoreReader {
         self.shared.published.read().index.header
     }
 
+    /// Returns the last checkpoint whose updates this store lacks; genesis if it has all history.
+    pub fn get_pruned_through(&self) -> CheckpointNumber {
+        self.shared.published.read().index.base.number
+    }
+
     /// Returns the last checkpoint whose manifest was appended. It is at least `stored_through`.
     pub fn get_manifests_through(&self) -> CheckpointNumber {
         self.shared.manifests.get_last_number()
@@ -51,7 +57,8 @@ impl StoreReader {
     pub fn has_chunk(&self, position: ChunkPosition) -> bool {
         // A commit publishes before it forgets pending chunks, so this order cannot miss one.
         let is_held = self.shared.chunks.is_pending(position)
-            || position.checkpoint <= self.get_stored_through();
+            || (self.get_pruned_through().next()..=self.get_stored_through())
+                .contains(&position.checkpoint);
         is_held && !self.shared.damage.contains(Damage::Chunk(position))
     }
 
@@ -70,10 +77,11 @@ impl StoreReader {
         self.has_manifest(number).then(|| Ok(self.read_entry(number)?.manifest)).transpose()
     }
 
-    /// Returns the header of any checkpoint from genesis through `manifests_through`.
+    /// Returns the header of any checkpoint from `pruned_through` through `manifests_through`.
     pub fn read_header(&self, number: CheckpointNumber) -> Result<CheckpointHeader> {
-        if number == CheckpointNumber::GENESIS {
-            return Ok(self.shared.genesis.to_header());
+        let base = self.get_index().base;
+        if number == base.number {
+            return Ok(base);
         }
         Ok(self.read_entry(number)?.manifest.header)
     }
@@ -141,6 +149,7 @@ impl StoreReader {
     }
 
     pub(super) fn read_entry(&self, number: CheckpointNumber) -> Result<ManifestEntry> {
+        self.get_index().check_retained(number)?;
         if !self.has_manifest(number) {
             return Err(StorageError::NotStored { part: "manifest", number });
         }

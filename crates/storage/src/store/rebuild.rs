@@ -5,11 +5,13 @@
 
 use std::sync::Arc;
 
+use quorumsync_types::CheckpointNumber;
+
 use super::{
     StoreOptions, StoreReader,
     index::Run,
+    pruning::prune_through,
     replay::{Replay, get_replay_cost},
-    snapshot::Snapshots,
 };
 use crate::error::{Result, skip_unavailable};
 
@@ -24,19 +26,15 @@ pub(super) struct IndexRebuilder {
 impl IndexRebuilder {
     /// Works on the oldest damaged run. Returns `false` if there is none, or if the replay has to
     /// wait for a repair of the log.
-    pub(super) fn run_step(
-        &mut self,
-        reader: &StoreReader,
-        snapshots: &Snapshots,
-        options: StoreOptions,
-    ) -> Result<bool> {
+    pub(super) fn run_step(&mut self, reader: &StoreReader, options: StoreOptions) -> Result<bool> {
         let Some(damaged) = reader.get_index().runs.iter().find(|run| run.is_damaged()).cloned()
         else {
             self.progress = None;
             return Ok(false);
         };
         let (first, last) = (damaged.span.first, damaged.span.last);
-        let replay = match self.progress.take() {
+        let base = reader.get_pruned_through();
+        let replay = match self.progress.take().filter(|(_, replay)| replay.header.number >= base) {
             Some((run, replay)) if Arc::ptr_eq(&run, &damaged) => replay,
             Some((_, mut replay)) if replay.header.number < first => {
                 replay.clear_batch();
@@ -44,7 +42,18 @@ impl IndexRebuilder {
             }
             _ => {
                 tracing::warn!(%first, %last, "rebuilding a damaged part of the history index");
-                snapshots.load_newest(..first)?
+                let snapshots = &reader.shared.snapshots;
+                match snapshots.load_newest(..first.max(base.next()))? {
+                    Some(replay) => replay,
+                    None if base == CheckpointNumber::GENESIS => snapshots.load_genesis()?,
+                    // The base is damaged too, so history has to start at a later snapshot.
+                    None => {
+                        let later = snapshots.list_files(base.next()..);
+                        return later
+                            .first()
+                            .map_or(Ok(false), |file| prune_through(reader, file).map(|()| true));
+                    }
+                }
             }
         };
         let (damaged, replay) = self.progress.insert((damaged, replay));

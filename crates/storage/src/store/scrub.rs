@@ -39,6 +39,7 @@ impl Scrubber {
             return Ok(false);
         }
         self.remaining_pause_steps = 0;
+        self.last_verified = self.last_verified.max(index.base.number);
         while budget > 0 && self.last_verified < index.header.number {
             let number = self.last_verified.next();
             budget = budget.saturating_sub(verify_checkpoint(reader, number)?);

@@ -2,14 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, ChunkPosition, Manifest, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, Chunk, ChunkPosition, Manifest, Snapshot, VerifiedChunk,
     VerifiedWindow,
 };
 
 use super::{
-    Damage, Shared, StoreOptions, StoreReader, chunk_log::ChunkSlot, index::IndexView,
-    rebuild::IndexRebuilder, replay::Replay, scrub::Scrubber, snapshot::Snapshots,
+    Damage, Published, Shared, StoreOptions, StoreReader, chunk_log::ChunkSlot, index::IndexView,
+    pruning, rebuild::IndexRebuilder, replay::Replay, scrub::Scrubber,
 };
 use crate::{
     StorageError,
@@ -31,7 +32,6 @@ pub struct StoreWriter {
     replay: Replay,
     unexecuted: BTreeMap<ChunkPosition, Chunk>,
     has_unsynced: bool,
-    snapshots: Snapshots,
     last_snapshot: CheckpointHeader,
     scrubber: Scrubber,
     rebuilder: IndexRebuilder,
@@ -58,7 +58,6 @@ impl StoreWriter {
     /// Finds the chunks that follow the snapshot in `replay`, and commits the complete checkpoints.
     pub(super) fn recover(
         reader: StoreReader,
-        snapshots: Snapshots,
         replay: Replay,
         options: StoreOptions,
     ) -> Result<Self> {
@@ -69,7 +68,6 @@ impl StoreWriter {
             replay,
             unexecuted: BTreeMap::new(),
             has_unsynced: false,
-            snapshots,
             last_snapshot,
             scrubber: Scrubber::default(),
             rebuilder: IndexRebuilder::default(),
@@ -100,6 +98,26 @@ impl StoreWriter {
 
     pub fn get_flusher(&self) -> StoreFlusher {
         StoreFlusher(self.reader.shared.clone())
+    }
+
+    /// Durably makes `snapshot` the state of this store, which must be at genesis. The store then
+    /// lacks all history through that checkpoint.
+    pub fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<()> {
+        assert_eq!(self.replay.header.number, CheckpointNumber::GENESIS, "the store is not empty");
+        let (shared, header) = (&self.reader.shared, *snapshot.header());
+        let (balances, keys) = (snapshot.balances().to_vec(), snapshot.to_opened_keys());
+        let replay = Replay::new(
+            header,
+            LedgerState::from_columns(&shared.genesis, &header, balances, keys)?,
+        );
+        shared.snapshots.write_base(&replay)?;
+        let index = IndexView { base: header, header, runs: Arc::default(), recent: Vec::new() };
+        *shared.published.write() =
+            Published { state: replay.state.clone(), index: Arc::new(index) };
+        shared.chunks.mark_published(header.number);
+        pruning::remove_history_through(&self.reader, header)?;
+        *self = Self::recover(self.reader.clone(), replay, self.options)?;
+        Ok(())
     }
 
     /// Stores the manifests and the certificate of `window`, which starts at or before
@@ -179,10 +197,11 @@ impl StoreWriter {
         Ok(self.reader.get_stored_through())
     }
 
-    /// Does one bounded step of index rebuilding or scrubbing. Call it about once a second, and
-    /// again without delay whenever it returns `true`.
+    /// Prunes, and does one bounded step of index rebuilding or scrubbing. Call it about once a
+    /// second, and again without delay whenever it returns `true`.
     pub fn run_maintenance(&mut self) -> Result<bool> {
-        Ok(self.rebuilder.run_step(&self.reader, &self.snapshots, self.options)?
+        pruning::prune_expired(&self.reader, self.options)?;
+        Ok(self.rebuilder.run_step(&self.reader, self.options)?
             || self.scrubber.run_step(&self.reader)?)
     }
 
@@ -197,12 +216,17 @@ impl StoreWriter {
     /// Replaces the index in memory, all of which is published, with a run on disk.
     fn move_batch_to_run(&mut self) -> Result<()> {
         let run = self.replay.write_run(&self.reader.shared.run_files)?;
-        let runs = self.reader.get_index().runs.iter().cloned().chain([run]).collect();
-        let index = Arc::new(IndexView { header: self.replay.header, runs, recent: Vec::new() });
+        let previous = self.reader.get_index();
+        let runs = previous.runs.iter().cloned().chain([run]).collect();
+        let index = Arc::new(IndexView { runs, recent: Vec::new(), ..*previous });
         self.reader.shared.published.write().index = index;
         self.replay.clear_batch();
         // Only here does the index in memory hold nothing that a restart would have to replay.
-        if self.snapshots.write_if_due(&self.replay, &self.last_snapshot)? {
+        if self.reader.shared.snapshots.write_if_due(
+            &self.replay,
+            &self.last_snapshot,
+            self.options,
+        )? {
             self.last_snapshot = self.replay.header;
         }
         Ok(())
@@ -220,7 +244,8 @@ impl StoreWriter {
         published
             .state
             .copy_changes(state, unpublished.iter().map(|checkpoint| &checkpoint.effects));
-        published.index = Arc::new(IndexView { header: *header, runs, recent });
+        published.index =
+            Arc::new(IndexView { base: previous.base, header: *header, runs, recent });
         drop(published);
         self.reader.shared.chunks.mark_published(header.number);
         Ok(())

@@ -8,7 +8,7 @@ use crate::{
     node::Node,
 };
 
-fn count_mutations(history: &History) -> u64 {
+pub fn count_mutations(history: &History) -> u64 {
     let disk = MemoryFileSystem::new(0);
     Node::open_synced(&disk, history);
     disk.get_mutation_count()
@@ -21,7 +21,7 @@ fn sync_until_fault(disk: &MemoryFileSystem, history: &History) -> CheckpointNum
     node.reader.get_stored_through()
 }
 
-fn assert_recovers(disk: &MemoryFileSystem, history: &History, watermark: CheckpointNumber) {
+pub fn assert_recovers(disk: &MemoryFileSystem, history: &History, watermark: CheckpointNumber) {
     let mut node = Node::open(disk, history).unwrap();
     assert!(node.reader.get_stored_through() >= watermark);
     node.assert_all_reads_correct();

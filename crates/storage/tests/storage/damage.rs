@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Repairs by scrubbing, and reads after a power loss so that no cache can hide damage.
-fn assert_repairs(mut node: Node<'_>, disk: &MemoryFileSystem) {
+pub fn assert_repairs(mut node: Node<'_>, disk: &MemoryFileSystem) {
     node.scrub_and_repair(1).unwrap();
     node.sync_all().unwrap();
     node.scrub_and_repair(4).unwrap();

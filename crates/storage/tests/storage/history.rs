@@ -41,6 +41,8 @@ impl Shape {
 
 pub struct History {
     pub ledger: TestLedger,
+    /// The setting of the nodes that sync this history.
+    pub retention_ms: Option<u64>,
     /// Checkpoint k is at index k - 1.
     pub checkpoints: Vec<BuiltCheckpoint>,
     pub windows: Vec<VerifiedWindow>,
@@ -67,6 +69,7 @@ impl History {
         let balances = vec![ledger.create_accounts().balances];
         let mut history = Self {
             ledger,
+            retention_ms: None,
             checkpoints: checkpoints.clone(),
             windows,
             balances,

@@ -7,6 +7,7 @@ mod evidence;
 mod history;
 mod node;
 mod oracle;
+mod pruning;
 mod store;
 mod wal;
 

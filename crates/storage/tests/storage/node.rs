@@ -21,16 +21,19 @@ impl<'a> Node<'a> {
         Self::open_in(&open_directory(disk, history.ledger.committee.ledger_id())?, history)
     }
 
-    /// Sizes runs so that the whole history has three of them, and a rest in memory.
+    /// Sizes runs so that the whole history has three of them, and a rest in memory. Pruning
+    /// needs about twice as many.
     pub fn open_in(directory: &DataDirectory, history: &'a History) -> Result<Self> {
         let header = history.get_checkpoint(history.get_last_number()).manifest.header;
-        let run_byte_count = (header.cumulative_byte_count + (header.number.0 << 15)) * 26 / 100;
+        let run_percent = if history.retention_ms.is_some() { 13 } else { 26 };
+        let run_byte_count =
+            (header.cumulative_byte_count + (header.number.0 << 15)) * run_percent / 100;
         let balances = history.balances[0].clone();
         let (writer, reader) = open_store(
             directory,
             &history.ledger.genesis,
             move || Ok(balances.clone()),
-            StoreOptions { run_byte_count },
+            StoreOptions { run_byte_count, retention_ms: history.retention_ms },
         )?;
         Ok(Self { history, writer, reader })
     }
@@ -58,7 +61,10 @@ impl<'a> Node<'a> {
                 self.writer.append_window(window)?;
             }
             for &position in &positions {
-                if position.checkpoint <= window.last_number() && !self.reader.has_chunk(position) {
+                if (self.reader.get_pruned_through().next()..=window.last_number())
+                    .contains(&position.checkpoint)
+                    && !self.reader.has_chunk(position)
+                {
                     self.writer.write_chunk(self.history.get_chunk(position))?;
                 }
             }

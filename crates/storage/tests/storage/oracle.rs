@@ -13,12 +13,20 @@ impl Node<'_> {
         let through = self.reader.get_stored_through();
         let account_count = self.history.balances.last().unwrap().len() as u64;
         let accounts: Vec<_> = (0..=account_count).chain([0, u64::MAX]).map(AccountId).collect();
-        let mut oracle =
-            Oracle { reader: &self.reader, history: self.history, through, unavailable_count: 0 };
+        let base = self.reader.get_pruned_through();
+        let mut oracle = Oracle {
+            reader: &self.reader,
+            history: self.history,
+            base,
+            through,
+            unavailable_count: 0,
+        };
         oracle.check_balances(&accounts);
         oracle.check_update_status();
         accounts.iter().for_each(|&account| oracle.check_account_history(account));
-        (1..=through.0).for_each(|number| oracle.check_checkpoint(CheckpointNumber(number)));
+        (base.next().0..=through.0)
+            .for_each(|number| oracle.check_checkpoint(CheckpointNumber(number)));
+        (1..=base.0).for_each(|number| oracle.check_pruned(CheckpointNumber(number)));
         oracle.unavailable_count
     }
 
@@ -31,6 +39,7 @@ impl Node<'_> {
 struct Oracle<'a> {
     reader: &'a StoreReader,
     history: &'a History,
+    base: CheckpointNumber,
     through: CheckpointNumber,
     unavailable_count: usize,
 }
@@ -52,14 +61,14 @@ impl Oracle<'_> {
                 .map(|account| history.balances[number as usize].get(account.0 as usize).copied())
                 .collect()
         };
-        for number in 0..=self.through.0 {
+        for number in self.base.0..=self.through.0 {
             let actual = self.reader.read_balances_as_of(CheckpointNumber(number), accounts);
             self.compare(
                 actual.map(|actual| (actual.header.number.0, actual.balances)),
                 (number, get_expected(number)),
             );
         }
-        if self.through > CheckpointNumber::GENESIS {
+        if self.through > self.base {
             let proof = self.reader.prove_balances(accounts);
             let proven = proof
                 .map(|(_, proof)| proof.verify(&history.ledger.committee, accounts).unwrap().1);
@@ -67,8 +76,31 @@ impl Oracle<'_> {
         }
     }
 
+    /// No read answers, not even "not found", for a checkpoint that the store lacks.
+    fn check_pruned(&self, number: CheckpointNumber) {
+        let (reader, start) = (self.reader, UpdateLocation { checkpoint: number, index: 0 });
+        let mut errors = vec![
+            reader.read_balances_as_of(number.previous(), &[AccountId(0)]).err(),
+            reader.read_history(AccountId(0), start, 1).err(),
+            reader.read_manifest(number).err(),
+            reader.read_window(number).err(),
+            reader.prove_checkpoint(number).err(),
+            reader.prove_inclusion(number, &[]).err(),
+        ];
+        let updates = self.history.updates.iter().filter(|saved| saved.checkpoint == number);
+        errors.extend(updates.map(|saved| reader.find_updates(&[saved.update.id()]).err()));
+        for error in errors {
+            assert!(
+                matches!(error, Some(StorageError::Pruned { through }) if through == self.base),
+                "{error:?}"
+            );
+        }
+        let mut positions = self.history.get_checkpoint(number).manifest.positions();
+        assert!(!positions.any(|(position, _)| reader.has_chunk(position)));
+    }
+
     fn check_update_status(&mut self) {
-        let updates = self.history.updates.iter();
+        let updates = self.history.updates.iter().filter(|saved| saved.checkpoint > self.base);
         let (ids, expected): (Vec<_>, _) = updates
             .map(|saved| {
                 (saved.update.id(), (saved.checkpoint <= self.through).then(|| saved.clone()))
@@ -78,16 +110,16 @@ impl Oracle<'_> {
     }
 
     fn check_account_history(&mut self, account: AccountId) {
-        let entries =
-            self.history.entries.iter().filter(|(owner, entry)| {
-                *owner == account && entry.saved.checkpoint <= self.through
-            });
+        let entries = self.history.entries.iter().filter(|(owner, entry)| {
+            *owner == account && (self.base.next()..=self.through).contains(&entry.saved.checkpoint)
+        });
         let expected: Vec<_> = entries.map(|(_, entry)| entry.clone()).collect();
         self.compare(self.read_all_pages(account, 1 + expected.len() / 4), expected);
     }
 
     fn read_all_pages(&self, account: AccountId, limit: usize) -> Result<Vec<HistoryEntry>> {
-        let (mut entries, mut next) = (Vec::new(), Some(UpdateLocation::default()));
+        let (mut entries, mut next) =
+            (Vec::new(), Some(UpdateLocation { checkpoint: self.base.next(), index: 0 }));
         while let Some(start) = next {
             let page = self.reader.read_history(account, start, limit)?;
             assert!(page.entries.len() <= limit);

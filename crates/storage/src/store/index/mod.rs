@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use quorumsync_ledger::Effects;
 use quorumsync_types::{AccountId, CheckpointHeader, CheckpointNumber, Outcome, UpdateId};
-pub(super) use run_files::{Run, RunFiles};
+pub(super) use run_files::{DIRECTORY, Run, RunFiles};
 
 use crate::{StorageError, error::Result};
 
@@ -40,15 +40,26 @@ pub(super) struct ExecutedCheckpoint {
     pub(super) effects: Effects,
 }
 
-/// An immutable index of checkpoints 1 through `header.number`: `runs`, then `recent`.
+/// An immutable index of the checkpoints after `base` through `header`: `runs`, then `recent`.
 #[derive(Clone)]
 pub(super) struct IndexView {
+    /// Genesis, or the last pruned checkpoint.
+    pub(super) base: CheckpointHeader,
     pub(super) header: CheckpointHeader,
     pub(super) runs: Arc<[Arc<Run>]>,
     pub(super) recent: Vec<Arc<ExecutedCheckpoint>>,
 }
 
 impl IndexView {
+    /// Fails if the updates of checkpoint `number` or a later one are pruned.
+    pub(super) fn check_retained(&self, number: CheckpointNumber) -> Result<()> {
+        let through = self.base.number;
+        if through != CheckpointNumber::GENESIS && number <= through {
+            return Err(StorageError::Pruned { through });
+        }
+        Ok(())
+    }
+
     /// Returns the balances at checkpoint `number` of those `accounts` that have a later posting.
     pub(super) fn find_earlier_balances(
         &self,
@@ -159,6 +170,7 @@ impl IndexView {
         run_files: &RunFiles,
         number: CheckpointNumber,
     ) -> Result<Vec<Outcome>> {
+        self.check_retained(number)?;
         match (self.get_runs_from(number), self.get_recent_from(number)) {
             ([run, ..], _) if run.span.first <= number => {
                 run_files.open_run(run)?.read_outcomes(number)

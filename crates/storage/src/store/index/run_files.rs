@@ -19,7 +19,7 @@ use crate::{
     store::cache::Cache,
 };
 
-const DIRECTORY: &str = "index";
+pub(crate) const DIRECTORY: &str = "index";
 const SUFFIX: &str = ".run";
 const METADATA_CACHE_BYTES: usize = 32 << 20;
 
@@ -36,6 +36,10 @@ impl RunSpan {
     pub(super) fn format_path(&self) -> String {
         let Self { first, last, min_timestamp_ms, max_timestamp_ms } = self;
         format!("{DIRECTORY}/{first:012}-{last:012}-{min_timestamp_ms}-{max_timestamp_ms}{SUFFIX}")
+    }
+
+    fn get_end(&self) -> (CheckpointNumber, u64) {
+        (self.last, self.max_timestamp_ms)
     }
 
     fn parse_name(name: &str) -> Option<Self> {
@@ -64,19 +68,18 @@ impl Run {
 
     /// Returns a damaged run for the checkpoints after `previous` through `last`, if there are any.
     fn find_gap(
-        previous: Option<&Arc<Self>>,
+        (previous, min_timestamp_ms): (CheckpointNumber, u64),
         last: CheckpointNumber,
         max_timestamp_ms: u64,
     ) -> Option<Arc<Self>> {
-        let first = previous.map_or(CheckpointNumber::GENESIS, |run| run.span.last).next();
-        let min_timestamp_ms = previous.map_or(0, |run| run.span.max_timestamp_ms);
+        let first = previous.next();
         (first <= last)
             .then(|| Self::new(RunSpan { first, last, min_timestamp_ms, max_timestamp_ms }, true))
     }
 
     /// Returns what is still missing of this damaged run after its first part is `rebuilt`.
     pub(crate) fn find_remainder(&self, rebuilt: &Arc<Self>) -> Option<Arc<Self>> {
-        Self::find_gap(Some(rebuilt), self.span.last, self.span.max_timestamp_ms)
+        Self::find_gap(rebuilt.span.get_end(), self.span.last, self.span.max_timestamp_ms)
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
@@ -98,25 +101,27 @@ pub(crate) struct RunFiles {
 }
 
 impl RunFiles {
-    /// Returns runs that cover exactly the checkpoints through `snapshot`, with damaged ones in
-    /// place of missing files.
+    /// Returns runs that cover exactly the checkpoints after `base` through `snapshot`, with
+    /// damaged ones in place of missing files.
     pub(crate) fn open(
         directory: &DataDirectory,
+        base: &CheckpointHeader,
         snapshot: &CheckpointHeader,
     ) -> Result<(Self, Vec<Arc<Run>>)> {
         let names = directory.open_subdirectory(DIRECTORY)?;
         let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
         let (spans, unreplayed): (Vec<_>, _) = spans.partition(|span| span.last <= snapshot.number);
-        let mut runs: Vec<Arc<Run>> = Vec::new();
+        let (mut runs, mut end) = (Vec::new(), (base.number, base.timestamp_ms));
         for span in spans {
-            if runs.last().is_some_and(|previous| span.first <= previous.span.last) {
+            if span.first <= end.0 {
                 directory.remove_file(&span.format_path())?;
                 continue;
             }
-            runs.extend(Run::find_gap(runs.last(), span.first.previous(), span.min_timestamp_ms));
+            runs.extend(Run::find_gap(end, span.first.previous(), span.min_timestamp_ms));
             runs.push(Run::new(span, false));
+            end = span.get_end();
         }
-        runs.extend(Run::find_gap(runs.last(), snapshot.number, snapshot.timestamp_ms));
+        runs.extend(Run::find_gap(end, snapshot.number, snapshot.timestamp_ms));
         let files = Self {
             directory: directory.clone(),
             metadata: Cache::new(METADATA_CACHE_BYTES),
@@ -152,6 +157,14 @@ impl RunFiles {
             write_run_file(&self.directory, span, checkpoints, last_digest)?;
         }
         Ok(Run::new(span, false))
+    }
+
+    pub(crate) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {
+        let names = self.directory.list_directory(DIRECTORY)?;
+        let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
+        spans
+            .filter(|span| span.last <= base)
+            .try_for_each(|span| self.directory.remove_file(&span.format_path()))
     }
 
     pub(crate) fn remove_run(&self, run: &Run) -> Result<()> {

@@ -1,0 +1,196 @@
+//! Copies of the ledger state from which a replay can start.
+//!
+//! A store's history starts after its *base*: genesis, or after pruning the snapshot whose name
+//! ends in `.base`. A rename therefore prunes atomically, and on a full disk too.
+
+mod file;
+
+use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc};
+
+pub(super) use file::SnapshotFile;
+use parking_lot::Mutex;
+use quorumsync_ledger::LedgerState;
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis};
+
+use super::{
+    StoreOptions,
+    pruning::remove_all_history,
+    replay::{Replay, get_replay_cost},
+};
+use crate::{
+    DataDirectory, StorageError,
+    directory::{format_numbered_path, parse_numbered_names},
+    error::Result,
+};
+
+const DIRECTORY: &str = "snapshots";
+const EXTENSION: &str = "snapshot";
+const BASE_EXTENSION: &str = "base";
+/// Log bytes per snapshot byte. It trades write bandwidth against the replay at a restart.
+const LOG_TO_SNAPSHOT_RATIO: u64 = 8;
+/// Pruning ends at a snapshot, so this many are kept per retention period.
+const SNAPSHOTS_PER_RETENTION: u64 = 8;
+
+type BalanceLoader = Box<dyn Fn() -> io::Result<Vec<u64>> + Send + Sync>;
+
+/// Only the store's writer changes the set.
+pub(super) struct Snapshots {
+    directory: DataDirectory,
+    genesis: Genesis,
+    load_genesis_balances: BalanceLoader,
+    files: Mutex<BTreeMap<CheckpointNumber, Arc<SnapshotFile>>>,
+}
+
+impl Snapshots {
+    /// Returns the set, the base, and the newest intact state.
+    pub(super) fn open(
+        directory: &DataDirectory,
+        genesis: &Genesis,
+        load_genesis_balances: BalanceLoader,
+    ) -> Result<(Self, CheckpointHeader, Replay)> {
+        let names = directory.open_subdirectory(DIRECTORY)?;
+        let pruned_through = parse_numbered_names(&names, BASE_EXTENSION).pop();
+        let mut files = BTreeMap::new();
+        for extension in [EXTENSION, BASE_EXTENSION] {
+            for number in parse_numbered_names(&names, extension) {
+                let file = SnapshotFile::open(
+                    directory,
+                    genesis,
+                    &format_numbered_path(DIRECTORY, number, extension),
+                )?;
+                let file = file.filter(|file| {
+                    file.header.number.0 == number && Some(number) >= pruned_through
+                });
+                files.extend(file.map(|file| (file.header.number, Arc::new(file))));
+            }
+        }
+        let oldest = files.values().next().cloned();
+        let (directory, files) = (directory.clone(), Mutex::new(files));
+        let snapshots = Self { directory, genesis: genesis.clone(), load_genesis_balances, files };
+        let (base, replay) = match (snapshots.load_newest(..)?.zip(oldest), pruned_through) {
+            // `oldest` is the base already, unless the base's envelope is damaged.
+            (Some((replay, oldest)), Some(_)) => (snapshots.set_base(&oldest)?, replay),
+            (Some((replay, _)), None) => (genesis.to_header(), replay),
+            (None, _) => {
+                if pruned_through.is_some() {
+                    tracing::warn!("every snapshot of a pruned store is damaged; starting empty");
+                    remove_all_history(&snapshots.directory)?;
+                    snapshots.remove_files(|_| true)?;
+                    snapshots.directory.sync_directory(DIRECTORY)?;
+                }
+                (genesis.to_header(), snapshots.load_genesis()?)
+            }
+        };
+        Ok((snapshots, base, replay))
+    }
+
+    /// Lists the snapshots within `numbers`, oldest first.
+    pub(super) fn list_files(
+        &self,
+        numbers: impl RangeBounds<CheckpointNumber>,
+    ) -> Vec<Arc<SnapshotFile>> {
+        self.files.lock().range(numbers).map(|(_, file)| file.clone()).collect()
+    }
+
+    /// Loads the newest intact snapshot within `numbers`.
+    pub(super) fn load_newest(
+        &self,
+        numbers: impl RangeBounds<CheckpointNumber>,
+    ) -> Result<Option<Replay>> {
+        for file in self.list_files(numbers).iter().rev() {
+            match file.load_state(&self.genesis)? {
+                None => tracing::warn!(path = file.path, "ignoring a damaged snapshot"),
+                replay => return Ok(replay),
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn load_genesis(&self) -> Result<Replay> {
+        let header = self.genesis.to_header();
+        let balances = (self.load_genesis_balances)().map_err(StorageError::Genesis)?;
+        Ok(Replay::new(
+            header,
+            LedgerState::from_columns(&self.genesis, &header, balances, Vec::new())?,
+        ))
+    }
+
+    /// Writes a snapshot of `replay` if enough log has followed the one at `previous`, and tells
+    /// whether it did. `previous` is kept as a fallback. On a full disk the snapshot is skipped,
+    /// which only lengthens the next start.
+    pub(super) fn write_if_due(
+        &self,
+        replay: &Replay,
+        previous: &CheckpointHeader,
+        options: StoreOptions,
+    ) -> Result<bool> {
+        let byte_count =
+            size_of_val(replay.state.get_balances()) + size_of_val(replay.state.get_opened_keys());
+        if get_replay_cost(&replay.header) - get_replay_cost(previous)
+            < LOG_TO_SNAPSHOT_RATIO * byte_count as u64
+        {
+            return Ok(false);
+        }
+        match self.write_file(replay, EXTENSION) {
+            Err(error) if error.is_disk_full() => return Ok(false),
+            result => result?,
+        }
+        let mut retained = self.list_pruning_points(options);
+        retained.extend([previous.number, replay.header.number]);
+        self.remove_files(|number| !retained.contains(&number))?;
+        Ok(true)
+    }
+
+    /// Durably makes the state of `replay` the base of an empty store.
+    pub(super) fn write_base(&self, replay: &Replay) -> Result<()> {
+        self.write_file(replay, BASE_EXTENSION)
+    }
+
+    /// Durably makes `file` the base, and returns its header.
+    pub(super) fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {
+        let base = self.describe_file(file.header, BASE_EXTENSION);
+        if base.path != file.path {
+            self.directory.rename_file(&file.path, &base.path)?;
+            self.files.lock().insert(file.header.number, base);
+        }
+        self.remove_files(|number| number < file.header.number)?;
+        Ok(file.header)
+    }
+
+    /// Lists the base, and the first snapshot of each fraction of the retention period.
+    fn list_pruning_points(&self, options: StoreOptions) -> Vec<CheckpointNumber> {
+        let get_interval = |file: &SnapshotFile| {
+            Some(
+                file.header.timestamp_ms / (options.retention_ms? / SNAPSHOTS_PER_RETENTION).max(1),
+            )
+        };
+        let mut files = self.list_files(..);
+        files.dedup_by_key(|file| get_interval(file));
+        files.retain(|file| options.retention_ms.is_some() || file.path.ends_with(BASE_EXTENSION));
+        files.iter().map(|file| file.header.number).collect()
+    }
+
+    fn write_file(&self, replay: &Replay, extension: &str) -> Result<()> {
+        let file = self.describe_file(replay.header, extension);
+        file.write_state(&replay.state)?;
+        self.files.lock().insert(replay.header.number, file);
+        Ok(())
+    }
+
+    fn describe_file(&self, header: CheckpointHeader, extension: &str) -> Arc<SnapshotFile> {
+        let path = format_numbered_path(DIRECTORY, header.number.0, extension);
+        Arc::new(SnapshotFile::new(&self.directory, &self.genesis, path, header))
+    }
+
+    pub(super) fn remove_files(
+        &self,
+        is_obsolete: impl Fn(CheckpointNumber) -> bool,
+    ) -> Result<()> {
+        self.files.lock().retain(|&number, _| !is_obsolete(number));
+        [EXTENSION, BASE_EXTENSION].into_iter().try_for_each(|extension| {
+            self.directory.remove_numbered_files(DIRECTORY, extension, |number| {
+                is_obsolete(CheckpointNumber(number))
+            })
+        })
+    }
+}

@@ -1,0 +1,159 @@
+//! Stores that lack old history: pruned ones, and ones that started from a snapshot.
+
+use quorumsync_storage::{Corruption, Fault, MemoryFileSystem};
+use quorumsync_types::{CheckpointNumber, Snapshot, SnapshotAssembler};
+
+use crate::{
+    CORRUPTIONS,
+    crashes::{assert_recovers, count_mutations},
+    damage::assert_repairs,
+    history::{History, Shape},
+    node::Node,
+};
+
+fn generate_pruned_history(seed: u64, shape: Shape) -> History {
+    let history = History::generate(seed, shape);
+    let last = history.get_checkpoint(history.get_last_number()).manifest.header;
+    let retention_ms = Some((last.timestamp_ms - history.ledger.genesis.timestamp_ms) / 4);
+    History { retention_ms, ..history }
+}
+
+fn open_pruned<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
+    let mut node = Node::open_synced(disk, history);
+    node.scrub_and_repair(1).unwrap();
+    assert!(node.reader.get_pruned_through() > CheckpointNumber::GENESIS);
+    node
+}
+
+/// Also checks that each part is refused when it is altered.
+fn download_snapshot(source: &Node<'_>) -> Snapshot {
+    let ledger = &source.history.ledger;
+    let verify_offer =
+        |offer| SnapshotAssembler::new(offer, &ledger.committee, ledger.genesis.account_count);
+    let mut offer = source.reader.read_snapshot_offer().unwrap().unwrap();
+    let mut assembler = verify_offer(offer.clone()).unwrap();
+    offer.digests.balance_parts[0][0] ^= 1;
+    assert!(verify_offer(offer).is_err());
+    while let Some(part) = assembler.get_next_part() {
+        let bytes =
+            source.reader.read_snapshot_part(assembler.header().number, part).unwrap().unwrap();
+        for index in [0, bytes.len() - 1] {
+            let mut altered = bytes.clone();
+            altered[index] ^= 1;
+            assert!(
+                assembler.add_part(&altered).is_err()
+                    && assembler.add_part(&bytes[..index]).is_err()
+            );
+        }
+        assembler.add_part(&bytes).unwrap();
+    }
+    assembler.into_snapshot()
+}
+
+#[test]
+fn pruning_frees_each_kind_of_file_and_keeps_the_retention_period() {
+    let shape =
+        Shape { checkpoint_count: 2_000, max_update_count: 60, window_length: 5, ..Shape::LARGE };
+    let (history, disk) = (generate_pruned_history(1, shape), MemoryFileSystem::new(1));
+    let node = open_pruned(&disk, &history);
+    let base = node.reader.read_header(node.reader.get_pruned_through()).unwrap();
+    assert!(
+        Some(node.reader.get_stored_header().timestamp_ms - base.timestamp_ms)
+            > history.retention_ms
+    );
+    for prefix in ["chunks/000000000000", "manifests/000000000000", "index/000000000001"] {
+        assert!(!disk.list_files().iter().any(|path| path.starts_with(prefix)), "{prefix}");
+    }
+    disk.lose_power();
+    let node = Node::open(&disk, &history).unwrap();
+    for position in history.list_positions() {
+        let expected = (position.checkpoint > base.number).then(|| history.get_chunk(position));
+        assert_eq!(node.reader.read_chunk(position).unwrap(), expected);
+    }
+}
+
+#[test]
+fn power_loss_at_any_write_of_a_pruning_store_gives_no_wrong_answer() {
+    let history = generate_pruned_history(2, Shape::SMALL);
+    for mutation_index in 0.. {
+        println!("mutation {mutation_index}");
+        let disk = MemoryFileSystem::new(mutation_index);
+        let mut node = Node::open(&disk, &history).unwrap();
+        disk.fail_after(mutation_index, Fault::Crash);
+        let result = history.windows.iter().try_for_each(|window| {
+            node.sync_through(window.last_number())?;
+            node.scrub_and_repair(1)
+        });
+        disk.lose_power();
+        assert_recovers(&disk, &history, node.reader.get_stored_through());
+        if result.is_ok() {
+            return assert!(node.reader.get_pruned_through() > CheckpointNumber::GENESIS);
+        }
+    }
+}
+
+#[test]
+fn a_pruned_store_repairs_damage_to_any_two_files() {
+    let (history, intact_disk) =
+        (generate_pruned_history(3, Shape::SMALL), MemoryFileSystem::new(3));
+    open_pruned(&intact_disk, &history);
+    let paths = intact_disk.list_files();
+    for (index, first) in paths.iter().enumerate() {
+        for (second, corruption) in
+            paths[..index].iter().flat_map(|path| CORRUPTIONS.map(|kind| (path, kind)))
+        {
+            println!("{corruption:?} of {first} and {second}");
+            let disk = intact_disk.create_backup();
+            let running_node = Node::open(&disk, &history).unwrap();
+            [first, second].iter().for_each(|path| disk.corrupt_file(path, corruption).unwrap());
+            let stopped_disk = disk.create_backup();
+            running_node.count_unavailable_reads();
+            let node = Node::open(&stopped_disk, &history).unwrap();
+            node.count_unavailable_reads();
+            assert_repairs(node, &stopped_disk);
+        }
+    }
+}
+
+#[test]
+fn a_pruned_store_without_an_intact_snapshot_starts_empty() {
+    let (history, disk) = (generate_pruned_history(4, Shape::SMALL), MemoryFileSystem::new(4));
+    open_pruned(&disk, &history);
+    for path in disk.list_files().iter().filter(|path| path.starts_with("snapshots")) {
+        disk.corrupt_file(path, Corruption::Flip).unwrap();
+    }
+    let node = Node::open(&disk, &history).unwrap();
+    assert_eq!(node.reader.get_manifests_through(), CheckpointNumber::GENESIS);
+    assert_repairs(node, &disk);
+}
+
+#[test]
+fn a_store_continues_from_a_snapshot_despite_power_loss_at_any_write() {
+    let history = History::generate(5, Shape::SMALL);
+    let snapshot = download_snapshot(&Node::open_synced(&MemoryFileSystem::new(5), &history));
+    assert!(!snapshot.to_opened_keys().is_empty());
+    for mutation_index in 0..count_mutations(&history) {
+        println!("mutation {mutation_index}");
+        let disk = MemoryFileSystem::new(mutation_index);
+        let mut node = Node::open(&disk, &history).unwrap();
+        disk.fail_after(mutation_index, Fault::Crash);
+        if node.writer.install_snapshot(&snapshot).and_then(|()| node.sync_all()).is_ok() {
+            assert_eq!(node.reader.get_pruned_through(), snapshot.header().number);
+            node.assert_all_reads_correct();
+        }
+        disk.lose_power();
+        assert_recovers(&disk, &history, node.reader.get_stored_through());
+    }
+}
+
+#[test]
+fn a_snapshot_of_several_parts_reassembles() {
+    for account_count in [32_768, 100_000, 150_000] {
+        let history = History::generate(
+            6,
+            Shape { account_count, checkpoint_count: 24, max_update_count: 1_000, ..Shape::LARGE },
+        );
+        let snapshot = download_snapshot(&Node::open_synced(&MemoryFileSystem::new(6), &history));
+        assert!(snapshot.balances() == history.balances[snapshot.header().number.0 as usize]);
+    }
+}
