@@ -13,6 +13,7 @@ mod middleware;
 mod node;
 mod routing;
 mod settings;
+mod storage_settings;
 pub mod sync;
 mod task;
 
@@ -22,3 +23,4 @@ pub use middleware::Middleware;
 pub use node::Node;
 pub use routing::{RoutedEvent, route_event};
 pub use settings::Settings;
+pub use storage_settings::StorageSettings;

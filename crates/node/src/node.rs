@@ -3,7 +3,7 @@
 use std::{fs::File, path::Path, sync::Arc};
 
 use futures::{FutureExt, future::pending};
-use quorumsync_storage::{DataDirectory, DiskFileSystem, EvidenceStore, StoreOptions, open_store};
+use quorumsync_storage::{DataDirectory, DiskFileSystem, EvidenceStore, open_store};
 use quorumsync_transport::{Transport, TransportConfig};
 use quorumsync_types::{Committee, Credential, Genesis, GenesisAccounts, Identity, InvalidData};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -85,7 +85,7 @@ impl Node {
             }
         };
         let (store_writer, store) =
-            open_store(&directory, &genesis, load_genesis_balances, StoreOptions::default())?;
+            open_store(&directory, &genesis, load_genesis_balances, settings.storage.to_options())?;
         let evidence = EvidenceStore::open(&directory, &committee)?;
 
         let (sync_sender, sync_events) = unbounded_channel();

@@ -9,7 +9,7 @@ use quorumsync_types::InvalidData;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    NodeError,
+    NodeError, StorageSettings,
     files::{access_file, read_text},
     sync::SyncSettings,
 };
@@ -42,6 +42,7 @@ pub struct Settings {
     /// The peer `host:port` of every authority, in the order of the keys in genesis.
     pub authority_addresses: Vec<String>,
     pub sync: SyncSettings,
+    pub storage: StorageSettings,
 }
 
 impl Default for Settings {
@@ -59,6 +60,7 @@ impl Default for Settings {
             http_address: (Ipv4Addr::LOCALHOST, 7480).into(),
             authority_addresses: Vec::new(),
             sync: SyncSettings::default(),
+            storage: StorageSettings::default(),
         }
     }
 }
@@ -80,6 +82,7 @@ impl Settings {
     }
 
     fn validate(&self) -> Result<(), InvalidData> {
+        self.storage.validate(self.certificate.is_some())?;
         if !(1..=MAX_ZONE_BYTES).contains(&self.zone.len()) {
             return Err(InvalidData::malformed(
                 "zone",

@@ -46,7 +46,7 @@ impl Auditor {
     pub fn request_chunk(&mut self, context: &mut Context, chunk: ExpectedChunk) {
         let is_authority = |peer: &Peer| peer.id.is_authority();
         let is_local_holder = |peer: &Peer| {
-            peer.is_local_mirror() && peer.stored_through >= chunk.position().checkpoint
+            peer.is_local_mirror() && peer.has_checkpoint(chunk.position().checkpoint)
         };
         for is_eligible in [&is_authority as &dyn Fn(&Peer) -> bool, &is_local_holder] {
             let peers =

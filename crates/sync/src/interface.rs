@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkPosition, DataRequest, FeedBatch, Incident, Lane,
-    Message, NodeId, SyncMessage, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
+    Message, NodeId, Snapshot, SyncMessage, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
     VerifiedWindow,
 };
 
@@ -87,9 +87,10 @@ pub enum Completion {
     IncidentsSaved,
 }
 
-/// Verified data on its way to the store. Windows are written first, in order.
+/// Verified data on its way to the store. The fields are written in order.
 #[derive(Debug, Default)]
 pub struct StoreWrites {
+    pub snapshot: Option<Box<Snapshot>>,
     pub windows: Vec<VerifiedWindow>,
     pub chunks: Vec<VerifiedChunk>,
 }
@@ -108,6 +109,7 @@ pub struct StoreBatch {
 pub struct StoreReport {
     /// The last checkpoint that is executed and durable.
     pub stored: CheckpointHeader,
+    pub pruned_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
     /// Chunks beyond `stored` that the batch wrote, or that its windows found on disk.
     pub held_chunks: Vec<ChunkPosition>,

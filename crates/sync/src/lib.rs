@@ -17,6 +17,7 @@
 //! the choice of whom to ask.
 
 mod audit;
+mod bootstrap;
 mod config;
 mod context;
 mod evidence;

@@ -29,6 +29,8 @@ pub(crate) fn is_recent(number: CheckpointNumber, latest: CheckpointNumber) -> b
 
 #[derive(Debug)]
 pub(crate) struct Progress {
+    /// The last checkpoint whose updates the store lacks; genesis if it has all history.
+    pub pruned_through: CheckpointNumber,
     /// The last checkpoint that is executed and durable.
     pub stored: CheckpointHeader,
     /// The last checkpoint whose manifest is verified, with no gap after `stored`.
@@ -70,6 +72,7 @@ impl Progress {
         Self {
             stored,
             verified: stored,
+            pruned_through: CheckpointNumber::GENESIS,
             is_starved: false,
             bytes_per_second: 0,
             time_left_s: None,

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use quorumsync_types::{VerifiedChunk, VerifiedWindow};
+use quorumsync_types::{Snapshot, VerifiedChunk, VerifiedWindow};
 
 use crate::{
     Job, StoreBatch, StoreReport, StoreWrites,
@@ -21,6 +21,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct StoreQueue {
+    snapshot: Option<Box<Snapshot>>,
     windows: Vec<VerifiedWindow>,
     chunks: VecDeque<VerifiedChunk>,
     queued_bytes: usize,
@@ -41,6 +42,10 @@ impl StoreQueue {
         self.is_disk_full
     }
 
+    pub fn push_snapshot(&mut self, snapshot: Snapshot) {
+        self.snapshot = Some(Box::new(snapshot));
+    }
+
     pub fn push_window(&mut self, window: VerifiedWindow) {
         self.windows.push(window);
     }
@@ -53,7 +58,8 @@ impl StoreQueue {
     /// Takes back the writes that `report` rejects. Call it before recording the new progress.
     pub fn handle_report(&mut self, context: &Context, report: &mut StoreReport) {
         let now = context.clock.now;
-        let StoreWrites { windows, chunks } = mem::take(&mut report.rejected);
+        let StoreWrites { snapshot, windows, chunks } = mem::take(&mut report.rejected);
+        self.snapshot = self.snapshot.take().or(snapshot);
         if report.is_disk_full && !self.is_disk_full {
             tracing::error!("the disk is full; sync resumes when there is space");
         }
@@ -83,13 +89,18 @@ impl StoreQueue {
         let force_commit = self.commit_at.is_some_and(|time| clock.is_due(time));
         let run_maintenance = mem::take(&mut self.has_more_maintenance)
             || self.maintenance_timer.try_fire(clock, MAINTENANCE_INTERVAL);
-        if self.windows.is_empty() && self.chunks.is_empty() && !force_commit && !run_maintenance {
+        let is_empty = self.snapshot.is_none() && self.windows.is_empty() && self.chunks.is_empty();
+        if is_empty && !force_commit && !run_maintenance {
             return;
         }
         let chunks: Vec<_> = self.chunks.drain(..self.chunks.len().min(MAX_BATCH_CHUNKS)).collect();
         self.queued_bytes -= chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>();
         self.is_job_running = true;
-        let writes = StoreWrites { windows: mem::take(&mut self.windows), chunks };
+        let writes = StoreWrites {
+            snapshot: self.snapshot.take(),
+            windows: mem::take(&mut self.windows),
+            chunks,
+        };
         context.start_job(Job::Store(StoreBatch { writes, force_commit, run_maintenance }));
     }
 }

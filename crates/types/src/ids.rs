@@ -157,6 +157,12 @@ impl CheckpointNumber {
         Self(self.0.saturating_add(1))
     }
 
+    /// Returns the oldest checkpoint of a store that is pruned through `self`, or `None` if the
+    /// store holds all history.
+    pub fn to_oldest_held(self) -> Option<Self> {
+        (self != Self::GENESIS).then(|| self.next())
+    }
+
     /// Saturates at genesis.
     #[must_use]
     pub const fn previous(self) -> Self {

@@ -5,7 +5,7 @@ use quorumsync_types::{testing::INITIAL_BALANCE, *};
 
 use crate::fixture::{AUTHORITY, Cluster, MIRROR, create_transfer, create_update_id};
 
-async fn retry_while_behind<T>(read: impl AsyncFn() -> Result<T, ClientError>) -> T {
+pub async fn retry_while_behind<T>(read: impl AsyncFn() -> Result<T, ClientError>) -> T {
     for _ in 0..60 {
         match read().await {
             Err(error) if error.code() == Some(ErrorCode::Behind) => {}

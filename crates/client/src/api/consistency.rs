@@ -109,6 +109,9 @@ pub struct ReadContext {
     /// The checkpoint's certified timestamp.
     pub timestamp_ms: u64,
     pub consistency: ConsistencyLabel,
+    /// The first checkpoint whose updates the mirror holds; absent if it holds all history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oldest_checkpoint: Option<CheckpointNumber>,
 }
 
 impl ReadContext {
@@ -119,12 +122,17 @@ impl ReadContext {
             checkpoint_digest: header.compute_digest(),
             timestamp_ms: header.timestamp_ms,
             consistency,
+            oldest_checkpoint: None,
         }
+    }
+
+    pub fn with_pruned_through(self, number: CheckpointNumber) -> Self {
+        Self { oldest_checkpoint: number.to_oldest_held(), ..self }
     }
 
     pub(super) fn check_header(&self, header: &CheckpointHeader) -> Result<(), InvalidData> {
         require_match(
-            *self == Self::new(header, self.consistency),
+            Self { oldest_checkpoint: None, ..*self } == Self::new(header, self.consistency),
             "the reply's checkpoint",
             header.number,
         )

@@ -16,11 +16,20 @@ pub struct ApiError {
     /// Present when `code` is `behind`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub progress: Option<Box<Progress>>,
+    /// Present when `code` is `pruned`: the first checkpoint whose updates the mirror holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oldest_checkpoint: Option<CheckpointNumber>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), field: None, progress: None }
+        Self {
+            code,
+            message: message.to_string(),
+            field: None,
+            progress: None,
+            oldest_checkpoint: None,
+        }
     }
 
     pub fn invalid_field(field: &str, detail: impl std::fmt::Display) -> Self {
@@ -44,6 +53,8 @@ pub enum ErrorCode {
     ExpiryTooLate,
     NotFound,
     MethodNotAllowed,
+    /// The answer depends on history that this mirror does not hold.
+    Pruned,
     TooLarge,
     RateLimited,
     Internal,
@@ -65,6 +76,7 @@ impl ErrorCode {
             | Self::ExpiryTooLate => 400,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
+            Self::Pruned => 410,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::Internal => 500,

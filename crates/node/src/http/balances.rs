@@ -94,7 +94,8 @@ async fn read_balances(
         balance: balance.map(Amount),
     };
     Ok(BalancesReply {
-        context: ReadContext::new(&read.header, consistency.label()),
+        context: ReadContext::new(&read.header, consistency.label())
+            .with_pruned_through(state.context.store.get_pruned_through()),
         balances: accounts.into_iter().zip(read.balances).map(to_entry).collect(),
         proof,
     })

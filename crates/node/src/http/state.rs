@@ -2,7 +2,7 @@
 
 use std::{num::NonZero, sync::Arc, thread::available_parallelism};
 
-use quorumsync_client::api::ErrorCode;
+use quorumsync_client::api::{ApiError, ErrorCode};
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_transport::Transport;
 use tokio::sync::Semaphore;
@@ -61,6 +61,10 @@ impl ApiState {
         });
         task.await.map_err(HttpError::internal)?.map_err(|error| match error {
             StorageError::NotStored { .. } => HttpError::new(ErrorCode::NotFound, error),
+            StorageError::Pruned { through } => HttpError(ApiError {
+                oldest_checkpoint: through.to_oldest_held(),
+                ..ApiError::new(ErrorCode::Pruned, error)
+            }),
             error if error.is_fatal() => HttpError::internal(error),
             error => self.create_behind_error(error),
         })

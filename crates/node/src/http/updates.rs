@@ -51,7 +51,8 @@ fn read_update(
         Consistency::AsOf(number) => store.read_header(number)?,
         _ => search.header,
     };
-    let context = ReadContext::new(&header, consistency.label());
+    let context = ReadContext::new(&header, consistency.label())
+        .with_pruned_through(store.get_pruned_through());
     let Some(saved) = search.updates.remove(0).filter(|saved| saved.checkpoint <= header.number)
     else {
         // Timestamps rise, and a checkpoint admits only updates that expire after its own.

@@ -26,13 +26,16 @@ pub fn start(
 ) -> (SyncHandle, impl Future<Output = Result<(), NodeError>> + use<>) {
     let flusher = writer.get_flusher();
     let (store, evidence) = (context.store.clone(), context.evidence.clone());
-    let (executor, machine) = SyncExecutor::create_with_machine(
+    let (executor, mut machine) = SyncExecutor::create_with_machine(
         create_config(context),
         writer,
         store,
         evidence,
         read_clock(),
     );
+    if context.settings.storage.start_from_snapshot {
+        machine.start_from_snapshot();
+    }
     let (command_sender, commands) = unbounded_channel();
     let (ticket_sender, sent_tickets) = unbounded_channel();
     let handle = SyncHandle::new(&machine, context.store.clone(), command_sender);

@@ -35,6 +35,7 @@ impl SyncExecutor {
         let committee = config.committee.clone();
         let responder = Responder::new(store.clone(), evidence.clone(), config.identity.clone());
         let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
+        machine.set_pruned_through(store.get_pruned_through());
         for proof in evidence.list_evidence() {
             machine.handle_command(now, Command::ReportEvidence(proof.evidence));
         }
@@ -97,10 +98,15 @@ impl SyncExecutor {
         Ok(list)
     }
 
-    /// Finds a stored chunk by binary search over the headers' cumulative counts.
+    /// Finds a stored chunk by binary search over the headers' cumulative counts. In a pruned
+    /// store, `chunk_index` wraps around the chunks that are left.
     fn locate_chunk(&self, chunk_index: u64) -> Result<Option<ExpectedChunk>, StorageError> {
-        let mut preceding = self.store.read_header(CheckpointNumber::GENESIS)?;
-        let mut containing = self.store.get_stored_through();
+        let mut preceding = self.store.read_header(self.store.get_pruned_through())?;
+        let stored = self.store.get_stored_header();
+        let held_count = stored.cumulative_chunk_count - preceding.cumulative_chunk_count;
+        let Some(offset) = chunk_index.checked_rem(held_count) else { return Ok(None) };
+        let (chunk_index, mut containing) =
+            (preceding.cumulative_chunk_count + offset, stored.number);
         while preceding.number.next() < containing {
             let middle = self
                 .store

@@ -98,6 +98,7 @@ impl SyncHandle {
         SyncStatus {
             watermark: has_watermark.then_some(stored_through),
             stored_through,
+            oldest_checkpoint: self.0.store.get_pruned_through().to_oldest_held(),
             target: status.target.max(stored_through),
             ..status
         }

@@ -91,6 +91,14 @@ impl Responder {
                 .load_checkpoint(checkpoint)?
                 .and_then(|hashed| self.sign_updates(checkpoint, &hashed.updates, digests)),
             DataRequest::Evidence { offender } => self.find_evidence(offender),
+            DataRequest::SnapshotOffer => self
+                .store
+                .read_snapshot_offer()?
+                .map(|offer| SyncMessage::SnapshotOffer(Box::new(offer))),
+            DataRequest::SnapshotPart { checkpoint, part } => self
+                .store
+                .read_snapshot_part(checkpoint, part)?
+                .map(|bytes| SyncMessage::SnapshotPart { checkpoint, part, bytes: bytes.into() }),
         })
     }
 

@@ -14,6 +14,11 @@ pub(super) fn write_batch(
 ) -> Result<StoreReport, StorageError> {
     let mut attempt = WriteAttempt::default();
     let (mut rejected, mut positions) = (StoreWrites::default(), Vec::new());
+    if let Some(snapshot) = batch.writes.snapshot
+        && !attempt.check_result(writer.install_snapshot(&snapshot))?
+    {
+        rejected.snapshot = Some(snapshot);
+    }
     for window in batch.writes.windows {
         positions.extend(ExpectedChunk::list_in_window(&window).map(|chunk| chunk.position()));
         if !attempt.check_result(writer.append_window(&window))? {
@@ -39,6 +44,7 @@ pub(super) fn write_batch(
     positions.retain(|&position| position.checkpoint > stored.number && store.has_chunk(position));
     Ok(StoreReport {
         stored,
+        pruned_through: store.get_pruned_through(),
         manifests_through: store.get_manifests_through(),
         held_chunks: positions,
         rejected,

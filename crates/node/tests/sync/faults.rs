@@ -21,6 +21,7 @@ pub enum Fault {
     /// Alters chunks and pulled updates after signing them.
     UnsignedGarbage,
     BadSketch,
+    WrongSnapshot,
     DropFeed,
     /// Alters feed frames after their root has signed them.
     ForgeFeed,
@@ -47,7 +48,14 @@ impl Fault {
         match (self, &mut *message) {
             (Self::DropFeed, Feed(_)) => return None,
             (Self::ForgeFeed, Feed(frame)) => std::sync::Arc::make_mut(frame).body.batches.clear(),
-            (Self::Drip(delay), Chunk(_) | Window(_) | Sketch { .. } | Updates(_)) => {
+            (
+                Self::Drip(delay),
+                Chunk(_)
+                | Window(_)
+                | Sketch { .. }
+                | Updates(_)
+                | SyncMessage::SnapshotPart { .. },
+            ) => {
                 return Some(delay);
             }
             (
@@ -60,6 +68,7 @@ impl Fault {
             (Self::RefuseChunks, Chunk(reply)) => {
                 *message = SyncMessage::Refusal(DataRequest::Chunk(reply.position))
             }
+            (Self::WrongSnapshot, SyncMessage::SnapshotPart { bytes, .. }) => flip_last_bit(bytes),
             (Self::BadSketch, Sketch { cells, .. }) => flip_last_bit(cells),
             (Self::UnsignedGarbage, Chunk(reply)) => flip_last_bit(&mut reply.bytes),
             (Self::UnsignedGarbage, Updates(reply)) => flip_last_bit(&mut reply.bodies[0]),

@@ -14,6 +14,7 @@ mod live;
 mod random;
 mod range;
 mod replica;
+mod retention;
 
 use std::time::Duration;
 

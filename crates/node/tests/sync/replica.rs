@@ -24,6 +24,8 @@ pub struct Replica {
     pub disk_bytes_per_second: u32,
     pub fsync_latency: Duration,
     pub served_bytes_per_second: Option<NonZeroU64>,
+    pub retention_ms: Option<u64>,
+    pub starts_from_snapshot: bool,
     /// When the uplink has sent all frames so far, by lane.
     pub uplink_idle_at: [Duration; 3],
     pub highest_watermark: Option<CheckpointNumber>,
@@ -51,6 +53,8 @@ impl Replica {
             disk_bytes_per_second: 1_000_000_000,
             fsync_latency: 5 * MILLISECOND,
             served_bytes_per_second: None,
+            retention_ms: None,
+            starts_from_snapshot: false,
             uplink_idle_at: Default::default(),
             highest_watermark: None,
             start_count: 0,
@@ -62,7 +66,7 @@ impl Replica {
         let directory =
             DataDirectory::open(Arc::new(self.disk.clone()), committee.ledger_id()).unwrap();
         let balances = ledger.create_accounts().balances;
-        let options = StoreOptions { run_byte_count: 8 << 20 };
+        let options = StoreOptions { run_byte_count: 8 << 20, retention_ms: self.retention_ms };
         let (writer, store) =
             open_store(&directory, &ledger.genesis, move || Ok(balances.clone()), options).unwrap();
         let evidence = EvidenceStore::open(&directory, &committee).unwrap();
@@ -75,8 +79,11 @@ impl Replica {
             served_bytes_per_second: self.served_bytes_per_second,
             seed,
         };
-        let (executor, machine) =
+        let (executor, mut machine) =
             SyncExecutor::create_with_machine(config, writer, store.clone(), evidence.clone(), now);
+        if self.starts_from_snapshot {
+            machine.start_from_snapshot();
+        }
         self.start_count += 1;
         self.process = Some(Process { machine, executor, store, evidence });
     }

@@ -121,6 +121,7 @@ impl StoreReader {
 
     /// Returns a held chunk, also one beyond `stored_through`; `None` if it was never written.
     pub fn read_chunk(&self, position: ChunkPosition) -> Result<Option<VerifiedChunk>> {
+        self.get_index().check_retained(position.checkpoint)?;
         if !self.has_chunk(position) && !self.shared.damage.contains(Damage::Chunk(position)) {
             return Ok(None);
         }

@@ -100,10 +100,12 @@ impl StoreWriter {
         StoreFlusher(self.reader.shared.clone())
     }
 
-    /// Durably makes `snapshot` the state of this store, which must be at genesis. The store then
-    /// lacks all history through that checkpoint.
+    /// Durably makes `snapshot` the state of this store, which then lacks all history through that
+    /// checkpoint. It does nothing if the store has already executed a checkpoint.
     pub fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<()> {
-        assert_eq!(self.replay.header.number, CheckpointNumber::GENESIS, "the store is not empty");
+        if self.replay.header.number > CheckpointNumber::GENESIS {
+            return Ok(());
+        }
         let (shared, header) = (&self.reader.shared, *snapshot.header());
         let (balances, keys) = (snapshot.balances().to_vec(), snapshot.to_opened_keys());
         let replay = Replay::new(

@@ -24,7 +24,8 @@ impl SyncMachine {
     /// Tells whether more manifests fit in memory.
     pub(super) fn has_manifest_capacity(&self) -> bool {
         let progress = &self.context.progress;
-        progress.count_pending_checkpoints() < MAX_PENDING_CHECKPOINTS
+        self.bootstrap.is_none()
+            && progress.count_pending_checkpoints() < MAX_PENDING_CHECKPOINTS
             && progress.count_pending_bytes() < 2 * REORDER_WINDOW_BYTES
     }
 
@@ -32,7 +33,9 @@ impl SyncMachine {
     pub(super) fn extend_manifests(&mut self, window: &VerifiedWindow) -> bool {
         let context = &mut self.context;
         let next = context.progress.verified.number.next();
-        if !(window.first_number()..=window.last_number()).contains(&next) {
+        if self.bootstrap.is_some()
+            || !(window.first_number()..=window.last_number()).contains(&next)
+        {
             return false;
         }
         context.progress.record_verified(window.certificate().header, context.clock.now);
@@ -87,10 +90,13 @@ impl SyncMachine {
         }
         context.progress.record_stored(report.stored, context.clock.now);
         self.advertiser.handle_report(&report);
+        self.set_pruned_through(report.pruned_through);
         self.repairer.damaged_item_count = report.damaged_item_count;
     }
 
     pub(super) fn advance_downloads(&mut self) {
+        self.bootstrap
+            .take_if(|bootstrap| bootstrap.advance(&mut self.context, &mut self.store_queue));
         self.admit_checkpoints();
         let feed_parent = self.subscription.parent();
         self.reconciler.advance(&mut self.context, feed_parent);

@@ -102,6 +102,14 @@ impl SyncMachine {
             SyncMessage::Evidence(evidence) => {
                 return self.evidence.handle_proof(context, peer, *evidence);
             }
+            SyncMessage::SnapshotOffer(offer) => {
+                let Some(bootstrap) = &mut self.bootstrap else { return false };
+                return bootstrap.handle_offer(context, peer, Some(*offer));
+            }
+            SyncMessage::SnapshotPart { checkpoint, part, bytes } => {
+                let Some(bootstrap) = &mut self.bootstrap else { return false };
+                return bootstrap.handle_part(context, peer, (checkpoint, part), Some(&bytes));
+            }
             SyncMessage::FeedPath(path) => {
                 return self.subscription.handle_path(context, peer, path);
             }
@@ -183,6 +191,15 @@ impl SyncMachine {
                 self.reconciler.cancel_request(context, peer, checkpoint),
                 format!("reconciliation of checkpoint {checkpoint}"),
             ),
+            // Nobody advertises snapshots, so these refusals are no fault.
+            DataRequest::SnapshotOffer => {
+                let Some(bootstrap) = &mut self.bootstrap else { return false };
+                return bootstrap.handle_offer(context, peer, None);
+            }
+            DataRequest::SnapshotPart { checkpoint, part } => {
+                let Some(bootstrap) = &mut self.bootstrap else { return false };
+                return bootstrap.handle_part(context, peer, (checkpoint, part), None);
+            }
             DataRequest::Evidence { offender } => (
                 self.evidence.cancel_request(peer, offender),
                 format!("evidence against {offender}"),

@@ -12,6 +12,7 @@ use quorumsync_types::{
 use crate::{
     Action, Command, Completion, SyncConfig,
     audit::Auditor,
+    bootstrap::Bootstrap,
     context::Context,
     evidence::EvidenceExchange,
     freshness::Freshness,
@@ -45,6 +46,8 @@ pub struct SyncMachine {
     pool: FeedPool,
     reconciler: Reconciler,
 
+    /// While this exists, no manifest is requested or accepted.
+    bootstrap: Option<Bootstrap>,
     windows: WindowFetcher,
     /// Verified checkpoints that lie beyond the reorder window, in order.
     backlog: VecDeque<CertifiedCheckpoint>,
@@ -75,6 +78,7 @@ impl SyncMachine {
             relay: FeedRelay::default(),
             pool: FeedPool::default(),
             reconciler: Reconciler::default(),
+            bootstrap: None,
             windows: WindowFetcher::default(),
             backlog: VecDeque::new(),
             downloader: Downloader::default(),
@@ -87,6 +91,20 @@ impl SyncMachine {
             repairer: Repairer::default(),
             context,
         }
+    }
+
+    /// Makes a mirror whose store is empty start from a peer's snapshot. Call it before any input.
+    pub fn start_from_snapshot(&mut self) {
+        let stored = self.context.progress.stored;
+        if stored.number == CheckpointNumber::GENESIS {
+            self.bootstrap = Some(Bootstrap::new(stored.account_count, self.context.clock.now));
+        }
+    }
+
+    /// Records that the store lacks, and does not need, the checkpoints through `number`.
+    pub fn set_pruned_through(&mut self, number: CheckpointNumber) {
+        self.context.progress.pruned_through = number;
+        self.downloader.missing.remove_checkpoints(CheckpointNumber::GENESIS..=number);
     }
 
     pub fn handle_event(&mut self, now: Now, event: NetworkEvent) {
@@ -194,6 +212,7 @@ impl SyncMachine {
         SyncStatus {
             watermark: self.get_watermark(),
             stored_through: progress.stored.number,
+            oldest_checkpoint: progress.pruned_through.to_oldest_held(),
             target: progress.target(),
             behind: self.find_behind_cause(),
             missing_bytes: progress.estimate_missing_bytes(),
@@ -208,6 +227,14 @@ impl SyncMachine {
         }
     }
 
+    /// Tells whether some peers are ahead, and all of those have pruned the next checkpoint.
+    fn is_next_checkpoint_pruned(&self) -> bool {
+        let next = self.context.progress.stored.number.next();
+        let mut peers = self.context.peers.list_usable(self.context.clock.now);
+        peers.clone().any(|peer| peer.pruned_through >= next)
+            && !peers.any(|peer| peer.has_checkpoint(next))
+    }
+
     fn find_behind_cause(&self) -> Option<BehindCause> {
         let progress = &self.context.progress;
         let cause = if self.context.is_authority() {
@@ -217,6 +244,10 @@ impl SyncMachine {
         };
         match cause {
             _ if self.store_queue.is_disk_full() => Some(BehindCause::DiskFull),
+            Some(BehindCause::CatchingUp) if self.bootstrap.is_some() => {
+                Some(BehindCause::AwaitingSnapshot)
+            }
+            Some(_) if self.is_next_checkpoint_pruned() => Some(BehindCause::PeersPruned),
             Some(BehindCause::CatchingUp) if progress.is_starved => Some(BehindCause::NotGaining),
             cause => cause,
         }

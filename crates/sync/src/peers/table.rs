@@ -27,6 +27,7 @@ pub(crate) struct Peer {
     pub is_in_zone: bool,
     /// Whether this replica has asked the peer to push its holdings.
     pub is_followed: bool,
+    pub pruned_through: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
     pub feed_depth: Option<u8>,
@@ -46,6 +47,11 @@ pub(crate) struct Peer {
 impl Peer {
     pub fn is_usable(&self, now: Duration) -> bool {
         self.is_connected && !self.is_banned && self.back_off_until <= now && !self.is_silent(now)
+    }
+
+    /// Tells whether the peer advertises all chunks of checkpoint `number`.
+    pub fn has_checkpoint(&self, number: CheckpointNumber) -> bool {
+        self.pruned_through < number && number <= self.stored_through
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
@@ -79,6 +85,7 @@ impl Peer {
 
     pub fn record_holdings(&mut self, holdings: Holdings, local_height: CheckpointNumber) {
         (self.is_connected, self.polled_at) = (true, None);
+        self.pruned_through = holdings.pruned_through;
         self.stored_through = holdings.stored_through;
         self.manifests_through = holdings.manifests_through;
         self.feed_depth = holdings.feed_depth;
@@ -114,6 +121,7 @@ impl PeerTable {
             id,
             is_in_zone: false,
             is_followed: false,
+            pruned_through: CheckpointNumber::GENESIS,
             stored_through: CheckpointNumber::GENESIS,
             manifests_through: CheckpointNumber::GENESIS,
             feed_depth: None,

@@ -68,9 +68,13 @@ impl MissingChunks {
         &'a self,
         peer: &'a Peer,
     ) -> impl Iterator<Item = ChunkPosition> + Clone + 'a {
-        let last_stored = ChunkPosition { checkpoint: peer.stored_through, index: u32::MAX };
+        let first = ChunkPosition { checkpoint: peer.pruned_through.next(), index: 0 };
+        let stored = self
+            .unrequested
+            .range(first..)
+            .take_while(|position| position.checkpoint <= peer.stored_through);
         let extra = peer.extra_chunks.iter().filter(|position| self.unrequested.contains(position));
-        self.unrequested.range(..=last_stored).chain(extra).copied()
+        stored.chain(extra).copied()
     }
 
     pub(super) fn mark_requested(&mut self, position: ChunkPosition) -> Option<ExpectedChunk> {

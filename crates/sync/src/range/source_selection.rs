@@ -47,7 +47,7 @@ impl SourcePolicy {
             progress.is_lagging() && !is_recent(peer.stored_through, progress.verified.number)
         };
         let herd_size = local_mirrors.clone().filter(is_in_herd).count() as u64;
-        let has_oldest = |peer: &Peer| peer.stored_through >= oldest.expected.position().checkpoint;
+        let has_oldest = |peer: &Peer| peer.has_checkpoint(oldest.expected.position().checkpoint);
         let allows_authorities = progress.is_starved
             || mirrors.clone().next().is_none()
             || oldest.has_failed

@@ -107,8 +107,10 @@ impl WindowFetcher {
         delay: Duration,
     ) -> Option<NodeId> {
         let now = context.clock.now;
-        let is_eligible =
-            |peer: &Peer| peer.manifests_through >= first && !self.requests.contains_key(&peer.id);
+        let is_eligible = |peer: &Peer| {
+            (peer.pruned_through.next()..=peer.manifests_through).contains(&first)
+                && !self.requests.contains_key(&peer.id)
+        };
         let peer = context
             .choose_source(!self.is_backlog_long && self.is_waiting_for(first), is_eligible)?;
         self.advertised.take_if(|(number, _)| *number != first);

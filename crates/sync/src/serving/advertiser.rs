@@ -92,6 +92,12 @@ impl Advertiser {
     ) -> Holdings {
         let stored_through = context.progress.stored.number;
         let manifests_through = self.manifests_through.max(stored_through);
-        Holdings { stored_through, manifests_through, feed_depth, new_chunks }
+        Holdings {
+            pruned_through: context.progress.pruned_through,
+            stored_through,
+            manifests_through,
+            feed_depth,
+            new_chunks,
+        }
     }
 }

@@ -83,6 +83,8 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::Sketch { .. }
         | SyncMessage::Updates(_)
         | SyncMessage::DigestList { .. }
+        | SyncMessage::SnapshotOffer(_)
+        | SyncMessage::SnapshotPart { .. }
         | SyncMessage::Refusal(_)
         | SyncMessage::Feed(_) => return 1,
         SyncMessage::Request(_) => 1,

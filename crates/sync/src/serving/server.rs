@@ -169,7 +169,9 @@ impl Server {
 fn classify_request(context: &Context, peer: NodeId, request: &DataRequest) -> Class {
     let number = match *request {
         _ if context.peers.is_banned(peer) => return Class::Other,
-        DataRequest::Evidence { .. } => return Class::Other,
+        DataRequest::Evidence { .. }
+        | DataRequest::SnapshotOffer
+        | DataRequest::SnapshotPart { .. } => return Class::Other,
         DataRequest::Chunk(position) => position.checkpoint,
         DataRequest::Window { first: checkpoint, .. }
         | DataRequest::Sketch { checkpoint, .. }
@@ -193,7 +195,10 @@ fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
             manifest_count.min(DataRequest::get_window_length(*is_short) as u64)
                 * ESTIMATED_MANIFEST_BYTES
         }
-        DataRequest::Chunk(_) | DataRequest::Evidence { .. } => MAX_CHUNK_BYTES as u64,
+        DataRequest::Chunk(_)
+        | DataRequest::Evidence { .. }
+        | DataRequest::SnapshotOffer
+        | DataRequest::SnapshotPart { .. } => MAX_CHUNK_BYTES as u64,
         DataRequest::Sketch { cell_count, .. } => {
             CellCount::new(*cell_count as usize).map_or(0, |count| count.byte_count() as u64)
         }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use crate::{
     CheckpointNumber, ChunkPosition, CommitmentDigest, Domain, Evidence, Lane,
-    MAX_WINDOW_MANIFESTS, ManifestWindow, MirrorId, NodeId, Signable, Signed, SignedClaim, Update,
-    UpdateDigest,
+    MAX_WINDOW_MANIFESTS, ManifestWindow, MirrorId, NodeId, Signable, Signed, SignedClaim,
+    SnapshotOffer, SnapshotPart, Update, UpdateDigest,
 };
 
 /// A message between two replicas, of either role.
@@ -47,6 +47,12 @@ pub enum SyncMessage {
     },
     Updates(Box<UpdatesReply>),
     Evidence(Box<Evidence>),
+    SnapshotOffer(Box<SnapshotOffer>),
+    SnapshotPart {
+        checkpoint: CheckpointNumber,
+        part: SnapshotPart,
+        bytes: Bytes,
+    },
 
     /// Asks to become a feed child. The reply is a `FeedPath`.
     Subscribe,
@@ -78,7 +84,10 @@ impl SyncMessage {
             | Self::FeedPath(_)
             | Self::SketchOffer(_)
             | Self::Feed(_) => Lane::Live,
-            Self::Chunk(_) | Self::Evidence(_) => Lane::Bulk,
+            Self::Chunk(_)
+            | Self::Evidence(_)
+            | Self::SnapshotOffer(_)
+            | Self::SnapshotPart { .. } => Lane::Bulk,
         }
     }
 }
@@ -102,6 +111,8 @@ impl Contact {
 /// What a replica says that it can serve. It only guides the choice of a source.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
+    /// The sender has no data of this checkpoint or of earlier ones.
+    pub pruned_through: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
     /// The sender's distance from its feed root, if it accepts another feed child.
@@ -141,6 +152,12 @@ pub enum DataRequest {
     Evidence {
         offender: NodeId,
     },
+    /// Asks for the server's newest snapshot.
+    SnapshotOffer,
+    SnapshotPart {
+        checkpoint: CheckpointNumber,
+        part: SnapshotPart,
+    },
 }
 
 impl DataRequest {
@@ -161,7 +178,10 @@ impl DataRequest {
             | Self::Sketch { .. }
             | Self::DigestList { .. }
             | Self::Updates { .. } => Lane::Live,
-            Self::Chunk(_) | Self::Evidence { .. } => Lane::Bulk,
+            Self::Chunk(_)
+            | Self::Evidence { .. }
+            | Self::SnapshotOffer
+            | Self::SnapshotPart { .. } => Lane::Bulk,
         }
     }
 }

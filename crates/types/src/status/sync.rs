@@ -14,6 +14,9 @@ pub struct SyncStatus {
     pub watermark: Option<CheckpointNumber>,
     /// The last checkpoint that is verified and durable. It is lower after a disk is restored.
     pub stored_through: CheckpointNumber,
+    /// The first checkpoint whose updates this node holds; absent if it holds all history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oldest_checkpoint: Option<CheckpointNumber>,
     /// The highest checkpoint that is certified, or that f + 1 authorities have reported.
     pub target: CheckpointNumber,
     /// Why `current` reads fail; absent when they succeed.
@@ -43,6 +46,8 @@ pub enum BehindCause {
     CatchingUp,
     NotGaining,
     DiskFull,
+    PeersPruned,
+    AwaitingSnapshot,
 }
 
 impl fmt::Display for BehindCause {
@@ -52,6 +57,8 @@ impl fmt::Display for BehindCause {
             Self::CatchingUp => "catching up",
             Self::NotGaining => "peers deliver checkpoints too slowly to catch up",
             Self::DiskFull => "the disk is full",
+            Self::PeersPruned => "every reachable peer has pruned the next checkpoint",
+            Self::AwaitingSnapshot => "obtaining a snapshot from peers",
         })
     }
 }

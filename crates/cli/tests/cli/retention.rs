@@ -1,0 +1,123 @@
+//! Pruning and the start from a snapshot, between real processes.
+
+use std::time::Duration;
+
+use quorumsync::testnet::{Layout, reserve_port};
+use quorumsync_client::{Client, ClientError, NodeClient, Url, api::*};
+use quorumsync_node::{Node, Settings, StorageSettings};
+use quorumsync_types::{testing::*, *};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::{
+    fixture::{AUTHORITY, MIRROR, create_command, create_transfer, run_command},
+    reads::retry_while_behind,
+};
+
+const NEW_MIRROR: NodeId = NodeId::Mirror(MirrorId(1));
+
+fn start_node(layout: &Layout, node: NodeId) -> Child {
+    let arguments = if node.is_authority() { "authority --settings" } else { "mirror --settings" };
+    Command::from(create_command(arguments))
+        .arg(layout.get_settings_path(node))
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap()
+}
+
+/// Waits until `mirror` answers without checkpoint `number`, and returns its oldest checkpoint.
+async fn wait_until_pruned(mirror: &NodeClient, number: CheckpointNumber) -> CheckpointNumber {
+    for _ in 0..1_200 {
+        if let Ok(reply) = mirror.get_balance(AccountId(2), Consistency::Current).await
+            && let Some(oldest) = reply.context.oldest_checkpoint.filter(|&oldest| oldest > number)
+        {
+            return oldest;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    panic!("the mirror still holds checkpoint {number}");
+}
+
+#[tokio::test]
+async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_that_history() {
+    let (directory, ledger) = (TempDir::new().unwrap(), TestLedger::new(5, 1, 100));
+    let layout = Layout::create(directory.path(), ledger.clone()).unwrap();
+    let ports: [_; 6] = std::array::from_fn(|_| reserve_port().unwrap());
+    let get_address = |index: usize| ports[index].local_addr().unwrap();
+    let write_node = |index, node, retention_s: u32, start_from_snapshot| -> Url {
+        let settings = Settings {
+            peer_address: get_address(index),
+            http_address: get_address(index + 3),
+            authority_addresses: vec![get_address(0).to_string()],
+            storage: StorageSettings {
+                retention_s: retention_s.try_into().ok(),
+                start_from_snapshot,
+                index_run_kib: 128,
+            },
+            ..Settings::default()
+        };
+        Node::load(&layout.write_node(node, settings).unwrap()).unwrap().initialize().unwrap();
+        format!("http://{}", get_address(index + 3)).parse().unwrap()
+    };
+    let client = Client::new(&ledger.genesis, vec![write_node(0, AUTHORITY, 0, false)]).unwrap();
+    let mirrors = [
+        (MIRROR, write_node(1, MIRROR, 1, false)),
+        (NEW_MIRROR, write_node(2, NEW_MIRROR, 0, true)),
+    ];
+    let _authority = start_node(&layout, AUTHORITY);
+    let save_transfer = async |nonce| {
+        let update = ledger.sign_update(
+            crate::fixture::create_update_id(1, nonce),
+            create_transfer(2, 40),
+            b"",
+        );
+        client.submit(&[update]).await.remove(0).unwrap()
+    };
+    let old = save_transfer(0).await;
+
+    let mut processes = Vec::new();
+    for (node, url) in &mirrors {
+        let (mirror, mut process) =
+            (NodeClient::new(url.clone()).unwrap(), start_node(&layout, *node));
+        let oldest = wait_until_pruned(&mirror, old.checkpoint).await;
+        process.kill().await.unwrap();
+        processes.push(start_node(&layout, *node));
+        assert!(wait_until_pruned(&mirror, CheckpointNumber::GENESIS).await >= oldest);
+
+        let reply = retry_while_behind(|| {
+            mirror.get_balance(AccountId(2), Consistency::AtLeast(oldest).with_proof())
+        })
+        .await;
+        assert_eq!(
+            (reply.verify(&ledger.committee), reply.balance.0),
+            (Ok(()), INITIAL_BALANCE + 40)
+        );
+        for error in [
+            mirror.get_update(old.id, Consistency::AtLeast(oldest)).await.unwrap_err(),
+            mirror
+                .get_balance(AccountId(2), Consistency::AsOf(old.checkpoint.previous()))
+                .await
+                .unwrap_err(),
+            mirror.get_checkpoint(old.checkpoint).await.unwrap_err(),
+        ] {
+            let ClientError::Api(error) = error else { panic!("{error}") };
+            assert!(
+                error.code == ErrorCode::Pruned && error.oldest_checkpoint >= Some(oldest),
+                "{error:?}"
+            );
+        }
+    }
+    let (new, mirror) = (save_transfer(1).await, NodeClient::new(mirrors[1].1.clone()).unwrap());
+    let reply =
+        retry_while_behind(|| mirror.get_update(new.id, Consistency::Current.with_proof())).await;
+    assert_eq!(reply.verify(&ledger.committee).unwrap().checkpoint, new.checkpoint);
+}
+
+#[test]
+fn an_authority_refuses_to_prune() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("settings.toml");
+    std::fs::write(&path, "[storage]\nretention_s = 60\n").unwrap();
+    let error = run_command(create_command("authority --settings").arg(path)).unwrap_err();
+    assert!(error.contains("cannot set retention_s"), "{error}");
+}

@@ -1,0 +1,74 @@
+//! Peers that have pruned history, and mirrors that start from a snapshot.
+
+use quorumsync_types::{BehindCause, CheckpointNumber, IncidentKind, NodeId};
+
+use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+
+const NEW: NodeId = mirror(0);
+
+/// Returns a cluster in which `NEW` is empty and partitioned, and mirrors 1 and 2 have pruned.
+fn create_pruned_cluster(seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(seed, 4, 3);
+    for id in [mirror(1), mirror(2)] {
+        cluster.stop_node(id);
+        cluster.get_replica(id).retention_ms = Some(10_000);
+        cluster.start_node(id);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.get_replica(NEW).partition_side = 1;
+    cluster.create_history(800, 4);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_status(mirror(1)).oldest_checkpoint > Some(CheckpointNumber(200)));
+    cluster
+}
+
+#[test]
+fn a_mirror_older_than_its_peers_retention_finds_the_range_elsewhere() {
+    let mut cluster = create_pruned_cluster(1);
+    cluster.get_replica(NEW).partition_side = 0;
+    cluster.wait_until_current(NEW, 30 * SECOND);
+    assert_eq!(cluster.get_status(NEW).oldest_checkpoint, None);
+    assert!(!(1..3).any(|id| cluster.has_incident(NEW, mirror(id), IncidentKind::Refusal)));
+}
+
+#[test]
+fn a_mirror_reports_that_no_reachable_peer_has_the_range() {
+    let mut cluster = create_pruned_cluster(2);
+    (1..3).for_each(|id| cluster.get_replica(mirror(id)).partition_side = 1);
+    assert_eq!(cluster.read_current(NEW, 15 * SECOND), None);
+    assert_eq!(cluster.get_status(NEW).behind, Some(BehindCause::PeersPruned));
+
+    cluster.get_replica(NEW).partition_side = 0;
+    cluster.wait_until_current(NEW, 30 * SECOND);
+}
+
+#[test]
+fn a_new_mirror_starts_from_a_snapshot_despite_faulty_sources() {
+    for fault in [Fault::Silent, Fault::Drip(30 * SECOND), Fault::WrongSnapshot] {
+        let mut cluster = create_pruned_cluster(3);
+        cluster.set_fault([mirror(1), mirror(2), authority(0)], fault);
+        cluster.stop_node(NEW);
+        cluster.get_replica(NEW).partition_side = 0;
+        cluster.get_replica(NEW).starts_from_snapshot = true;
+        cluster.start_node(NEW);
+        cluster.wait_until_current(NEW, 30 * SECOND);
+        assert_eq!(cluster.get_process(NEW).store.get_stored_header(), cluster.chain.get_header());
+        assert!(
+            cluster.get_status(NEW).oldest_checkpoint > Some(CheckpointNumber(600)),
+            "{fault:?}"
+        );
+        let was_caught = cluster.has_incident(NEW, mirror(1), IncidentKind::UnsignedGarbage);
+        assert_eq!(was_caught, matches!(fault, Fault::WrongSnapshot));
+    }
+}
+
+#[test]
+fn a_ledger_without_snapshots_is_synced_from_genesis() {
+    let mut cluster = Cluster::start(4, 4, 1);
+    cluster.stop_node(NEW);
+    cluster.create_history(20, 4);
+    cluster.get_replica(NEW).starts_from_snapshot = true;
+    cluster.start_node(NEW);
+    cluster.wait_until_current(NEW, 30 * SECOND);
+    assert_eq!(cluster.get_status(NEW).oldest_checkpoint, None);
+}

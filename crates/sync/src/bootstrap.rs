@@ -1,0 +1,196 @@
+//! Starts an empty mirror from a peer's snapshot instead of from genesis.
+//!
+//! Each round asks all peers for an offer, chooses one snapshot, and downloads its parts one at a
+//! time from the peers that offered it. Nodes with equal settings take snapshots at the same
+//! checkpoints, so a snapshot usually has many sources. A round ends when they have all failed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use quorumsync_types::{
+    CheckpointNumber, DataRequest, IncidentKind, NodeId, SnapshotAssembler, SnapshotOffer,
+    SnapshotPart, SyncMessage,
+};
+
+use crate::{context::Context, store_queue::StoreQueue};
+
+/// The time for offers and for each part. It doubles with each failed round, for thin links.
+const INITIAL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_TIMEOUT: Duration = Duration::from_secs(16);
+
+#[derive(Debug)]
+pub(crate) struct Bootstrap {
+    genesis_account_count: u64,
+    timeout: Duration,
+    offers_due_at: Duration,
+    /// The peers that were asked for an offer in this round, and whether each has answered.
+    has_answered: BTreeMap<NodeId, bool>,
+    /// After `offers_due_at`, only the chosen one.
+    candidates: BTreeMap<CheckpointNumber, Candidate>,
+    phase: Phase,
+}
+
+#[derive(Debug)]
+struct Candidate {
+    assembler: SnapshotAssembler,
+    sources: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    CollectingOffers,
+    NeedsPart,
+    AwaitingPart {
+        peer: NodeId,
+        deadline: Duration,
+    },
+    Installing,
+    /// A quorum of authorities has no snapshot yet, so the whole history is short.
+    Unnecessary,
+}
+
+impl Bootstrap {
+    pub fn new(genesis_account_count: u64, now: Duration) -> Self {
+        Self::start_round(genesis_account_count, INITIAL_TIMEOUT, now)
+    }
+
+    fn start_round(genesis_account_count: u64, timeout: Duration, now: Duration) -> Self {
+        Self {
+            genesis_account_count,
+            timeout,
+            offers_due_at: now + timeout,
+            has_answered: BTreeMap::new(),
+            candidates: BTreeMap::new(),
+            phase: Phase::CollectingOffers,
+        }
+    }
+
+    /// Returns `true` once ordinary sync takes over.
+    pub fn advance(&mut self, context: &mut Context, store_queue: &mut StoreQueue) -> bool {
+        match self.phase {
+            Phase::CollectingOffers => self.collect_offers(context),
+            Phase::AwaitingPart { peer, deadline } if context.clock.is_due(deadline) => {
+                self.remove_source(peer)
+            }
+            _ => {}
+        }
+        if self.phase == Phase::NeedsPart && self.request_part(context, store_queue).is_none() {
+            *self = Self::start_round(
+                self.genesis_account_count,
+                MAX_TIMEOUT.min(2 * self.timeout),
+                context.clock.now,
+            );
+            self.collect_offers(context);
+        }
+        self.phase == Phase::Unnecessary
+            || context.progress.stored.number > CheckpointNumber::GENESIS
+    }
+
+    /// `offer` is `None` for a refusal. Returns whether the reply was requested.
+    pub fn handle_offer(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        offer: Option<SnapshotOffer>,
+    ) -> bool {
+        let Some(has_answered @ false) = self.has_answered.get_mut(&peer) else { return false };
+        *has_answered = true;
+        let Some(offer) = offer.filter(|_| self.phase == Phase::CollectingOffers) else {
+            return true;
+        };
+        match SnapshotAssembler::new(offer, &context.config.committee, self.genesis_account_count) {
+            Ok(assembler) => {
+                let entry = self.candidates.entry(assembler.header().number);
+                entry
+                    .or_insert(Candidate { assembler, sources: BTreeSet::new() })
+                    .sources
+                    .insert(peer);
+            }
+            Err(error) => context.penalize_peer(peer, IncidentKind::UnsignedGarbage, error),
+        }
+        true
+    }
+
+    /// `bytes` is `None` for a refusal. Returns whether the reply was requested.
+    pub fn handle_part(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        (checkpoint, part): (CheckpointNumber, SnapshotPart),
+        bytes: Option<&[u8]>,
+    ) -> bool {
+        let Some(Candidate { assembler, .. }) = self.candidates.get_mut(&checkpoint) else {
+            return false;
+        };
+        if assembler.get_next_part() != Some(part)
+            || !matches!(self.phase, Phase::AwaitingPart { peer, .. } if peer == sender)
+        {
+            return false;
+        }
+        match bytes.map(|bytes| assembler.add_part(bytes)) {
+            Some(Ok(())) => self.phase = Phase::NeedsPart,
+            Some(Err(error)) => {
+                context.penalize_peer(sender, IncidentKind::UnsignedGarbage, error);
+                self.remove_source(sender);
+            }
+            None => self.remove_source(sender),
+        }
+        true
+    }
+
+    /// Prefers a snapshot that an honest authority offers, since liars could offer a newer one and
+    /// then deliver it slowly.
+    fn collect_offers(&mut self, context: &mut Context) {
+        let peers = context.peers.list_usable(context.clock.now).map(|peer| peer.id);
+        for peer in Vec::from_iter(peers.filter(|peer| !self.has_answered.contains_key(peer))) {
+            self.has_answered.insert(peer, false);
+            context.send_message(peer, SyncMessage::Request(DataRequest::SnapshotOffer));
+        }
+        if !context.clock.is_due(self.offers_due_at) {
+            return;
+        }
+        let committee = &context.config.committee;
+        let ranks = self.candidates.iter().map(|(&number, candidate)| {
+            let authority_count =
+                candidate.sources.iter().filter(|peer| peer.is_authority()).count();
+            (authority_count > committee.max_faulty(), number)
+        });
+        let chosen = ranks.max().map(|(_, number)| number);
+        self.candidates.retain(|&number, _| Some(number) == chosen);
+        let answers = self
+            .has_answered
+            .iter()
+            .filter(|&(peer, &has_answered)| peer.is_authority() && has_answered);
+        let is_unnecessary = chosen.is_none() && answers.count() >= committee.quorum();
+        self.phase = if is_unnecessary { Phase::Unnecessary } else { Phase::NeedsPart };
+    }
+
+    /// Requests the next part, or stores the complete snapshot. Returns `None` if no source is left.
+    fn request_part(&mut self, context: &mut Context, store_queue: &mut StoreQueue) -> Option<()> {
+        let chosen = self.candidates.first_entry()?;
+        let checkpoint = *chosen.key();
+        self.phase = if let Some(part) = chosen.get().assembler.get_next_part() {
+            let peer =
+                context.choose_source(false, |peer| chosen.get().sources.contains(&peer.id))?;
+            context.send_message(
+                peer,
+                SyncMessage::Request(DataRequest::SnapshotPart { checkpoint, part }),
+            );
+            Phase::AwaitingPart { peer, deadline: context.clock.schedule_after(self.timeout) }
+        } else {
+            tracing::info!(%checkpoint, "starting from a snapshot");
+            store_queue.push_snapshot(chosen.remove().assembler.into_snapshot());
+            Phase::Installing
+        };
+        Some(())
+    }
+
+    fn remove_source(&mut self, peer: NodeId) {
+        for candidate in self.candidates.values_mut() {
+            candidate.sources.remove(&peer);
+        }
+        self.phase = Phase::NeedsPart;
+    }
+}
