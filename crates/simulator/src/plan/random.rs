@@ -104,6 +104,7 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
         },
         // Small runs make a short history span several index runs and snapshots.
         store_options: StoreOptions {
+            retention_ms: None,
             run_byte_count: choose_value(rng, &[256 << 10, 1 << 20, 128 << 20]),
         },
         network: NetworkPlan {
