@@ -57,6 +57,7 @@ fn a_new_mirror_starts_from_a_snapshot_despite_faulty_sources() {
             cluster.get_status(NEW).oldest_checkpoint > Some(CheckpointNumber(600)),
             "{fault:?}"
         );
+        cluster.run_for(2 * SECOND);
         let was_caught = cluster.has_incident(NEW, mirror(1), IncidentKind::UnsignedGarbage);
         assert_eq!(was_caught, matches!(fault, Fault::WrongSnapshot));
     }

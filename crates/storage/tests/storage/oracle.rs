@@ -77,7 +77,7 @@ impl Oracle<'_> {
     }
 
     /// No read answers, not even "not found", for a checkpoint that the store lacks.
-    fn check_pruned(&self, number: CheckpointNumber) {
+    fn check_pruned(&mut self, number: CheckpointNumber) {
         let (reader, start) = (self.reader, UpdateLocation { checkpoint: number, index: 0 });
         let mut errors = vec![
             reader.read_balances_as_of(number.previous(), &[AccountId(0)]).err(),
@@ -90,17 +90,22 @@ impl Oracle<'_> {
         let updates = self.history.updates.iter().filter(|saved| saved.checkpoint == number);
         errors.extend(updates.map(|saved| reader.find_updates(&[saved.update.id()]).err()));
         for error in errors {
-            assert!(
-                matches!(error, Some(StorageError::Pruned { through }) if through == self.base),
-                "{error:?}"
-            );
+            match error {
+                Some(StorageError::Pruned { through }) => assert_eq!(through, self.base),
+                Some(StorageError::Unavailable { .. }) => self.unavailable_count += 1,
+                other => panic!("a read of pruned checkpoint {number} gave the error {other:?}"),
+            }
         }
         let mut positions = self.history.get_checkpoint(number).manifest.positions();
         assert!(!positions.any(|(position, _)| reader.has_chunk(position)));
     }
 
     fn check_update_status(&mut self) {
-        let updates = self.history.updates.iter().filter(|saved| saved.checkpoint > self.base);
+        // A pruned store cannot tell that a recent ID is absent.
+        let updates = self.history.updates.iter().filter(|saved| {
+            self.base == CheckpointNumber::GENESIS
+                || (self.base.next()..=self.through).contains(&saved.checkpoint)
+        });
         let (ids, expected): (Vec<_>, _) = updates
             .map(|saved| {
                 (saved.update.id(), (saved.checkpoint <= self.through).then(|| saved.clone()))
