@@ -141,7 +141,7 @@ async fn measure_catch_up(
     let as_of_p99_ms = compute_p99_ms(time_as_of_reads(&replica.client, expected).await?);
     let update_status_p99_ms =
         compute_p99_ms(time_update_status_reads(&replica.client, expected).await?);
-    let rss_max_mib = replica.process.read_memory_usage().peak_rss_mib;
+    let rss_max_mib = replica.process.read_resource_usage().peak_rss_mib;
     drop(replica);
     let restart_s =
         start_replica()?.wait_until_current(expected).await.context("restart")?.as_secs_f64();

@@ -10,12 +10,15 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::Recorder;
 use crate::host::telemetry::{HostTelemetry, TelemetrySource};
+use crate::metrics::Scope;
 use crate::record::{Crash, ResourceSample};
-use crate::scenario::{Action, ClusterState, FaultEvent, is_authority};
+use crate::scenario::{Action, ClusterState, FaultEvent, Metric, is_authority};
 
 /// Some authority is asked this often, which is the resolution of `checkpoint_gap_max_ms`.
 const AUTHORITY_STATUS_SPACING: Duration = Duration::from_millis(40);
 const MIRROR_STATUS_INTERVAL: Duration = Duration::from_millis(500);
+/// For mirrors that an expectation on `progress_gap_max_ms` selects, and its resolution.
+const PROGRESS_STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const TELEMETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Polls each honest node, with the requests of one role spread evenly over their interval.
@@ -23,8 +26,14 @@ pub fn spawn_status_pollers(recorder: &Arc<Recorder>, tasks: &mut JoinSet<()>) {
     let (authorities, mirrors): (Vec<NodeId>, _) =
         recorder.scenario.list_honest_nodes().partition(is_authority);
     let authority_interval = AUTHORITY_STATUS_SPACING * authorities.len() as u32;
+    let watched_mirrors: Vec<_> = (recorder.scenario.expectations.iter())
+        .filter(|expectation| expectation.metric == Metric::ProgressGapMaxMs)
+        .flat_map(|expectation| Scope::for_expectation(&recorder.scenario, expectation).mirrors)
+        .collect();
     for (nodes, period) in [(authorities, authority_interval), (mirrors, MIRROR_STATUS_INTERVAL)] {
         for (index, &node) in (0..).zip(&nodes) {
+            let period =
+                if watched_mirrors.contains(&node) { PROGRESS_STATUS_INTERVAL } else { period };
             let mut ticks =
                 interval_at(Instant::now() + period * index / nodes.len() as u32, period);
             ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);

@@ -119,7 +119,16 @@ impl Recorder {
             from_other_zones: counters.update_bytes_from_other_zones,
         };
         self.observe_checkpoint(stored_through.max(watermark.unwrap_or_default()));
-        let sample = StatusSample { node, sent_s, replied_s, watermark, stored_through, received };
+        let sample = StatusSample {
+            node,
+            sent_s,
+            replied_s,
+            watermark,
+            stored_through,
+            received,
+            largest_sketches_failed: counters.largest_sketches_failed,
+            unordered_bytes: status.authority.as_ref().map_or(0, |status| status.unordered_bytes),
+        };
         self.record.lock().statuses.push(sample);
         self.latest_statuses.lock().insert(node, status);
     }

@@ -95,7 +95,7 @@ impl ChildProcess {
         })
     }
 
-    pub fn read_memory_usage(&self) -> ResourceUsage {
+    pub fn read_resource_usage(&self) -> ResourceUsage {
         let status =
             fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap_or_default();
         let read_mib = |field: &str| {
@@ -105,6 +105,7 @@ impl ChildProcess {
         ResourceUsage {
             rss_mib: read_mib("VmRSS:"),
             peak_rss_mib: read_mib("VmHWM:"),
+            cpu_s: self.read_cpu_time().unwrap_or_default().as_secs_f64(),
             egress_bytes: None,
         }
     }

@@ -96,15 +96,15 @@ impl Supervisor {
         self.set_paused(was_paused)
     }
 
-    /// Includes an authority's egress if `sockets` is given.
+    /// Includes the node's egress if `sockets` is given.
     pub fn collect_telemetry(&self, sockets: Option<&SocketTable>) -> NodeTelemetry {
         let action_counts =
             self.files.byzantine_plan.as_ref().map(ByzantinePlan::read_action_counts);
         let mut state = self.state.lock();
         self.detect_crash(&mut state);
         let State { process, egress, crashes, .. } = &mut *state;
-        let mut usage = process.as_ref().map(ChildProcess::read_memory_usage).unwrap_or_default();
-        usage.egress_bytes = sockets.filter(|_| self.files.node.is_authority()).map(|sockets| {
+        let mut usage = process.as_ref().map(ChildProcess::read_resource_usage).unwrap_or_default();
+        usage.egress_bytes = sockets.map(|sockets| {
             egress.add_sample(
                 sockets,
                 process.iter().flat_map(ChildProcess::list_socket_inodes),

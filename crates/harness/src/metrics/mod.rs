@@ -8,16 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quorumsync_types::NodeId;
 
+use self::resources::{get_cpu_s, get_egress_mbit, list_rates};
 pub use self::resources::{list_received_increments, list_rss_peaks};
 use crate::checker::Checker;
-use crate::record::{Query, SubmissionKind};
+use crate::record::{Query, StatusSample, SubmissionKind};
 use crate::scenario::{Expectation, Metric, Scenario, Selection, is_mirror};
 
 /// The nodes and the time window that a metric covers.
 #[derive(Clone, Debug)]
 pub struct Scope {
     authorities: BTreeSet<NodeId>,
-    mirrors: BTreeSet<NodeId>,
+    pub mirrors: BTreeSet<NodeId>,
     /// The nodes that the expectation names, Byzantine ones included.
     named_nodes: Vec<NodeId>,
     from_s: f64,
@@ -110,6 +111,24 @@ impl<'a> Metrics<'a> {
         Self { checker, queries, link_mbit_s }
     }
 
+    /// The value to which the bounds of `expectation` apply.
+    pub fn compute_expected_value(&self, expectation: &Expectation) -> Option<f64> {
+        let scope = Scope::for_expectation(self.checker.scenario, expectation);
+        let value = self.compute_metric(expectation.metric, &scope)?;
+        match expectation.relative_to_s {
+            None => Some(value),
+            Some(_) => Some(value / self.compute_reference_value(expectation)?),
+        }
+    }
+
+    /// The metric over the window `relative_to_s`, if it is finite and positive there.
+    pub fn compute_reference_value(&self, expectation: &Expectation) -> Option<f64> {
+        let (from_s, until_s) = expectation.relative_to_s?;
+        let scope = Scope::for_expectation(self.checker.scenario, expectation);
+        self.compute_metric(expectation.metric, &Scope { from_s, until_s, ..scope })
+            .filter(|value| value.is_normal())
+    }
+
     pub fn compute_metric(&self, metric: Metric, scope: &Scope) -> Option<f64> {
         let record = self.checker.record;
         let mirrors = scope.mirrors.iter().copied();
@@ -128,20 +147,60 @@ impl<'a> Metrics<'a> {
                 .filter_map(|reads| compute_share(reads.map(|read| read.is_right)))
                 .reduce(f64::min),
             Metric::SavedShare => self.compute_saved_share(scope),
+            Metric::SavedUpdatesPerS => {
+                let receipts = (record.submissions.iter())
+                    .filter(|submission| submission.kind == SubmissionKind::Original)
+                    .filter_map(|submission| submission.receipt)
+                    .filter(|receipt| scope.contains_time(receipt.received_s));
+                compute_ratio([(receipts.count() as f64, scope.until_s - scope.from_s)].into_iter())
+            }
             Metric::VisibleP99Ms => compute_quantile(self.list_visibility_ms(scope), 0.99),
             Metric::VisibleMaxMs => find_max(self.list_visibility_ms(scope)),
             Metric::CurrentReadP99Ms => compute_quantile(
                 self.list_current_reads(scope).map(|read| read.get_latency_ms()),
                 0.99,
             ),
-            Metric::CheckpointGapMaxMs => self.compute_checkpoint_gap_ms(scope),
+            Metric::CheckpointGapMaxMs => {
+                find_max_gap_ms(scope, self.checker.frontier.list_step_times())
+            }
             Metric::AuthorityByteShare => {
                 resources::compute_byte_share(record, scope, |bytes| bytes.from_authorities)
             }
             Metric::CrossZoneByteShare => {
                 resources::compute_byte_share(record, scope, |bytes| bytes.from_other_zones)
             }
-            Metric::AuthorityEgressMaxMbitS => resources::compute_max_egress(record, scope),
+            Metric::AuthorityEgressMaxMbitS => {
+                find_max(list_rates(record, scope, &scope.authorities, get_egress_mbit))
+            }
+            Metric::MirrorEgressMeanMbitS => {
+                compute_mean(list_rates(record, scope, &scope.mirrors, get_egress_mbit))
+            }
+            Metric::MirrorCpuMeanCores => {
+                compute_mean(list_rates(record, scope, &scope.mirrors, get_cpu_s))
+            }
+            Metric::AuthorityCpuMeanCores => {
+                compute_mean(list_rates(record, scope, &scope.authorities, get_cpu_s))
+            }
+            Metric::ProgressGapMaxMs => {
+                find_max(self.group_statuses(scope, &scope.mirrors).filter_map(|statuses| {
+                    let steps = statuses.chunk_by(|a, b| a.stored_through == b.stored_through);
+                    find_max_gap_ms(scope, steps.map(|step| step[0].replied_s))
+                }))
+            }
+            Metric::LargestSketchFailureCount => {
+                find_max(self.group_statuses(scope, &scope.mirrors).map(|statuses| {
+                    let increments = statuses.windows(2).map(|pair| {
+                        pair[1]
+                            .largest_sketches_failed
+                            .saturating_sub(pair[0].largest_sketches_failed)
+                    });
+                    increments.sum::<u64>() as f64
+                }))
+            }
+            Metric::AuthorityUnorderedMaxMib => {
+                let statuses = self.group_statuses(scope, &scope.authorities).flatten();
+                find_max(statuses.map(|status| status.unordered_bytes as f64 / f64::from(1 << 20)))
+            }
             Metric::ProvenPeerCount => Some(self.count_proven_peers(scope) as f64),
             Metric::MirrorRssMaxMib => resources::compute_max_rss(record, scope, &scope.mirrors),
             Metric::AuthorityRssMaxMib => {
@@ -189,13 +248,19 @@ impl<'a> Metrics<'a> {
             .map(|sample| (sample.visible_s - sample.scheduled_s) * 1000.0)
     }
 
-    /// The window's edges count as checkpoints, so a stall that crosses one is not missed.
-    fn compute_checkpoint_gap_ms(&self, scope: &Scope) -> Option<f64> {
-        let mut times_s = vec![scope.from_s];
-        let step_times_s = self.checker.frontier.list_step_times();
-        times_s.extend(step_times_s.filter(|&time_s| scope.contains_time(time_s)));
-        times_s.push(scope.until_s);
-        find_max(times_s.windows(2).map(|pair| (pair[1] - pair[0]) * 1000.0))
+    /// For each of `nodes`, its status samples within the window, in time order.
+    fn group_statuses(
+        &self,
+        scope: &Scope,
+        nodes: &BTreeSet<NodeId>,
+    ) -> impl Iterator<Item = Vec<&'a StatusSample>> + use<'a> {
+        let mut groups: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        for status in &self.checker.record.statuses {
+            if scope.contains_time(status.replied_s) && nodes.contains(&status.node) {
+                groups.entry(status.node).or_default().push(status);
+            }
+        }
+        groups.into_values()
     }
 
     /// Honest nodes that the scope names restrict the holders; Byzantine ones, the offenders.
@@ -216,6 +281,18 @@ impl<'a> Metrics<'a> {
 
 fn find_max(values: impl Iterator<Item = f64>) -> Option<f64> {
     values.reduce(f64::max)
+}
+
+/// The window's edges count as events, so a stall that crosses one is not missed.
+fn find_max_gap_ms(scope: &Scope, event_times_s: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut times_s = vec![scope.from_s];
+    times_s.extend(event_times_s.filter(|&time_s| scope.contains_time(time_s)));
+    times_s.push(scope.until_s);
+    find_max(times_s.windows(2).map(|pair| (pair[1] - pair[0]) * 1000.0))
+}
+
+fn compute_mean(values: impl Iterator<Item = f64>) -> Option<f64> {
+    compute_ratio(values.map(|value| (value, 1.0)))
 }
 
 /// The share of `flags` that are true.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quorumsync_types::NodeId;
 
 use super::{Scope, compute_ratio, find_max};
-use crate::record::{ReceivedBytes, Record, ResourceSample, StatusSample};
+use crate::record::{ReceivedBytes, Record, ResourceSample, ResourceUsage, StatusSample};
 use crate::scenario::{Action, BYTES_PER_MBIT};
 
 /// Pairs each sample with the previous one of the same node.
@@ -55,22 +55,37 @@ pub(super) fn compute_byte_share(
     )
 }
 
-pub(super) fn compute_max_egress(record: &Record, scope: &Scope) -> Option<f64> {
+pub(super) fn get_egress_mbit(usage: &ResourceUsage) -> Option<f64> {
+    Some(usage.egress_bytes? as f64 / BYTES_PER_MBIT)
+}
+
+pub(super) fn get_cpu_s(usage: &ResourceUsage) -> Option<f64> {
+    Some(usage.cpu_s)
+}
+
+/// For each of `nodes` that has samples, the mean increase per second of a counter.
+pub(super) fn list_rates(
+    record: &Record,
+    scope: &Scope,
+    nodes: &BTreeSet<NodeId>,
+    get_counter: fn(&ResourceUsage) -> Option<f64>,
+) -> impl Iterator<Item = f64> {
     let mut intervals: BTreeMap<NodeId, Vec<(f64, f64)>> = BTreeMap::new();
-    let samples = record.resources.iter().filter(|sample| sample.usage.egress_bytes.is_some());
+    let samples = record.resources.iter().filter(|sample| get_counter(&sample.usage).is_some());
     for (previous, sample) in pair_samples(samples, |sample| sample.node) {
         if let Some(previous) = previous
             && let Some((earlier, later)) =
-                previous.usage.egress_bytes.zip(sample.usage.egress_bytes)
-            && scope.authorities.contains(&sample.node)
+                get_counter(&previous.usage).zip(get_counter(&sample.usage))
+            && nodes.contains(&sample.node)
             && scope.contains_time(previous.time_s.midpoint(sample.time_s))
         {
-            // The counter restarts with its host.
-            let mbit = later.checked_sub(earlier).unwrap_or(later) as f64 / BYTES_PER_MBIT;
-            intervals.entry(sample.node).or_default().push((mbit, sample.time_s - previous.time_s));
+            // A counter restarts with its process or its host.
+            let increase = if later >= earlier { later - earlier } else { later };
+            let interval = (increase, sample.time_s - previous.time_s);
+            intervals.entry(sample.node).or_default().push(interval);
         }
     }
-    find_max(intervals.into_values().filter_map(|intervals| compute_ratio(intervals.into_iter())))
+    intervals.into_values().filter_map(|intervals| compute_ratio(intervals.into_iter()))
 }
 
 /// For each sample of a running node, its highest known resident memory since the previous one.

@@ -161,6 +161,9 @@ pub struct StatusSample {
     pub stored_through: CheckpointNumber,
     /// Counted from the start of the node's process.
     pub received: ReceivedBytes,
+    pub largest_sketches_failed: u64,
+    /// Zero on a mirror.
+    pub unordered_bytes: u64,
 }
 
 /// Update bytes that a node received.
@@ -184,7 +187,9 @@ pub struct ResourceUsage {
     pub rss_mib: f64,
     /// The highest `rss_mib` since the start of the process.
     pub peak_rss_mib: f64,
-    /// Bytes sent to peers since the host's start. Only some samples of authorities have it.
+    /// User and system time since the start of the process.
+    pub cpu_s: f64,
+    /// Bytes sent to peers since the host's start. Only some samples have it.
     pub egress_bytes: Option<u64>,
 }
 

@@ -60,6 +60,10 @@ pub struct ExpectationResult {
     pub min: Option<f64>,
     pub max: Option<f64>,
     pub passed: bool,
+    pub from_s: f64,
+    pub until_s: Option<f64>,
+    /// The metric over `relative_to_s`, of which `value` is a multiple.
+    pub reference: Option<f64>,
 }
 
 /// The peak resident memory of the largest honest node of each role, from `from_s` to the start
@@ -76,10 +80,11 @@ impl Report {
         let Checker { scenario, record, .. } = checker;
         let whole_run = Scope::for_whole_run(scenario);
         let evaluate_expectation = |expectation: &Expectation| {
-            let Expectation { metric, min, max, .. } = *expectation;
-            let value =
-                metrics.compute_metric(metric, &Scope::for_expectation(scenario, expectation));
-            ExpectationResult { metric, value, min, max, passed: expectation.is_met_by(value) }
+            let Expectation { metric, min, max, from_s, until_s, .. } = *expectation;
+            let value = metrics.compute_expected_value(expectation);
+            let passed = expectation.is_met_by(value);
+            let reference = metrics.compute_reference_value(expectation);
+            ExpectationResult { metric, value, min, max, passed, from_s, until_s, reference }
         };
         let mut evidence = record.evidence.clone();
         evidence.sort_by_key(|evidence| evidence.offender);

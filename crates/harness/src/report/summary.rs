@@ -53,6 +53,12 @@ impl Summary<'_> {
         for result in &self.report.expectations {
             let (label, value) = (format_result(result.passed), format_value(result.value));
             write!(output, "  {label} {} = {value}", result.metric)?;
+            if result.reference.is_some() {
+                write!(output, " x {}", format_value(result.reference))?;
+            }
+            if result.from_s > 0.0 {
+                write!(output, " from {} s", result.from_s)?;
+            }
             result.min.iter().try_for_each(|min| write!(output, ", min {min}"))?;
             result.max.iter().try_for_each(|max| write!(output, ", max {max}"))?;
             writeln!(output)?;

@@ -43,6 +43,8 @@ pub enum Behavior {
     FalseReceipt,
     /// Serves malformed, looping or misleading sketches.
     BadSketch,
+    /// As the root of a feed, replaces each update by `rate_multiple` updates that are never saved.
+    JunkFeed,
     /// Answers with earlier valid messages.
     ReplayOld,
     /// Commits to updates that are already saved or already in other streams.

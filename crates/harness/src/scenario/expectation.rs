@@ -38,6 +38,13 @@ pub enum Metric {
     AuthorityRssMaxMib,
     HostRestartCount,
     ActiveAuthorityCount,
+    SavedUpdatesPerS,
+    ProgressGapMaxMs,
+    LargestSketchFailureCount,
+    AuthorityUnorderedMaxMib,
+    MirrorCpuMeanCores,
+    AuthorityCpuMeanCores,
+    MirrorEgressMeanMbitS,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -49,6 +56,9 @@ pub struct Expectation {
     #[serde(default)]
     pub from_s: f64,
     pub until_s: Option<f64>,
+    /// `[from_s, until_s]` of a second window. The bounds then apply to the metric divided by its
+    /// value there.
+    pub relative_to_s: Option<(f64, f64)>,
     pub min: Option<f64>,
     pub max: Option<f64>,
 }

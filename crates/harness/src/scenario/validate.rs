@@ -170,6 +170,10 @@ impl Table<'_> {
     fn validate_expectation(&self, expectation: &Expectation) -> Validation {
         self.require_known_nodes(&expectation.authorities, &expectation.mirrors)?;
         self.require_window(expectation.from_s, expectation.until_s)?;
+        if let Some((from_s, until_s)) = expectation.relative_to_s {
+            self.require_range("relative_to_s", from_s, 0.0, self.scenario.duration_s)?;
+            self.require_range("relative_to_s", until_s, from_s, self.scenario.duration_s)?;
+        }
         let has_bound = expectation.min.is_some() || expectation.max.is_some();
         self.require("max", has_bound, "an expectation needs min, max or both")?;
         let min = expectation.min.unwrap_or(f64::NEG_INFINITY);

@@ -108,6 +108,7 @@ define_attack_tests! {
     false_height: &[FalseHeight],
     false_receipt: &[FalseReceipt],
     bad_sketch: &[BadSketch],
+    junk_feed: &[JunkFeed],
     replay_old: &[ReplayOld],
     replay_commitments: &[ReplayCommitments],
     flood_updates: &[FloodUpdates],

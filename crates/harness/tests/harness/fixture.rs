@@ -80,6 +80,8 @@ impl Fixture {
             watermark,
             stored_through: watermark.unwrap_or_default(),
             received: ReceivedBytes::default(),
+            largest_sketches_failed: 0,
+            unordered_bytes: 0,
         })
     }
 

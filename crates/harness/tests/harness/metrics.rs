@@ -92,16 +92,33 @@ fn byte_shares_allow_for_counters_that_restart() {
 }
 
 #[test]
+fn progress_gap_is_the_longest_time_at_one_stored_checkpoint() {
+    let mut fixture = Fixture::new("");
+    fixture.record.statuses.clear();
+    for (time_s, stored_through) in [(1.0, 1), (2.0, 2), (3.0, 2), (4.5, 3), (5.0, 3)] {
+        fixture.add_status(time_s, Some(stored_through));
+    }
+    for (until_s, expected_ms) in [(5.5, 2500.0), (8.0, 3500.0)] {
+        let scope = format!("mirrors = '0'\nuntil_s = {until_s}");
+        assert_eq!(compute_metric(&mut fixture, "progress_gap_max_ms", &scope), Some(expected_ms));
+    }
+}
+
+#[test]
 fn resource_metrics_cover_only_their_window() {
     let mut fixture = Fixture::new("");
     for (time_s, peak_rss_mib, egress_mbit) in [(0.0, 10.0, 0), (1.0, 90.0, 10), (2.0, 90.0, 12)] {
         let usage = ResourceUsage {
             rss_mib: 10.0,
             peak_rss_mib,
+            cpu_s: time_s / 4.0,
             egress_bytes: Some(egress_mbit * 125_000),
         };
         fixture.record.resources.push(ResourceSample { node: AUTHORITY_0, time_s, usage });
     }
+    assert_eq!(compute_metric(&mut fixture, "authority_cpu_mean_cores", ""), Some(0.25));
+    let relative = "until_s = 1\nrelative_to_s = [1, 2]";
+    assert_eq!(compute_metric(&mut fixture, "authority_egress_max_mbit_s", relative), Some(5.0));
     assert_eq!(compute_metric(&mut fixture, "authority_rss_max_mib", ""), Some(90.0));
     assert_eq!(compute_metric(&mut fixture, "authority_rss_max_mib", "from_s = 2"), Some(10.0));
     assert_eq!(compute_metric(&mut fixture, "authority_egress_max_mbit_s", ""), Some(6.0));

@@ -136,6 +136,7 @@ impl Reconciler {
         } else {
             context.counters.sketches_failed += sketch_count;
             if let SummaryKind::Sketch(cell_count) = attempt.summary_kind {
+                context.counters.largest_sketches_failed += u64::from(cell_count == CellCount::MAX);
                 self.hidden_difference_count = (2 * cell_count.get()).min(MAX_HIDDEN_DIFFERENCES);
             }
             let detail = format_args!("the summary of checkpoint {checkpoint} does not decode");

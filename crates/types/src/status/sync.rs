@@ -87,6 +87,8 @@ pub struct SyncCounters {
     pub fallbacks_to_chunks: u64,
     pub sketches_decoded: u64,
     pub sketches_failed: u64,
+    /// Of those, the ones of the largest size, which is meant for 10,000 differences.
+    pub largest_sketches_failed: u64,
     /// Updates of `checkpoints_from_sketch` that the guess lacked.
     pub updates_missing_from_guess: u64,
     /// Of those, the ones pulled by digest. The feed had delivered the rest under another tag.

@@ -33,6 +33,7 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::FalseHeight => vec![Box::new(false_heights::FalseHeights)],
         Behavior::FalseReceipt => vec![Box::new(clients::FalseReceipts)],
         Behavior::BadSketch => create_server(Box::<sketches::BadSketches>::default()),
+        Behavior::JunkFeed => vec![Box::new(sketches::JunkFeed(window.rate_multiple))],
         Behavior::ReplayOld => create_server(Box::<replay::Replay>::default()),
         Behavior::ReplayCommitments => vec![Box::<stream_flood::ReplayedUpdates>::default()],
         Behavior::FloodUpdates => vec![Box::<stream_flood::NewUpdates>::default()],

@@ -1,15 +1,18 @@
 //! `bad_sketch`: a lossy feed makes peers ask for sketches, and no sketch is right.
+//! `junk_feed`: the sketches are right, but the real difference exceeds their capacity.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumsync_iblt::{CellCount, HashKey, Sketch};
 use quorumsync_sync::{RECENT_CHECKPOINT_COUNT, derive_sketch_key};
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, Message, NodeId, SyncMessage, UpdateDigest,
+    CheckpointNumber, CommitmentDigest, Message, NodeId, SyncMessage, Update, UpdateDigest,
 };
 use rand::prelude::*;
 
+use super::wrong_data::AMOUNT_OFFSET;
 use crate::byzantine::ActionKind;
 use crate::byzantine::attack::{Attack, Outgoing};
 use crate::byzantine::context::Context;
@@ -23,6 +26,34 @@ pub fn withhold_frame(context: &mut Context) -> Option<Vec<Outgoing>> {
         context.count_actions(ActionKind::DroppedMessages, 1);
         Vec::new()
     })
+}
+
+/// Holds the number of junk updates per real one. A junk update and a missing one cancel in the
+/// certified count, so a mirror cannot see in advance that its sketch is too small.
+pub struct JunkFeed(pub f64);
+
+impl Attack for JunkFeed {
+    fn forge_outbound(
+        &mut self,
+        context: &mut Context,
+        outgoing: &Outgoing,
+    ) -> Option<Vec<Outgoing>> {
+        let Message::Sync(SyncMessage::Feed(frame)) = &outgoing.message else { return None };
+        let mut frame = context.node.is_authority().then(|| frame.as_ref().clone())?;
+        for batch in &mut frame.body.batches {
+            let junk_count = (batch.updates.len() as f64 * self.0).ceil() as usize;
+            let create_junk = |update: &Update| {
+                let mut body = update.bytes().to_vec();
+                context.rng.fill_bytes(&mut body[AMOUNT_OFFSET..][..size_of::<u64>()]);
+                Update::parse(body.into())
+            };
+            batch.updates =
+                batch.updates.iter().cycle().take(junk_count).flat_map(create_junk).collect();
+        }
+        frame.signature = context.identity.sign(&frame.body);
+        context.count_actions(ActionKind::AlteredFrames, outgoing.recipients.len());
+        Some(vec![outgoing.with_message(Message::Sync(SyncMessage::Feed(Arc::new(frame))))])
+    }
 }
 
 #[derive(Default)]

@@ -20,7 +20,7 @@ use crate::byzantine::context::Context;
 use crate::scenario::BehaviorWindow;
 
 /// The offset of a transfer's amount in its encoding.
-const AMOUNT_OFFSET: usize = 65;
+pub(super) const AMOUNT_OFFSET: usize = 65;
 
 /// One invalid update makes a receiver verify the valid ones before it twice.
 const INVALID_COMMITMENT_UPDATE_COUNT: u64 = 8;
