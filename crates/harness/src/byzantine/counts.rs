@@ -21,6 +21,7 @@ pub enum ActionKind {
     AlteredSketches,
     UnsolicitedSketches,
     InvalidCommitments,
+    InvalidProposals,
     FalseHeights,
     ForgedCertificates,
     ForkedCommitments,

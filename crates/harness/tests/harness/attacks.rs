@@ -62,11 +62,6 @@ fn assert_promises_hold(authority_count: u32, duration_s: u32, behaviors: &[Beha
 }
 
 #[test]
-fn promises_hold_against_lying_servers() {
-    assert_promises_hold(4, 10, &[WrongBytes, OmitUpdates, BadSketch, FalseReceipt]);
-}
-
-#[test]
 fn promises_hold_against_attacks_on_ordering() {
     assert_promises_hold(7, 10, &[Equivocate, SelectiveSend, ReplayCommitments, FloodUpdates]);
 }

@@ -4,6 +4,8 @@ use std::fs;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
+use quorumsync_client::create_http_builder;
+use quorumsync_node::Settings;
 use quorumsync_types::read_unix_ms;
 
 use crate::sandbox::Sandbox;
@@ -54,6 +56,37 @@ fn corrupted_files_never_reach_an_answer() {
 #[test]
 fn partitioned_mirrors_answer_behind() {
     assert_scenario_passes("faults/partition");
+}
+
+#[test]
+fn servers_of_wrong_bytes_are_proven_faulty() {
+    assert_scenario_passes("faults/wrong-bytes");
+}
+
+#[test]
+fn flooding_stream_is_held_to_its_rate() {
+    assert_scenario_passes("faults/flood");
+}
+
+#[test]
+fn partitioned_mirror_is_live_but_not_ready() {
+    let sandbox = Sandbox::new();
+    let fault = "fault = [{at_s = 2, action = 'partition', authorities = '0', mirrors = '0'}]";
+    sandbox.write_scenario(&format!("{SMALL_SCENARIO}duration_s = 120\n{fault}"));
+    let mut harness = sandbox.start_harness("--work-dir .");
+    wait_until(|| sandbox.get_path("report.json").exists());
+    let settings = Settings::load(&sandbox.get_path("cluster/mirror-0/settings.toml")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let http = create_http_builder().no_proxy().build().unwrap();
+    let fetch_status = |path: &str| {
+        let request = http.get(format!("http://{}/{path}", settings.http_address));
+        runtime.block_on(async { request.send().await }).ok().map(|reply| reply.status().as_u16())
+    };
+    wait_until(|| fetch_status("readyz") == Some(200));
+    wait_until(|| fetch_status("readyz") == Some(503));
+    assert_eq!(fetch_status("livez"), Some(200));
+    harness.kill().unwrap();
+    harness.wait().unwrap();
 }
 
 #[test]

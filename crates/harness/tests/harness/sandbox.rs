@@ -1,24 +1,20 @@
 //! Runs the harness as a process. It needs both binaries: use `cargo test --workspace`.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// A directory for one test. It holds a lock, so that clusters do not compete for the cores.
+/// A directory for one test.
 pub struct Sandbox {
     directory: TempDir,
-    _lock: File,
 }
 
 impl Sandbox {
     pub fn new() -> Self {
-        let lock =
-            File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("cluster.lock")).unwrap();
-        lock.lock().unwrap();
-        Self { directory: tempfile::tempdir().unwrap(), _lock: lock }
+        Self { directory: tempfile::tempdir().unwrap() }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

@@ -14,6 +14,7 @@ use quorumsync_types::{
 };
 
 use super::forgery::{create_commitment, create_transfer, create_vote};
+use super::invalid_proposals::pop_entry;
 use crate::byzantine::ActionKind;
 use crate::byzantine::attack::{Attack, Outgoing};
 use crate::byzantine::context::Context;
@@ -130,12 +131,7 @@ impl Attack for Equivocation {
 
 /// A valid cut for the same view that orders nothing. A fence makes it differ from an empty `cut`.
 fn fork_cut(context: &Context, leader: AuthorityIndex, mut cut: Cut) -> Cut {
-    for entry in cut.entries.drain(..) {
-        if let Some(allowance) = cut.allowances.get_mut(entry.owner.as_usize()) {
-            allowance.update_count += u64::from(entry.update_count);
-            allowance.byte_count += u64::from(entry.byte_count);
-        }
-    }
+    while pop_entry(&mut cut).is_some() {}
     cut.fences = vec![context.ledger.sign_as_authority(leader, FenceNonce(cut.view.into()))];
     cut
 }

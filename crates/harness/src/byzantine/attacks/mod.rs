@@ -6,6 +6,7 @@ mod equivocation;
 mod false_heights;
 mod false_offers;
 mod forgery;
+mod invalid_proposals;
 mod replay;
 mod request_flood;
 mod sketches;
@@ -21,6 +22,9 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
     // A dishonest server does harm only when it is asked, so it also competes for requests.
     let create_server = |attack: Box<dyn Attack>| vec![attack, Box::new(false_offers::FalseOffers)];
     let create_liar = |alteration| create_server(Box::new(WrongData::new(alteration, window)));
+    let create_flooder = |attack: Box<dyn Attack>| {
+        vec![attack, Box::<invalid_proposals::InvalidProposals>::default()]
+    };
     match window.behavior {
         Behavior::Silent => vec![Box::new(delays::Silence)],
         Behavior::Drip => create_server(Box::new(delays::Drip)),
@@ -35,8 +39,10 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::BadSketch => create_server(Box::<sketches::BadSketches>::default()),
         Behavior::JunkFeed => vec![Box::new(sketches::JunkFeed(window.rate_multiple))],
         Behavior::ReplayOld => create_server(Box::<replay::Replay>::default()),
-        Behavior::ReplayCommitments => vec![Box::<stream_flood::ReplayedUpdates>::default()],
-        Behavior::FloodUpdates => vec![Box::<stream_flood::NewUpdates>::default()],
+        Behavior::ReplayCommitments => {
+            create_flooder(Box::<stream_flood::ReplayedUpdates>::default())
+        }
+        Behavior::FloodUpdates => create_flooder(Box::<stream_flood::NewUpdates>::default()),
         Behavior::FloodRequests => vec![Box::<request_flood::RequestFlood>::default()],
         Behavior::Equivocate => vec![Box::<equivocation::Equivocation>::default()],
     }
