@@ -43,6 +43,7 @@ pub async fn run_load(recorder: Arc<Recorder>) {
     tokio::task::spawn_blocking(move || sign_slices(&recorder, &slice_sender));
     while let Some((end_s, updates)) = slices.recv().await {
         timeline.sleep_until(end_s).await;
+        dispatcher.record_delay(timeline.read_time_s() - end_s);
         updates.into_iter().for_each(|update| dispatcher.dispatch_update(update));
         if end_s >= dispatcher.next_flush_s {
             dispatcher.flush_batches(end_s);
@@ -89,6 +90,11 @@ impl Dispatcher {
             visibility: VisibilitySampler::new(recorder.clone()),
             recorder,
         }
+    }
+
+    fn record_delay(&self, delay_s: f64) {
+        let mut record = self.recorder.record.lock();
+        record.max_load_delay_s = record.max_load_delay_s.max(delay_s);
     }
 
     fn dispatch_update(&mut self, SignedUpdate { plan, digest, bytes }: SignedUpdate) {

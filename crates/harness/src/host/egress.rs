@@ -7,6 +7,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const INET_DIAG_INFO: u16 = 2;
+const ESTABLISHED_STATE_MASK: u32 = 1 << 1;
 
 /// The sizes of `nlmsghdr`, `inet_diag_req_v2` and `inet_diag_msg`.
 const HEADER_SIZE: usize = 16;
@@ -46,8 +47,7 @@ fn encode_request() -> Vec<u8> {
     request.extend(((libc::NLM_F_REQUEST | libc::NLM_F_DUMP) as u16).to_ne_bytes());
     request.resize(HEADER_SIZE, 0);
     request.extend([libc::AF_INET as u8, libc::IPPROTO_TCP as u8, 1 << (INET_DIAG_INFO - 1), 0]);
-    let all_states = u32::MAX;
-    request.extend(all_states.to_ne_bytes());
+    request.extend(ESTABLISHED_STATE_MASK.to_ne_bytes());
     request.resize(HEADER_SIZE + REQUEST_SIZE, 0);
     request
 }

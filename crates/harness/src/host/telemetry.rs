@@ -1,4 +1,4 @@
-//! What only a node's own host can measure. Host 0 reads it; nothing flows the other way.
+//! What only a node's own host can measure. Host 0 reads it, and sends no commands.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use crate::record::ResourceUsage;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// After the load, a host stops once host 0 has not asked for telemetry for this long.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
+/// If host 0 fails, a host stops after the load once it has had no request for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct HostTelemetry {
@@ -44,6 +44,14 @@ pub enum TelemetrySource {
 }
 
 impl TelemetrySource {
+    /// Tells a remote host that the record is complete.
+    pub async fn close(&self) {
+        if let Self::Remote(http, url) = self {
+            // A host that misses this request stops at its idle timeout.
+            let _ = http.delete(url.clone()).timeout(REQUEST_TIMEOUT).send().await;
+        }
+    }
+
     /// `None` while a remote host is unreachable.
     pub async fn fetch_telemetry(&self) -> Option<HostTelemetry> {
         match self {
@@ -55,7 +63,7 @@ impl TelemetrySource {
     }
 }
 
-/// Serves the telemetry of `host` until `load_end` has completed and requests have ceased.
+/// Serves the telemetry of `host` until `load_end` has completed and host 0 needs no more.
 pub async fn serve_telemetry(
     host: Arc<Host>,
     address: SocketAddr,
@@ -71,12 +79,23 @@ pub async fn serve_telemetry(
             Json(host.collect_telemetry())
         }
     };
-    let wait_until_idle = async {
+    let closure = Arc::new(Notify::new());
+    let handle_closure = {
+        let closure = closure.clone();
+        async move || closure.notify_one()
+    };
+    let router = Router::new().route("/", get(handle_request).delete(handle_closure));
+    let wait_until_idle =
+        async { while tokio::time::timeout(IDLE_TIMEOUT, requests.notified()).await.is_ok() {} };
+    let wait_for_end = async {
         load_end.await;
-        while tokio::time::timeout(IDLE_TIMEOUT, requests.notified()).await.is_ok() {}
+        tokio::select! {
+            () = closure.notified() => {}
+            () = wait_until_idle => {}
+        }
     };
     tokio::select! {
-        result = axum::serve(listener, Router::new().route("/", get(handle_request))) => Ok(result?),
-        () = wait_until_idle => Ok(()),
+        result = axum::serve(listener, router) => Ok(result?),
+        () = wait_for_end => Ok(()),
     }
 }

@@ -41,6 +41,8 @@ pub struct Record {
     pub crashes: BTreeSet<Crash>,
     /// The scheduled faults, and those inferred from restarts of whole hosts, in time order.
     pub faults: Vec<FaultEvent>,
+    /// The longest time by which the harness handed an update to the client library late.
+    pub max_load_delay_s: f64,
     pub host_restart_times_s: Vec<f64>,
 }
 

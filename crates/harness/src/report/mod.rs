@@ -40,6 +40,8 @@ pub struct Report {
     pub expectations: Vec<ExpectationResult>,
     pub seed: u64,
     pub submitted_updates: usize,
+    /// How far the harness fell behind the load's schedule. Latencies include such delays.
+    pub max_load_delay_s: f64,
     pub checked_receipts: usize,
     pub saved_updates: usize,
     pub checkpoints: usize,
@@ -99,6 +101,7 @@ impl Report {
             expectations: scenario.expectations.iter().map(evaluate_expectation).collect(),
             seed: scenario.seed,
             submitted_updates: record.submissions.len(),
+            max_load_delay_s: record.max_load_delay_s,
             checked_receipts: record
                 .submissions
                 .iter()

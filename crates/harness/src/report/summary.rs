@@ -6,6 +6,8 @@ use std::path::Path;
 use super::{Report, Verdict};
 use crate::scenario::Metric;
 
+const MAX_TOLERATED_LOAD_DELAY_S: f64 = 0.5;
+
 pub struct Summary<'a> {
     pub report: &'a Report,
     /// The `quorumsync` binary and the genesis file, for the command that verifies evidence.
@@ -21,6 +23,13 @@ impl Display for Summary<'_> {
         self.write_expectations(output)?;
         self.write_totals(output)?;
         self.write_evidence(output)?;
+        if report.max_load_delay_s > MAX_TOLERATED_LOAD_DELAY_S {
+            let delay_s = report.max_load_delay_s;
+            writeln!(
+                output,
+                "Warning: the machine is overloaded; the load ran {delay_s:.1} s late"
+            )?;
+        }
         for crash in &report.byzantine_crashes {
             writeln!(output, "Byzantine {} exited: {}", crash.node, crash.detail)?;
         }

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use futures::future::join_all;
 use quorumsync::testnet::Layout;
 use quorumsync_client::{NodeClient, create_http_builder};
 use quorumsync_types::read_unix_ms;
@@ -166,7 +167,9 @@ impl<'a> Run<'a> {
             &http,
         )?;
         let evidence_directory = self.work_directory.get_cluster_directory().join("evidence");
-        record_run(Arc::new(recorder), &hosts, evidence_directory).await
+        let result = record_run(Arc::new(recorder), &hosts, evidence_directory).await;
+        join_all(hosts.iter().map(TelemetrySource::close)).await;
+        result
     }
 
     fn get_report_path(&self) -> PathBuf {

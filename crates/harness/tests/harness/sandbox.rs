@@ -6,15 +6,21 @@ use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// A cluster needs about half a core, and more of them at once would starve a small machine.
+static CLUSTER_PERMITS: Semaphore = Semaphore::const_new(2);
 
 /// A directory for one test.
 pub struct Sandbox {
     directory: TempDir,
+    _permit: SemaphorePermit<'static>,
 }
 
 impl Sandbox {
     pub fn new() -> Self {
-        Self { directory: tempfile::tempdir().unwrap() }
+        let permit = futures::executor::block_on(CLUSTER_PERMITS.acquire()).unwrap();
+        Self { directory: tempfile::tempdir().unwrap(), _permit: permit }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
