@@ -1,10 +1,20 @@
-.PHONY: attacks build demo lint test
+VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
+ARCHIVE := quorumsync-$(VERSION)-$(shell uname -m)-linux
+
+.PHONY: attacks build demo dist lint test
 
 build:
 	cargo build --locked --workspace --release
 
 demo: build
 	target/release/quorumsync-harness run scenarios/demo.toml
+
+dist: build
+	mkdir -p dist
+	tar --create --gzip --file dist/$(ARCHIVE).tar.gz \
+		--transform 's,^target/release,bin,;s,^,$(ARCHIVE)/,' \
+		target/release/quorumsync target/release/quorumsync-harness \
+		README.md deploy docs examples scenarios
 
 lint:
 	cargo fmt --all --check

@@ -1,8 +1,13 @@
 //! The `quorumsync` command.
 
+mod accounts_csv;
+mod audit;
 mod commands;
 
-use std::{io::IsTerminal, process::ExitCode};
+use std::{
+    io::{self, IsTerminal},
+    process::ExitCode,
+};
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
@@ -23,13 +28,19 @@ fn main() -> ExitCode {
         .with_env_filter(
             EnvFilter::try_from_default_env().unwrap_or_else(|_| "error,quorumsync=info".into()),
         )
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
         // Reporting a failed log write to a full disk would panic.
         .log_internal_errors(false)
         .init();
     match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
+        // The reader of the output, such as `head`, has ended.
+        Err(error)
+            if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
+        {
+            ExitCode::FAILURE
+        }
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE

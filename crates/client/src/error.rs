@@ -16,6 +16,8 @@ pub enum ClientError {
     /// No well-formed reply arrived.
     #[error(transparent)]
     Http(#[from] reqwest::Error),
+    #[error("the node closed the stream")]
+    StreamClosed,
     /// The node's reply is wrong.
     #[error("the reply failed verification: {0}")]
     Verification(#[from] InvalidData),
@@ -26,7 +28,17 @@ impl ClientError {
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api(error) => Some(error.code),
-            Self::Http(_) | Self::Verification(_) => None,
+            Self::Http(_) | Self::StreamClosed | Self::Verification(_) => None,
+        }
+    }
+
+    /// Tells whether the same request to the same node may succeed later.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Api(error) => error.code.is_transient(),
+            Self::Http(error) => !error.is_builder(),
+            Self::StreamClosed => true,
+            Self::Verification(_) => false,
         }
     }
 }

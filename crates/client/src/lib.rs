@@ -2,16 +2,18 @@
 //!
 //! [`Client`] submits updates to the committee and returns only receipts that it verified.
 //! [`NodeClient`] calls the routes of one node; each reply that carries a proof has a `verify`
-//! method that needs only the ledger's genesis.
+//! method that needs only the ledger's genesis. [`Subscription`] follows a mirror's checkpoints.
 
 pub mod api;
 mod error;
 mod node;
 mod receipt;
 mod submit;
+mod subscription;
 
 pub use error::*;
 pub use node::*;
 pub use receipt::*;
 pub use reqwest::Url;
 pub use submit::*;
+pub use subscription::*;

@@ -6,15 +6,19 @@ use bytes::Bytes;
 use quorumsync_types::{
     AccountId, CheckpointNumber, ChunkPosition, Committee, UpdateId, require_match,
 };
-use reqwest::{Method, RequestBuilder, Response, Url};
+use reqwest::{
+    Method, RequestBuilder, Response, Url,
+    header::{AUTHORIZATION, HeaderValue},
+};
 use serde::de::DeserializeOwned;
 
 use crate::{
     ClientError,
     api::{
         ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64, CheckpointReply,
-        Consistency, EvidenceReply, ReadContext, ReadQuery, StatusReply, SubmitQuery, SubmitReply,
-        SubmitRequest, UpdateReply,
+        Consistency, EvidenceReply, HistoryQuery, HistoryReply, ReadContext, ReadQuery,
+        StatusReply, StreamQuery, SubmitQuery, SubmitReply, SubmitRequest, UpdateReply,
+        UpdateStatus,
     },
 };
 
@@ -23,10 +27,14 @@ const READ_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A client of one node. It does not retry. Clones share their connections.
+///
+/// In a URL of the form `https://TOKEN@host`, the user name is sent as a bearer token. Tokens are
+/// per node, so that a faulty authority never learns one that works elsewhere.
 #[derive(Clone, Debug)]
 pub struct NodeClient {
     http: reqwest::Client,
     url: Url,
+    authorization: Option<HeaderValue>,
 }
 
 /// Returns an HTTP client builder with this library's timeouts.
@@ -43,10 +51,11 @@ impl NodeClient {
     }
 
     /// Uses `http`, which several nodes may share.
-    pub fn with_http_client(url: Url, http: reqwest::Client) -> Self {
-        Self { http, url }
+    pub fn with_http_client(mut url: Url, http: reqwest::Client) -> Self {
+        Self { authorization: take_authorization(&mut url), http, url }
     }
 
+    /// The node's URL, without its token.
     pub fn url(&self) -> &Url {
         &self.url
     }
@@ -117,6 +126,40 @@ impl NodeClient {
         .await
     }
 
+    /// Like [`Self::get_update`], but verifies the proof of an update that is reported as saved.
+    pub async fn get_verified_update(
+        &self,
+        id: UpdateId,
+        consistency: Consistency,
+        committee: &Committee,
+    ) -> Result<UpdateReply, ClientError> {
+        let reply = self.get_update(id, consistency.with_proof()).await?;
+        if reply.status == UpdateStatus::Saved || reply.update.is_some() {
+            require_match(
+                reply.verify(committee)?.id == id,
+                "the request",
+                reply.context.checkpoint,
+            )?;
+        }
+        Ok(reply)
+    }
+
+    pub async fn get_history(
+        &self,
+        account: AccountId,
+        query: HistoryQuery,
+    ) -> Result<HistoryReply, ClientError> {
+        fetch_json(
+            self.build_request(Method::GET, &format!("v1/accounts/{account}/history"))
+                .query(&query),
+        )
+        .await
+    }
+
+    pub(crate) async fn open_stream(&self, query: &StreamQuery) -> Result<Response, ClientError> {
+        send_request(self.build_request(Method::GET, "v1/checkpoints/stream").query(query)).await
+    }
+
     pub async fn get_checkpoint(
         &self,
         number: CheckpointNumber,
@@ -139,8 +182,17 @@ impl NodeClient {
     }
 
     fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}/{path}", self.url.as_str().trim_end_matches('/')))
+        let url = format!("{}/{path}", self.url.as_str().trim_end_matches('/'));
+        let headers = self.authorization.iter().map(|value| (AUTHORIZATION, value.clone()));
+        self.http.request(method, url).headers(headers.collect())
     }
+}
+
+fn take_authorization(url: &mut Url) -> Option<HeaderValue> {
+    let token = Some(url.username()).filter(|token| !token.is_empty())?;
+    let mut value = HeaderValue::try_from(format!("Bearer {token}")).ok()?;
+    value.set_sensitive(true);
+    url.set_username("").ok().map(|()| value)
 }
 
 async fn send_request(request: RequestBuilder) -> Result<Response, ClientError> {

@@ -15,6 +15,6 @@ pub enum NodeError {
     Ordering(#[from] quorumsync_ordering::OrderingError),
     #[error(transparent)]
     Transport(#[from] quorumsync_transport::TransportError),
-    #[error("cannot start a thread: {0}")]
-    Thread(io::Error),
+    #[error("cannot create a thread or a signal handler: {0}")]
+    Runtime(io::Error),
 }

@@ -45,24 +45,45 @@ pub fn read_accounts(path: &Path, genesis: &Genesis) -> Result<GenesisAccounts, 
     access_file(path, || Ok(GenesisAccounts::read(genesis, File::open(path)?)?))
 }
 
-/// Fails if `path` exists.
-pub fn write_accounts(
+/// Returns a function that reads the balances of the genesis accounts file at `path`.
+pub fn create_balance_loader(
     path: &Path,
+    genesis: &Genesis,
+) -> impl Fn() -> std::io::Result<Vec<u64>> + use<> {
+    let (path, genesis) = (path.to_owned(), genesis.clone());
+    move || {
+        access_file(&path, || Ok(GenesisAccounts::read_balances(&genesis, File::open(&path)?)?))
+            .map_err(std::io::Error::other)
+    }
+}
+
+/// Creates `directory`, and in it `genesis.json` and `accounts.bin`. Fails if either file exists.
+pub fn write_genesis(
+    directory: &Path,
     genesis: &Genesis,
     accounts: &GenesisAccounts,
 ) -> Result<(), NodeError> {
-    create_file(path, 0o644, |file| accounts.write(genesis, file))
+    access_file(directory, || Ok(fs::create_dir_all(directory)?))?;
+    write_json(&directory.join("genesis.json"), genesis)?;
+    create_file(&directory.join("accounts.bin"), 0o644, |file| accounts.write(genesis, file))
 }
 
-/// Reads a private key: its 32-byte seed in hexadecimal. Refuses a file that others can access.
+/// Like [`read_text`], but refuses a file that others than its owner can access.
+pub fn read_secret(path: &Path) -> std::io::Result<String> {
+    let mode = fs::metadata(path)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(std::io::Error::other(format!(
+            "a file with a secret must have mode 600, not {mode:o}"
+        )));
+    }
+    read_text(path)
+}
+
+/// Reads a private key: its 32-byte seed in hexadecimal.
 pub fn read_key(path: &Path) -> Result<SecretKey, NodeError> {
     access_file(path, || {
-        let mode = fs::metadata(path)?.permissions().mode() & 0o777;
-        if mode & 0o077 != 0 {
-            return Err(format!("a private key must have mode 600, not {mode:o}").into());
-        }
         let mut seed = [0; 32];
-        hex::decode_to_slice(read_text(path)?.trim(), &mut seed)
+        hex::decode_to_slice(read_secret(path)?.trim(), &mut seed)
             .map_err(|_| "a private key must be 64 hexadecimal digits")?;
         Ok(SecretKey::from_seed(seed))
     })

@@ -3,6 +3,7 @@
 //! [`Node`] loads a node's files and runs it. Each task is a sans-IO machine, an executor of its
 //! blocking work, and a driver; the simulator reuses the first two.
 
+mod access;
 pub mod authority;
 pub mod clock;
 mod context;
@@ -22,5 +23,5 @@ pub use error::NodeError;
 pub use middleware::Middleware;
 pub use node::Node;
 pub use routing::{RoutedEvent, route_event};
-pub use settings::Settings;
+pub use settings::{HttpSettings, Settings, TlsSettings};
 pub use storage_settings::StorageSettings;

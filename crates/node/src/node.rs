@@ -1,16 +1,23 @@
 //! A node's life cycle: load, initialize, run.
 
-use std::{fs::File, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use futures::{FutureExt, future::pending};
 use quorumsync_storage::{DataDirectory, DiskFileSystem, EvidenceStore, open_store};
 use quorumsync_transport::{Transport, TransportConfig};
-use quorumsync_types::{Committee, Credential, Genesis, GenesisAccounts, Identity, InvalidData};
+use quorumsync_types::{Committee, Credential, Genesis, Identity, InvalidData};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::sync::mpsc::unbounded_channel;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::{mpsc::unbounded_channel, watch},
+};
 
 use crate::{
-    Middleware, NodeContext, NodeError, Settings, authority, files, http, routing::EventRouter,
+    Middleware, NodeContext, NodeError, Settings,
+    access::{AccessPolicy, reload_policy},
+    authority, files,
+    http::{self, HttpServer},
+    routing::EventRouter,
     sync,
 };
 
@@ -72,18 +79,12 @@ impl Node {
 
     /// Runs the node until a task fails. The process may end at any time without losing data.
     pub async fn run(self, mut middleware: impl Middleware) -> Result<(), NodeError> {
+        let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
+        let access_policy = AccessPolicy::load(&self.settings, &self.committee)?;
         let max_open_files = raise_open_file_limit();
         let directory = self.open_data_directory()?;
         let Self { settings, genesis, committee, identity } = self;
-        let load_genesis_balances = {
-            let (path, genesis) = (settings.accounts.clone(), genesis.clone());
-            move || {
-                files::access_file(&path, || {
-                    Ok(GenesisAccounts::read_balances(&genesis, File::open(&path)?)?)
-                })
-                .map_err(std::io::Error::other)
-            }
-        };
+        let load_genesis_balances = files::create_balance_loader(&settings.accounts, &genesis);
         let (store_writer, store) =
             open_store(&directory, &genesis, load_genesis_balances, settings.storage.to_options())?;
         let evidence = EvidenceStore::open(&directory, &committee)?;
@@ -99,6 +100,7 @@ impl Node {
             source_address: settings.source_address,
         };
         let transport = Transport::start(config, inbound)?;
+        access_policy.apply_revocations(&transport);
         let outbound = middleware.wrap_outbound(transport.clone());
         for (index, address) in committee.indexes().zip(&settings.authority_addresses) {
             outbound.set_address(index.into(), address.clone());
@@ -122,6 +124,9 @@ impl Node {
             drop(authority_events);
             (None, pending().right_future())
         };
+        let (policy_sender, access_policy) = watch::channel(access_policy);
+        let reload_task =
+            reload_policy(reload_signals, context.clone(), transport.clone(), policy_sender);
         let router = middleware.wrap_router(http::create_router(
             context.clone(),
             transport,
@@ -129,8 +134,9 @@ impl Node {
             authority,
         ));
         // Clients must not be able to take the descriptors that storage and peers need.
-        let http_task =
-            http::start_server(context.settings.http_address, router, max_open_files / 2)?;
+        let max_connections = max_open_files / 2;
+        let address = context.settings.http_address;
+        let http_task = HttpServer { address, router, access_policy, max_connections }.run();
         tracing::info!(
             node = %context.identity.node_id(),
             ledger_id = %context.committee.ledger_id(),
@@ -142,7 +148,8 @@ impl Node {
         tasks.spawn(sync_task);
         tasks.spawn(authority_task);
         tasks.spawn(http_task);
-        let first_result = tasks.join_next().await.expect("the set has three tasks");
+        tasks.spawn(reload_task.map(Ok));
+        let first_result = tasks.join_next().await.expect("the set is not empty");
         first_result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 }

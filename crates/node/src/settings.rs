@@ -28,6 +28,8 @@ pub struct Settings {
     pub key: PathBuf,
     /// The operator's certificate for `key`. A mirror has one, an authority does not.
     pub certificate: Option<PathBuf>,
+    /// The operator's list of revoked mirror certificates.
+    pub revocations: Option<PathBuf>,
     pub data_directory: PathBuf,
     /// Nodes prefer peers with the same zone name.
     pub zone: String,
@@ -41,8 +43,28 @@ pub struct Settings {
     pub http_address: SocketAddr,
     /// The peer `host:port` of every authority, in the order of the keys in genesis.
     pub authority_addresses: Vec<String>,
+    pub http: HttpSettings,
     pub sync: SyncSettings,
     pub storage: StorageSettings,
+}
+
+/// The `[http]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct HttpSettings {
+    /// A file of bearer tokens, one of which every request must carry.
+    pub tokens: Option<PathBuf>,
+    pub tls: Option<TlsSettings>,
+    /// Permits an `http_address` beyond loopback without `tokens` or `tls`.
+    pub allow_insecure: bool,
+}
+
+/// The PEM files of the HTTP server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsSettings {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
 }
 
 impl Default for Settings {
@@ -52,6 +74,7 @@ impl Default for Settings {
             accounts: "accounts.bin".into(),
             key: "node.key".into(),
             certificate: None,
+            revocations: None,
             data_directory: "data".into(),
             zone: "default".into(),
             peer_address: (Ipv4Addr::LOCALHOST, 7400).into(),
@@ -59,6 +82,7 @@ impl Default for Settings {
             source_address: None,
             http_address: (Ipv4Addr::LOCALHOST, 7480).into(),
             authority_addresses: Vec::new(),
+            http: HttpSettings::default(),
             sync: SyncSettings::default(),
             storage: StorageSettings::default(),
         }
@@ -99,6 +123,14 @@ impl Settings {
             );
             return Err(InvalidData::malformed("advertised_address", detail));
         }
+        let is_secured = self.http.tokens.is_some() && self.http.tls.is_some();
+        if !(self.http_address.ip().is_loopback() || is_secured || self.http.allow_insecure) {
+            let detail = format!(
+                "{} is beyond loopback: set http.tokens and http.tls, or http.allow_insecure",
+                self.http_address
+            );
+            return Err(InvalidData::malformed("http_address", detail));
+        }
         self.advertised_address
             .iter()
             .try_for_each(|address| validate_address("advertised_address", address))?;
@@ -114,7 +146,10 @@ impl Settings {
     fn resolve_paths(&mut self, directory: &Path) {
         let paths =
             [&mut self.genesis, &mut self.accounts, &mut self.key, &mut self.data_directory];
-        for path in paths.into_iter().chain(&mut self.certificate) {
+        let optional_paths = [&mut self.certificate, &mut self.revocations, &mut self.http.tokens];
+        let tls_paths =
+            self.http.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for path in paths.into_iter().chain(optional_paths.into_iter().flatten()).chain(tls_paths) {
             *path = directory.join(&path);
         }
     }

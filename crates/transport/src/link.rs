@@ -62,6 +62,7 @@ struct LinkState {
     address: Option<String>,
     has_dialer: bool,
     accept_limit: TokenBucket,
+    is_revoked: bool,
 }
 
 impl Link {
@@ -82,6 +83,7 @@ impl Link {
                 connections: Vec::new(),
                 address: None,
                 has_dialer: false,
+                is_revoked: false,
                 accept_limit: TokenBucket::new(ACCEPTS_PER_SECOND, ACCEPT_BURST),
             }),
             event_order: Mutex::new(()),
@@ -164,8 +166,13 @@ impl Link {
         self.discard_undeliverable_frames();
     }
 
+    pub fn revoke(&self) {
+        self.state.lock().is_revoked = true;
+        self.disconnect();
+    }
+
     /// Makes a new connection the one that is written to, and closes its predecessor in the same
-    /// direction. Returns `None` if the peer connects too often.
+    /// direction. Returns `None` if the peer is revoked or connects too often.
     pub fn add_connection(
         &self,
         direction: Direction,
@@ -174,7 +181,9 @@ impl Link {
         let _event_order = self.event_order.lock();
         let mut state = self.state.lock();
         let now = self.created_at.elapsed();
-        if direction == Direction::Accepted && !state.accept_limit.try_charge(now, 1) {
+        if state.is_revoked
+            || direction == Direction::Accepted && !state.accept_limit.try_charge(now, 1)
+        {
             return None;
         }
         for replaced in state.connections.extract_if(.., |other| other.direction == direction) {

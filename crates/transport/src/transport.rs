@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumsync_types::{Committee, Identity, Lane, Lease, Message, NodeId};
+use quorumsync_types::{Committee, Identity, Lane, Lease, Message, MirrorId, NodeId};
 use tokio::task::AbortHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -73,6 +73,13 @@ impl Transport {
     /// another ledger. `None` after a successful dial. Network errors are not recorded.
     pub fn get_rejection(&self, peer: NodeId) -> Option<String> {
         self.endpoint.rejections.lock().get(&peer).cloned()
+    }
+
+    /// Closes the connections with `mirror`, and refuses new ones for good.
+    pub fn revoke_mirror(&self, mirror: MirrorId) {
+        for lane in Lane::ALL {
+            self.endpoint.get_link(mirror.into(), lane).revoke();
+        }
     }
 
     fn send_frame(&self, recipient: NodeId, lane: Lane, frame: Frame, lease: Lease) {

@@ -43,6 +43,36 @@ impl MirrorCertificate {
     }
 }
 
+/// The operator's statement that no certificate for mirror `id` is valid any longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Revocation {
+    pub id: MirrorId,
+    pub signature: Signature,
+}
+
+#[derive(BorshSerialize)]
+struct RevokedMirror(MirrorId);
+
+impl Signable for RevokedMirror {
+    const DOMAIN: Domain = Domain::new("sign-revocation");
+}
+
+impl Revocation {
+    pub fn issue(id: MirrorId, operator_key: &SecretKey, ledger_id: LedgerId) -> Self {
+        Self {
+            id,
+            signature: operator_key.sign(RevokedMirror(id).compute_signing_digest(ledger_id)),
+        }
+    }
+
+    /// Returns the revoked mirror if the operator signed this revocation.
+    pub fn verify(&self, committee: &Committee) -> Result<MirrorId, InvalidData> {
+        let digest = RevokedMirror(self.id).compute_signing_digest(committee.ledger_id);
+        committee.operator_key.verify(digest, &self.signature).map(|()| self.id)
+    }
+}
+
 /// Links a node ID to a public key, given only genesis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Credential {

@@ -117,6 +117,10 @@ impl<'a> UpdateView<'a> {
         UpdateDigest::compute(self.bytes)
     }
 
+    pub fn to_update(&self) -> Update {
+        Update(Bytes::copy_from_slice(self.bytes))
+    }
+
     pub fn to_signature_check(&self, ledger_id: LedgerId) -> SignatureCheck {
         let (message, signature) =
             self.bytes.split_last_chunk().expect("parse found the signature");

@@ -9,14 +9,15 @@ use anyhow::{Result, ensure};
 use quorumsync_client::{NodeClient, Url};
 use quorumsync_node::files::{access_file, read_genesis};
 use quorumsync_types::Evidence;
+use walkdir::{DirEntry, WalkDir};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Verify evidence files offline, against genesis alone
     Verify {
-        /// Files from a node's `evidence` directory
+        /// A node's `evidence` directory, or files from it
         #[arg(required = true)]
-        files: Vec<PathBuf>,
+        paths: Vec<PathBuf>,
         /// The ledger's genesis file
         #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
         genesis: PathBuf,
@@ -24,7 +25,7 @@ pub enum Command {
     /// List the evidence and incidents that a running node holds
     List {
         /// The node's URL
-        #[arg(env = "QUORUMSYNC_MIRROR")]
+        #[arg(env = "QUORUMSYNC_MIRROR", hide_env_values = true)]
         url: Url,
     },
 }
@@ -32,14 +33,23 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Verify { files, genesis } => verify_files(&files, &genesis),
+            Self::Verify { paths, genesis } => verify_files(&list_files(&paths)?, &genesis),
             Self::List { url } => list_evidence(url).await,
         }
     }
 }
 
+fn list_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let entries = paths.iter().flat_map(|path| WalkDir::new(path).sort_by_file_name());
+    let entries = entries.collect::<Result<Vec<_>, _>>()?;
+    Ok(entries.into_iter().map(DirEntry::into_path).filter(|path| !path.is_dir()).collect())
+}
+
 fn verify_files(paths: &[PathBuf], genesis_path: &Path) -> Result<()> {
     let committee = read_genesis(genesis_path)?.to_committee();
+    if paths.is_empty() {
+        println!("no evidence files");
+    }
     let mut invalid_count = 0;
     for path in paths {
         match access_file(path, || Ok(Evidence::verify_file(&fs::read(path)?, &committee)?)) {

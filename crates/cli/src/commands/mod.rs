@@ -1,16 +1,23 @@
 //! One module per subcommand.
 
-mod balance;
+mod certificate;
 mod evidence;
+mod export;
+mod genesis;
+mod key;
 mod node;
+mod read;
+mod source;
 mod status;
 mod submit;
 mod testnet;
+mod verify;
 
 use std::io::Write;
 
 use anyhow::Result;
 use clap::Subcommand;
+use quorumsync_types::{AccountId, UpdateId};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Subcommand)]
@@ -20,12 +27,38 @@ pub enum Command {
     /// Sign an update, submit it, and verify its receipt
     Submit(submit::Arguments),
     /// Read balances from a mirror
-    Balance(balance::Arguments),
+    Balance {
+        /// Account numbers, which are all read at one checkpoint
+        #[arg(required = true)]
+        accounts: Vec<AccountId>,
+        #[command(flatten)]
+        options: read::Options,
+    },
+    /// Ask a mirror what became of an update
+    Update {
+        /// The update's ID, as `submit` printed it
+        id: UpdateId,
+        #[command(flatten)]
+        options: read::Options,
+    },
     /// Show the progress of nodes
     Status(status::Arguments),
     /// Work with proofs of misbehavior
     #[command(subcommand)]
     Evidence(evidence::Command),
+    /// Verify every certificate, hash, signature and balance in a data directory
+    Verify(verify::Arguments),
+    /// Print certified balances or updates from a data directory
+    #[command(subcommand)]
+    Export(export::Command),
+    /// Work with the key of a node, an operator or an account
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Create a ledger from public keys and a CSV file of accounts
+    Genesis(genesis::Arguments),
+    /// Issue and revoke mirror certificates
+    #[command(subcommand)]
+    Certificate(certificate::Command),
     /// Create the data directory of a node that has never run
     Init(node::Arguments),
     /// Run an authority
@@ -41,9 +74,15 @@ impl Command {
         match self {
             Self::Testnet(arguments) => arguments.run().await,
             Self::Submit(arguments) => arguments.run().await,
-            Self::Balance(arguments) => arguments.run().await,
+            Self::Balance { accounts, options } => options.print_balances(&accounts).await,
+            Self::Update { id, options } => options.print_update(id).await,
             Self::Status(arguments) => arguments.run().await,
             Self::Evidence(command) => command.run().await,
+            Self::Verify(arguments) => arguments.run(),
+            Self::Export(command) => command.run(),
+            Self::Key(command) => command.run(),
+            Self::Genesis(arguments) => arguments.run(),
+            Self::Certificate(command) => command.run(),
             Self::Init(arguments) => arguments.initialize(),
             Self::Authority(arguments) => arguments.run(node::Role::Authority).await,
             Self::Mirror(arguments) => arguments.run(node::Role::Mirror).await,

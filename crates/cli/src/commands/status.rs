@@ -1,21 +1,39 @@
 //! `status`.
 
-use anyhow::{Result, ensure};
+use std::{io::Write, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use console::Term;
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use quorumsync_client::{NodeClient, Url, api::StatusReply, create_http_builder};
-use quorumsync_types::AuthorityPhase;
+use quorumsync_types::{AuthorityPhase, BehindCause, SyncStatus};
 use serde_json::json;
 
-use super::print_json;
+use super::{print_json, run_until_signal};
+
+/// A node that hangs must not hide the others.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const COLUMNS: [&str; 9] =
+    ["NODE", "ZONE", "WATERMARK", "STORED", "LAG", "MISSING", "RATE", "TIME LEFT", "STATE"];
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The nodes' URLs
-    #[arg(env = "QUORUMSYNC_NODES", value_name = "URL", value_delimiter = ',', required = true)]
+    #[arg(
+        env = "QUORUMSYNC_NODES",
+        hide_env_values = true,
+        value_name = "URL",
+        value_delimiter = ',',
+        required = true
+    )]
     nodes: Vec<Url>,
-    /// Print the replies as a JSON array
+    /// Refresh every second until Ctrl-C
     #[arg(long)]
+    watch: bool,
+    /// Print the replies as a JSON array, in the order of the URLs
+    #[arg(long, conflicts_with = "watch")]
     json: bool,
 }
 
@@ -27,59 +45,120 @@ impl Arguments {
             .into_iter()
             .map(|url| NodeClient::with_http_client(url, http.clone()))
             .collect();
-        let replies = join_all(nodes.iter().map(NodeClient::get_status)).await;
-        let failure_count = replies.iter().filter(|reply| reply.is_err()).count();
-        let replies = replies
-            .into_iter()
-            .map(|reply| reply.map_err(|error| format!("{:#}", anyhow::Error::from(error))));
-        if self.json {
-            let values: Vec<_> = replies
-                .map(|reply| {
-                    reply.map_or_else(|error| json!({ "error": error }), |status| json!(status))
-                })
-                .collect();
-            print_json(&values)?;
-        } else {
-            println!("{:<14} {:<10} {:>10} {:>10}  STATE", "NODE", "ZONE", "WATERMARK", "STORED");
-            replies.for_each(|reply| {
-                println!("{}", reply.map_or_else(|error| error, |status| format_row(&status)))
-            });
+        if self.watch {
+            return run_until_signal(watch_nodes(&nodes)).await;
         }
+        let replies = join_all(nodes.iter().map(fetch_status)).await;
+        if self.json {
+            let to_value = |reply: &Result<StatusReply>| match reply {
+                Ok(status) => json!(status),
+                Err(error) => json!({ "error": format!("{error:#}") }),
+            };
+            print_json(&replies.iter().map(to_value).collect::<Vec<_>>())?;
+        } else {
+            writeln!(Term::stdout(), "{}", format_table(&replies).join("\n"))?;
+        }
+        let failure_count = replies.iter().filter(|reply| reply.is_err()).count();
         ensure!(failure_count == 0, "{failure_count} of {} nodes did not answer", nodes.len());
         Ok(())
     }
 }
 
-fn format_row(status: &StatusReply) -> String {
-    let watermark = status.watermark.map_or("-".to_owned(), |number| number.to_string());
-    let node = status.node.to_string();
-    let zone = status.zone.escape_debug().to_string();
+async fn watch_nodes(nodes: &[NodeClient]) -> Result<()> {
+    let mut terminal = Term::stdout();
+    loop {
+        let mut lines = format_table(&join_all(nodes.iter().map(fetch_status)).await);
+        if let Some((row_count, _)) = terminal.size_checked() {
+            lines.truncate(usize::from(row_count).saturating_sub(1));
+            terminal.clear_screen()?;
+        }
+        writeln!(terminal, "{}", lines.join("\n"))?;
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+}
+
+async fn fetch_status(node: &NodeClient) -> Result<StatusReply> {
+    let reply =
+        async { anyhow::Ok(tokio::time::timeout(STATUS_TIMEOUT, node.get_status()).await??) };
+    reply.await.with_context(|| node.url().to_string())
+}
+
+/// Lists the nodes that need attention first, since a fleet does not fit on one screen.
+fn format_table(replies: &[Result<StatusReply>]) -> Vec<String> {
+    let errors: Vec<_> = replies.iter().filter_map(|reply| reply.as_ref().err()).collect();
+    let (mut unready, ready): (Vec<_>, Vec<_>) =
+        replies.iter().flatten().partition(|status| describe_problem(status).is_some());
+    unready.sort_by_key(|status| status.stored_through);
+    let summary = format!(
+        "{} ready, {} not ready, {} without a reply",
+        ready.len(),
+        unready.len(),
+        errors.len()
+    );
+    let error_lines = errors
+        .iter()
+        .map(|error| format!("{error}: {}", error.root_cause().to_string().escape_debug()));
+    let rows = unready.into_iter().chain(ready).map(|status| align_cells(format_cells(status)));
+    [summary, align_cells(COLUMNS.map(str::to_owned))]
+        .into_iter()
+        .chain(error_lines)
+        .chain(rows)
+        .collect()
+}
+
+fn align_cells(
+    [node, zone, watermark, stored, lag, missing, rate, time_left, state]: [String; COLUMNS.len()],
+) -> String {
     format!(
-        "{node:<14} {zone:<10} {watermark:>10} {:>10}  {}",
-        status.stored_through,
-        describe_state(status).join("; ")
+        "{node:<13} {zone:<8} {watermark:>9} {stored:>9} {lag:>8} {missing:>11} {rate:>13} {time_left:>11}  {state}"
     )
 }
 
-fn describe_state(status: &StatusReply) -> Vec<String> {
-    let sync = &status.sync;
-    let mut parts =
-        vec![match (sync.behind, status.authority.as_ref().map(|authority| authority.phase)) {
-            (_, Some(AuthorityPhase::Starting)) => "starting".to_owned(),
-            (_, Some(AuthorityPhase::Fenced)) => "fenced".to_owned(),
-            (Some(cause), _) => format!(
-                "behind: {cause} ({} missing, {}/s)",
-                HumanBytes(sync.missing_bytes),
-                HumanBytes(sync.bytes_per_second)
-            ),
-            (None, Some(AuthorityPhase::Active)) => "active".to_owned(),
-            (None, None) => "current".to_owned(),
-        }];
+fn format_cells(status: &StatusReply) -> [String; COLUMNS.len()] {
+    [
+        status.node.to_string(),
+        status.zone.escape_debug().to_string(),
+        status.watermark.map_or("-".to_owned(), |number| number.to_string()),
+        status.stored_through.to_string(),
+        format!("{:.1}s", status.lag_ms as f64 / 1000.0),
+        HumanBytes(status.sync.missing_bytes).to_string(),
+        format!("{}/s", HumanBytes(status.sync.bytes_per_second)),
+        format_time_left(&status.sync),
+        describe_state(status),
+    ]
+}
+
+fn format_time_left(sync: &SyncStatus) -> String {
+    match (sync.behind, sync.time_left_s) {
+        (Some(BehindCause::CatchingUp), Some(seconds)) => {
+            humantime::format_duration(Duration::from_secs(seconds)).to_string()
+        }
+        (Some(BehindCause::CatchingUp) | None, _) => "-".to_owned(),
+        (Some(_), _) => "not gaining".to_owned(),
+    }
+}
+
+fn describe_problem(status: &StatusReply) -> Option<String> {
+    match &status.authority {
+        Some(authority) if authority.is_disk_full => Some(BehindCause::DiskFull.to_string()),
+        Some(authority) if authority.phase == AuthorityPhase::Starting => {
+            Some("starting".to_owned())
+        }
+        Some(authority) if authority.phase == AuthorityPhase::Fenced => Some("fenced".to_owned()),
+        _ => status.sync.behind.map(|cause| format!("behind: {cause}")),
+    }
+}
+
+fn describe_state(status: &StatusReply) -> String {
+    let ready_state = if status.authority.is_some() { "active" } else { "current" };
+    let mut parts = vec![describe_problem(status).unwrap_or(ready_state.to_owned())];
     if let Some(authority) = status.authority.as_ref().filter(|authority| authority.is_clock_skewed)
     {
         parts.push(format!("clock is off by {} ms", authority.clock_offset_ms));
     }
-    parts.extend(sync.banned_peers.iter().map(|peer| format!("evidence against {peer}")));
+    if !status.sync.banned_peers.is_empty() {
+        parts.push(format!("proven faulty peers: {}", status.sync.banned_peers.len()));
+    }
     parts.extend(status.warnings.first().map(|warning| warning.escape_debug().to_string()));
-    parts
+    parts.join("; ")
 }

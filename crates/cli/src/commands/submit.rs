@@ -40,6 +40,7 @@ pub struct Arguments {
     #[arg(
         long,
         env = "QUORUMSYNC_AUTHORITIES",
+        hide_env_values = true,
         value_name = "URLS",
         value_delimiter = ',',
         required = true

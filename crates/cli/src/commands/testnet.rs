@@ -17,6 +17,7 @@ use super::run_until_signal;
 
 /// This many of the first accounts get a key file.
 const KEY_FILE_COUNT: u64 = 10;
+const ENVIRONMENT_FILE: &str = "environment.sh";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,6 +49,12 @@ impl Arguments {
         let layout = self.create_layout(&directory)?;
         let mut testnet = Testnet::start(&layout, self.mirrors)?;
         let (authority_urls, mirror_urls) = (testnet.authority_urls(), testnet.mirror_urls());
+        write_environment(
+            &directory.join(ENVIRONMENT_FILE),
+            &layout,
+            &authority_urls,
+            &mirror_urls,
+        )?;
         let serve = async {
             wait_until_ready(authority_urls.iter().chain(&mirror_urls)).await?;
             print_instructions(&directory, &layout, &authority_urls, &mirror_urls);
@@ -98,41 +105,55 @@ async fn wait_until_ready(urls: impl Iterator<Item = &Url>) -> Result<()> {
     Ok(())
 }
 
+/// Writes the shell commands that point the other subcommands at this network.
+fn write_environment(
+    path: &Path,
+    layout: &Layout,
+    authority_urls: &[Url],
+    mirror_urls: &[Url],
+) -> Result<()> {
+    let join_urls = |urls: &[Url]| urls.iter().map(Url::as_str).collect::<Vec<_>>().join(",");
+    let variables = [
+        ("GENESIS", quote_path(&layout.genesis_path())),
+        ("AUTHORITIES", join_urls(authority_urls)),
+        ("MIRROR", join_urls(&mirror_urls[..1])),
+        ("NODES", join_urls(&[authority_urls, mirror_urls].concat())),
+    ];
+    let lines = variables.map(|(name, value)| format!("export QUORUMSYNC_{name}={value}\n"));
+    Ok(std::fs::write(path, lines.concat())?)
+}
+
+fn quote_path(path: &Path) -> String {
+    format!("'{}'", path.to_string_lossy().replace('\'', r"'\''"))
+}
+
 fn print_instructions(
     directory: &Path,
     layout: &Layout,
     authority_urls: &[Url],
     mirror_urls: &[Url],
 ) {
-    let directory = directory.display();
-    println!(
-        "Ledger {}\nKeys, data and logs are in {directory}\n",
-        layout.ledger().committee.ledger_id()
-    );
+    println!("Ledger {}", layout.ledger().committee.ledger_id());
+    println!("Keys, data and logs are in {}\n", directory.display());
     for (role, urls) in [("authority", authority_urls), ("mirror", mirror_urls)] {
-        urls.iter()
-            .enumerate()
-            .for_each(|(index, url)| println!("  {:<14} {url}", format!("{role}-{index}")));
+        for (index, url) in urls.iter().enumerate() {
+            println!("  {:<14} {url}", format!("{role}-{index}"));
+        }
     }
-    let join_urls = |urls: &[Url]| urls.iter().map(Url::as_str).collect::<Vec<_>>().join(",");
     println!(
         "
 In another terminal:
 
   curl {mirror}v1/accounts/1/balance
 
-  export QUORUMSYNC_GENESIS='{genesis}'
-  export QUORUMSYNC_AUTHORITIES={authorities}
-  export QUORUMSYNC_MIRROR={mirror}
-  export QUORUMSYNC_NODES=$QUORUMSYNC_AUTHORITIES,{mirrors}
-  quorumsync submit --key '{directory}/account-0.key' --from 0 --to 1 --amount 25
+  source {environment}
+  quorumsync submit --key {key} --from 0 --to 1 --amount 25
   quorumsync balance 0 1 --verify
-  quorumsync status
+  quorumsync status --watch
 
 Ready. Press Ctrl-C to stop.",
-        genesis = layout.genesis_path().display(),
-        authorities = join_urls(authority_urls),
         mirror = mirror_urls[0],
-        mirrors = join_urls(mirror_urls),
+        environment = quote_path(&directory.join(ENVIRONMENT_FILE)),
+        key = quote_path(&directory.join("account-0.key")),
     );
 }

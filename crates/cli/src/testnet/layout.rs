@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use quorumsync_node::{Settings, files};
 use quorumsync_types::{Credential, NodeId, testing::TestLedger};
 
@@ -20,15 +20,8 @@ pub struct Layout {
 impl Layout {
     /// Creates `directory` and writes the genesis files. Fails if they exist.
     pub fn create(directory: &Path, ledger: TestLedger) -> Result<Self> {
-        create_directory(directory)?;
-        let layout = Self::open(directory, ledger);
-        files::write_json(&layout.genesis_path(), &*layout.ledger.genesis)?;
-        files::write_accounts(
-            &directory.join("accounts.bin"),
-            &layout.ledger.genesis,
-            &layout.ledger.create_accounts(),
-        )?;
-        Ok(layout)
+        files::write_genesis(directory, &ledger.genesis, &ledger.create_accounts())?;
+        Ok(Self::open(directory, ledger))
     }
 
     /// Refers to a directory that [`Self::create`] made for `ledger`.
@@ -60,7 +53,7 @@ impl Layout {
     /// The layout supplies the paths in `settings`. The data directory still needs `init`.
     pub fn write_node(&self, node: NodeId, settings: Settings) -> Result<PathBuf> {
         let directory = self.get_node_directory(node);
-        create_directory(&directory)?;
+        files::access_file(&directory, || Ok(fs::create_dir_all(&directory)?))?;
         let mut settings = Settings {
             genesis: "../genesis.json".into(),
             accounts: "../accounts.bin".into(),
@@ -78,8 +71,4 @@ impl Layout {
         files::create_file(&path, 0o644, |file| file.write_all(text.as_bytes()))?;
         Ok(path)
     }
-}
-
-fn create_directory(directory: &Path) -> Result<()> {
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))
 }

@@ -4,7 +4,7 @@ use std::{
 };
 
 use quorumsync::testnet::Layout;
-use quorumsync_client::{Client, NodeClient, Url};
+use quorumsync_client::{Client, ClientError, NodeClient, Url, api::ErrorCode};
 use quorumsync_node::Settings;
 use quorumsync_types::{testing::TestLedger, *};
 use rustix::process::{Pid, Signal, kill_process};
@@ -97,4 +97,14 @@ pub fn create_update_id(payer: u64, nonce: u64) -> UpdateId {
 
 pub fn create_transfer(payee: u64, amount: u64) -> Operation {
     Operation::Transfer { payee: AccountId(payee), amount }
+}
+
+pub async fn retry_while_behind<T>(read: impl AsyncFn() -> Result<T, ClientError>) -> T {
+    for _ in 0..60 {
+        match read().await {
+            Err(error) if error.code() == Some(ErrorCode::Behind) => {}
+            result => return result.unwrap(),
+        }
+    }
+    panic!("the mirror stayed behind");
 }

@@ -1,6 +1,9 @@
+mod audit;
 mod bad_input;
 mod commands;
 mod fixture;
+mod genesis;
+mod history;
 mod reads;
 mod retention;
 mod settings;

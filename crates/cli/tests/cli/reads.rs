@@ -3,17 +3,9 @@ use std::time::Duration;
 use quorumsync_client::{ClientError, SubmitError, api::*};
 use quorumsync_types::{testing::INITIAL_BALANCE, *};
 
-use crate::fixture::{AUTHORITY, Cluster, MIRROR, create_transfer, create_update_id};
-
-pub async fn retry_while_behind<T>(read: impl AsyncFn() -> Result<T, ClientError>) -> T {
-    for _ in 0..60 {
-        match read().await {
-            Err(error) if error.code() == Some(ErrorCode::Behind) => {}
-            result => return result.unwrap(),
-        }
-    }
-    panic!("the mirror stayed behind");
-}
+use crate::fixture::{
+    AUTHORITY, Cluster, MIRROR, create_transfer, create_update_id, retry_while_behind,
+};
 
 #[tokio::test]
 async fn every_kind_of_read_reflects_a_saved_transfer() {

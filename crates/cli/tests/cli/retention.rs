@@ -9,9 +9,8 @@ use quorumsync_types::{testing::*, *};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
-use crate::{
-    fixture::{AUTHORITY, MIRROR, create_command, create_transfer, run_command},
-    reads::retry_while_behind,
+use crate::fixture::{
+    AUTHORITY, MIRROR, create_command, create_transfer, retry_while_behind, run_command,
 };
 
 const NEW_MIRROR: NodeId = NodeId::Mirror(MirrorId(1));

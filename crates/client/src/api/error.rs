@@ -51,6 +51,7 @@ pub enum ErrorCode {
     WrongKey,
     Expired,
     ExpiryTooLate,
+    Unauthorized,
     NotFound,
     MethodNotAllowed,
     /// The answer depends on history that this mirror does not hold.
@@ -65,6 +66,11 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
+    /// Tells whether the same request may succeed later.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::RateLimited | Self::Behind | Self::Unavailable)
+    }
+
     pub fn http_status(self) -> u16 {
         match self {
             Self::InvalidRequest
@@ -74,6 +80,7 @@ impl ErrorCode {
             | Self::WrongKey
             | Self::Expired
             | Self::ExpiryTooLate => 400,
+            Self::Unauthorized => 401,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::Pruned => 410,

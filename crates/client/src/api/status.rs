@@ -17,6 +17,8 @@ pub struct StatusReply {
     pub watermark: Option<CheckpointNumber>,
     /// The last checkpoint on disk.
     pub stored_through: CheckpointNumber,
+    /// The node's wall clock minus the certified timestamp of `stored_through`.
+    pub lag_ms: i64,
     /// Authorities that fail authentication, such as by having another ledger ID.
     pub warnings: Vec<String>,
     pub sync: SyncStatus,

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use quorumsync_types::{
-    AccountId, CheckpointNumber, Committee, InclusionProof, InvalidData, Operation, Outcome,
-    PublicKey, UpdateDigest, UpdateId, UpdateView, require_match,
+    AccountId, CheckpointHeader, CheckpointNumber, Committee, InclusionProof, InvalidData,
+    Operation, Outcome, PublicKey, UpdateDigest, UpdateId, UpdateView, require_match,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -81,11 +81,23 @@ impl UpdateReply {
             .update
             .as_ref()
             .ok_or_else(|| InvalidData::malformed("update", "the reply has none"))?;
-        let (header, proven) =
-            decode_proof::<InclusionProof>(self.proof.as_ref())?.verify(committee)?;
-        let is_proven = proven.iter().any(|proven| {
-            UpdateRecord::new(proven.update.view(), header.number, proven.outcome) == *claimed
-        });
-        require_match(is_proven, "the reply's update", header.number).map(|()| claimed)
+        verify_records(std::slice::from_ref(claimed), self.proof.as_ref(), committee)
+            .map(|_| claimed)
     }
+}
+
+/// Returns the proven header if `proof` reveals exactly the updates in `claimed`.
+pub(super) fn verify_records(
+    claimed: &[UpdateRecord],
+    proof: Option<&Base64>,
+    committee: &Committee,
+) -> Result<CheckpointHeader, InvalidData> {
+    let (header, proven) = decode_proof::<InclusionProof>(proof)?.verify(committee)?;
+    let proven: Vec<_> = proven
+        .iter()
+        .map(|proven| UpdateRecord::new(proven.update.view(), header.number, proven.outcome))
+        .collect();
+    let are_distinct = claimed.is_sorted_by(|left, right| left.id < right.id);
+    require_match(are_distinct && proven == claimed, "the reply's update", header.number)
+        .map(|()| header)
 }

@@ -140,6 +140,7 @@ impl Topology {
             zone: scenario.get_zone_name(node).to_owned(),
             peer_address: (self.listen_address, addresses.peer_port).into(),
             http_address: (self.listen_address, addresses.http_port).into(),
+            http: quorumsync_node::HttpSettings { allow_insecure: true, ..Default::default() },
             advertised_address: Some(self.get_advertised_address(addresses)),
             source_address: self.proxied_network.map(|_| addresses.source_address),
             authority_addresses: authorities

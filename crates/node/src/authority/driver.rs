@@ -47,7 +47,7 @@ pub fn start(
     let driver = Driver {
         machine,
         executor: Arc::new(executor),
-        consensus: spawn_consensus_thread(consensus).map_err(NodeError::Thread)?,
+        consensus: spawn_consensus_thread(consensus).map_err(NodeError::Runtime)?,
         sync,
         outbound: context.outbound.clone(),
         peers: authorities.filter(|&peer| peer != context.identity.node_id()).collect(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{Json, extract::State};
 use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
-    Consistency, ErrorCode, MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery,
+    Consistency, MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery,
 };
 use quorumsync_types::AccountId;
 
@@ -29,12 +29,9 @@ pub(super) async fn get_balance(
 ) -> HttpResult<Json<BalanceReply>> {
     let BalancesReply { context, balances, proof } =
         read_balances(&state, vec![account], query).await?;
-    let balance = balances[0].balance.ok_or_else(|| {
-        HttpError::new(
-            ErrorCode::NotFound,
-            format!("account {account} does not exist at checkpoint {}", context.checkpoint),
-        )
-    })?;
+    let balance = balances[0]
+        .balance
+        .ok_or_else(|| HttpError::unknown_account(account, context.checkpoint))?;
     Ok(Json(BalanceReply { context, account, balance, proof }))
 }
 

@@ -1,14 +1,17 @@
 //! The HTTP API.
 
+mod authentication;
 mod balances;
 mod checkpoints;
 mod consistency;
 mod error;
 mod extract;
+mod history;
 mod metrics;
 mod server;
 mod state;
 mod status;
+mod stream;
 mod submission;
 mod updates;
 
@@ -23,7 +26,7 @@ use axum::{
 use quorumsync_client::api::{ErrorCode, MAX_UPDATES_PER_REQUEST};
 use quorumsync_transport::Transport;
 use quorumsync_types::MAX_UPDATE_BYTES;
-pub(crate) use server::start_server;
+pub(crate) use server::HttpServer;
 use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -48,6 +51,8 @@ pub(crate) fn create_router(
         None => OpenApiRouter::new()
             .routes(routes!(balances::get_balance))
             .routes(routes!(balances::get_balances))
+            .routes(routes!(history::get_history))
+            .routes(routes!(stream::stream_checkpoints))
             .routes(routes!(updates::get_update)),
     };
     let document = OpenApi::new(Info::new("Quorumsync", env!("CARGO_PKG_VERSION")), Paths::new());

@@ -1,8 +1,14 @@
 //! The HTTP listener.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
-use axum::{Router, extract::ConnectInfo};
+use axum::{Router, response::IntoResponse};
+use futures::{FutureExt, future};
 use hyper::{
     Request,
     server::conn::http1,
@@ -13,75 +19,97 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::{Semaphore, oneshot},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::{Semaphore, oneshot, watch},
+    time::timeout,
 };
+use tokio_util::either::Either;
 
-use crate::NodeError;
+use super::authentication::authenticate_request;
+use crate::{NodeError, access::AccessPolicy};
 
 /// A connection is closed when no request header arrives for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const LISTEN_BACKLOG: u32 = 4096;
 
-/// Serves `router` on a runtime of its own, so that no amount of client traffic can queue ahead of
-/// the protocol tasks. The returned future completes only if the server fails.
-pub(crate) fn start_server(
-    address: SocketAddr,
-    router: Router,
-    max_connections: usize,
-) -> Result<impl Future<Output = Result<(), NodeError>>, NodeError> {
-    let run = move || {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .thread_name("http")
-            .enable_all()
-            .build()
-            .map_err(NodeError::Thread)?;
-        runtime
-            .block_on(accept_connections(address, router, max_connections))
-            .map_err(|error| NodeError::Listen { address, error })
-    };
-    let (result_sender, result) = oneshot::channel();
-    std::thread::Builder::new()
-        .name("http".into())
-        .spawn(|| drop(result_sender.send(run())))
-        .map_err(NodeError::Thread)?;
-    Ok(async { result.await.expect("the HTTP thread panicked") })
+#[derive(Clone)]
+pub(crate) struct HttpServer {
+    pub address: SocketAddr,
+    pub router: Router,
+    pub access_policy: watch::Receiver<AccessPolicy>,
+    pub max_connections: usize,
 }
 
-async fn accept_connections(
-    address: SocketAddr,
-    router: Router,
-    max_connections: usize,
-) -> io::Result<()> {
-    let mut listener = TcpListener::bind(address).await?;
-    let connection_permits = Arc::new(Semaphore::new(max_connections));
-    loop {
-        let permit = connection_permits.clone().acquire_owned().await;
-        let (stream, client_address) = axum::serve::Listener::accept(&mut listener).await;
-        let router = router.clone();
-        tokio::spawn(async move {
-            if let Err(error) = serve_connection(stream, client_address, router).await {
-                tracing::debug!(%client_address, %error, "client connection failed");
+impl HttpServer {
+    /// Serves on a runtime of its own, so that no amount of client traffic can queue ahead of the
+    /// protocol tasks. It completes only if the server fails.
+    pub async fn run(self) -> Result<(), NodeError> {
+        let serve = move || {
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .thread_name("http")
+                .enable_all()
+                .build()
+                .map_err(NodeError::Runtime)?;
+            runtime
+                .block_on(self.accept_connections())
+                .map_err(|error| NodeError::Listen { address: self.address, error })
+        };
+        let (result_sender, result) = oneshot::channel();
+        std::thread::Builder::new()
+            .name("http".into())
+            .spawn(move || drop(result_sender.send(serve())))
+            .map_err(NodeError::Runtime)?;
+        result.await.expect("the HTTP thread panicked")
+    }
+
+    async fn accept_connections(&self) -> io::Result<()> {
+        let mut listener = bind_listener(self.address)?;
+        let connection_permits = Arc::new(Semaphore::new(self.max_connections));
+        loop {
+            let permit = connection_permits.clone().acquire_owned().await;
+            let (stream, client_address) = axum::serve::Listener::accept(&mut listener).await;
+            let connection = self.clone().serve_connection(stream, client_address.ip());
+            tokio::spawn(async move {
+                if let Err(error) = connection.await {
+                    tracing::debug!(%client_address, %error, "client connection failed");
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn serve_connection(self, stream: TcpStream, client_address: IpAddr) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let tls = self.access_policy.borrow().tls.clone();
+        let stream = match tls {
+            Some(tls) => Either::Left(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??),
+            None => Either::Right(stream),
+        };
+        let router = TowerToHyperService::new(self.router);
+        let service = service_fn(move |mut request: Request<_>| {
+            let client =
+                authenticate_request(&self.access_policy.borrow(), client_address, &request);
+            match client {
+                Ok(client) => {
+                    request.extensions_mut().insert(client);
+                    router.call(request).left_future()
+                }
+                Err(error) => future::ok(error.into_response()).right_future(),
             }
-            drop(permit);
         });
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .serve_connection(TokioIo::new(stream), service)
+            .await
+            .map_err(io::Error::other)
     }
 }
 
-async fn serve_connection(
-    stream: TcpStream,
-    client_address: SocketAddr,
-    router: Router,
-) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: Request<_>| {
-        request.extensions_mut().insert(ConnectInfo(client_address));
-        router.call(request)
-    });
-    http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), service)
-        .await
-        .map_err(io::Error::other)
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }

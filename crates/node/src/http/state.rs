@@ -5,13 +5,15 @@ use std::{num::NonZero, sync::Arc, thread::available_parallelism};
 use quorumsync_client::api::{ApiError, ErrorCode};
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_transport::Transport;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::{HttpError, HttpResult};
 use crate::{NodeContext, authority::AuthorityHandle, sync::SyncHandle};
 
 /// Disk reads beyond this many, running or waiting, are refused with 429.
 const MAX_QUEUED_READS: usize = 1_024;
+/// Each stream buffers one checkpoint, so this bounds their memory.
+const MAX_STREAMS: usize = 128;
 
 pub(super) struct ApiState {
     pub context: Arc<NodeContext>,
@@ -20,6 +22,7 @@ pub(super) struct ApiState {
     pub authority: Option<AuthorityHandle>,
     queued_reads: Semaphore,
     running_reads: Arc<Semaphore>,
+    streams: Arc<Semaphore>,
 }
 
 impl ApiState {
@@ -38,7 +41,17 @@ impl ApiState {
             authority,
             queued_reads: Semaphore::new(MAX_QUEUED_READS),
             running_reads,
+            streams: Arc::new(Semaphore::new(MAX_STREAMS)),
         }
+    }
+
+    pub fn acquire_stream_permit(&self) -> HttpResult<OwnedSemaphorePermit> {
+        self.streams.clone().try_acquire_owned().map_err(|_| {
+            HttpError::new(
+                ErrorCode::RateLimited,
+                format!("{MAX_STREAMS} streams are already open"),
+            )
+        })
     }
 
     /// Runs `read` on a blocking thread. At most one read per core runs at a time, which leaves the

@@ -7,7 +7,7 @@ use quorumsync_client::api::{
     ApiError, Base64, Consistency, ErrorCode, EvidenceRecord, EvidenceReply, StatusReply,
 };
 use quorumsync_storage::StoredEvidence;
-use quorumsync_types::AuthorityPhase;
+use quorumsync_types::{AuthorityPhase, read_unix_ms};
 
 use super::{
     error::{HttpError, HttpResult},
@@ -24,6 +24,7 @@ pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> Json<Statu
 pub(super) fn collect_status(state: &ApiState) -> StatusReply {
     let context = &state.context;
     let sync = state.sync.get_status();
+    let stored_header = context.store.get_stored_header();
     let describe_rejection =
         |peer| Some(format!("{peer}: {}", state.transport.get_rejection(peer)?));
     StatusReply {
@@ -32,7 +33,8 @@ pub(super) fn collect_status(state: &ApiState) -> StatusReply {
         zone: context.settings.zone.clone(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
         watermark: sync.watermark,
-        stored_through: context.store.get_stored_through(),
+        stored_through: stored_header.number,
+        lag_ms: read_unix_ms().wrapping_sub(stored_header.timestamp_ms).cast_signed(),
         warnings: context
             .committee
             .indexes()

@@ -1,11 +1,8 @@
 //! The route through which updates enter the ledger.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use axum::{
-    Json,
-    extract::{ConnectInfo, State},
-};
+use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use quorumsync_authority::{ClientId, Rejection};
 use quorumsync_client::api::{
@@ -38,7 +35,7 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 )]
 pub(super) async fn post_updates(
     State((state, authority)): State<(Arc<ApiState>, AuthorityHandle)>,
-    ConnectInfo(client_address): ConnectInfo<SocketAddr>,
+    Extension(client): Extension<ClientId>,
     Query(query): Query<SubmitQuery>,
     JsonBody(request): JsonBody<SubmitRequest>,
 ) -> HttpResult<Json<SubmitReply>> {
@@ -50,7 +47,7 @@ pub(super) async fn post_updates(
         )
         .into());
     }
-    let verdicts = authority.submit(ClientId::Address(client_address.ip()), bodies.clone()).await;
+    let verdicts = authority.submit(client, bodies.clone()).await;
     // Refused updates must reach another authority at once, so their result does not wait.
     let is_refused =
         |verdict: &_| matches!(verdict, Err(Rejection::RateLimited | Rejection::Unavailable));

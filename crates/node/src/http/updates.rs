@@ -6,7 +6,7 @@ use axum::{Json, extract::State};
 use quorumsync_client::api::{
     ApiError, Base64, Consistency, ReadContext, ReadQuery, UpdateRecord, UpdateReply, UpdateStatus,
 };
-use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_storage::{SavedUpdate, StorageError, StoreReader};
 use quorumsync_types::UpdateId;
 
 use super::{
@@ -40,6 +40,10 @@ pub(super) async fn get_update(
     state.read_store(move |store| read_update(store, id, consistency, query.proof)).await.map(Json)
 }
 
+pub(super) fn create_record(saved: &SavedUpdate) -> UpdateRecord {
+    UpdateRecord::new(saved.update.view(), saved.checkpoint, saved.outcome)
+}
+
 fn read_update(
     store: &StoreReader,
     id: UpdateId,
@@ -68,7 +72,7 @@ fn read_update(
     Ok(UpdateReply {
         context,
         status: UpdateStatus::Saved,
-        update: Some(UpdateRecord::new(saved.update.view(), saved.checkpoint, saved.outcome)),
+        update: Some(create_record(&saved)),
         proof: proof.as_ref().map(Base64::from_value),
     })
 }

@@ -3,12 +3,14 @@
 mod aligned;
 mod disk;
 mod memory;
+mod read_only;
 
 use std::{any::Any, fmt, io, sync::Arc};
 
 pub use aligned::{AlignedBuffer, BLOCK_SIZE};
 pub use disk::DiskFileSystem;
 pub use memory::{Corruption, Fault, MemoryFileSystem};
+pub use read_only::ReadOnlyFileSystem;
 
 /// Holds the exclusive lock of a file system until it is dropped.
 pub type LockGuard = Box<dyn Any + Send + Sync>;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use quorumsync_ledger::LedgerError;
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointNumber, Manifest, Operation, Outcome, Update, UpdateId,
-    VerifiedChunk,
+    AccountId, CheckpointHeader, CheckpointNumber, Chunk, Manifest, Operation, Outcome, Update,
+    UpdateId, UpdateView, VerifiedChunk,
 };
 
 use super::{Balances, StoreReader, UpdateLocation, chunk_log::ChunkSlot, index::IndexView};
@@ -100,6 +100,32 @@ impl StoreReader {
             index.check_retained(index.base.number)?;
         }
         Ok(UpdateSearch { header: index.header, updates })
+    }
+
+    /// Returns the updates of the stored checkpoint `number` for which `is_selected` holds.
+    pub fn read_updates(
+        &self,
+        number: CheckpointNumber,
+        is_selected: impl Fn(&UpdateView<'_>, Outcome) -> bool,
+    ) -> Result<Vec<SavedUpdate>> {
+        let manifest = self.read_entry(number)?.manifest;
+        let chunks = self.read_payload(&manifest)?;
+        let outcomes = self.get_index().read_outcomes(&self.shared.run_files, number)?;
+        let mut selected = Vec::new();
+        for ((update, outcome), index) in
+            chunks.iter().flat_map(Chunk::updates).zip(outcomes).zip(0..)
+        {
+            let update = update.map_err(LedgerError::from)?;
+            if is_selected(&update, outcome) {
+                selected.push(SavedUpdate {
+                    checkpoint: number,
+                    index,
+                    update: update.to_update(),
+                    outcome,
+                });
+            }
+        }
+        Ok(selected)
     }
 
     /// Returns at most `limit` entries of `account`'s history from `start` on. The work for a page

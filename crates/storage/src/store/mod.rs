@@ -4,6 +4,7 @@
 //! index derive from them, and no file records the watermark: a start loads a snapshot and
 //! executes whatever the logs still prove.
 
+mod archive;
 mod cache;
 mod chunk_log;
 mod damage;
@@ -22,6 +23,7 @@ mod writer;
 
 use std::{io, sync::Arc};
 
+pub use archive::{Archive, Payload};
 pub use damage::Damage;
 pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
 pub use index::UpdateLocation;

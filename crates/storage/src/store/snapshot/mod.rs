@@ -42,12 +42,12 @@ pub(super) struct Snapshots {
 }
 
 impl Snapshots {
-    /// Returns the set, the base, and the newest intact state.
-    pub(super) fn open(
+    /// Returns the set, and the number of the base if the store is pruned. It changes no snapshot.
+    pub(super) fn scan_directory(
         directory: &DataDirectory,
         genesis: &Genesis,
         load_genesis_balances: BalanceLoader,
-    ) -> Result<(Self, CheckpointHeader, Replay)> {
+    ) -> Result<(Self, Option<CheckpointNumber>)> {
         let names = directory.open_subdirectory(DIRECTORY)?;
         let pruned_through = parse_numbered_names(&names, BASE_EXTENSION).pop();
         let mut files = BTreeMap::new();
@@ -64,9 +64,20 @@ impl Snapshots {
                 files.extend(file.map(|file| (file.header.number, Arc::new(file))));
             }
         }
-        let oldest = files.values().next().cloned();
         let (directory, files) = (directory.clone(), Mutex::new(files));
         let snapshots = Self { directory, genesis: genesis.clone(), load_genesis_balances, files };
+        Ok((snapshots, pruned_through.map(CheckpointNumber)))
+    }
+
+    /// Returns the set, the base, and the newest intact state.
+    pub(super) fn open(
+        directory: &DataDirectory,
+        genesis: &Genesis,
+        load_genesis_balances: BalanceLoader,
+    ) -> Result<(Self, CheckpointHeader, Replay)> {
+        let (snapshots, pruned_through) =
+            Self::scan_directory(directory, genesis, load_genesis_balances)?;
+        let oldest = snapshots.list_files(..).into_iter().next();
         let (base, replay) = match (snapshots.load_newest(..)?.zip(oldest), pruned_through) {
             // `oldest` is the base already, unless the base's envelope is damaged.
             (Some((replay, oldest)), Some(_)) => (snapshots.set_base(&oldest)?, replay),

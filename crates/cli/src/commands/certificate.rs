@@ -1,0 +1,89 @@
+//! `certificate`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use quorumsync_node::files::{access_file, read_genesis, read_json, read_key, write_json};
+use quorumsync_types::{LedgerId, MirrorCertificate, MirrorId, PublicKey, Revocation, SecretKey};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Admit a mirror to the network
+    Issue {
+        #[command(flatten)]
+        subject: Subject,
+        /// The mirror's public key
+        #[arg(long)]
+        public_key: PublicKey,
+        /// The certificate file, which must not exist
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Add a mirror to a revocation list, which nodes read at start and on SIGHUP
+    Revoke {
+        #[command(flatten)]
+        subject: Subject,
+        /// The revocation list, which is created if it does not exist
+        #[arg(long, value_name = "FILE")]
+        list: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Subject {
+    /// The mirror's number; never give one number to two keys
+    #[arg(long)]
+    id: MirrorId,
+    /// The operator's private key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The ledger's genesis file
+    #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
+    genesis: PathBuf,
+}
+
+impl Subject {
+    fn load_operator_key(&self) -> Result<(SecretKey, LedgerId)> {
+        let (key, genesis) = (read_key(&self.key)?, read_genesis(&self.genesis)?);
+        let (actual, expected) = (key.public_key(), genesis.operator_key);
+        ensure!(
+            actual == expected,
+            "{} has public key {actual}, but the operator's is {expected}",
+            self.key.display()
+        );
+        Ok((key, genesis.compute_ledger_id()))
+    }
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let (Self::Issue { subject, .. } | Self::Revoke { subject, .. }) = &self;
+        let (id, (operator_key, ledger_id)) = (subject.id, subject.load_operator_key()?);
+        match self {
+            Self::Issue { public_key, output, .. } => {
+                write_json(
+                    &output,
+                    &MirrorCertificate::issue(id, public_key, &operator_key, ledger_id),
+                )?;
+                println!("wrote the certificate of mirror-{id} to {}", output.display());
+            }
+            Self::Revoke { list, .. } => {
+                add_revocation(&list, Revocation::issue(id, &operator_key, ledger_id))?;
+                println!("revoked mirror-{id}; give {} to every node", list.display());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Replaces the list atomically, because a node may read it at any time.
+fn add_revocation(path: &Path, revocation: Revocation) -> Result<()> {
+    let mut revocations: Vec<Revocation> =
+        if path.try_exists()? { read_json(path)? } else { Vec::new() };
+    if !revocations.contains(&revocation) {
+        revocations.push(revocation);
+    }
+    let temporary_path = path.with_added_extension("tmp");
+    write_json(&temporary_path, &revocations)?;
+    Ok(access_file(path, || Ok(std::fs::rename(temporary_path, path)?))?)
+}

@@ -1,0 +1,200 @@
+//! `export`.
+
+use std::io::{Write, stdout};
+
+use anyhow::{Result, ensure};
+use quorumsync_client::api::Amount;
+use quorumsync_types::{
+    AccountId, CheckpointHeader, CheckpointNumber, Operation, Outcome, PublicKey, UpdateDigest,
+    UpdateId, UpdateView,
+};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::source::Source;
+use crate::audit::Replay;
+
+/// Rows are encoded on all cores, this many per task.
+const ROWS_PER_TASK: usize = 256;
+/// Bounds the encoded balances in memory.
+const BALANCES_PER_WRITE: usize = 1 << 16;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print every balance at one checkpoint
+    Balances {
+        #[command(flatten)]
+        source: Source,
+        /// The checkpoint [default: the last one held]
+        #[arg(long, value_name = "CHECKPOINT")]
+        as_of: Option<CheckpointNumber>,
+        #[arg(long, value_enum, default_value_t, ignore_case = true)]
+        format: Format,
+    },
+    /// Print the updates of a range of checkpoints, in execution order
+    Updates {
+        #[command(flatten)]
+        source: Source,
+        /// The first checkpoint
+        #[arg(long, value_name = "CHECKPOINT", default_value = "1")]
+        from: CheckpointNumber,
+        /// The last checkpoint [default: the last one held]
+        #[arg(long, value_name = "CHECKPOINT")]
+        through: Option<CheckpointNumber>,
+        #[arg(long, value_enum, default_value_t, ignore_case = true)]
+        format: Format,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Balances { source, as_of, format } => export_balances(&source, as_of, format),
+            Self::Updates { source, from, through, format } => {
+                export_updates(&source, from, through, format)
+            }
+        }
+    }
+}
+
+fn export_balances(source: &Source, as_of: Option<CheckpointNumber>, format: Format) -> Result<()> {
+    let (log, checkpoint) = source.open_log(as_of)?;
+    let replay = Replay::load(&log, checkpoint)?;
+    format.print_header(BalanceRow::COLUMNS)?;
+    for (balances, first_account) in
+        replay.get_balances().chunks(BALANCES_PER_WRITE).zip((0..).step_by(BALANCES_PER_WRITE))
+    {
+        format.print_rows(balances.par_iter().enumerate().map(|(index, &balance)| BalanceRow {
+            checkpoint,
+            account: AccountId(first_account + index as u64),
+            balance: Amount(balance),
+        }))?;
+    }
+    Ok(())
+}
+
+fn export_updates(
+    source: &Source,
+    first: CheckpointNumber,
+    last: Option<CheckpointNumber>,
+    format: Format,
+) -> Result<()> {
+    let (log, last) = source.open_log(last)?;
+    ensure!((1..=last.0).contains(&first.0), "--from {first} is outside 1 to {last}");
+    let mut replay = Replay::load(&log, first.previous())?;
+    format.print_header(UpdateRow::COLUMNS)?;
+    replay.advance_through(last, |checkpoint, outcomes| {
+        let updates = checkpoint
+            .chunks
+            .iter()
+            .flat_map(|chunk| chunk.updates())
+            .collect::<Result<Vec<_>, _>>()?;
+        format.print_rows(
+            updates.into_par_iter().zip(outcomes).map(|(update, &outcome)| {
+                UpdateRow::new(&checkpoint.manifest.header, update, outcome)
+            }),
+        )
+    })
+}
+
+#[derive(Serialize)]
+struct BalanceRow {
+    checkpoint: CheckpointNumber,
+    account: AccountId,
+    balance: Amount,
+}
+
+impl BalanceRow {
+    const COLUMNS: &str = "checkpoint,account,balance";
+}
+
+#[derive(Serialize)]
+struct UpdateRow {
+    checkpoint: CheckpointNumber,
+    timestamp_ms: u64,
+    id: UpdateId,
+    digest: UpdateDigest,
+    outcome: Outcome,
+    payer: AccountId,
+    operation: &'static str,
+    payee: Option<AccountId>,
+    amount: Option<Amount>,
+    key: Option<PublicKey>,
+    /// Hexadecimal, because a memo is any bytes, and a spreadsheet may run text or Base64 that
+    /// starts with `=` or `+` as a formula.
+    memo_hex: String,
+}
+
+impl UpdateRow {
+    const COLUMNS: &str =
+        "checkpoint,timestamp_ms,id,digest,outcome,payer,operation,payee,amount,key,memo_hex";
+
+    fn new(header: &CheckpointHeader, update: UpdateView<'_>, outcome: Outcome) -> Self {
+        let (operation, payee, amount, key) = match update.operation {
+            Operation::Transfer { payee, amount } => {
+                ("transfer", Some(payee), Some(Amount(amount)), None)
+            }
+            Operation::OpenAccount { key } => ("open_account", None, None, Some(key)),
+        };
+        Self {
+            checkpoint: header.number,
+            timestamp_ms: header.timestamp_ms,
+            id: update.id,
+            digest: update.compute_digest(),
+            outcome,
+            payer: update.id.payer,
+            operation,
+            payee,
+            amount,
+            key,
+            memo_hex: hex::encode(update.memo),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+pub enum Format {
+    #[default]
+    Csv,
+    /// JSON Lines
+    Jsonl,
+}
+
+impl Format {
+    fn print_header(self, columns: &str) -> Result<()> {
+        if let Self::Csv = self {
+            writeln!(stdout(), "{columns}")?;
+        }
+        Ok(())
+    }
+
+    fn print_rows(
+        self,
+        rows: impl IndexedParallelIterator<Item = impl Serialize + Send>,
+    ) -> Result<()> {
+        let blocks = rows
+            .chunks(ROWS_PER_TASK)
+            .map(|rows| self.encode_rows(&rows))
+            .collect::<Result<Vec<_>>>()?;
+        Ok(blocks.iter().try_for_each(|block| stdout().write_all(block))?)
+    }
+
+    fn encode_rows(self, rows: &[impl Serialize]) -> Result<Vec<u8>> {
+        let mut block = Vec::new();
+        match self {
+            Self::Csv => {
+                let mut writer =
+                    csv::WriterBuilder::new().has_headers(false).from_writer(&mut block);
+                rows.iter().try_for_each(|row| writer.serialize(row))?;
+                writer.flush()?;
+            }
+            Self::Jsonl => {
+                for row in rows {
+                    serde_json::to_writer(&mut block, row)?;
+                    block.push(b'\n');
+                }
+            }
+        }
+        Ok(block)
+    }
+}

@@ -1,0 +1,66 @@
+//! `genesis`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use quorumsync_node::files;
+use quorumsync_types::{AccountId, Genesis, Parameters, PublicKey, read_unix_ms};
+
+use crate::accounts_csv::read_accounts_csv;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The authorities' public keys, separated by commas; their order fixes their indexes
+    #[arg(long, value_name = "PUBLIC_KEYS", value_delimiter = ',', num_args = 1.., required = true)]
+    authority_keys: Vec<PublicKey>,
+    /// The public key that issues and revokes mirror certificates
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    operator_key: PublicKey,
+    /// A CSV file with the columns account, public_key and balance
+    #[arg(long, value_name = "FILE")]
+    accounts: PathBuf,
+    /// The CSV file's separator
+    #[arg(long, default_value = ",", value_parser = parse_delimiter)]
+    delimiter: u8,
+    /// The only account that may open accounts
+    #[arg(long, value_name = "ACCOUNT", default_value = "0")]
+    registrar: AccountId,
+    /// Updates per second that each authority may order; use twice the peak load over the number of authorities
+    #[arg(long, value_name = "RATE", default_value_t = Parameters::default().stream_rate)]
+    stream_rate: u64,
+    /// Where to write genesis.json and accounts.bin
+    #[arg(long, value_name = "DIRECTORY", default_value = ".")]
+    output_directory: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self) -> Result<()> {
+        let accounts = read_accounts_csv(&self.accounts, self.delimiter)
+            .with_context(|| self.accounts.display().to_string())?;
+        let parameters = Parameters::with_stream_rate(self.stream_rate);
+        let genesis = Genesis::new(
+            read_unix_ms(),
+            self.authority_keys,
+            self.operator_key,
+            self.registrar,
+            parameters,
+            &accounts,
+        )?;
+        files::write_genesis(&self.output_directory, &genesis, &accounts)?;
+        let committee = genesis.to_committee();
+        println!("ledger {}", committee.ledger_id());
+        println!(
+            "{} authorities, of which {} may be faulty; {} accounts; supply {}",
+            committee.size(),
+            committee.max_faulty(),
+            genesis.account_count,
+            genesis.supply
+        );
+        Ok(())
+    }
+}
+
+fn parse_delimiter(text: &str) -> Result<u8> {
+    ensure!(text.len() == 1, "expected one ASCII character");
+    Ok(text.as_bytes()[0])
+}

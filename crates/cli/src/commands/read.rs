@@ -1,0 +1,103 @@
+//! `balance` and `update`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use quorumsync_client::{
+    NodeClient, Url,
+    api::{Consistency, ReadContext, UpdateStatus},
+};
+use quorumsync_node::files::read_genesis;
+use quorumsync_types::{AccountId, CheckpointNumber, Committee, UpdateId};
+
+use super::print_json;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The mirror's URL
+    #[arg(long, env = "QUORUMSYNC_MIRROR", hide_env_values = true, value_name = "URL")]
+    mirror: Url,
+    /// Accept an answer that was the latest this long ago, such as 500ms
+    #[arg(long, group = "consistency", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    max_staleness: Option<Duration>,
+    /// Accept an answer at this checkpoint or any later one
+    #[arg(long, group = "consistency", value_name = "CHECKPOINT")]
+    at_least: Option<CheckpointNumber>,
+    /// Read at exactly this checkpoint
+    #[arg(long, group = "consistency", value_name = "CHECKPOINT")]
+    as_of: Option<CheckpointNumber>,
+    /// Verify the answer against genesis instead of trusting the mirror
+    #[arg(long, requires = "genesis")]
+    verify: bool,
+    /// The ledger's genesis file
+    #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// Print the reply as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Options {
+    pub async fn print_balances(self, accounts: &[AccountId]) -> Result<()> {
+        let (mirror, consistency) = (NodeClient::new(self.mirror.clone())?, self.get_consistency());
+        let reply = match self.load_committee()? {
+            Some(committee) => {
+                mirror.get_verified_balances(accounts, consistency, &committee).await?
+            }
+            None => mirror.get_balances(accounts, consistency).await?,
+        };
+        if self.json {
+            return print_json(&reply);
+        }
+        print_context(&reply.context, self.verify);
+        for entry in reply.balances {
+            let balance = entry.balance.with_context(|| {
+                format!(
+                    "account {} does not exist at checkpoint {}",
+                    entry.account, reply.context.checkpoint
+                )
+            })?;
+            println!("account {}: {}", entry.account, balance.0);
+        }
+        Ok(())
+    }
+
+    pub async fn print_update(self, id: UpdateId) -> Result<()> {
+        let (mirror, consistency) = (NodeClient::new(self.mirror.clone())?, self.get_consistency());
+        let reply = match self.load_committee()? {
+            Some(committee) => mirror.get_verified_update(id, consistency, &committee).await?,
+            None => mirror.get_update(id, consistency).await?,
+        };
+        if self.json {
+            return print_json(&reply);
+        }
+        // Absence has no proof.
+        print_context(&reply.context, self.verify && reply.update.is_some());
+        match (reply.update, reply.status) {
+            (Some(update), _) => {
+                println!("saved in checkpoint {}: {}", update.checkpoint, update.outcome)
+            }
+            (None, UpdateStatus::Expired) => println!("expired: it will never be saved"),
+            (None, _) => println!("not found: it may still be saved"),
+        }
+        Ok(())
+    }
+
+    fn get_consistency(&self) -> Consistency {
+        (self.max_staleness.map(Consistency::Bounded))
+            .or(self.at_least.map(Consistency::AtLeast))
+            .or(self.as_of.map(Consistency::AsOf))
+            .unwrap_or_default()
+    }
+
+    /// Returns `None` unless the answer is to be verified.
+    fn load_committee(&self) -> Result<Option<Committee>> {
+        let path = self.genesis.as_deref().filter(|_| self.verify);
+        Ok(path.map(read_genesis).transpose()?.map(|genesis| genesis.to_committee()))
+    }
+}
+
+fn print_context(context: &ReadContext, is_verified: bool) {
+    let suffix = if is_verified { ", verified" } else { "" };
+    println!("checkpoint {} ({}{suffix})", context.checkpoint, context.consistency);
+}

@@ -1,0 +1,44 @@
+//! The arguments that name a data directory to audit.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use quorumsync_types::CheckpointNumber;
+
+use crate::audit::CertifiedLog;
+
+#[derive(clap::Args)]
+pub struct Source {
+    /// A node's data directory, which is only read; the node may be running
+    data_directory: PathBuf,
+    /// The ledger's genesis file
+    #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
+    genesis: PathBuf,
+    /// The genesis accounts file [default: accounts.bin beside the genesis file]
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
+}
+
+impl Source {
+    pub fn get_accounts_path(&self) -> PathBuf {
+        self.accounts.clone().unwrap_or_else(|| self.genesis.with_file_name("accounts.bin"))
+    }
+
+    /// Returns the log and `last`, which defaults to the last checkpoint that the log holds.
+    pub fn open_log(
+        &self,
+        last: Option<CheckpointNumber>,
+    ) -> Result<(CertifiedLog, CheckpointNumber)> {
+        let log =
+            CertifiedLog::open(&self.data_directory, &self.genesis, &self.get_accounts_path())?;
+        let (held_through, path) =
+            (log.archive.find_downloaded_through()?, self.data_directory.display());
+        let required = last.unwrap_or(CheckpointNumber(1));
+        ensure!(
+            required <= held_through,
+            "checkpoint {} is missing from {path}",
+            held_through.next()
+        );
+        Ok((log, last.unwrap_or(held_through)))
+    }
+}

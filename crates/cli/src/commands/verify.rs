@@ -1,0 +1,38 @@
+//! `verify`.
+
+use anyhow::Result;
+use quorumsync_node::files::read_accounts;
+use quorumsync_types::CheckpointNumber;
+
+use super::source::Source;
+use crate::audit::verify_log;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    source: Source,
+    /// Require this checkpoint and stop there; without it, a history that was cut short passes
+    #[arg(long, value_name = "CHECKPOINT")]
+    through: Option<CheckpointNumber>,
+}
+
+impl Arguments {
+    pub fn run(self) -> Result<()> {
+        let (log, last) = self.source.open_log(self.through)?;
+        let header =
+            verify_log(&log, read_accounts(&self.source.get_accounts_path(), &log.genesis)?, last)?;
+        println!("verified through checkpoint {last} with digest {}", header.compute_digest());
+        println!(
+            "{} updates, {} accounts, supply {}",
+            header.cumulative_update_count, header.account_count, log.genesis.supply
+        );
+        let manifests_through = log.archive.get_manifests_through();
+        if self.through.is_none() && last < manifests_through {
+            println!(
+                "not verified: checkpoints {} to {manifests_through}, whose download is incomplete",
+                last.next()
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,127 @@
+use std::{fs, os::unix::fs::FileExt, sync::Arc};
+
+use quorumsync::testnet::Layout;
+use quorumsync_ledger::CheckpointBuilder;
+use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, open_store};
+use quorumsync_types::{
+    testing::{GENESIS_TIMESTAMP_MS, TestLedger},
+    *,
+};
+use tempfile::TempDir;
+
+use crate::fixture::{create_command, create_transfer, run_command};
+
+fn sign_transfer(ledger: &TestLedger, nonce: u64) -> Update {
+    let id = UpdateId { expires_at_ms: GENESIS_TIMESTAMP_MS + 1_000, payer: AccountId(0), nonce };
+    ledger.sign_update(id, create_transfer(1, 10), b"=1")
+}
+
+/// Stores one checkpoint per update, as a quorum would certify it that checks neither client
+/// signatures nor uniqueness.
+fn store_history(ledger: &TestLedger, updates: &[Update]) -> TempDir {
+    let root = TempDir::new().unwrap();
+    Layout::create(root.path(), ledger.clone()).unwrap();
+    let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
+    let directory = DataDirectory::create(file_system, ledger.committee.ledger_id()).unwrap();
+    let GenesisAccounts { balances, keys } = ledger.create_accounts();
+    let (mut writer, _) = open_store(
+        &directory,
+        &ledger.genesis,
+        move || Ok(balances.clone()),
+        StoreOptions::default(),
+    )
+    .unwrap();
+    let mut builder =
+        CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
+    for update in updates {
+        let parent = *builder.get_header();
+        builder = CheckpointBuilder::from_state(
+            &ledger.genesis,
+            keys.clone(),
+            parent,
+            builder.get_state().clone(),
+        );
+        let built = builder.build(
+            Cut { timestamp_ms: parent.timestamp_ms + 1, ..Cut::default() },
+            [update.clone()],
+        );
+        let certificate = ledger.certify(built.manifest.header).verify(&ledger.committee).unwrap();
+        writer
+            .append_window(&VerifiedWindow::new(vec![built.manifest.clone()], certificate).unwrap())
+            .unwrap();
+        for chunk in built.manifest.verify_chunks(built.chunks).unwrap() {
+            writer.write_chunk(chunk).unwrap();
+        }
+        writer.commit().unwrap();
+    }
+    root
+}
+
+fn run_audit(root: &TempDir, arguments: &str) -> Result<String, String> {
+    run_command(
+        create_command(arguments).args(["data", "--genesis", "genesis.json"]).current_dir(root),
+    )
+}
+
+#[test]
+fn verify_names_the_first_damaged_checkpoint() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let root = store_history(&ledger, &[0, 1, 2].map(|nonce| sign_transfer(&ledger, nonce)));
+    assert!(
+        run_audit(&root, "verify").unwrap().ends_with("3 updates, 2 accounts, supply 2000000000\n")
+    );
+    assert!(
+        run_audit(&root, "verify --through 4").unwrap_err().contains("checkpoint 4 is missing")
+    );
+
+    let path = root.path().join("data/chunks/000000000000.chunks");
+    let file = fs::File::options().write(true).open(path).unwrap();
+    for number in [3, 2] {
+        file.write_all_at(b"damage", number * 4096 + 50).unwrap();
+        for command in ["verify", "export balances"] {
+            let error = run_audit(&root, command).unwrap_err();
+            assert!(error.contains(&format!("checkpoint {number} is damaged: chunk 0")), "{error}");
+        }
+    }
+}
+
+#[test]
+fn verify_rejects_a_history_that_a_faulty_quorum_certified() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let valid = sign_transfer(&ledger, 0);
+    for (invalid, expected) in [
+        (valid.clone(), "only 0 of its 1 updates are unique"),
+        (sign_transfer(&TestLedger::new(1, 4, 3), 1), "invalid signature"),
+    ] {
+        let error =
+            run_audit(&store_history(&ledger, &[valid.clone(), invalid]), "verify").unwrap_err();
+        assert!(error.contains("checkpoint 2 is damaged") && error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn exports_cover_the_requested_checkpoints() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let updates = [0, 1, 2].map(|nonce| sign_transfer(&ledger, nonce));
+    let root = store_history(&ledger, &updates);
+    assert_eq!(
+        run_audit(&root, "export balances --as-of 2").unwrap(),
+        "checkpoint,account,balance\n2,0,999999980\n2,1,1000000020\n"
+    );
+
+    let row: serde_json::Value = serde_json::from_str(
+        &run_audit(&root, "export updates --from 2 --through 2 --format jsonl").unwrap(),
+    )
+    .unwrap();
+    assert_eq!(
+        (&row["id"], &row["memo_hex"]),
+        (&updates[1].id().to_string().into(), &"3d31".into())
+    );
+    let csv = run_audit(&root, "export updates --from 2").unwrap();
+    let [columns, first_row, _] = csv.lines().collect::<Vec<_>>()[..] else { panic!("{csv}") };
+    let expected: Vec<_> = columns
+        .split(',')
+        .map(|name| row.get(name).unwrap().to_string().replace("null", "").replace('"', ""))
+        .collect();
+    assert_eq!(first_row, expected.join(","));
+}

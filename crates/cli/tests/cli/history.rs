@@ -1,0 +1,58 @@
+use quorumsync_client::{Subscription, api::*};
+use quorumsync_types::{testing::INITIAL_BALANCE, *};
+
+use crate::fixture::{Cluster, MIRROR, create_transfer, create_update_id, retry_while_behind};
+
+#[tokio::test]
+async fn history_pages_and_the_stream_list_the_same_updates_once() {
+    let cluster = Cluster::start();
+    let (mirror, client, account) =
+        (cluster.connect_to(MIRROR), cluster.create_client(), AccountId(2));
+    let mut expected = Vec::new();
+    for nonce in 0..3 {
+        // A deposit and a failed payment are in the history; a failed deposit and others' are not.
+        let transfers = [(1, 2, 10), (2, 3, u64::MAX), (3, 2, u64::MAX), (4, 5, 1)];
+        let updates = transfers.map(|(payer, payee, amount)| {
+            cluster.ledger.sign_update(
+                create_update_id(payer, nonce),
+                create_transfer(payee, amount),
+                b"",
+            )
+        });
+        assert!(client.submit(&updates).await.iter().all(Result::is_ok));
+        expected.extend(
+            updates[..2].iter().map(|update| (update.id(), INITIAL_BALANCE + 10 * (nonce + 1))),
+        );
+    }
+
+    let (mut query, mut entries) =
+        (HistoryQuery { limit: Some(1), ..HistoryQuery::default() }, Vec::new());
+    let last = loop {
+        let page = retry_while_behind(|| mirror.get_history(account, query)).await;
+        entries.extend(page.entries);
+        query.cursor = Some(page.next);
+        if !page.has_more {
+            break page.context.checkpoint;
+        }
+    };
+    assert_eq!(
+        entries.iter().map(|entry| (entry.update.id, entry.balance_after.0)).collect::<Vec<_>>(),
+        expected
+    );
+    assert_eq!(retry_while_behind(|| mirror.get_history(account, query)).await.entries, []);
+
+    let query = StreamQuery { from: 1, accounts: Some(AccountList(vec![account])), proof: true };
+    let mut subscription = Subscription::new(mirror, cluster.ledger.committee.clone(), query);
+    let mut streamed = Vec::new();
+    for number in 1..=last.0 + 2 {
+        let mut checkpoint = subscription.receive_checkpoint().await.unwrap();
+        assert_eq!(checkpoint.context.checkpoint.0, number);
+        streamed.extend(checkpoint.updates.clone());
+        checkpoint.updates.extend_from_within(..);
+        assert_eq!(
+            checkpoint.verify(&cluster.ledger.committee).is_ok(),
+            checkpoint.updates.is_empty()
+        );
+    }
+    assert!(entries.into_iter().map(|entry| entry.update).eq(streamed));
+}

@@ -1,0 +1,116 @@
+//! The checkpoint stream route.
+
+use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
+
+use axum::{body::Body, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use futures::{StreamExt, future, stream};
+use quorumsync_client::api::{
+    ApiError, Base64, CheckpointUpdates, Consistency, ConsistencyLabel, ReadContext, StreamEvent,
+    StreamQuery,
+};
+use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_types::{AccountId, CheckpointNumber, Operation, Outcome, UpdateView};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{error::HttpResult, extract::Query, state::ApiState, updates::create_record};
+
+/// With no new checkpoint for about this long, the stream ends with `behind`.
+const STALL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Follow the ledger, one line of JSON per checkpoint.
+///
+/// The stream ends only after an error line or with its connection.
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/stream",
+    params(StreamQuery),
+    responses(
+        (status = 200, content_type = "application/x-ndjson", body = StreamEvent),
+        (status = "default", body = ApiError),
+    ),
+)]
+pub(super) async fn stream_checkpoints(
+    State(state): State<Arc<ApiState>>,
+    Query(query): Query<StreamQuery>,
+) -> HttpResult<impl IntoResponse> {
+    let first = CheckpointNumber(query.from);
+    if first == CheckpointNumber::GENESIS {
+        return Err(
+            ApiError::invalid_field("from", "0 is genesis; the first checkpoint is 1").into()
+        );
+    }
+    let source = Arc::new(EventSource {
+        _permit: state.acquire_stream_permit()?,
+        state,
+        accounts: query.accounts.map(|list| list.0.into_iter().collect()),
+        with_proof: query.proof,
+    });
+    // Read before the reply starts, so that a failure has its own status code.
+    let first_line = source.read_line(first).await?;
+    let later_lines = stream::unfold(Some((source, first.next())), async |position| {
+        let (source, number) = position?;
+        // After a timeout, `read_line` reports the cause.
+        let _ =
+            tokio::time::timeout(STALL_TIMEOUT, source.state.sync.wait_for_watermark(number)).await;
+        Some(match source.read_line(number).await {
+            Ok(line) => (line, Some((source, number.next()))),
+            Err(error) => (encode_line(&StreamEvent::Error(error.0)), None),
+        })
+    });
+    let lines = stream::once(future::ready(first_line)).chain(later_lines);
+    Ok((
+        [(CONTENT_TYPE, "application/x-ndjson")],
+        Body::from_stream(lines.map(Ok::<_, Infallible>)),
+    ))
+}
+
+struct EventSource {
+    state: Arc<ApiState>,
+    accounts: Option<HashSet<AccountId>>,
+    with_proof: bool,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl EventSource {
+    async fn read_line(self: &Arc<Self>, number: CheckpointNumber) -> HttpResult<Vec<u8>> {
+        self.state.wait_for_consistency(Consistency::AsOf(number)).await?;
+        let source = self.clone();
+        self.state
+            .read_store(move |store| Ok(encode_line(&source.read_event(store, number)?)))
+            .await
+    }
+
+    fn read_event(
+        &self,
+        store: &StoreReader,
+        number: CheckpointNumber,
+    ) -> Result<StreamEvent, StorageError> {
+        let updates =
+            store.read_updates(number, |update, outcome| self.is_selected(update, outcome))?;
+        let indexes: Vec<_> = updates.iter().map(|saved| saved.index).collect();
+        let proof = (self.with_proof && !indexes.is_empty())
+            .then(|| store.prove_inclusion(number, &indexes));
+        Ok(StreamEvent::Checkpoint(CheckpointUpdates {
+            context: ReadContext::new(&store.read_header(number)?, ConsistencyLabel::AsOf)
+                .with_pruned_through(store.get_pruned_through()),
+            updates: updates.iter().map(create_record).collect(),
+            proof: proof.transpose()?.as_ref().map(Base64::from_value),
+        }))
+    }
+
+    /// A failed transfer is in the payer's history alone, so no payee mistakes it for a deposit.
+    fn is_selected(&self, update: &UpdateView<'_>, outcome: Outcome) -> bool {
+        self.accounts.as_ref().is_none_or(|accounts| match (update.operation, outcome) {
+            (Operation::Transfer { payee, .. }, Outcome::Applied) if accounts.contains(&payee) => {
+                true
+            }
+            _ => accounts.contains(&update.id.payer),
+        })
+    }
+}
+
+fn encode_line(event: &StreamEvent) -> Vec<u8> {
+    let mut line = serde_json::to_vec(event).expect("every map in an event has string keys");
+    line.push(b'\n');
+    line
+}

@@ -1,0 +1,63 @@
+//! A data directory that must not change.
+
+use std::{fmt, io, path::Path, sync::Arc};
+
+use super::{DiskFileSystem, File, FileSystem, LockGuard, OpenMode};
+
+/// A real directory that is neither written nor locked, so it can be on read-only media or belong
+/// to a running node. The clean-up that opening a log implies is skipped, and a write fails.
+pub struct ReadOnlyFileSystem(DiskFileSystem);
+
+impl ReadOnlyFileSystem {
+    /// Fails unless `root` is a directory.
+    pub fn open(root: &Path) -> io::Result<Self> {
+        root.read_dir()?;
+        DiskFileSystem::new(root).map(Self)
+    }
+}
+
+impl fmt::Display for ReadOnlyFileSystem {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FileSystem for ReadOnlyFileSystem {
+    fn try_lock(&self) -> io::Result<Option<LockGuard>> {
+        Ok(Some(Box::new(())))
+    }
+
+    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        match mode {
+            OpenMode::Read => self.0.open_file(path, mode),
+            _ => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
+        }
+    }
+
+    fn rename_file(&self, _from: &str, _to: &str) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn remove_file(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn create_directory(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
+        match self.0.list_directory(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
+    fn sync_directory(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn generate_salt(&self) -> u32 {
+        self.0.generate_salt()
+    }
+}

@@ -1,0 +1,119 @@
+//! Offline access to the logs and snapshots of a data directory.
+
+use std::{io, sync::Arc};
+
+use quorumsync_ledger::LedgerState;
+use quorumsync_types::{
+    Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkPosition, Genesis, Manifest,
+};
+
+use super::{
+    chunk_log::{ChunkLog, ChunkSlot},
+    manifest_log::ManifestLog,
+    snapshot::Snapshots,
+};
+use crate::{DataDirectory, FileSystem, StorageError, error::Result};
+
+/// What a data directory holds, read from any thread with no recovery, index or repair.
+pub struct Archive {
+    manifests: ManifestLog,
+    chunks: ChunkLog,
+    snapshots: Snapshots,
+    pruned_through: CheckpointNumber,
+    newest_snapshot: CheckpointNumber,
+}
+
+/// The chunks of one checkpoint, as found on disk.
+pub enum Payload {
+    /// Each chunk matches its descriptor.
+    Intact(Vec<Chunk>),
+    /// The first chunk that is absent or altered.
+    Damaged(ChunkPosition),
+}
+
+impl Archive {
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        load_genesis_balances: impl Fn() -> io::Result<Vec<u64>> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let directory = DataDirectory::open(file_system, genesis.compute_ledger_id())?;
+        let (snapshots, pruned_through) =
+            Snapshots::scan_directory(&directory, genesis, Box::new(load_genesis_balances))?;
+        let pruned_through = pruned_through.unwrap_or(CheckpointNumber::GENESIS);
+        let newest_snapshot =
+            snapshots.list_files(..).last().map_or(pruned_through, |file| file.header.number);
+        Ok(Self {
+            manifests: ManifestLog::open(&directory, newest_snapshot)?,
+            chunks: ChunkLog::open(&directory)?,
+            snapshots,
+            pruned_through,
+            newest_snapshot,
+        })
+    }
+
+    /// Returns the last checkpoint that has a certificate or a snapshot.
+    pub fn get_manifests_through(&self) -> CheckpointNumber {
+        self.manifests.get_last_number()
+    }
+
+    /// Returns the last checkpoint before the first chunk that was never written. A node stores
+    /// manifests ahead of their chunks, so beyond its newest snapshot such a gap is not damage.
+    pub fn find_downloaded_through(&self) -> Result<CheckpointNumber> {
+        let mut number = self.newest_snapshot;
+        while number < self.get_manifests_through() {
+            if let Some(entry) = self.manifests.read_entry(number.next())? {
+                for slot in ChunkSlot::list_slots(&entry.manifest) {
+                    if self.chunks.is_slot_unwritten(&slot)? {
+                        return Ok(number);
+                    }
+                }
+            }
+            number = number.next();
+        }
+        Ok(number)
+    }
+
+    /// Returns `None` if the record is missing or damaged. Only its checksum is checked. A
+    /// checkpoint without a certificate is covered by a later one.
+    pub fn read_manifest(
+        &self,
+        number: CheckpointNumber,
+    ) -> Result<Option<(Arc<Manifest>, Option<Certificate>)>> {
+        let entry = self.manifests.read_entry(number)?;
+        Ok(entry.map(|entry| (entry.manifest.clone(), entry.to_certificate())))
+    }
+
+    /// `manifest` must be verified, because it determines offsets and allocations.
+    pub fn read_payload(&self, manifest: &Manifest) -> Result<Payload> {
+        let mut chunks = Vec::new();
+        for slot in ChunkSlot::list_slots(manifest) {
+            match self.chunks.read_uncached(&slot)? {
+                Some(chunk) => chunks.push(chunk.into_chunk()),
+                None => return Ok(Payload::Damaged(slot.position)),
+            }
+        }
+        Ok(Payload::Intact(chunks))
+    }
+
+    /// Returns the newest intact snapshot at or before `number`, or else genesis. The state
+    /// matches the header, which the caller must compare with a certified one.
+    pub fn load_snapshot(
+        &self,
+        number: CheckpointNumber,
+    ) -> Result<(CheckpointHeader, LedgerState)> {
+        let replay = match self.snapshots.load_newest(..=number)? {
+            Some(replay) => replay,
+            None => self.require_all_history().and_then(|()| self.snapshots.load_genesis())?,
+        };
+        Ok((replay.header, replay.state))
+    }
+
+    /// Fails if the store is pruned or started from a snapshot.
+    pub fn require_all_history(&self) -> Result<()> {
+        match self.pruned_through {
+            CheckpointNumber::GENESIS => Ok(()),
+            through => Err(StorageError::Pruned { through }),
+        }
+    }
+}
