@@ -80,7 +80,8 @@ fn is_history_readable(store: &StoreReader, last: CheckpointNumber) -> bool {
         manifest.positions().all(|(position, _)| matches!(store.read_chunk(position), Ok(Some(_))))
             && store.prove_checkpoint(number).is_ok()
     };
-    (1..=last.0).filter(|&number| !is_readable(CheckpointNumber(number))).count() == 0
+    let numbers = store.get_pruned_through().next().0..=last.0;
+    numbers.filter(|&number| !is_readable(CheckpointNumber(number))).count() == 0
 }
 
 fn describe_hosts(simulation: &Simulation) -> String {

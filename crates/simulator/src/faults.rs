@@ -156,6 +156,7 @@ fn add_counters(statistics: &mut Statistics, process: &Process) {
     statistics.add_count("checkpoints_from_sketch", counters.checkpoints_from_sketch);
     statistics.add_count("checkpoints_from_chunks", counters.checkpoints_from_chunks);
     statistics.add_count("fallbacks_to_chunks", counters.fallbacks_to_chunks);
+    statistics.add_count("pruned_stores", u64::from(process.sync.store.get_pruned_through().0 > 0));
     statistics.add_count("chunks_repaired", counters.chunks_repaired);
     if let Some(authority) = &process.authority {
         let counters = authority.machine.get_status().counters;

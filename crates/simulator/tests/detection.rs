@@ -75,7 +75,8 @@ fn more_than_f_twins_fork_the_ledger() {
         plan.hosts.truncate(MIRROR);
         for host in 0..2 {
             plan.hosts[host].role = Role::Twin { side: false };
-            plan.hosts.push(HostPlan { role: Role::Twin { side: true }, ..plan.hosts[host] });
+            plan.hosts
+                .push(HostPlan { role: Role::Twin { side: true }, ..plan.hosts[host].clone() });
         }
         let split = [FaultAction::RouteTwins(vec![3]), FaultAction::Partition(vec![3, 4, 5])];
         plan.faults.extend(split.map(|action| (Duration::ZERO, action)));

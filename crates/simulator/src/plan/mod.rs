@@ -4,7 +4,8 @@ mod random;
 
 use std::{ops::Range, time::Duration};
 
-use quorumsync_storage::{Corruption, Fault, StoreOptions};
+use quorumsync_node::StorageSettings;
+use quorumsync_storage::{Corruption, Fault};
 use quorumsync_types::{Lane, NodeId, Parameters};
 
 /// The accounts that Byzantine nodes may pay from. They are the last in genesis.
@@ -18,7 +19,6 @@ pub struct Plan {
     /// Seeds the keys and every random choice during the run.
     pub seed: u64,
     pub parameters: Parameters,
-    pub store_options: StoreOptions,
     pub hosts: Vec<HostPlan>,
     pub network: NetworkPlan,
     pub load: LoadPlan,
@@ -33,6 +33,7 @@ pub struct HostPlan {
     pub node: NodeId,
     pub role: Role,
     pub zone: usize,
+    pub storage: StorageSettings,
     /// In each direction.
     pub link_bytes_per_second: u64,
     pub disk_bytes_per_second: u64,

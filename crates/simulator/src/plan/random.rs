@@ -3,9 +3,10 @@
 //! Each plan enables only a random subset of the kinds of fault (swarm testing). A run then repeats
 //! a few kinds often enough to make them overlap, which a uniform mix of all kinds rarely does.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{num::NonZeroU32, ops::RangeInclusive, time::Duration};
 
-use quorumsync_storage::{Corruption, Fault, StoreOptions};
+use quorumsync_node::StorageSettings;
+use quorumsync_storage::{Corruption, Fault};
 use quorumsync_types::{AuthorityIndex, Lane, MirrorId, NodeId, Parameters};
 use rand::{
     RngExt, SeedableRng,
@@ -90,6 +91,11 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
     let draw_host = |node| HostPlan {
         node,
         role: Role::Honest,
+        // Small runs make a short history span several index runs and snapshots.
+        storage: StorageSettings {
+            index_run_kib: choose_value(rng, &[64, 256, 1 << 10, 128 << 10]),
+            ..StorageSettings::default()
+        },
         zone: rng.random_range(0..zone_count),
         link_bytes_per_second: min_link_rate * choose_value(rng, &[1, 10, 100]),
         disk_bytes_per_second: choose_value(rng, &[10, 100, 1_000]) << 20,
@@ -101,11 +107,6 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
         parameters: Parameters {
             max_ttl_ms: choose_value(rng, &[9_000, 30_000, 180_000]),
             ..Parameters::with_stream_rate(choose_value(rng, &[20, 50, 100, 500]))
-        },
-        // Small runs make a short history span several index runs and snapshots.
-        store_options: StoreOptions {
-            retention_ms: None,
-            run_byte_count: choose_value(rng, &[256 << 10, 1 << 20, 128 << 20]),
         },
         network: NetworkPlan {
             local_delay: Duration::from_micros(rng.random_range(100..2_000)),
@@ -138,11 +139,14 @@ impl FaultGenerator {
     fn assign_roles(&mut self) {
         let authority_count = usize::from(self.plan.count_authorities());
         let hosts = &mut self.plan.hosts;
-        // The first mirror is always honest.
+        // The first mirror is always honest and keeps all history.
         for mirror in &mut hosts[authority_count + 1..] {
             if self.rng.random_bool(0.2) {
                 mirror.role = Role::Byzantine;
             }
+            mirror.storage.start_from_snapshot = self.rng.random_bool(0.3);
+            mirror.storage.retention_s =
+                NonZeroU32::new(choose_value(&mut self.rng, &[0, 0, 0, 1, 4]));
         }
         let mut authorities: Vec<_> = (0..authority_count).collect();
         authorities.shuffle(&mut self.rng);
@@ -153,7 +157,7 @@ impl FaultGenerator {
                 0..4 => hosts[host].role = Role::Byzantine,
                 4..6 => {
                     hosts[host].role = Role::Twin { side: false };
-                    hosts.push(HostPlan { role: Role::Twin { side: true }, ..hosts[host] });
+                    hosts.push(HostPlan { role: Role::Twin { side: true }, ..hosts[host].clone() });
                 }
                 6..9 => self.unreliable_disks.extend([host; 3]),
                 _ => self.lost_hosts.push(host),

@@ -32,8 +32,8 @@ impl SyncTask {
         directory: &DataDirectory,
         identity: Arc<Identity>,
     ) -> Result<Self, StorageError> {
-        let (balances, options) =
-            (ledger.create_accounts().balances, environment.plan.store_options);
+        let settings = environment.get_host_plan().storage.clone();
+        let (balances, options) = (ledger.create_accounts().balances, settings.to_options());
         let (writer, store) =
             open_store(directory, &ledger.genesis, move || Ok(balances.clone()), options)?;
         let evidence = EvidenceStore::open(directory, &ledger.committee)?;
@@ -50,13 +50,16 @@ impl SyncTask {
             served_bytes_per_second: SyncSettings::default().get_served_bytes_per_second(host.node),
             seed: environment.scheduler.rng.random(),
         };
-        let (executor, machine) = SyncExecutor::create_with_machine(
+        let (executor, mut machine) = SyncExecutor::create_with_machine(
             config,
             writer,
             store.clone(),
             evidence,
             environment.now,
         );
+        if settings.start_from_snapshot {
+            machine.start_from_snapshot();
+        }
         Ok(Self { machine, store, executor, has_new_input: true })
     }
 
