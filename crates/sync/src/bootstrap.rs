@@ -5,6 +5,7 @@
 //! checkpoints, so a snapshot usually has many sources. A round ends when they have all failed.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -27,8 +28,10 @@ pub(crate) struct Bootstrap {
     offers_due_at: Duration,
     /// The peers that were asked for an offer in this round, and whether each has answered.
     has_answered: BTreeMap<NodeId, bool>,
-    /// After `offers_due_at`, only the chosen one.
+    /// After the offers are collected, only the chosen one.
     candidates: BTreeMap<CheckpointNumber, Candidate>,
+    /// How often each peer failed to deliver a part, over all rounds.
+    failure_counts: BTreeMap<NodeId, u64>,
     phase: Phase,
 }
 
@@ -63,6 +66,7 @@ impl Bootstrap {
             offers_due_at: now + timeout,
             has_answered: BTreeMap::new(),
             candidates: BTreeMap::new(),
+            failure_counts: BTreeMap::new(),
             phase: Phase::CollectingOffers,
         }
     }
@@ -77,11 +81,11 @@ impl Bootstrap {
             _ => {}
         }
         if self.phase == Phase::NeedsPart && self.request_part(context, store_queue).is_none() {
-            *self = Self::start_round(
-                self.genesis_account_count,
-                MAX_TIMEOUT.min(2 * self.timeout),
-                context.clock.now,
-            );
+            let timeout = MAX_TIMEOUT.min(2 * self.timeout);
+            *self = Self {
+                failure_counts: std::mem::take(&mut self.failure_counts),
+                ..Self::start_round(self.genesis_account_count, timeout, context.clock.now)
+            };
             self.collect_offers(context);
         }
         self.phase == Phase::Unnecessary
@@ -141,29 +145,34 @@ impl Bootstrap {
     }
 
     /// Prefers a snapshot that an honest authority offers, since liars could offer a newer one and
-    /// then deliver it slowly.
+    /// then deliver it slowly. Otherwise prefers the source that has failed least.
     fn collect_offers(&mut self, context: &mut Context) {
         let peers = context.peers.list_usable(context.clock.now).map(|peer| peer.id);
         for peer in Vec::from_iter(peers.filter(|peer| !self.has_answered.contains_key(peer))) {
             self.has_answered.insert(peer, false);
             context.send_message(peer, SyncMessage::Request(DataRequest::SnapshotOffer));
         }
-        if !context.clock.is_due(self.offers_due_at) {
-            return;
-        }
         let committee = &context.config.committee;
-        let ranks = self.candidates.iter().map(|(&number, candidate)| {
-            let authority_count =
-                candidate.sources.iter().filter(|peer| peer.is_authority()).count();
-            (authority_count > committee.max_faulty(), number)
-        });
-        let chosen = ranks.max().map(|(_, number)| number);
-        self.candidates.retain(|&number, _| Some(number) == chosen);
         let answers = self
             .has_answered
             .iter()
             .filter(|&(peer, &has_answered)| peer.is_authority() && has_answered);
-        let is_unnecessary = chosen.is_none() && answers.count() >= committee.quorum();
+        let has_quorum = answers.count() >= committee.quorum();
+        // Peers remove old snapshots, so a retry that waited out its longer timeout would be still
+        // more likely to find the chosen one gone.
+        let is_retry = self.timeout > INITIAL_TIMEOUT;
+        let is_complete = (is_retry && has_quorum) || context.clock.is_due(self.offers_due_at);
+        if !is_complete {
+            return;
+        }
+        let ranks = self.candidates.iter().map(|(&number, Candidate { sources, .. })| {
+            let authority_count = sources.iter().filter(|peer| peer.is_authority()).count();
+            let failure_count = sources.iter().map(|peer| self.failure_counts.get(peer)).min();
+            (authority_count > committee.max_faulty(), Reverse(failure_count), number)
+        });
+        let chosen = ranks.max().map(|(.., number)| number);
+        self.candidates.retain(|&number, _| Some(number) == chosen);
+        let is_unnecessary = chosen.is_none() && has_quorum;
         self.phase = if is_unnecessary { Phase::Unnecessary } else { Phase::NeedsPart };
     }
 
@@ -188,6 +197,7 @@ impl Bootstrap {
     }
 
     fn remove_source(&mut self, peer: NodeId) {
+        *self.failure_counts.entry(peer).or_default() += 1;
         for candidate in self.candidates.values_mut() {
             candidate.sources.remove(&peer);
         }
