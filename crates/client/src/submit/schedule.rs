@@ -5,9 +5,9 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-/// The first pause after every authority has refused. It doubles with each such round.
+/// The pause between attempts once every authority has refused. It doubles with each such round.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
-const MAX_BACKOFF: Duration = Duration::from_secs(4);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Decides which authority to try next, and when.
 pub(super) struct Schedule {
@@ -38,13 +38,14 @@ impl Schedule {
         self.order[(self.attempt_count - 1) % self.order.len()]
     }
 
-    /// Moves on once the latest attempt has ended: at once, except after a whole round.
+    /// Moves on once the latest attempt has ended: at once in the first round, and then after a
+    /// pause, so that the retries during a stall do not grow with the committee's size.
     pub fn handle_reply(&mut self, authority: usize) {
         if authority != self.latest_authority() {
             return;
         }
         self.next_attempt_at = Instant::now();
-        if self.attempt_count.is_multiple_of(self.order.len()) {
+        if self.attempt_count >= self.order.len() {
             let round_index = (self.attempt_count / self.order.len() - 1).min(10);
             let backoff = (INITIAL_BACKOFF * (1 << round_index)).min(MAX_BACKOFF);
             self.next_attempt_at += backoff.mul_f64(rand::random_range(0.5..1.0));

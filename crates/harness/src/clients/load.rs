@@ -18,13 +18,12 @@ const SLICE_S: f64 = 0.005;
 const MAX_SIGNED_SLICES: usize = 200;
 
 /// Each reply costs a certificate verification, so updates for one authority share a request.
-/// The batching interval aims for this many requests per second, up to `MAX_BATCH_INTERVAL_S`.
-const TARGET_REQUEST_RATE: f64 = 400.0;
-const MAX_BATCH_INTERVAL_S: f64 = 0.05;
+const BATCH_INTERVAL_S: f64 = 0.1;
 
-/// With this many batches unanswered the interval is doubled, and it grows with their square. A
-/// stalled cluster so gets the same load in larger batches, and the harness keeps enough sockets.
-const CONGESTED_BATCH_COUNT: f64 = 500.0;
+/// With this many batches per authority unanswered the interval is doubled, and it grows with their
+/// square. A stalled cluster so gets the same load in larger batches, and the retries of many small
+/// ones do not take the CPU that the nodes need to recover.
+const CONGESTED_BATCH_COUNT: usize = 15;
 
 struct SignedUpdate {
     plan: UpdatePlan,
@@ -116,10 +115,9 @@ impl Dispatcher {
 
     fn flush_batches(&mut self, now_s: f64) {
         while self.submissions.try_join_next().is_some() {}
-        let interval_s =
-            (self.batches.len() as f64 / TARGET_REQUEST_RATE).min(MAX_BATCH_INTERVAL_S);
-        let congestion = self.submissions.len() as f64 / CONGESTED_BATCH_COUNT;
-        self.next_flush_s = now_s + interval_s * (1.0 + congestion.powi(2));
+        let congestion =
+            self.submissions.len() as f64 / (CONGESTED_BATCH_COUNT * self.batches.len()) as f64;
+        self.next_flush_s = now_s + BATCH_INTERVAL_S * (1.0 + congestion.powi(2));
         for authority_index in 0..self.batches.len() {
             let batch = std::mem::take(&mut self.batches[authority_index]);
             if !batch.is_empty() {

@@ -4,7 +4,6 @@
 //! The ignored tests run each behavior alone and all together, at 10 and at 40 authorities.
 
 use quorumsync_harness::scenario::Behavior::{self, *};
-use strum::VariantArray;
 
 use crate::sandbox::Sandbox;
 
@@ -68,11 +67,15 @@ fn promises_hold_against_attacks_on_ordering() {
 
 #[test]
 fn promises_hold_against_all_behaviors_at_once() {
-    assert_promises_hold(4, 12, Behavior::VARIANTS);
+    assert_promises_hold(4, 12, ALL_BEHAVIORS);
 }
 
 macro_rules! define_attack_tests {
-    ($($name:ident: $behaviors:expr,)*) => {$(
+    ($($name:ident: $behavior:ident,)*) => {
+        const ALL_BEHAVIORS: &[Behavior] = &[$($behavior),*];
+        define_attack_tests!($($name = &[$behavior],)* combined = ALL_BEHAVIORS,);
+    };
+    ($($name:ident = $behaviors:expr,)*) => {$(
         mod $name {
             use super::*;
 
@@ -92,22 +95,21 @@ macro_rules! define_attack_tests {
 }
 
 define_attack_tests! {
-    silent: &[Silent],
-    drip: &[Drip],
-    swallow_updates: &[SwallowUpdates],
-    withhold_proposals: &[WithholdProposals],
-    selective_send: &[SelectiveSend],
-    wrong_bytes: &[WrongBytes],
-    omit_updates: &[OmitUpdates],
-    unsigned_garbage: &[UnsignedGarbage],
-    false_height: &[FalseHeight],
-    false_receipt: &[FalseReceipt],
-    bad_sketch: &[BadSketch],
-    junk_feed: &[JunkFeed],
-    replay_old: &[ReplayOld],
-    replay_commitments: &[ReplayCommitments],
-    flood_updates: &[FloodUpdates],
-    flood_requests: &[FloodRequests],
-    equivocate: &[Equivocate],
-    combined: Behavior::VARIANTS,
+    silent: Silent,
+    drip: Drip,
+    swallow_updates: SwallowUpdates,
+    withhold_proposals: WithholdProposals,
+    selective_send: SelectiveSend,
+    wrong_bytes: WrongBytes,
+    omit_updates: OmitUpdates,
+    unsigned_garbage: UnsignedGarbage,
+    false_height: FalseHeight,
+    false_receipt: FalseReceipt,
+    bad_sketch: BadSketch,
+    junk_feed: JunkFeed,
+    replay_old: ReplayOld,
+    replay_commitments: ReplayCommitments,
+    flood_updates: FloodUpdates,
+    flood_requests: FloodRequests,
+    equivocate: Equivocate,
 }
