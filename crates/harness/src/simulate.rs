@@ -78,13 +78,24 @@ pub fn run_simulations(arguments: &SimulateArguments) -> Result<Verdict> {
 
 /// Runs `plan`, with behaviors for its Byzantine hosts that derive from its seed.
 pub fn simulate_plan(plan: &Plan) -> Report {
-    tracing::info!("{plan:?}");
-    run_simulation(plan, &|context| create_adversary(plan, context))
+    simulate_behaviors(plan, |node| draw_behaviors(plan, node))
 }
 
-fn create_adversary(plan: &Plan, context: InterceptorContext) -> Box<dyn Interceptor> {
+/// Runs `plan`, with the behaviors that `create_windows` gives each Byzantine host.
+pub fn simulate_behaviors(
+    plan: &Plan,
+    create_windows: impl Fn(NodeId) -> Vec<BehaviorWindow>,
+) -> Report {
+    tracing::info!("{plan:?}");
+    run_simulation(plan, &|context| create_adversary(plan, create_windows(context.node), context))
+}
+
+fn create_adversary(
+    plan: &Plan,
+    windows: Vec<BehaviorWindow>,
+    context: InterceptorContext,
+) -> Box<dyn Interceptor> {
     let InterceptorContext { node, ledger, now, seed } = context;
-    let windows = draw_behaviors(plan, node);
     tracing::info!("{node} has {windows:?}");
     let accomplices =
         plan.hosts.iter().filter(|host| host.role != Role::Honest && host.node != node);

@@ -43,6 +43,8 @@ pub(crate) struct Clients {
     created_updates: Vec<Update>,
     /// The creation time of the newest update that is saved.
     newest_saved_time: Option<Duration>,
+    /// See [`crate::Report::save_latencies`].
+    pub save_latencies: Vec<(Duration, Duration)>,
 }
 
 impl Clients {
@@ -57,6 +59,7 @@ impl Clients {
             pending: Vec::new(),
             created_updates: Vec::new(),
             newest_saved_time: None,
+            save_latencies: Vec::new(),
         }
     }
 
@@ -75,7 +78,7 @@ impl Clients {
         let delay = scheduler.draw_delay(self.load.interval * 2);
         scheduler.schedule_after(delay, Event::ClientTick);
         let (now, rng) = (scheduler.now, &mut scheduler.rng);
-        self.remove_settled_updates(history);
+        self.remove_settled_updates(now, history);
         self.create_batch(now, history.get_newest_header().account_count, rng);
 
         let mut submissions = Vec::new();
@@ -96,11 +99,12 @@ impl Clients {
         requests
     }
 
-    fn remove_settled_updates(&mut self, history: &History) {
+    fn remove_settled_updates(&mut self, now: Duration, history: &History) {
         let certified_time_ms = history.get_newest_header().timestamp_ms;
         self.pending.retain_mut(|batch| {
             if batch.updates.extract_if(.., |update| history.is_saved(update.id())).count() > 0 {
                 self.newest_saved_time = self.newest_saved_time.max(Some(batch.created_at));
+                self.save_latencies.push((batch.created_at, now - batch.created_at));
             }
             batch.updates.retain(|update| update.id().expires_at_ms > certified_time_ms);
             !batch.updates.is_empty()

@@ -70,4 +70,6 @@ pub struct Report {
     /// A hash of the time of every event and of the certified history, to compare replays.
     pub trace_hash: u64,
     pub statistics: Statistics,
+    /// For each submission, its time and how long it took until a checkpoint certified it.
+    pub save_latencies: Vec<(Duration, Duration)>,
 }

@@ -54,7 +54,7 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
             let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
             Err(Violation { property: Property::Robustness, detail: format!("panic: {text}") })
         });
-    let Simulation { scheduler, checker, mut trace, mut statistics, .. } = simulation;
+    let Simulation { scheduler, checker, clients, mut trace, mut statistics, .. } = simulation;
     let header = checker.history.get_newest_header();
     header.compute_digest().hash(&mut trace);
     statistics.add_count("checkpoints", header.number.0);
@@ -63,6 +63,7 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
         violation: result.err(),
         end_time: scheduler.now,
         trace_hash: trace.finish(),
+        save_latencies: clients.save_latencies,
         statistics,
     }
 }

@@ -1,8 +1,9 @@
-//! Benchmarks of real node processes. A run with a wrong answer fails and reports no figure.
+//! Benchmarks. A run with a wrong answer fails and reports no figure.
 
 mod authorities;
 mod catch_up;
 mod history;
+mod leaders;
 mod mirror;
 mod reconcile;
 
@@ -12,6 +13,8 @@ pub use reconcile::ReconcileArguments;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Benchmark {
+    /// Simulate 40 authorities, and time updates until their certificate, before and under attack.
+    Leaders(leaders::LeadersArguments),
     /// Time a new mirror, syncing from one other mirror, until its first right `current` answer.
     CatchUp(CatchUpArguments),
     /// Compare an IBLT, a digest list and chunks over the size of a mirror's gap.
@@ -21,6 +24,7 @@ pub enum Benchmark {
 pub fn run_benchmark(benchmark: &Benchmark) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     match benchmark {
+        Benchmark::Leaders(arguments) => leaders::run_leaders(arguments),
         Benchmark::CatchUp(arguments) => runtime.block_on(catch_up::run_catch_up(arguments)),
         // The source and the proxy run in this process, and must not wait for each other.
         Benchmark::Reconcile(arguments) => {

@@ -308,7 +308,10 @@ fn compute_ratio(fractions: impl Iterator<Item = (f64, f64)>) -> Option<f64> {
 }
 
 /// The nearest-rank quantile, which is always one of `values`.
-fn compute_quantile(values: impl IntoIterator<Item = f64>, quantile: f64) -> Option<f64> {
+pub(crate) fn compute_quantile(
+    values: impl IntoIterator<Item = f64>,
+    quantile: f64,
+) -> Option<f64> {
     let mut values = Vec::from_iter(values);
     let index = ((values.len() as f64 * quantile).ceil() as usize).checked_sub(1)?;
     Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)

@@ -15,11 +15,13 @@ use super::Selection;
     PartialEq,
     PartialOrd,
     Serialize,
+    clap::ValueEnum,
     strum::Display,
     strum::VariantArray
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
+#[value(rename_all = "snake_case")]
 pub enum Behavior {
     /// Keeps connections open and sends nothing.
     Silent,
@@ -55,6 +57,10 @@ pub enum Behavior {
     FloodRequests,
     /// Signs different commitments, proposals or checkpoints at one position.
     Equivocate,
+    /// As leader proposes just before the timeout.
+    DelayProposals,
+    /// As leader proposes valid cuts without updates, and accuses the honest leaders.
+    CensorUpdates,
 }
 
 #[derive(Clone, Debug, Deserialize)]

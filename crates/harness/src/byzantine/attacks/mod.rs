@@ -7,6 +7,7 @@ mod false_heights;
 mod false_offers;
 mod forgery;
 mod invalid_proposals;
+mod leadership;
 mod replay;
 mod request_flood;
 mod sketches;
@@ -29,6 +30,8 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::Silent => vec![Box::new(delays::Silence)],
         Behavior::Drip => create_server(Box::new(delays::Drip)),
         Behavior::SwallowUpdates => vec![Box::new(clients::FalseAcceptance)],
+        Behavior::DelayProposals => vec![Box::<leadership::DelayedProposals>::default()],
+        Behavior::CensorUpdates => vec![Box::new(leadership::CensoredUpdates)],
         Behavior::WithholdProposals => vec![Box::<withholding::WithheldProposals>::default()],
         Behavior::SelectiveSend => create_server(Box::new(withholding::SelectiveSend)),
         Behavior::WrongBytes => create_liar(Alteration::SignedChange),
