@@ -125,15 +125,13 @@ pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
 }
 
 fn compute_cost(envelope: &Envelope) -> Cost {
-    use AuthorityMessage::{
-        Certificate, Commitment, Complaint, Fence, Finalization, Have, PulledCommitment,
-    };
+    use AuthorityMessage::{Certificate, Commitment, Fence, Finalization, Have, PulledCommitment};
     let (message_count, digest_count) = match &envelope.message {
         Message::Authority(Commitment(batch) | PulledCommitment { batch, .. }) => {
             (1, batch.commitment.body.update_digests.len().max(batch.bodies.len()))
         }
         Message::Authority(Have(have)) => (1, have.digests.len()),
-        Message::Authority(Finalization(_) | Certificate(_) | Fence(_) | Complaint(_)) => {
+        Message::Authority(Finalization(_) | Certificate(_) | Fence(_)) => {
             (SIGNED_MESSAGE_WEIGHT, 0)
         }
         _ => (1, 0),

@@ -22,6 +22,7 @@ mod intake;
 mod leaders;
 mod limits;
 mod machine;
+mod pacing;
 mod peer;
 mod pool;
 mod pull;

@@ -11,7 +11,7 @@ use crate::{Limits, budget::Budget, limits::OWNER_BACKLOG_SECONDS, pull::PULL_RA
 const SEND_RATE_PERCENT: u64 = 115;
 /// Far above the size of any real vote.
 const MAX_VOTE_BYTES: usize = 512;
-/// A peer sends ten `Have`s a second.
+/// A peer sends at least two `Have`s a second.
 const RESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Peer {

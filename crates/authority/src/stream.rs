@@ -77,8 +77,11 @@ impl OwnStream {
     }
 
     /// Returns the open commitment with its updates, and opens the next.
-    pub fn close_commitment(&mut self, now: Duration) -> (Commitment, Vec<CheckedUpdate>) {
-        self.next_close_time = now + self.limits.batch_interval;
+    pub fn close_commitment(
+        &mut self,
+        next_close_time: Duration,
+    ) -> (Commitment, Vec<CheckedUpdate>) {
+        self.next_close_time = next_close_time;
         let Commitment { incarnation, sequence, .. } = self.open_commitment;
         let next = create_empty_commitment(incarnation, sequence + 1);
         (mem::replace(&mut self.open_commitment, next), mem::take(&mut self.open_updates))

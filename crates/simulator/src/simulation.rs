@@ -261,6 +261,7 @@ impl<'a> Simulation<'a> {
             );
             return Ok(());
         }
+        self.statistics.add_count("messages_sent", recipients.len() as u64);
         for &recipient in recipients {
             let (message, lease) = (message.clone(), std::mem::take(&mut lease));
             let frame = Envelope { sender, message, byte_count, lease };

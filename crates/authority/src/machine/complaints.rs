@@ -16,12 +16,12 @@ use crate::{
 };
 
 /// A commitment that has had a quorum of `Have`s here for this long has one at the leader too.
-const CENSORSHIP_MARGIN: Duration = Duration::from_millis(125);
+const CENSORSHIP_MARGIN: Duration = Duration::from_millis(75);
 
 #[derive(Default)]
 pub(super) struct LeaderMonitor {
-    /// The newest verified complaint of each authority, this one included.
-    pub complaints: BTreeMap<AuthorityIndex, Signed<Complaint>>,
+    /// The newest complaint of each authority, this one included. Only a leader verifies them.
+    complaints: BTreeMap<AuthorityIndex, Signed<Complaint>>,
     /// By leader, the newest finalized cut when this authority last saw it at fault.
     faults: BTreeMap<AuthorityIndex, CheckpointNumber>,
     last_finalization_time: Option<Duration>,
@@ -99,15 +99,20 @@ impl Authority {
         }
     }
 
+    pub(super) fn collect_valid_complaints(&mut self) -> Vec<Signed<Complaint>> {
+        let oldest_usable = self.chain.get_head().number.0.saturating_sub(COMPLAINT_LIFETIME);
+        self.monitor.complaints.retain(|_, complaint| {
+            complaint.body.number.0 >= oldest_usable && complaint.verify(&self.committee).is_ok()
+        });
+        self.monitor.complaints.values().cloned().collect()
+    }
+
     pub(super) fn receive_complaint(
         &mut self,
         sender: AuthorityIndex,
         complaint: Signed<Complaint>,
     ) {
-        if complaint.signer == sender
-            && complaint.body.leaders.len() <= self.committee.size()
-            && complaint.verify(&self.committee).is_ok()
-        {
+        if complaint.signer == sender && complaint.body.leaders.len() <= self.committee.size() {
             self.monitor.complaints.insert(sender, complaint);
         }
     }

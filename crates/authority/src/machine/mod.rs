@@ -3,6 +3,7 @@
 mod checkpoints;
 mod complaints;
 mod epochs;
+mod haves;
 mod network;
 mod ordering;
 mod proposals;
@@ -26,8 +27,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use self::{
-    checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, proposals::Proposal,
-    receiving::Reception, recovery::Phase, sending::IntakeSchedule,
+    checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, haves::HaveQueue,
+    proposals::Proposal, receiving::Reception, recovery::Phase, sending::IntakeSchedule,
 };
 use crate::{
     Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
@@ -37,6 +38,7 @@ use crate::{
     durable::WriteQueue,
     ingress::Ingress,
     intake::Intake,
+    pacing::Pacing,
     peer::Peer,
     pool::{CommitmentPool, Retention},
     pull::Puller,
@@ -85,6 +87,8 @@ pub struct Authority {
     intake_schedule: IntakeSchedule,
     stream: OwnStream,
     reception: Reception,
+    haves: HaveQueue,
+    pacing: Pacing,
     pool: CommitmentPool,
     recent_updates: RecentUpdates,
 
@@ -131,6 +135,8 @@ impl Authority {
             intake_schedule: IntakeSchedule::default(),
             stream: OwnStream::new(limits, rng.random()),
             reception: Reception::new(&limits),
+            haves: HaveQueue::default(),
+            pacing: Pacing::new(now.monotonic, &limits, size),
             pool: CommitmentPool::new(&limits, &committee),
             recent_updates: RecentUpdates::default(),
             clock_readings: ClockReadings::default(),
@@ -219,6 +225,7 @@ impl Authority {
 
     /// Repairs the effect of any lost message or failed job.
     fn run_retries(&mut self) {
+        self.pacing.update_slowdown(self.now.monotonic);
         self.send_recovery_requests();
         self.log_peer_votes();
         self.recent_updates.remove_expired(self.now.monotonic);
@@ -279,7 +286,7 @@ impl Authority {
                             Retention::Unordered,
                             Vec::new(),
                         );
-                        self.reception.await_write(WriteId::default(), digest);
+                        self.haves.await_write(WriteId::default(), digest);
                     }
                 }
                 LogRecord::Cut(cut) => self.chain.add_candidate(HashedCut::new(cut)),

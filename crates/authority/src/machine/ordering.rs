@@ -73,6 +73,7 @@ impl Authority {
     fn record_finalization(&mut self, finalization: Finalization) {
         if finalization.round > self.get_finalized_round() {
             self.signing_state.finalization = Some(finalization);
+            self.pacing.record_finalization(self.now.monotonic);
         }
     }
 

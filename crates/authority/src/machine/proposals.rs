@@ -157,7 +157,7 @@ impl Authority {
         let clock_readings =
             self.clock_readings.select_readings(&self.committee).ok_or_else(Vec::new)?;
         let fences = self.fence_requests.values().copied().collect();
-        let complaints = self.monitor.complaints.values().cloned().collect();
+        let complaints = self.collect_valid_complaints();
         // The first owner rotates, so that a full cut does not always favor the same streams.
         let size = self.committee.size();
         let owners = self
@@ -177,8 +177,7 @@ impl Authority {
         });
         let cut = HashedCut::new(Arc::new(cut));
         self.broadcast_message(AuthorityMessage::Cut(cut.cut.clone()));
-        self.record_milestone(&cut, Milestone::Proposed);
-        self.chain.add_candidate(cut.clone());
+        self.record_valid_proposal(&cut);
         self.next_proposal_time = self.now.monotonic + CUT_INTERVAL;
         Ok(Step::Continue(Stage::Collecting(cut)))
     }
@@ -210,9 +209,15 @@ impl Authority {
             return Ok(Step::Reject(digest, error));
         }
         self.check_censorship(context.leader, &cut, &ancestors, open_time);
-        self.record_milestone(&cut, Milestone::Proposed);
-        self.chain.add_candidate(cut.clone());
+        self.record_valid_proposal(&cut);
         Ok(Step::Continue(Stage::Collecting(cut)))
+    }
+
+    fn record_valid_proposal(&mut self, cut: &HashedCut) {
+        self.record_milestone(cut, Milestone::Proposed);
+        // The leader learns of a quorum of `Have`s before the others do.
+        cut.entries.iter().for_each(|entry| self.publish_to_feed(entry.digest));
+        self.chain.add_candidate(cut.clone());
     }
 
     fn collect_commitments(&mut self, leader: AuthorityIndex, cut: &HashedCut) -> Step {

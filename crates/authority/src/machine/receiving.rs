@@ -1,30 +1,23 @@
-//! Peers' commitments from arrival to acknowledgement: fair queueing, checks, fsync and `Have`s.
+//! Peers' commitments from arrival to the pool: fair queueing, checks and owners' caps.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, ClockReading, CommitmentBatch, CommitmentDigest, CutEntry,
-    DataClaim, Evidence, FairQueue, FairQueueLimits, Have, IncidentKind, Lease, MAX_HAVE_DIGESTS,
-    PullTarget, SignedClaim,
+    AuthorityIndex, CommitmentBatch, CutEntry, DataClaim, Evidence, FairQueue, FairQueueLimits,
+    Lease, PullTarget, SignedClaim,
 };
 
 use super::Authority;
 use crate::{
-    Action, CheckedCommitments, CommitmentCheck, Job, Limits, LogRecord, MAX_CUT_ENTRIES, WriteId,
+    Action, CheckedCommitments, CommitmentCheck, Job, Limits, LogRecord, MAX_CUT_ENTRIES,
     check::{CheckedUpdate, Fault, ReceivedCommitment},
     limits::RECEIVER_BACKLOG_SECONDS,
     pool::Retention,
-    timings::Milestone,
 };
 
 const MAX_RUNNING_CHECKS: usize = 4;
 /// A check takes commitments until it has this many signatures, which is about 10 ms of work.
 const SIGNATURES_PER_CHECK: u64 = 512;
-/// The longest time between `Have`s.
-const HAVE_INTERVAL: Duration = Duration::from_millis(100);
-/// The least time between checks, and so between their fsyncs, per committee member. The number of
-/// messages grows with the square of the committee, so a larger one trades latency for batching.
-const CHECK_SPACING_PER_AUTHORITY: Duration = Duration::from_micros(1250);
 
 /// The second rate-limit layer: deficit round robin over senders, by signature count.
 pub(super) struct Reception {
@@ -32,11 +25,6 @@ pub(super) struct Reception {
     unchecked: FairQueue<(AuthorityIndex, bool), (ReceivedCommitment, Lease)>,
     running_check_count: usize,
     next_check_time: Duration,
-    /// Commitments that wait for their write, or for certified time to reach their expiry's range.
-    unacknowledged: Vec<(WriteId, CommitmentDigest)>,
-    /// The digests of the next `Have`.
-    unannounced: Vec<CommitmentDigest>,
-    last_have_time: Duration,
 }
 
 impl Reception {
@@ -53,14 +41,7 @@ impl Reception {
             }),
             running_check_count: 0,
             next_check_time: Duration::ZERO,
-            unacknowledged: Vec::new(),
-            unannounced: Vec::new(),
-            last_have_time: Duration::ZERO,
         }
-    }
-
-    pub fn await_write(&mut self, write: WriteId, digest: CommitmentDigest) {
-        self.unacknowledged.push((write, digest));
     }
 
     pub fn get_check_deadline(&self) -> Option<Duration> {
@@ -115,15 +96,6 @@ impl Authority {
         self.counters.commitments_dropped += u64::from(!is_queued);
     }
 
-    /// An owner resends a commitment when it lacks the `Have`, which others may have missed too.
-    fn repeat_acknowledgement(&mut self, digest: CommitmentDigest) {
-        if self.pool.get(&digest).is_some_and(|held| held.holders.contains(self.index))
-            && !self.reception.unannounced.contains(&digest)
-        {
-            self.reception.unannounced.push(digest);
-        }
-    }
-
     /// Returns `None` for a commitment that is already held, already built, or over its owner's cap
     /// and not named by a proposal.
     fn choose_retention(&self, entry: &CutEntry) -> Option<Retention> {
@@ -162,15 +134,11 @@ impl Authority {
                 .push_back(Action::Execute(Job::CheckCommitments(CommitmentCheck(commitments))));
         }
         let spacing = if self.reception.unchecked.is_empty() {
-            self.compute_check_spacing()
+            self.pacing.get_check_interval()
         } else {
             Duration::ZERO
         };
         self.reception.next_check_time = now + spacing;
-    }
-
-    fn compute_check_spacing(&self) -> Duration {
-        (CHECK_SPACING_PER_AUTHORITY * self.committee.size() as u32).min(HAVE_INTERVAL / 2)
     }
 
     pub(super) fn handle_checked_commitments(
@@ -222,108 +190,9 @@ impl Authority {
         let write = self.writes.append_record(LogRecord::Commitment(batch.clone()));
         let digest = self.pool.insert(self.now.monotonic, batch, retention, updates);
         match retention {
-            Retention::Unordered => self.reception.await_write(write, digest),
+            Retention::Unordered => self.haves.await_write(write, digest),
             Retention::Ordered(_) => self.publish_to_feed(digest),
             Retention::Proposed => {}
         }
-    }
-
-    /// Lists in the next `Have` each durable commitment whose expiry a cut could now accept.
-    pub(super) fn acknowledge_commitments(&mut self) {
-        let max_expires_at_ms = self.limits.compute_max_expiry(self.heights.certified_time_ms);
-        for (write, digest) in mem::take(&mut self.reception.unacknowledged) {
-            let Some(held) =
-                self.pool.get(&digest).filter(|held| held.retention == Retention::Unordered)
-            else {
-                continue;
-            };
-            if self.writes.is_durable(write) && held.entry.expires_at_ms <= max_expires_at_ms {
-                self.reception.unannounced.push(digest);
-                self.record_holder(digest, self.index);
-            } else {
-                self.reception.await_write(write, digest);
-            }
-        }
-    }
-
-    pub(super) fn receive_have(&mut self, sender: AuthorityIndex, have: Have) {
-        if have.clock.signer != sender || have.digests.len() > MAX_HAVE_DIGESTS {
-            let detail = format!(
-                "Have has {} digests and the clock of authority {}",
-                have.digests.len(),
-                have.clock.signer
-            );
-            return self.report_incident(sender, IncidentKind::InvalidMessage, detail);
-        }
-        self.peers
-            .entry(sender)
-            .and_modify(|peer| peer.last_report = Some((self.now.monotonic, have.progress)));
-        self.clock_readings.record_reading(self.now.unix_ms, have.clock);
-        for digest in have.digests {
-            self.record_holder(digest, sender);
-        }
-    }
-
-    fn record_holder(&mut self, digest: CommitmentDigest, holder: AuthorityIndex) {
-        if self.pool.add_holder(self.now.monotonic, digest, holder) {
-            self.timings.record_milestone(self.now.monotonic, &digest, Milestone::Available);
-            self.publish_to_feed(digest);
-        }
-    }
-
-    /// Publishes the updates of a commitment that is likely to be ordered, each at most once.
-    pub(super) fn publish_to_feed(&mut self, digest: CommitmentDigest) {
-        let unpublished = self.pool.take_unpublished_updates(&digest).into_iter();
-        let new_updates = unpublished
-            .filter(|checked| self.recent_updates.insert(self.now.monotonic, checked.digest));
-        let updates: Vec<_> = new_updates.map(|checked| checked.update).collect();
-        if !updates.is_empty() {
-            self.actions.push_back(Action::PublishFeed(digest, updates));
-        }
-    }
-
-    pub(super) fn get_have_deadline(&self) -> Duration {
-        let spacing = if self.reception.unannounced.is_empty() {
-            HAVE_INTERVAL
-        } else {
-            self.compute_check_spacing()
-        };
-        self.reception.last_have_time + spacing
-    }
-
-    pub(super) fn broadcast_have(&mut self) {
-        self.reception.last_have_time = self.now.monotonic;
-        let digest_count = self.reception.unannounced.len().min(MAX_HAVE_DIGESTS);
-        let digests = self.reception.unannounced.drain(..digest_count).collect();
-        let have = self.create_have(digests);
-        self.broadcast_message(have);
-    }
-
-    /// Lists the acknowledged, unordered commitments again for the peers that reconnected.
-    pub(super) fn repeat_haves(&mut self) {
-        let reconnected = self
-            .peers
-            .iter_mut()
-            .filter_map(|(&index, peer)| mem::take(&mut peer.needs_haves).then_some(index));
-        let recipients: Vec<_> = reconnected.collect();
-        if recipients.is_empty() {
-            return;
-        }
-        let outstanding = self.pool.iter().filter(|held| {
-            held.retention == Retention::Unordered && held.holders.contains(self.index)
-        });
-        let digests: Vec<_> = outstanding.map(|held| held.entry.digest).collect();
-        for digests in digests.chunks(MAX_HAVE_DIGESTS) {
-            let have = self.create_have(digests.to_vec());
-            for &recipient in &recipients {
-                self.send_message(recipient, have.clone());
-            }
-        }
-    }
-
-    fn create_have(&mut self, digests: Vec<CommitmentDigest>) -> AuthorityMessage {
-        let clock = self.sign(ClockReading { unix_ms: self.now.unix_ms });
-        self.clock_readings.record_reading(self.now.unix_ms, clock);
-        AuthorityMessage::Have(Have { digests, clock, progress: self.get_progress() })
     }
 }

@@ -143,7 +143,8 @@ impl Authority {
     /// Signs and broadcasts the open commitment. No fsync precedes this, because a restart begins a
     /// new incarnation and so cannot sign at the same position again.
     pub(super) fn publish_commitment(&mut self) {
-        let (commitment, updates) = self.stream.close_commitment(self.now.monotonic);
+        let (commitment, updates) =
+            self.stream.close_commitment(self.now.monotonic + self.pacing.get_batch_interval());
         let bodies = updates.iter().map(|checked| checked.update.bytes().clone()).collect();
         let batch = Arc::new(CommitmentBatch { commitment: self.sign(commitment), bodies });
         let entry = batch.commitment.to_cut_entry();

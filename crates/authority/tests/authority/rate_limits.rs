@@ -49,8 +49,11 @@ fn backlog_of_one_stream_is_not_checked_ahead_of_another() {
         node.receive_from(batch.commitment.signer.0, AuthorityMessage::Commitment(batch.clone()));
     }
     node.advance_ms(100);
-    let digests =
-        collect_sent!(node, AuthorityMessage::Have(have) => have.digests.clone()).concat();
+    let digests = collect_actions!(
+        node,
+        Action::Broadcast(Message::Authority(AuthorityMessage::Have(have))) => have.digests.clone()
+    )
+    .concat();
     assert_eq!(digests.len(), batches.len());
     assert!(digests[..3].contains(&batches[7].commitment.compute_digest()));
 }

@@ -19,12 +19,12 @@ use crate::{
 const AUTHORITY_COUNT: u16 = 40;
 const GIGABIT_BYTES: u64 = 125_000_000;
 const ATTACK_START_S: u64 = 12;
-const END_S: u64 = 102;
+const END_S: u64 = 72;
 /// Each period is reported apart, by the time at which an update was first sent.
 const PERIODS: [(&str, u64, u64); 3] = [
     ("before", 2, ATTACK_START_S - 1),
     ("first 30 s", ATTACK_START_S, ATTACK_START_S + 30),
-    ("next 60 s", ATTACK_START_S + 30, END_S),
+    ("next 30 s", ATTACK_START_S + 30, END_S),
 ];
 
 #[derive(Debug, clap::Args)]
@@ -64,6 +64,8 @@ pub fn run_leaders(arguments: &LeadersArguments) -> Result<()> {
             .map(|quantile| compute_quantile(latencies_ms.clone(), quantile).unwrap_or(f64::NAN));
         println!("{name:<12}{p50:>8.0}{p99:>8.0}{max:>8.0}");
     }
+    let message_rate = report.statistics.0["messages_sent"] as f64 / report.end_time.as_secs_f64();
+    println!("messages per authority and second: {:.0}", message_rate / f64::from(AUTHORITY_COUNT));
     Ok(())
 }
 
@@ -82,7 +84,8 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
     };
     Plan {
         seed: arguments.seed,
-        parameters: Parameters::with_stream_rate(100),
+        // Clients draw expiries up to the limit, and one next to it is refused at first.
+        parameters: Parameters { max_ttl_ms: 3_600_000, ..Parameters::with_stream_rate(100) },
         store_options: StoreOptions::default(),
         hosts: (0..AUTHORITY_COUNT).map(create_host).collect(),
         network: NetworkPlan {

@@ -1,0 +1,63 @@
+//! The intervals at which streams batch their work.
+//!
+//! Commitments and `Have`s cost the committee a number of messages that grows with the square of
+//! its size, whether or not cuts keep up. Batching much finer than cuts gains no latency, so when
+//! cuts slow down these intervals stretch with them, which leaves the CPU to consensus.
+
+use std::time::Duration;
+
+use crate::{CUT_INTERVAL, Limits, samples::Samples};
+
+const MAX_SLOWDOWN: u32 = 5;
+const CHECK_INTERVAL_PER_AUTHORITY: Duration = Duration::from_micros(1250);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct Pacing {
+    batch_interval: Duration,
+    check_interval: Duration,
+    last_finalization_time: Duration,
+    finalization_intervals: Samples<9>,
+    slowdown: u32,
+}
+
+impl Pacing {
+    pub fn new(now: Duration, limits: &Limits, authority_count: usize) -> Self {
+        Self {
+            batch_interval: limits.batch_interval,
+            check_interval: MAX_CHECK_INTERVAL
+                .min(CHECK_INTERVAL_PER_AUTHORITY * authority_count as u32),
+            last_finalization_time: now,
+            finalization_intervals: Samples::default(),
+            slowdown: 1,
+        }
+    }
+
+    pub fn record_finalization(&mut self, now: Duration) {
+        self.finalization_intervals.add_sample(now - self.last_finalization_time);
+        self.last_finalization_time = now;
+        self.update_slowdown(now);
+    }
+
+    /// Follows the median interval between finalizations, or a stall of more than a failed view.
+    pub fn update_slowdown(&mut self, now: Duration) {
+        let stall = now - self.last_finalization_time;
+        let interval = self.finalization_intervals.compute_percentile(50).max(stall / 4);
+        self.slowdown = (interval.div_duration_f64(CUT_INTERVAL) as u32).clamp(1, MAX_SLOWDOWN);
+    }
+
+    /// The least time between this authority's commitments, unless one is full.
+    pub fn get_batch_interval(&self) -> Duration {
+        self.batch_interval * self.slowdown
+    }
+
+    /// The least time between checks of peers' commitments, and so between their fsyncs.
+    pub fn get_check_interval(&self) -> Duration {
+        self.check_interval * self.slowdown
+    }
+
+    /// The time between broadcast `Have`s. An empty one carries only a clock reading and progress.
+    pub fn get_have_interval(&self, is_empty: bool) -> Duration {
+        let interval = 2 * self.get_check_interval();
+        if is_empty { interval.max(CUT_INTERVAL) } else { interval }
+    }
+}
