@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use quorumsync_node::StorageSettings;
 use quorumsync_simulator::{HostPlan, LoadPlan, NetworkPlan, Plan, Role};
-use quorumsync_storage::StoreOptions;
 use quorumsync_types::{AuthorityIndex, Parameters};
 
 use crate::{
@@ -78,6 +78,7 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
             Role::Honest
         },
         zone: (index * arguments.zones / AUTHORITY_COUNT).into(),
+        storage: StorageSettings::default(),
         link_bytes_per_second: GIGABIT_BYTES,
         disk_bytes_per_second: 500 << 20,
         max_disk_latency: Duration::from_millis(4),
@@ -86,7 +87,6 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
         seed: arguments.seed,
         // Clients draw expiries up to the limit, and one next to it is refused at first.
         parameters: Parameters { max_ttl_ms: 3_600_000, ..Parameters::with_stream_rate(100) },
-        store_options: StoreOptions::default(),
         hosts: (0..AUTHORITY_COUNT).map(create_host).collect(),
         network: NetworkPlan {
             local_delay: Duration::from_micros(250),

@@ -113,3 +113,6 @@ define_attack_tests! {
     flood_requests: FloodRequests,
     equivocate: Equivocate,
 }
+
+// Not part of `combined`: a leader that withholds its proposals has none to delay or to censor.
+define_attack_tests!(delay_and_censor = &[DelayProposals, CensorUpdates],);
