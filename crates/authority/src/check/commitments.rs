@@ -1,6 +1,6 @@
 //! The check of commitments from peers, and the attribution of what fails it.
 
-use std::sync::Arc;
+use std::{iter::once, sync::Arc};
 
 use quorumsync_ledger::AdmissionView;
 use quorumsync_types::{
@@ -8,8 +8,11 @@ use quorumsync_types::{
     SignatureCheck, SignedClaim, Update, UpdateDigest, UpdateView, VerifiedEvidence, verify_batch,
 };
 
-use super::{CheckedUpdate, SIGNATURE_BATCH_SIZE, check_admission};
+use super::{CheckedUpdate, check_admission};
 use crate::Completion;
+
+/// Larger batches gain little per signature.
+const SIGNATURE_BATCH_SIZE: usize = 256;
 
 /// A commitment from its owner's stream, or from a pull.
 #[derive(Debug)]
@@ -19,6 +22,8 @@ pub(crate) struct ReceivedCommitment {
     pub batch: Arc<CommitmentBatch>,
     /// Present exactly if the commitment was pulled.
     pub claim: Option<Box<SignedClaim>>,
+    /// Whether an earlier commitment from `sender` failed its check.
+    pub is_suspect: bool,
 }
 
 /// What a failed check shows.
@@ -33,40 +38,53 @@ pub(crate) enum Fault {
 #[derive(Debug)]
 pub struct CommitmentCheck(pub(crate) Vec<ReceivedCommitment>);
 
-/// The verdicts of a [`CommitmentCheck`]. A valid commitment comes with its admissible updates.
+/// A valid commitment comes with its admissible updates.
+type Verdict = (ReceivedCommitment, Result<Vec<CheckedUpdate>, Fault>);
+
+/// The verdicts of a [`CommitmentCheck`].
 #[derive(Debug)]
-pub struct CheckedCommitments(
-    pub(crate) Vec<(ReceivedCommitment, Result<Vec<CheckedUpdate>, Fault>)>,
-);
+pub struct CheckedCommitments(pub(crate) Vec<Verdict>);
 
 impl CommitmentCheck {
     pub fn run(self, committee: &Committee, admission: &AdmissionView) -> Completion {
-        let mut verdicts = Vec::with_capacity(self.0.len());
-        let mut remaining = self.0.into_iter();
-        while remaining.len() > 0 {
-            // Small commitments share a signature batch.
-            let (first_index, mut checks) = (verdicts.len(), Vec::new());
-            while checks.len() < SIGNATURE_BATCH_SIZE
-                && let Some(received) = remaining.next()
-            {
-                let verdict = parse_commitment(&received, committee, &mut checks);
-                verdicts.push((received, verdict));
-            }
-            if verify_batch(&checks).is_err() {
-                for (received, verdict) in
-                    verdicts[first_index..].iter_mut().filter(|(_, verdict)| verdict.is_ok())
-                {
-                    if let Err(fault) = verify_signatures_singly(&received.batch, committee) {
-                        *verdict = Err(fault);
-                    }
-                }
-            }
+        // One invalid signature makes its whole batch cost three times as much, so commitments
+        // share batches only while their sender has never caused that.
+        let (suspects, others): (Vec<_>, Vec<_>) =
+            self.0.into_iter().partition(|received| received.is_suspect);
+        let (mut verdicts, mut others) = (Vec::new(), others.into_iter());
+        while others.len() > 0 {
+            verdicts.extend(check_batch(&mut others, committee));
         }
+        verdicts.extend(
+            suspects.into_iter().flat_map(|received| check_batch(once(received), committee)),
+        );
         for updates in verdicts.iter_mut().filter_map(|(_, verdict)| verdict.as_mut().ok()) {
             updates.retain(|checked| check_admission(&checked.update, admission) == Ok(true));
         }
         Completion::CommitmentsChecked(CheckedCommitments(verdicts))
     }
+}
+
+/// Checks as many of `commitments` as fill one signature batch.
+fn check_batch(
+    mut commitments: impl Iterator<Item = ReceivedCommitment>,
+    committee: &Committee,
+) -> Vec<Verdict> {
+    let (mut verdicts, mut checks) = (Vec::new(), Vec::new());
+    while checks.len() < SIGNATURE_BATCH_SIZE
+        && let Some(received) = commitments.next()
+    {
+        let verdict = parse_commitment(&received, committee, &mut checks);
+        verdicts.push((received, verdict));
+    }
+    if verify_batch(&checks).is_err() {
+        for (received, verdict) in verdicts.iter_mut().filter(|(_, verdict)| verdict.is_ok()) {
+            if let Err(fault) = verify_signatures_singly(&received.batch, committee) {
+                *verdict = Err(fault);
+            }
+        }
+    }
+    verdicts
 }
 
 /// Checks everything but the signatures, which it appends to `checks`.

@@ -11,9 +11,6 @@ pub use submissions::{CheckedSubmissions, SubmissionCheck};
 
 use crate::Rejection;
 
-/// Larger batches gain little per signature, and let one invalid signature waste more work.
-const SIGNATURE_BATCH_SIZE: usize = 64;
-
 /// An update with a valid signature by its payer's key, and whose ID was not yet admitted.
 #[derive(Clone, Debug)]
 pub(crate) struct CheckedUpdate {

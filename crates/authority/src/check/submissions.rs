@@ -3,8 +3,11 @@
 use quorumsync_ledger::AdmissionView;
 use quorumsync_types::{Committee, Update, find_invalid_signatures};
 
-use super::{CheckedUpdate, SIGNATURE_BATCH_SIZE, check_admission};
+use super::{CheckedUpdate, check_admission};
 use crate::{Completion, Rejection, intake::ResultSlot};
+
+/// Small, because any client can make a batch fail.
+const SIGNATURE_BATCH_SIZE: usize = 64;
 
 /// Updates from clients whose signatures and keys need checking.
 #[derive(Debug)]

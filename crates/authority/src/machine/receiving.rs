@@ -10,6 +10,7 @@ use quorumsync_types::{
 use super::Authority;
 use crate::{
     Action, CheckedCommitments, CommitmentCheck, Job, Limits, LogRecord, MAX_CUT_ENTRIES,
+    authority_set::AuthoritySet,
     check::{CheckedUpdate, Fault, ReceivedCommitment},
     limits::RECEIVER_BACKLOG_SECONDS,
     pool::Retention,
@@ -23,6 +24,8 @@ const SIGNATURES_PER_CHECK: u64 = 512;
 pub(super) struct Reception {
     /// By sender and whether the commitment was pulled, so that a pull never waits behind a stream.
     unchecked: FairQueue<(AuthorityIndex, bool), (ReceivedCommitment, Lease)>,
+    /// The senders of commitments that failed their check.
+    suspects: AuthoritySet,
     running_check_count: usize,
     next_check_time: Duration,
 }
@@ -39,6 +42,7 @@ impl Reception {
                 max_cost,
                 quantum: 64,
             }),
+            suspects: AuthoritySet::default(),
             running_check_count: 0,
             next_check_time: Duration::ZERO,
         }
@@ -87,7 +91,8 @@ impl Authority {
             && is_valid_size
             && self.choose_retention(&entry).is_some()
             && {
-                let received = ReceivedCommitment { sender, entry, batch, claim };
+                let is_suspect = self.reception.suspects.contains(sender);
+                let received = ReceivedCommitment { sender, entry, batch, claim, is_suspect };
                 self.reception
                     .unchecked
                     .push((sender, is_pulled), count_signatures(&entry), (received, lease))
@@ -147,7 +152,10 @@ impl Authority {
     ) {
         self.reception.running_check_count -= 1;
         for (received, verdict) in verdicts {
-            self.counters.commitments_dropped += u64::from(verdict.is_err());
+            if verdict.is_err() {
+                self.counters.commitments_dropped += 1;
+                self.reception.suspects.insert(received.sender);
+            }
             match verdict {
                 Ok(updates) => self.accept_commitment(received, updates),
                 Err(Fault::Proven(evidence)) => self.report_verified_evidence(evidence),
