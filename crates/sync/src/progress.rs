@@ -18,7 +18,7 @@ const REQUIRED_RATE_PERCENT: u64 = 125;
 /// other sources, which says nothing about the peers that held it back.
 const STARVATION_HOLD: Duration = Duration::from_secs(60);
 /// With no checkpoint stored for this long while a later one is known, progress has stalled.
-const KNOWN_STALL_TIMEOUT: Duration = Duration::from_millis(400);
+const KNOWN_STALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// The same when no later checkpoint is known. Checkpoints continue on an idle ledger.
 const SILENT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -173,8 +173,11 @@ impl Progress {
         self.time_left_s =
             gap.saturating_mul(elapsed_ms).checked_div(gain).map(|time_ms| time_ms.div_ceil(1000));
         if was_lagging && self.is_lagging() {
-            self.is_starved =
-                !(has_progressed && has_margin(self.bytes_per_second, self.estimate_live_rate()));
+            // A peer that trickles manifests leaves too few pending to estimate the live rate.
+            let has_byte_margin = byte_count > 0
+                && self.measure_pending_span_ms() >= elapsed_ms
+                && has_margin(self.bytes_per_second, self.estimate_live_rate());
+            self.is_starved = !has_byte_margin && !has_margin(stored_span_ms, elapsed_ms);
         } else if has_progressed
             && !has_margin(elapsed_ms, wait_time.as_millis() as u64)
             && !has_margin(stored_span_ms, elapsed_ms)
@@ -185,7 +188,10 @@ impl Progress {
 
     /// The bytes per second, in certified time, at which the pending checkpoints were produced.
     fn estimate_live_rate(&self) -> u64 {
-        let span_ms = self.verified.timestamp_ms.saturating_sub(self.stored.timestamp_ms);
-        self.count_pending_bytes() * 1000 / span_ms.max(1)
+        self.count_pending_bytes() * 1000 / self.measure_pending_span_ms().max(1)
+    }
+
+    fn measure_pending_span_ms(&self) -> u64 {
+        self.verified.timestamp_ms.saturating_sub(self.stored.timestamp_ms)
     }
 }

@@ -217,7 +217,7 @@ impl Cluster {
             .map(|peer| peer.partition_side);
         let replica = self.replicas.get_mut(&sender).unwrap();
         let delay = replica.fault.map_or(Some(Duration::ZERO), |fault| {
-            fault.alter_message(&mut message, &replica.identity)
+            fault.alter_message(&mut message, &replica.identity, &self.chain.ledger)
         });
         let Some(delay) = delay.filter(|_| side == Some(replica.partition_side)) else {
             return self.now;
@@ -241,7 +241,14 @@ impl Cluster {
             byte_count,
             lease: Lease::default(),
         });
-        self.schedule_event(sent_at + delay + self.one_way_delay, recipient, Event::Network(event));
+        let mut received_at = sent_at + self.one_way_delay;
+        let receiver = self.get_replica(recipient);
+        if let Some(rate) = receiver.downlink_bytes_per_second {
+            let idle_at = &mut receiver.downlink_idle_at[lane as usize];
+            received_at = received_at.max(*idle_at) + SECOND * byte_count as u32 / rate;
+            *idle_at = received_at;
+        }
+        self.schedule_event(received_at + delay, recipient, Event::Network(event));
         sent_at
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumsync_types::{
     CheckpointNumber, ChunkDigest, DataClaim, DataRequest, Identity, Message, PollReply,
-    SignedClaim, SyncMessage, UpdateDigest,
+    SignedClaim, SyncMessage, UpdateDigest, testing::TestLedger,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,17 +23,29 @@ pub enum Fault {
     BadSketch,
     WrongSnapshot,
     DropFeed,
+    DropSketchOffers,
+    /// Advertises no room for feed children.
+    OfferNoFeed,
+    /// Answers a request for a window with one manifest, just within the timeout.
+    TrickleManifests,
     /// Alters feed frames after their root has signed them.
     ForgeFeed,
 }
 
 impl Fault {
     /// Returns the message's additional delay, or `None` to drop it.
-    pub fn alter_message(self, message: &mut Message, identity: &Identity) -> Option<Duration> {
+    pub fn alter_message(
+        self,
+        message: &mut Message,
+        identity: &Identity,
+        ledger: &TestLedger,
+    ) -> Option<Duration> {
         match (self, message) {
             (Self::Silent, _) => return None,
             (Self::FalseHeight(number), Message::ProbeReply { height, .. }) => height.0 = number,
-            (_, Message::Sync(message)) => return self.alter_sync_message(message, identity),
+            (_, Message::Sync(message)) => {
+                return self.alter_sync_message(message, identity, ledger);
+            }
             _ => {}
         }
         Some(Duration::ZERO)
@@ -43,10 +55,17 @@ impl Fault {
         self,
         message: &mut SyncMessage,
         identity: &Identity,
+        ledger: &TestLedger,
     ) -> Option<Duration> {
         use SyncMessage::{Chunk, Feed, Holdings, Sketch, Updates, Window};
         match (self, &mut *message) {
-            (Self::DropFeed, Feed(_)) => return None,
+            (Self::DropFeed, Feed(_)) | (Self::DropSketchOffers, SyncMessage::SketchOffer(_)) => {
+                return None;
+            }
+            (
+                Self::OfferNoFeed,
+                Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }),
+            ) => holdings.feed_depth = None,
             (Self::ForgeFeed, Feed(frame)) => std::sync::Arc::make_mut(frame).body.batches.clear(),
             (
                 Self::Drip(delay),
@@ -69,6 +88,11 @@ impl Fault {
                 *message = SyncMessage::Refusal(DataRequest::Chunk(reply.position))
             }
             (Self::WrongSnapshot, SyncMessage::SnapshotPart { bytes, .. }) => flip_last_bit(bytes),
+            (Self::TrickleManifests, Window(window)) => {
+                window.manifests.truncate(1);
+                window.certificate = ledger.certify(window.manifests[0].header);
+                return Some(Duration::from_millis(280));
+            }
             (Self::BadSketch, Sketch { cells, .. }) => flip_last_bit(cells),
             (Self::UnsignedGarbage, Chunk(reply)) => flip_last_bit(&mut reply.bytes),
             (Self::UnsignedGarbage, Updates(reply)) => flip_last_bit(&mut reply.bodies[0]),

@@ -11,6 +11,7 @@ mod fairness;
 mod faults;
 mod freshness;
 mod live;
+mod measurements;
 mod random;
 mod range;
 mod replica;

@@ -12,7 +12,8 @@ use crate::{
 
 const HONEST: [NodeId; 4] = [mirror(0), mirror(1), mirror(2), mirror(3)];
 const BYZANTINE: [NodeId; 3] = [mirror(4), mirror(5), authority(0)];
-const FAULTS: [Fault; 11] = [
+const FAULTS: [Fault; 12] = [
+    Fault::TrickleManifests,
     Fault::Silent,
     Fault::Drip(std::time::Duration::from_millis(250)),
     Fault::Drip(SECOND),
@@ -26,8 +27,19 @@ const FAULTS: [Fault; 11] = [
     Fault::ForgeFeed,
 ];
 
+/// A run is long, so there are 16 times fewer than `PROPTEST_CASES`. A seed cannot be shrunk.
+fn create_config() -> ProptestConfig {
+    let default = ProptestConfig::default();
+    ProptestConfig {
+        cases: default.cases / 16,
+        failure_persistence: None,
+        max_shrink_iters: 0,
+        ..default
+    }
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 16, failure_persistence: None, max_shrink_iters: 0, ..ProptestConfig::default() })]
+    #![proptest_config(create_config())]
 
     #[test]
     fn honest_mirrors_recover_from_random_faults(seed in any::<u64>()) {

@@ -73,6 +73,7 @@ fn false_height_never_becomes_the_target() {
 fn authorities_supply_a_mirror_whose_peers_are_all_faulty() {
     let faults = [
         Fault::Silent,
+        Fault::TrickleManifests,
         Fault::Drip(700 * MILLISECOND),
         Fault::Drip(30 * SECOND),
         Fault::RefuseChunks,

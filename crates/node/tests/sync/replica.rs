@@ -21,6 +21,7 @@ pub struct Replica {
     pub partition_side: u8,
     pub unix_offset_ms: u64,
     pub uplink_bytes_per_second: u32,
+    pub downlink_bytes_per_second: Option<u32>,
     pub disk_bytes_per_second: u32,
     pub fsync_latency: Duration,
     pub served_bytes_per_second: Option<NonZeroU64>,
@@ -28,6 +29,7 @@ pub struct Replica {
     pub starts_from_snapshot: bool,
     /// When the uplink has sent all frames so far, by lane.
     pub uplink_idle_at: [Duration; 3],
+    pub downlink_idle_at: [Duration; 3],
     pub highest_watermark: Option<CheckpointNumber>,
     /// Events that were scheduled for an earlier process are dropped.
     pub start_count: u32,
@@ -50,12 +52,14 @@ impl Replica {
             partition_side: 0,
             unix_offset_ms: ledger.genesis.to_header().timestamp_ms,
             uplink_bytes_per_second: 125_000_000,
+            downlink_bytes_per_second: None,
             disk_bytes_per_second: 1_000_000_000,
             fsync_latency: 5 * MILLISECOND,
             served_bytes_per_second: None,
             retention_ms: None,
             starts_from_snapshot: false,
             uplink_idle_at: Default::default(),
+            downlink_idle_at: Default::default(),
             highest_watermark: None,
             start_count: 0,
         }

@@ -53,8 +53,10 @@ pub(super) struct Attempt {
     pub guess: UpdateSet,
     pub summary_kind: SummaryKind,
     pub started_at: Duration,
-    /// The peer that was asked, and the deadline of its replies.
+    /// The peer that was asked, and the deadline of its next reply.
     pub request: Option<(NodeId, Duration)>,
+    /// The deadline of the last outstanding reply.
+    final_deadline: Duration,
     /// Present once the summary has been applied.
     pub correction: Option<Correction>,
     /// The digests of each unanswered pull.
@@ -77,8 +79,18 @@ impl Attempt {
         summary_kind: SummaryKind,
         started_at: Duration,
     ) -> Self {
-        let (request, correction, pulls, recovered) = Default::default();
-        Self { checkpoint, guess, summary_kind, started_at, request, correction, pulls, recovered }
+        let (request, final_deadline, correction, pulls, recovered) = Default::default();
+        Self {
+            checkpoint,
+            guess,
+            summary_kind,
+            started_at,
+            request,
+            final_deadline,
+            correction,
+            pulls,
+            recovered,
+        }
     }
 
     pub fn has_pulls(&self) -> bool {
@@ -163,8 +175,27 @@ impl Attempt {
     }
 
     fn set_deadline(&mut self, context: &mut Context, peer: NodeId, byte_count: usize) {
-        let timeout =
-            BASE_TIMEOUT + Duration::from_nanos(byte_count as u64 * TIMEOUT_NANOS_PER_BYTE);
+        self.final_deadline = context.clock.now + compute_timeout(byte_count);
+        self.await_next_reply(context, peer);
+    }
+
+    /// Silence is noticed within the time for one pull, however many are outstanding.
+    pub fn await_next_reply(&mut self, context: &mut Context, peer: NodeId) {
+        let mut timeout = self.final_deadline.saturating_sub(context.clock.now);
+        if self.has_pulls() {
+            let byte_count =
+                estimate_pull_bytes(self.checkpoint.manifest(), DataRequest::MAX_PULLED_UPDATES);
+            timeout = timeout.min(compute_timeout(byte_count));
+        }
         self.request = Some((peer, context.clock.schedule_after(timeout)));
     }
+
+    /// Tells whether a reply that arrives now has nearly missed its deadline.
+    pub fn is_reply_slow(&self, now: Duration) -> bool {
+        now + BASE_TIMEOUT / 3 > self.final_deadline
+    }
+}
+
+fn compute_timeout(byte_count: usize) -> Duration {
+    BASE_TIMEOUT + Duration::from_nanos(byte_count as u64 * TIMEOUT_NANOS_PER_BYTE)
 }

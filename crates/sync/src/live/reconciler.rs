@@ -126,6 +126,11 @@ impl Reconciler {
         summary: Summary,
     ) -> bool {
         let Some(mut attempt) = self.take_attempt(peer, checkpoint) else { return false };
+        if attempt.is_reply_slow(context.clock.now)
+            && let Some(peer) = context.peers.get_mut(peer)
+        {
+            peer.record_failure(context.clock.now);
+        }
         let sketch_count = u64::from(matches!(summary, Summary::Sketch(_)));
         if let Some(correction) = attempt.apply_summary(summary, pool) {
             context.counters.sketches_decoded += sketch_count;
@@ -197,6 +202,7 @@ impl Reconciler {
     fn continue_attempt(&mut self, context: &mut Context, peer: NodeId, mut attempt: Attempt) {
         let header = attempt.checkpoint.manifest().header;
         if attempt.has_pulls() {
+            attempt.await_next_reply(context, peer);
             self.attempts.insert(header.number, attempt);
             return;
         }
@@ -227,7 +233,8 @@ impl Reconciler {
     }
 
     /// Chooses a sketch, or a digest list if the certified count shows that the difference exceeds
-    /// every sketch. Returns `None` if chunks cost fewer bytes.
+    /// every sketch. Returns `None` unless that saves a sixth of the bytes, since chunks need less
+    /// hashing and come from many peers at once.
     fn choose_summary(&self, manifest: &Manifest, guess_count: usize) -> Option<SummaryKind> {
         let certified_count = manifest.header.update_count as usize;
         let count_gap = certified_count.abs_diff(guess_count);
@@ -241,7 +248,8 @@ impl Reconciler {
             return None;
         };
         let pull_bytes = estimate_pull_bytes(manifest, certified_count.saturating_sub(guess_count));
-        (guess_count > 0 && kind.count_bytes(manifest) + pull_bytes < manifest.count_chunk_bytes())
+        (guess_count > 0
+            && kind.count_bytes(manifest) + pull_bytes < manifest.count_chunk_bytes() * 5 / 6)
             .then_some(kind)
     }
 }

@@ -238,9 +238,11 @@ impl Subscription {
     }
 }
 
-/// Prefers the shallowest mirror in the zone, then an authority there, then any other peer.
+/// Prefers the shallowest mirror in the zone, then an authority there, then any other peer. After
+/// a poor feed all authorities are equal, because the Byzantine ones may all be in this zone.
 fn choose_parent(context: &mut Context, root_allowed_at: Duration) -> Option<NodeId> {
     let now = context.clock.now;
+    let prefers_zone = context.counters.feed_parents_replaced == 0;
     let allows_any = root_allowed_at <= now;
     let is_eligible = |peer: &&Peer| {
         peer.feed_depth.is_some()
@@ -248,7 +250,7 @@ fn choose_parent(context: &mut Context, root_allowed_at: Duration) -> Option<Nod
     };
     let candidates = context.peers.list_usable(now).filter(is_eligible);
     let parent = candidates.min_by_key(|peer| {
-        let distance = (!peer.is_in_zone, peer.id.is_authority(), peer.feed_depth);
+        let distance = (!peer.is_local_mirror(), prefers_zone && !peer.is_in_zone, peer.feed_depth);
         (peer.count_failures(now), distance, context.rng.next_u32())
     });
     parent.map(|peer| peer.id)

@@ -75,6 +75,8 @@ fn review_followed_peers(context: &mut Context, feed_parent: Option<NodeId>) {
     selected.extend(select_peers(context, authority_count, |peer| {
         peer.id.is_authority() && Some(peer.id) != feed_parent
     }));
+    // A whole zone may depend on one faulty feed root, and then only an outsider is ahead.
+    selected.extend(select_peers(context, 1, |peer| !peer.id.is_authority() && !peer.is_in_zone));
     selected.extend(feed_parent);
 
     let changed: Vec<_> = context

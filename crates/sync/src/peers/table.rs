@@ -16,6 +16,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_BACK_OFF: Duration = Duration::from_millis(250);
 /// The limit for faults that an honest peer also shows when it is overloaded or damaged.
 const MAX_BENIGN_BACK_OFF: Duration = Duration::from_secs(4);
+/// For faults that no honest peer shows. Each retry lets the peer waste this replica's link.
+const MIN_HOSTILE_BACK_OFF: Duration = Duration::from_secs(15);
 const MAX_BACK_OFF: Duration = Duration::from_secs(60);
 /// Failures are forgotten after this long without one. Successes do not reset the count, or a peer
 /// could alternate good and bad replies at no cost.
@@ -173,15 +175,17 @@ impl PeerTable {
         let Some(peer) = self.get_mut(id).filter(|peer| peer.back_off_until <= now) else {
             return false;
         };
-        let limit = match kind {
-            IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage => MAX_BACK_OFF,
+        let (initial, limit) = match kind {
+            IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage => {
+                (MIN_HOSTILE_BACK_OFF, MAX_BACK_OFF)
+            }
             // The cause may be this replica's own guess, and the peer may be the only source of
             // the chunks that are needed now. So the peer only loses rank.
-            IncidentKind::BadSketch => Duration::ZERO,
-            _ => MAX_BENIGN_BACK_OFF,
+            IncidentKind::BadSketch => (Duration::ZERO, Duration::ZERO),
+            _ => (MIN_BACK_OFF, MAX_BENIGN_BACK_OFF),
         };
         let factor = 2u32.saturating_pow(peer.count_failures(now));
-        peer.back_off_until = now + MIN_BACK_OFF.saturating_mul(factor).min(limit);
+        peer.back_off_until = now + initial.saturating_mul(factor).min(limit);
         peer.record_failure(now);
         true
     }

@@ -31,8 +31,8 @@ pub(super) struct SourcePolicy {
     /// Whether little is missing, and a mirror in this zone advertises the oldest chunk.
     is_zone_sufficient: bool,
     allows_authorities: bool,
-    /// Whether little is missing and a request has failed. Reads cannot wait for a second failure.
-    prefers_authorities: bool,
+    /// Whether little is missing and a request has failed. Reads wait, so only speed counts.
+    is_urgent: bool,
     is_starved: bool,
     feed_parent: Option<NodeId>,
 }
@@ -60,7 +60,7 @@ impl SourcePolicy {
                 && !oldest.has_failed
                 && local_mirrors.clone().any(has_oldest),
             allows_authorities,
-            prefers_authorities: !progress.is_lagging() && oldest.has_failed,
+            is_urgent: !progress.is_lagging() && oldest.has_failed,
             is_starved: progress.is_starved,
             feed_parent,
         }
@@ -68,10 +68,8 @@ impl SourcePolicy {
 
     /// Returns how much `peer`'s expected latency weighs, or `None` if it must not be asked.
     pub fn get_cost_factor(&self, peer: &Peer) -> Option<u32> {
-        if peer.is_local_mirror() {
+        if peer.is_local_mirror() || self.is_urgent {
             Some(1)
-        } else if self.prefers_authorities && peer.id.is_authority() {
-            Some(0)
         } else if self.is_zone_sufficient {
             None
         } else if self.is_starved {

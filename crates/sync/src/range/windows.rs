@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use quorumsync_types::{CheckpointNumber, DataRequest, IncidentKind, NodeId, SyncMessage};
 
 use super::flow_control::{ABANDON_DELAY, TimeoutEstimator};
-use crate::{context::Context, peers::Peer};
+use crate::{context::Context, peers::Peer, progress::is_recent};
 
 /// Windows are large, so parallel requests slow each other down on a thin link. The timeout is
 /// multiplied by their number, up to this.
@@ -30,6 +30,8 @@ pub(crate) struct WindowFetcher {
     advertised: Option<(CheckpointNumber, Duration)>,
     /// Whether the last reply filled a short window, so that there is work while a long one loads.
     is_backlog_long: bool,
+    /// The checkpoint after the last reply, if that reply did not fill a short window.
+    truncated_at: Option<CheckpointNumber>,
     long_timeout: TimeoutEstimator,
 }
 
@@ -80,6 +82,8 @@ impl WindowFetcher {
     ) -> bool {
         let Some(request) = self.take_request(peer, first) else { return false };
         self.is_backlog_long = manifest_count >= DataRequest::get_window_length(true);
+        self.truncated_at =
+            (!self.is_backlog_long).then(|| CheckpointNumber(first.0 + manifest_count as u64));
         if request.is_long {
             self.long_timeout.record_latency(now.saturating_sub(request.sent_at));
         }
@@ -111,8 +115,9 @@ impl WindowFetcher {
             (peer.pruned_through.next()..=peer.manifests_through).contains(&first)
                 && !self.requests.contains_key(&peer.id)
         };
-        let peer = context
-            .choose_source(!self.is_backlog_long && self.is_waiting_for(first), is_eligible)?;
+        let is_retry = (!self.is_backlog_long && self.is_waiting_for(first))
+            || (self.truncated_at == Some(first) && !is_recent(first, context.progress.target()));
+        let peer = context.choose_source(is_retry, is_eligible)?;
         self.advertised.take_if(|(number, _)| *number != first);
         let (_, advertised_at) = *self.advertised.get_or_insert((first, now));
         context.clock.is_due(advertised_at + delay).then_some(peer)

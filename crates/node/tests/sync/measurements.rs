@@ -1,0 +1,98 @@
+//! The simulated figures of journal/reconciliation.md. Run them with `--ignored --nocapture`.
+
+use std::time::Duration;
+
+use crate::{
+    MILLISECOND, SECOND, authority,
+    cluster::{CHECKPOINT_INTERVAL, Cluster},
+    faults::Fault,
+    mirror,
+};
+
+const MIRROR_COUNT: u32 = 30;
+
+/// Returns the median time from a certificate until the last mirror has stored its checkpoint.
+/// Load and links are a fiftieth of 20,000 updates/s on 1 Gbit/s.
+fn measure_live_latency(fault: Option<Fault>, extra_count: usize) -> Duration {
+    let mut cluster = Cluster::start(1, 4, MIRROR_COUNT);
+    for replica in cluster.replicas.values_mut() {
+        (replica.fault, replica.fsync_latency) = (fault, 30 * MILLISECOND);
+        replica.uplink_bytes_per_second /= 50;
+    }
+    cluster.run_load(24, 10);
+    let measure_checkpoint = |_| {
+        let certified = cluster.chain.create_batch(100);
+        let mut published = certified.clone();
+        published.updates.extend(cluster.chain.create_batch(extra_count).updates);
+        cluster.publish_batch(&published);
+        cluster.run_for(CHECKPOINT_INTERVAL);
+        cluster.certify_batches(vec![certified]);
+        let is_stored_everywhere = |cluster: &Cluster| {
+            (0..MIRROR_COUNT).all(|id| {
+                cluster.get_process(mirror(id)).machine.get_stored_through()
+                    == cluster.chain.get_header().number
+            })
+        };
+        cluster.run_until(5 * SECOND, is_stored_everywhere).unwrap()
+    };
+    let mut latencies: Vec<_> = (0..21).map(measure_checkpoint).collect();
+    latencies.sort_unstable();
+    let counters = (0..MIRROR_COUNT).map(|id| cluster.get_counters(mirror(id)));
+    let authority_percent = 100
+        * counters.clone().map(|counters| counters.update_bytes_from_authorities).sum::<u64>()
+        / counters.map(|counters| counters.update_bytes).sum::<u64>();
+    let (median, max) = (latencies[10], latencies[20]);
+    println!(
+        "{fault:?}, {extra_count} extra: median {median:?}, max {max:?}, {authority_percent}% from authorities"
+    );
+    median
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn prefetch_beats_pulling_chunks() {
+    let exact = measure_live_latency(None, 0);
+    let corrected = measure_live_latency(None, 2);
+    let corrected_after_fsync = measure_live_latency(Some(Fault::DropSketchOffers), 2);
+    let pulled = measure_live_latency(Some(Fault::OfferNoFeed), 0);
+    assert!(exact < corrected && corrected < corrected_after_fsync.min(pulled));
+}
+
+/// Returns the time to fetch 10 MB from 40 authorities, over a link that needs 10.4 s for them.
+/// Without a fault, 13 authorities are stopped.
+fn measure_catch_up(seed: u64, fault: Option<Fault>) -> Duration {
+    let mut cluster = Cluster::start(seed, 40, 1);
+    cluster.stop_node(mirror(0));
+    cluster.create_history(200, 100);
+    for id in (0..13).map(authority) {
+        match fault {
+            Some(fault) => cluster.set_fault([id], fault),
+            None => cluster.stop_node(id),
+        }
+    }
+    cluster.get_replica(mirror(0)).downlink_bytes_per_second = Some(1_000_000);
+    cluster.start_node(mirror(0));
+    cluster.wait_until_current(mirror(0), 60 * SECOND)
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn thirteen_faulty_sources_of_forty_cost_less_than_a_tenth() {
+    let faults = [
+        Fault::Silent,
+        Fault::Drip(190 * MILLISECOND),
+        Fault::Drip(SECOND),
+        Fault::Drip(7500 * MILLISECOND),
+        Fault::WrongBytes,
+        Fault::UnsignedGarbage,
+    ];
+    let mut worst_ratio: f64 = 0.0;
+    for seed in 1..=3 {
+        let baseline = measure_catch_up(seed, None);
+        let ratios = faults
+            .map(|fault| (fault, measure_catch_up(seed, Some(fault)).div_duration_f64(baseline)));
+        println!("seed {seed}: baseline {baseline:.2?}, {ratios:.3?}");
+        worst_ratio = ratios.iter().fold(worst_ratio, |worst, (_, ratio)| worst.max(*ratio));
+    }
+    assert!(worst_ratio <= 1.1);
+}
