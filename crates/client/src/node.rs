@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumsync_types::{
-    AccountId, CheckpointNumber, ChunkPosition, Committee, UpdateId, require_match,
+    AccountId, CheckpointNumber, ChunkPosition, Committee, InvalidData, UpdateId, require_match,
 };
 use reqwest::{
     Method, RequestBuilder, Response, Url,
@@ -25,6 +25,8 @@ use crate::{
 /// Longer than any wait of a healthy node.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the memory that a faulty node can make its client use.
+const MAX_REPLY_BYTES: usize = 64 << 20;
 
 /// A client of one node. It does not retry. Clones share their connections.
 ///
@@ -170,7 +172,9 @@ impl NodeClient {
     /// Returns a chunk in its wire format.
     pub async fn get_chunk(&self, position: ChunkPosition) -> Result<Bytes, ClientError> {
         let path = format!("v1/checkpoints/{}/chunks/{}", position.checkpoint, position.index);
-        Ok(send_request(self.build_request(Method::GET, &path)).await?.bytes().await?)
+        read_body(send_request(self.build_request(Method::GET, &path)).await?)
+            .await
+            .map(Bytes::from)
     }
 
     pub async fn get_status(&self) -> Result<StatusReply, ClientError> {
@@ -200,11 +204,28 @@ async fn send_request(request: RequestBuilder) -> Result<Response, ClientError> 
     match response.error_for_status_ref() {
         Ok(_) => Ok(response),
         Err(status_error) => {
-            Err(response.json::<ApiError>().await.map_err(|_| status_error)?.into())
+            let error = serde_json::from_slice::<ApiError>(&read_body(response).await?);
+            Err(error.map_err(|_| status_error)?.into())
         }
     }
 }
 
+async fn read_body(mut response: Response) -> Result<Vec<u8>, ClientError> {
+    let mut body = Vec::new();
+    while let Some(bytes) = response.chunk().await? {
+        if body.len() + bytes.len() > MAX_REPLY_BYTES {
+            return Err(InvalidData::malformed(
+                "reply",
+                format!("longer than {MAX_REPLY_BYTES} bytes"),
+            )
+            .into());
+        }
+        body.extend_from_slice(&bytes);
+    }
+    Ok(body)
+}
+
 async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
-    Ok(send_request(request).await?.json().await?)
+    let body = read_body(send_request(request).await?).await?;
+    Ok(serde_json::from_slice(&body).map_err(|error| InvalidData::malformed("reply", error))?)
 }

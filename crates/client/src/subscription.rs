@@ -12,7 +12,7 @@ use crate::{
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// Bounds the memory that a mirror can make its client use.
-const MAX_LINE_BYTES: usize = 1 << 30;
+const MAX_LINE_BYTES: usize = 256 << 20;
 
 /// Yields every checkpoint from a given one on, once and in order, across restarts of the mirror.
 #[derive(Debug)]

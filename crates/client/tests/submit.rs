@@ -171,3 +171,17 @@ async fn only_the_refused_part_of_a_batch_goes_to_another_authority() {
         received.iter().filter(|(authority, _)| *authority != 0).map(|(_, nonce)| *nonce).collect();
     assert_eq!(resent_nonces, [1]);
 }
+
+#[tokio::test]
+async fn an_authority_that_timed_out_is_tried_last() {
+    let policy = RetryPolicy { resend_after: Duration::from_secs(2), ..NO_TIMED_RESEND };
+    let committee = MockCommittee::start(
+        [Behavior::Hang, Behavior::Save, Behavior::Save, Behavior::Save],
+        policy,
+    )
+    .await;
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
+    committee.received.lock().unwrap().clear();
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
+    assert_ne!(committee.received.lock().unwrap()[0], (0, 0));
+}

@@ -112,7 +112,9 @@ fn write_environment(
     authority_urls: &[Url],
     mirror_urls: &[Url],
 ) -> Result<()> {
-    let join_urls = |urls: &[Url]| urls.iter().map(Url::as_str).collect::<Vec<_>>().join(",");
+    let join_urls = |urls: &[Url]| {
+        urls.iter().map(|url| url.as_str().trim_end_matches('/')).collect::<Vec<_>>().join(",")
+    };
     let variables = [
         ("GENESIS", quote_path(&layout.genesis_path())),
         ("AUTHORITIES", join_urls(authority_urls)),

@@ -1,6 +1,6 @@
 //! What the replies so far prove about a batch of updates.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use quorumsync_types::{InvalidData, Update, UpdateId, read_unix_ms};
 use tokio::time::Instant;
@@ -23,8 +23,8 @@ pub(super) struct Attempt {
 /// An update without a result.
 pub(super) struct PendingUpdate {
     pub resendable_at: Instant,
-    /// The authorities that found it invalid.
-    rejecters: BTreeSet<usize>,
+    /// The authorities that found it invalid, with their reasons.
+    rejections: BTreeMap<usize, ErrorCode>,
 }
 
 /// Collects the verdicts on one request's worth of updates.
@@ -42,7 +42,7 @@ impl<'a> Batch<'a> {
         let resendable_at = Instant::now();
         let keys = updates.iter().map(Update::id).zip(0..);
         let pending = keys
-            .map(|key| (key, PendingUpdate { resendable_at, rejecters: BTreeSet::new() }))
+            .map(|key| (key, PendingUpdate { resendable_at, rejections: BTreeMap::new() }))
             .collect();
         Self {
             client,
@@ -61,6 +61,13 @@ impl<'a> Batch<'a> {
             indexes: resendable.map(|(&(_, index), _)| index).collect(),
             is_follow_up: false,
         }
+    }
+
+    pub fn is_any_pending(&self, attempt: &Attempt) -> bool {
+        attempt
+            .indexes
+            .iter()
+            .any(|&index| self.pending.contains_key(&(self.updates[index].id(), index)))
     }
 
     /// Returns a follow-up if the authority accepted updates without saving them, as it does when
@@ -129,15 +136,19 @@ impl<'a> Batch<'a> {
             ErrorCode::ExpiryTooLate => id.expires_at_ms > read_unix_ms() + self.client.max_ttl_ms,
             code => code.http_status() == 400,
         };
-        let Some(PendingUpdate { rejecters, .. }) =
+        let Some(PendingUpdate { rejections, .. }) =
             self.pending.get_mut(&(id, index)).filter(|_| is_permanent)
         else {
             return;
         };
-        rejecters.insert(authority);
-        if rejecters.len() > self.client.committee.max_faulty()
-            || rejecters.len() == self.client.authorities.len()
-        {
+        rejections.insert(authority, error.code);
+        let required_count = match error.code {
+            // An honest authority that lags does not know a new account yet.
+            ErrorCode::UnknownPayer => self.client.committee.quorum(),
+            _ => self.client.committee.max_faulty() + 1,
+        };
+        let matching_count = rejections.values().filter(|&&code| code == error.code).count();
+        if matching_count >= required_count.min(self.client.authorities.len()) {
             self.pending.remove(&(id, index));
             self.results[index] = Some(Err(SubmitError::Rejected(error)));
         }

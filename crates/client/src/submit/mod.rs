@@ -2,17 +2,20 @@
 
 mod batch;
 mod schedule;
+mod suspects;
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use quorumsync_types::{Committee, Genesis, Update};
 use reqwest::Url;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use self::{
     batch::{Attempt, Batch},
     schedule::Schedule,
+    suspects::Suspects,
 };
 use crate::{
     ClientError, NodeClient, Receipt, SubmitError,
@@ -45,6 +48,7 @@ pub struct Client {
     max_ttl_ms: u64,
     authorities: Arc<[NodeClient]>,
     policy: RetryPolicy,
+    suspects: Arc<Mutex<Suspects>>,
 }
 
 impl Client {
@@ -64,6 +68,7 @@ impl Client {
         Ok(Self {
             committee: Arc::new(genesis.to_committee()),
             max_ttl_ms: genesis.parameters.max_ttl_ms,
+            suspects: Arc::new(Mutex::new(Suspects::new(authority_urls.len()))),
             authorities: authority_urls
                 .into_iter()
                 .map(|url| NodeClient::with_http_client(url, http.clone()))
@@ -85,7 +90,8 @@ impl Client {
         self.submit_starting_at(rand::random_range(0..self.authorities.len()), updates).await
     }
 
-    /// Like [`Self::submit`], but starts with the authority whose URL has index `first_index`.
+    /// Like [`Self::submit`], but starts with the authority whose URL has index `first_index`,
+    /// unless that one has recently timed out.
     pub async fn submit_starting_at(
         &self,
         first_index: usize,
@@ -102,12 +108,16 @@ impl Client {
         updates: &[Update],
     ) -> Vec<Result<Receipt, SubmitError>> {
         let mut batch = Batch::new(self, updates);
-        let mut schedule =
-            Schedule::new(self.authorities.len(), first_index, self.policy.resend_after);
+        let mut schedule = Schedule::new(
+            self.authorities.len(),
+            first_index,
+            self.policy.resend_after,
+            &self.suspects.lock(),
+        );
         let send_attempt = |attempt: Attempt| async move {
             let bodies = attempt.indexes.iter().map(|&index| updates[index].bytes().clone());
             let reply = self.authorities[attempt.authority].post_updates(bodies.collect(), true);
-            (reply.await, attempt)
+            (self.await_reply(attempt.authority, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();
         let deadline = Instant::now() + self.policy.timeout;
@@ -120,6 +130,8 @@ impl Client {
                     attempts.extend(batch.handle_reply(&attempt, reply).map(send_attempt));
                     if !is_follow_up {
                         schedule.handle_reply(authority);
+                    } else if batch.is_any_pending(&attempt) {
+                        self.suspects.lock().insert(authority);
                     }
                 }
                 () = sleep_until(schedule.next_attempt_at.max(resendable_at)) => {
@@ -129,5 +141,15 @@ impl Client {
             }
         }
         batch.finish()
+    }
+
+    /// Awaits `reply`, and suspects `authority` as soon as it is overdue.
+    async fn await_reply<T>(&self, authority: usize, reply: impl Future<Output = T>) -> T {
+        let mut reply = std::pin::pin!(reply);
+        if let Ok(reply) = timeout(self.policy.resend_after, &mut reply).await {
+            return reply;
+        }
+        self.suspects.lock().insert(authority);
+        reply.await
     }
 }

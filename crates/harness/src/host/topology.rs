@@ -206,7 +206,10 @@ fn list_candidate_hosts(
     host_count: usize,
 ) -> Result<Vec<usize>> {
     let zone_index = scenario.get_zone_index(node);
-    match scenario.zones.get(zone_index).and_then(|zone| zone.hosts.as_ref()) {
+    let hosts = scenario.zones.get(zone_index).and_then(|zone| {
+        zone.authority_hosts.as_ref().filter(|_| node.is_authority()).or(zone.hosts.as_ref())
+    });
+    match hosts {
         _ if host_count == 1 => Ok(vec![0]),
         None => Ok((1..host_count).collect()),
         Some(selection) => {

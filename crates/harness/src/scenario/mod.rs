@@ -76,6 +76,8 @@ pub struct Zone {
     pub mirrors: Option<Selection>,
     /// Indexes into `--hosts` of the machines that run this zone. Ignored on one machine.
     pub hosts: Option<Selection>,
+    /// The machines of the zone's authorities, if not `hosts`.
+    pub authority_hosts: Option<Selection>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq)]

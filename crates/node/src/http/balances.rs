@@ -1,8 +1,6 @@
 //! Balance routes.
 
-use std::sync::Arc;
-
-use axum::{Json, extract::State};
+use axum::Json;
 use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
     Consistency, MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery,
@@ -10,9 +8,9 @@ use quorumsync_client::api::{
 use quorumsync_types::AccountId;
 
 use super::{
+    caller::Caller,
     error::{HttpError, HttpResult},
     extract::{JsonBody, Path, Query},
-    state::ApiState,
 };
 
 /// Read one balance.
@@ -23,12 +21,12 @@ use super::{
     responses((status = 200, body = BalanceReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_balance(
-    State(state): State<Arc<ApiState>>,
+    caller: Caller,
     Path(account): Path<AccountId>,
     Query(query): Query<ReadQuery>,
 ) -> HttpResult<Json<BalanceReply>> {
     let BalancesReply { context, balances, proof } =
-        read_balances(&state, vec![account], query).await?;
+        read_balances(&caller, vec![account], query).await?;
     let balance = balances[0]
         .balance
         .ok_or_else(|| HttpError::unknown_account(account, context.checkpoint))?;
@@ -44,7 +42,7 @@ pub(super) async fn get_balance(
     responses((status = 200, body = BalancesReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_balances(
-    State(state): State<Arc<ApiState>>,
+    caller: Caller,
     Query(query): Query<ReadQuery>,
     JsonBody(request): JsonBody<BalancesRequest>,
 ) -> HttpResult<Json<BalancesReply>> {
@@ -56,11 +54,11 @@ pub(super) async fn get_balances(
         )
         .into());
     }
-    read_balances(&state, request.accounts, query).await.map(Json)
+    read_balances(&caller, request.accounts, query).await.map(Json)
 }
 
 async fn read_balances(
-    state: &ApiState,
+    caller: &Caller,
     accounts: Vec<AccountId>,
     query: ReadQuery,
 ) -> HttpResult<BalancesReply> {
@@ -72,19 +70,19 @@ async fn read_balances(
         )
         .into());
     }
-    state.wait_for_consistency(consistency).await?;
+    caller.wait_for_consistency(consistency).await?;
     let requested = accounts.clone();
     let (read, proof) = match consistency {
         Consistency::AsOf(number) => (
-            state.read_store(move |store| store.read_balances_as_of(number, &requested)).await?,
+            caller.read_store(move |store| store.read_balances_as_of(number, &requested)).await?,
             None,
         ),
         _ if query.proof => {
             let (read, proof) =
-                state.read_store(move |store| store.prove_balances(&requested)).await?;
+                caller.read_store(move |store| store.prove_balances(&requested)).await?;
             (read, Some(Base64::from_value(&proof)))
         }
-        _ => (state.context.store.get_balances(&requested), None),
+        _ => (caller.context.store.get_balances(&requested), None),
     };
     let to_entry = |(account, balance): (AccountId, Option<u64>)| AccountBalance {
         account,
@@ -92,7 +90,7 @@ async fn read_balances(
     };
     Ok(BalancesReply {
         context: ReadContext::new(&read.header, consistency.label())
-            .with_pruned_through(state.context.store.get_pruned_through()),
+            .with_pruned_through(caller.context.store.get_pruned_through()),
         balances: accounts.into_iter().zip(read.balances).map(to_entry).collect(),
         proof,
     })

@@ -1,17 +1,15 @@
 //! Routes for certified checkpoints and their chunks.
 
-use std::sync::Arc;
-
-use axum::{Json, extract::State};
+use axum::Json;
 use bytes::Bytes;
 use quorumsync_client::api::{ApiError, Base64, CheckpointReply, Consistency, ErrorCode};
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{CheckpointNumber, ChunkPosition};
 
 use super::{
+    caller::Caller,
     error::{HttpError, HttpResult},
     extract::Path,
-    state::ApiState,
 };
 
 /// Read a checkpoint's header, chunk list and cut, with its certificate.
@@ -22,11 +20,11 @@ use super::{
     responses((status = 200, body = CheckpointReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_checkpoint(
-    State(state): State<Arc<ApiState>>,
+    caller: Caller,
     Path(number): Path<CheckpointNumber>,
 ) -> HttpResult<Json<CheckpointReply>> {
-    state.wait_for_consistency(Consistency::AtLeast(number)).await?;
-    state.read_store(move |store| read_checkpoint(store, number)).await.map(Json)
+    caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
+    caller.read_store(move |store| read_checkpoint(store, number)).await.map(Json)
 }
 
 fn read_checkpoint(
@@ -55,12 +53,12 @@ fn read_checkpoint(
     ),
 )]
 pub(super) async fn get_chunk(
-    State(state): State<Arc<ApiState>>,
+    caller: Caller,
     Path((checkpoint, index)): Path<(CheckpointNumber, u32)>,
 ) -> HttpResult<Bytes> {
-    state.wait_for_consistency(Consistency::AtLeast(checkpoint)).await?;
+    caller.wait_for_consistency(Consistency::AtLeast(checkpoint)).await?;
     let position = ChunkPosition { checkpoint, index };
-    match state.read_store(move |store| store.read_chunk(position)).await? {
+    match caller.read_store(move |store| store.read_chunk(position)).await? {
         Some(chunk) => Ok(chunk.bytes().clone()),
         None => Err(HttpError::new(ErrorCode::NotFound, format!("{position} does not exist"))),
     }

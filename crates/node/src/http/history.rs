@@ -1,8 +1,6 @@
 //! The account history route.
 
-use std::sync::Arc;
-
-use axum::{Json, extract::State};
+use axum::Json;
 use quorumsync_client::api::{
     Amount, ApiError, HistoryCursor, HistoryQuery, HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT,
     ReadContext, ReadQuery,
@@ -11,9 +9,9 @@ use quorumsync_storage::{HistoryEntry, UpdateLocation};
 use quorumsync_types::AccountId;
 
 use super::{
+    caller::Caller,
     error::{HttpError, HttpResult},
     extract::{Path, Query},
-    state::ApiState,
     updates::create_record,
 };
 
@@ -27,7 +25,7 @@ const DEFAULT_LIMIT: usize = 100;
     responses((status = 200, body = HistoryReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_history(
-    State(state): State<Arc<ApiState>>,
+    caller: Caller,
     Path(account): Path<AccountId>,
     Query(query): Query<HistoryQuery>,
 ) -> HttpResult<Json<HistoryReply>> {
@@ -42,10 +40,10 @@ pub(super) async fn get_history(
     }
     let consistency =
         ReadQuery { max_staleness_ms, at_least, ..ReadQuery::default() }.to_consistency()?;
-    state.wait_for_consistency(consistency).await?;
+    caller.wait_for_consistency(consistency).await?;
 
     let (checkpoint, index) = cursor.0;
-    let page = state
+    let page = caller
         .read_store(move |store| {
             store.read_history(account, UpdateLocation { checkpoint, index }, limit)
         })
@@ -61,7 +59,7 @@ pub(super) async fn get_history(
     };
     Ok(Json(HistoryReply {
         context: ReadContext::new(&page.header, consistency.label())
-            .with_pruned_through(state.context.store.get_pruned_through()),
+            .with_pruned_through(caller.context.store.get_pruned_through()),
         account,
         entries: page.entries.iter().map(to_record).collect(),
         has_more: page.next.is_some(),

@@ -1,8 +1,8 @@
 //! Prometheus metrics. They are the status reply in another format, so the two cannot differ.
 
-use std::{fmt, sync::Arc};
+use std::fmt;
 
-use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use axum::{http::header::CONTENT_TYPE, response::IntoResponse};
 use prometheus_client::{
     encoding::text,
     metrics::{counter::ConstCounter, gauge::ConstGauge},
@@ -13,8 +13,8 @@ use quorumsync_types::AuthorityPhase;
 use serde_json::{Value, json};
 
 use super::{
+    caller::Caller,
     error::{HttpError, HttpResult},
-    state::ApiState,
     status::collect_status,
 };
 
@@ -26,10 +26,8 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
     path = "/metrics",
     responses((status = 200, content_type = "application/openmetrics-text", body = str)),
 )]
-pub(super) async fn get_metrics(
-    State(state): State<Arc<ApiState>>,
-) -> HttpResult<impl IntoResponse> {
-    let body = encode_metrics(&collect_status(&state)).map_err(HttpError::internal)?;
+pub(super) async fn get_metrics(caller: Caller) -> HttpResult<impl IntoResponse> {
+    let body = encode_metrics(&collect_status(&caller)).map_err(HttpError::internal)?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], body))
 }
 

@@ -2,10 +2,12 @@
 
 mod authentication;
 mod balances;
+mod caller;
 mod checkpoints;
 mod consistency;
 mod error;
 mod extract;
+mod fair_limit;
 mod history;
 mod metrics;
 mod server;
@@ -21,6 +23,7 @@ use axum::{
     Json, Router,
     extract::DefaultBodyLimit,
     http::{Method, Uri},
+    middleware::from_fn_with_state,
     routing::get,
 };
 use quorumsync_client::api::{ErrorCode, MAX_UPDATES_PER_REQUEST};
@@ -28,9 +31,16 @@ use quorumsync_transport::Transport;
 use quorumsync_types::MAX_UPDATE_BYTES;
 pub(crate) use server::HttpServer;
 use utoipa::openapi::{Info, OpenApi, Paths};
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::{
+    router::{OpenApiRouter, UtoipaMethodRouterExt},
+    routes,
+};
 
-use self::{error::HttpError, state::ApiState};
+use self::{
+    caller::{ClientLimits, limit_body},
+    error::HttpError,
+    state::{ApiState, AuthorityState},
+};
 use crate::{NodeContext, authority::AuthorityHandle, sync::SyncHandle};
 
 /// Holds the largest batch of the largest updates in Base64.
@@ -43,14 +53,21 @@ pub(crate) fn create_router(
     sync: SyncHandle,
     authority: Option<AuthorityHandle>,
 ) -> Router {
-    let state = Arc::new(ApiState::new(context, transport, sync, authority.clone()));
+    let state = Arc::new(ApiState {
+        context,
+        transport,
+        sync,
+        authority: authority.clone(),
+        limits: ClientLimits::new(),
+    });
+    let body_limit = from_fn_with_state(state.clone(), limit_body);
     let role_routes = match authority {
         Some(authority) => OpenApiRouter::new()
-            .routes(routes!(submission::post_updates))
-            .with_state((state.clone(), authority)),
+            .routes(routes!(submission::post_updates).layer(body_limit))
+            .with_state(AuthorityState { api: state.clone(), authority }),
         None => OpenApiRouter::new()
             .routes(routes!(balances::get_balance))
-            .routes(routes!(balances::get_balances))
+            .routes(routes!(balances::get_balances).layer(body_limit))
             .routes(routes!(history::get_history))
             .routes(routes!(stream::stream_checkpoints))
             .routes(routes!(updates::get_update)),

@@ -3,7 +3,6 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
     time::Duration,
 };
 
@@ -18,17 +17,18 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::{Semaphore, oneshot, watch},
+    sync::{oneshot, watch},
     time::timeout,
 };
 use tokio_util::either::Either;
 
-use super::authentication::authenticate_request;
+use super::{authentication::authenticate_request, fair_limit::FairLimit};
 use crate::{NodeError, access::AccessPolicy};
 
-/// A connection is closed when no request header arrives for this long.
+/// A connection is closed when its client sends no request header, or reads nothing, for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LISTEN_BACKLOG: u32 = 4096;
@@ -65,10 +65,12 @@ impl HttpServer {
 
     async fn accept_connections(&self) -> io::Result<()> {
         let mut listener = bind_listener(self.address)?;
-        let connection_permits = Arc::new(Semaphore::new(self.max_connections));
+        let connection_permits = FairLimit::new(self.max_connections);
         loop {
-            let permit = connection_permits.clone().acquire_owned().await;
             let (stream, client_address) = axum::serve::Listener::accept(&mut listener).await;
+            let Some(permit) = connection_permits.try_acquire(client_address.ip(), 1) else {
+                continue;
+            };
             let connection = self.clone().serve_connection(stream, client_address.ip());
             tokio::spawn(async move {
                 if let Err(error) = connection.await {
@@ -81,6 +83,7 @@ impl HttpServer {
 
     async fn serve_connection(self, stream: TcpStream, client_address: IpAddr) -> io::Result<()> {
         stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
         let tls = self.access_policy.borrow().tls.clone();
         let stream = match tls {
             Some(tls) => Either::Left(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??),

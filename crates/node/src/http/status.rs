@@ -1,8 +1,6 @@
 //! Routes that describe the node.
 
-use std::sync::Arc;
-
-use axum::{Json, extract::State};
+use axum::Json;
 use quorumsync_client::api::{
     ApiError, Base64, Consistency, ErrorCode, EvidenceRecord, EvidenceReply, StatusReply,
 };
@@ -10,23 +8,23 @@ use quorumsync_storage::StoredEvidence;
 use quorumsync_types::{AuthorityPhase, read_unix_ms};
 
 use super::{
+    caller::Caller,
     error::{HttpError, HttpResult},
-    state::ApiState,
 };
 use crate::authority::AuthorityHandle;
 
 /// Read the node's progress, warnings and counters.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = StatusReply)))]
-pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> Json<StatusReply> {
-    Json(collect_status(&state))
+pub(super) async fn get_status(caller: Caller) -> Json<StatusReply> {
+    Json(collect_status(&caller))
 }
 
-pub(super) fn collect_status(state: &ApiState) -> StatusReply {
-    let context = &state.context;
-    let sync = state.sync.get_status();
+pub(super) fn collect_status(caller: &Caller) -> StatusReply {
+    let context = &caller.context;
+    let sync = caller.sync.get_status();
     let stored_header = context.store.get_stored_header();
     let describe_rejection =
-        |peer| Some(format!("{peer}: {}", state.transport.get_rejection(peer)?));
+        |peer| Some(format!("{peer}: {}", caller.transport.get_rejection(peer)?));
     StatusReply {
         ledger_id: context.committee.ledger_id(),
         node: context.identity.node_id(),
@@ -42,7 +40,7 @@ pub(super) fn collect_status(state: &ApiState) -> StatusReply {
             .filter_map(describe_rejection)
             .collect(),
         sync,
-        authority: state.authority.as_ref().map(AuthorityHandle::get_status),
+        authority: caller.authority.as_ref().map(AuthorityHandle::get_status),
     }
 }
 
@@ -52,17 +50,16 @@ pub(super) fn collect_status(state: &ApiState) -> StatusReply {
     path = "/v1/evidence",
     responses((status = 200, body = EvidenceReply), (status = "default", body = ApiError)),
 )]
-pub(super) async fn get_evidence(
-    State(state): State<Arc<ApiState>>,
-) -> HttpResult<Json<EvidenceReply>> {
-    let (ledger_id, store) = (state.context.committee.ledger_id(), state.context.evidence.clone());
+pub(super) async fn get_evidence(caller: Caller) -> HttpResult<Json<EvidenceReply>> {
+    let (ledger_id, store) =
+        (caller.context.committee.ledger_id(), caller.context.evidence.clone());
     let to_record = move |StoredEvidence { path, evidence }| EvidenceRecord {
         offender: evidence.offender(),
         kind: evidence.kind().to_owned(),
         path,
         content: Base64(evidence.encode_file(ledger_id).into()),
     };
-    let reply = state.read_store(move |_| {
+    let reply = caller.read_store(move |_| {
         Ok(EvidenceReply {
             ledger_id,
             evidence: store.list_evidence().into_iter().map(to_record).collect(),
@@ -84,14 +81,12 @@ pub(super) async fn check_liveness() -> &'static str {
     path = "/readyz",
     responses((status = 200, body = str), (status = 503, body = ApiError)),
 )]
-pub(super) async fn check_readiness(
-    State(state): State<Arc<ApiState>>,
-) -> HttpResult<&'static str> {
+pub(super) async fn check_readiness(caller: Caller) -> HttpResult<&'static str> {
     let refuse = |cause: &str| {
         Err(HttpError::new(ErrorCode::Unavailable, format!("this authority is {cause}")))
     };
-    match state.authority.as_ref().map(AuthorityHandle::get_status) {
-        None => state.wait_for_consistency(Consistency::Current).await,
+    match caller.authority.as_ref().map(AuthorityHandle::get_status) {
+        None => caller.wait_for_consistency(Consistency::Current).await,
         Some(status) if status.is_disk_full => refuse("out of disk space"),
         Some(status) => match status.phase {
             AuthorityPhase::Starting => refuse("starting"),

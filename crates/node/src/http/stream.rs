@@ -2,17 +2,19 @@
 
 use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
 
-use axum::{body::Body, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use axum::{body::Body, http::header::CONTENT_TYPE, response::IntoResponse};
 use futures::{StreamExt, future, stream};
+use quorumsync_authority::ClientId;
 use quorumsync_client::api::{
     ApiError, Base64, CheckpointUpdates, Consistency, ConsistencyLabel, ReadContext, StreamEvent,
     StreamQuery,
 };
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{AccountId, CheckpointNumber, Operation, Outcome, UpdateView};
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::{error::HttpResult, extract::Query, state::ApiState, updates::create_record};
+use super::{
+    caller::Caller, error::HttpResult, extract::Query, fair_limit::Permit, updates::create_record,
+};
 
 /// With no new checkpoint for about this long, the stream ends with `behind`.
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -30,7 +32,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
     ),
 )]
 pub(super) async fn stream_checkpoints(
-    State(state): State<Arc<ApiState>>,
+    caller: Caller,
     Query(query): Query<StreamQuery>,
 ) -> HttpResult<impl IntoResponse> {
     let first = CheckpointNumber(query.from);
@@ -40,8 +42,8 @@ pub(super) async fn stream_checkpoints(
         );
     }
     let source = Arc::new(EventSource {
-        _permit: state.acquire_stream_permit()?,
-        state,
+        _permit: caller.acquire_stream_permit()?,
+        caller,
         accounts: query.accounts.map(|list| list.0.into_iter().collect()),
         with_proof: query.proof,
     });
@@ -50,8 +52,8 @@ pub(super) async fn stream_checkpoints(
     let later_lines = stream::unfold(Some((source, first.next())), async |position| {
         let (source, number) = position?;
         // After a timeout, `read_line` reports the cause.
-        let _ =
-            tokio::time::timeout(STALL_TIMEOUT, source.state.sync.wait_for_watermark(number)).await;
+        let _ = tokio::time::timeout(STALL_TIMEOUT, source.caller.sync.wait_for_watermark(number))
+            .await;
         Some(match source.read_line(number).await {
             Ok(line) => (line, Some((source, number.next()))),
             Err(error) => (encode_line(&StreamEvent::Error(error.0)), None),
@@ -65,17 +67,17 @@ pub(super) async fn stream_checkpoints(
 }
 
 struct EventSource {
-    state: Arc<ApiState>,
+    caller: Caller,
     accounts: Option<HashSet<AccountId>>,
     with_proof: bool,
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit<ClientId>,
 }
 
 impl EventSource {
     async fn read_line(self: &Arc<Self>, number: CheckpointNumber) -> HttpResult<Vec<u8>> {
-        self.state.wait_for_consistency(Consistency::AsOf(number)).await?;
+        self.caller.wait_for_consistency(Consistency::AsOf(number)).await?;
         let source = self.clone();
-        self.state
+        self.caller
             .read_store(move |store| Ok(encode_line(&source.read_event(store, number)?)))
             .await
     }

@@ -1,10 +1,10 @@
 //! The route through which updates enter the ledger.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use axum::{Extension, Json, extract::State};
+use axum::{Json, extract::State};
 use bytes::Bytes;
-use quorumsync_authority::{ClientId, Rejection};
+use quorumsync_authority::Rejection;
 use quorumsync_client::api::{
     ApiError, Base64, ErrorCode, MAX_UPDATES_PER_REQUEST, SubmitQuery, SubmitReply, SubmitRequest,
     SubmitResult,
@@ -14,9 +14,9 @@ use quorumsync_types::{CheckpointNumber, UpdateId, UpdateView};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
+    caller::Caller,
     error::HttpResult,
     extract::{JsonBody, Query},
-    state::ApiState,
 };
 use crate::authority::AuthorityHandle;
 
@@ -34,8 +34,9 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
     responses((status = 200, body = SubmitReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn post_updates(
-    State((state, authority)): State<(Arc<ApiState>, AuthorityHandle)>,
-    Extension(client): Extension<ClientId>,
+    caller: Caller,
+    State(authority): State<AuthorityHandle>,
+
     Query(query): Query<SubmitQuery>,
     JsonBody(request): JsonBody<SubmitRequest>,
 ) -> HttpResult<Json<SubmitReply>> {
@@ -47,7 +48,7 @@ pub(super) async fn post_updates(
         )
         .into());
     }
-    let verdicts = authority.submit(client, bodies.clone()).await;
+    let verdicts = authority.submit(caller.client, bodies.clone()).await;
     // Refused updates must reach another authority at once, so their result does not wait.
     let is_refused =
         |verdict: &_| matches!(verdict, Err(Rejection::RateLimited | Rejection::Unavailable));
@@ -55,13 +56,13 @@ pub(super) async fn post_updates(
     let mut submission = Submission::new(bodies, verdicts);
     let deadline = Instant::now() + RECEIPT_TIMEOUT;
     loop {
-        let searched_through = submission.find_saved_updates(&state).await?;
-        let next_checkpoint = state.sync.wait_until_stored(searched_through.next());
+        let searched_through = submission.find_saved_updates(&caller).await?;
+        let next_checkpoint = caller.sync.wait_until_stored(searched_through.next());
         if !should_wait
             || submission.unsaved.is_empty()
             || timeout_at(deadline, next_checkpoint).await.is_err()
         {
-            return submission.into_reply(&state).await.map(Json);
+            return submission.into_reply(&caller).await.map(Json);
         }
     }
 }
@@ -94,9 +95,9 @@ impl Submission {
     }
 
     /// Records the updates that the store holds, and returns the last checkpoint that it searched.
-    async fn find_saved_updates(&mut self, state: &ApiState) -> HttpResult<CheckpointNumber> {
+    async fn find_saved_updates(&mut self, caller: &Caller) -> HttpResult<CheckpointNumber> {
         let ids: Vec<_> = self.unsaved.iter().map(|&(_, id)| id).collect();
-        let search = state.read_store(move |store| store.find_updates(&ids)).await?;
+        let search = caller.read_store(move |store| store.find_updates(&ids)).await?;
         for ((index, id), found) in
             std::mem::take(&mut self.unsaved).into_iter().zip(search.updates)
         {
@@ -134,14 +135,14 @@ impl Submission {
         };
     }
 
-    async fn into_reply(self, state: &ApiState) -> HttpResult<SubmitReply> {
+    async fn into_reply(self, caller: &Caller) -> HttpResult<SubmitReply> {
         let Self { results, saved, .. } = self;
         if let [first @ SubmitResult::Rejected { error }, others @ ..] = &results[..]
             && others.iter().all(|other| other == first)
         {
             return Err(error.clone().into());
         }
-        let proofs = state.read_store(move |store| {
+        let proofs = caller.read_store(move |store| {
             saved
                 .iter()
                 .map(|(&number, indexes)| {
@@ -150,7 +151,7 @@ impl Submission {
                 .collect()
         });
         Ok(SubmitReply {
-            ledger_id: state.context.committee.ledger_id(),
+            ledger_id: caller.context.committee.ledger_id(),
             results,
             proofs: proofs.await?,
         })

@@ -1,8 +1,6 @@
 //! The update status route.
 
-use std::sync::Arc;
-
-use axum::{Json, extract::State};
+use axum::Json;
 use quorumsync_client::api::{
     ApiError, Base64, Consistency, ReadContext, ReadQuery, UpdateRecord, UpdateReply, UpdateStatus,
 };
@@ -10,9 +8,9 @@ use quorumsync_storage::{SavedUpdate, StorageError, StoreReader};
 use quorumsync_types::UpdateId;
 
 use super::{
+    caller::Caller,
     error::HttpResult,
     extract::{Path, Query},
-    state::ApiState,
 };
 
 /// Read what became of an update.
@@ -31,13 +29,13 @@ use super::{
     responses((status = 200, body = UpdateReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_update(
-    State(state): State<Arc<ApiState>>,
+    caller: Caller,
     Path(id): Path<UpdateId>,
     Query(query): Query<ReadQuery>,
 ) -> HttpResult<Json<UpdateReply>> {
     let consistency = query.to_consistency()?;
-    state.wait_for_consistency(consistency).await?;
-    state.read_store(move |store| read_update(store, id, consistency, query.proof)).await.map(Json)
+    caller.wait_for_consistency(consistency).await?;
+    caller.read_store(move |store| read_update(store, id, consistency, query.proof)).await.map(Json)
 }
 
 pub(super) fn create_record(saved: &SavedUpdate) -> UpdateRecord {
