@@ -35,7 +35,7 @@ impl ApiState {
             match (self.sync.get_status().behind, consistency) {
                 (Some(cause), _) => self.create_behind_error(cause),
                 (None, Consistency::AtLeast(number) | Consistency::AsOf(number)) => {
-                    self.create_behind_error(format!("the watermark is below checkpoint {number}"))
+                    self.create_behind_error(format!("it is not complete through checkpoint {number}"))
                 }
                 (None, _) => self.create_behind_error("no freshness probe was satisfied in time"),
             }

@@ -9,7 +9,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use quorumsync_client::api::StatusReply;
-use quorumsync_types::AuthorityPhase;
+use quorumsync_types::{AuthorityPhase, BehindCause};
 use serde_json::{Value, json};
 
 use super::{
@@ -34,6 +34,7 @@ pub(super) async fn get_metrics(caller: Caller) -> HttpResult<impl IntoResponse>
 fn encode_metrics(status: &StatusReply) -> Result<String, fmt::Error> {
     let mut fields = json!(status);
     fields["sync"]["behind"] = status.sync.behind.is_some().into();
+    fields["sync"]["is_disk_full"] = (status.sync.behind == Some(BehindCause::DiskFull)).into();
     if let Some(authority) = &status.authority {
         fields["authority"]["is_active"] = (authority.phase == AuthorityPhase::Active).into();
     }
