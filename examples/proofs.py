@@ -1,0 +1,162 @@
+"""Verifies balance and inclusion proofs against genesis alone, as docs/formats.md specifies."""
+
+import struct
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any, NamedTuple
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from encoding import Reader, VerificationError, hash_bytes, require
+from slice_proof import verify_slice
+
+HEADER = struct.Struct("<H 32s Q 32s 32s Q I Q Q Q 32s 32s Q 32s")
+CHUNK_DESCRIPTOR = struct.Struct("<32s I I I")
+UPDATE_PREFIX = struct.Struct("<Q Q Q 32x B")
+TRANSFER_TAG = 0
+APPLIED_OUTCOME = b"\0"
+
+
+class Header(NamedTuple):
+    format_version: int
+    ledger_id: bytes
+    number: int
+    parent_digest: bytes
+    cut_digest: bytes
+    timestamp_ms: int
+    update_count: int
+    cumulative_update_count: int
+    cumulative_byte_count: int
+    cumulative_chunk_count: int
+    chunk_list_root: bytes
+    outcomes_root: bytes
+    account_count: int
+    state_root: bytes
+
+
+@dataclass(frozen=True)
+class Transfer:
+    update_id: str
+    payer: int
+    payee: int
+    amount: int
+    memo: bytes
+    is_applied: bool
+
+
+class Verifier:
+    """Its methods return only what a quorum of authorities signed, or raise VerificationError."""
+
+    def __init__(self, genesis: dict[str, Any]) -> None:
+        self.ledger_id = hash_bytes("genesis", encode_genesis(genesis))
+        self._keys = [bytes.fromhex(key) for key in genesis["authority_keys"]]
+        self._quorum = len(self._keys) - (len(self._keys) - 1) // 3
+
+    def verify_balance(self, data: bytes, account: int) -> tuple[Header, int]:
+        """Return the checkpoint of a BalanceProof, and the balance of `account` there."""
+        proof = Reader(data)
+        header = self._verify_checkpoint(proof)
+        balances_root, keys_digest = proof.read_bytes(32), proof.read_bytes(32)
+        state_root = hash_bytes("state", balances_root + keys_digest)
+        require(state_root == header.state_root, "the state root does not match")
+        balances = verify_slice(proof, "balances", balances_root)
+        proof.expect_end()
+        require(account < header.account_count, f"account {account} does not exist")
+        return header, int.from_bytes(balances.get_bytes(8 * account, 8), "little")
+
+    def verify_transfers(self, data: bytes) -> tuple[Header, list[Transfer]]:
+        """Return the checkpoint of an InclusionProof, and the transfers among its updates."""
+        proof = Reader(data)
+        header = self._verify_checkpoint(proof)
+        chunk_list = verify_slice(proof, "chunk-list", header.chunk_list_root)
+        outcomes = verify_slice(proof, "outcomes", header.outcomes_root)
+        chunk_indexes, transfers = [], []
+        for _ in range(proof.read_uint(32)):
+            chunk_indexes.append(proof.read_uint(32))
+            offset = CHUNK_DESCRIPTOR.size * chunk_indexes[-1]
+            descriptor = chunk_list.get_bytes(offset, CHUNK_DESCRIPTOR.size)
+            digest, _, first_update_index, update_count = CHUNK_DESCRIPTOR.unpack(descriptor)
+            update_indexes = proof.read_list(lambda: proof.read_uint(32))
+            require_ascending("update", update_indexes)
+            chunk = verify_slice(proof, "chunk", digest)
+            for index in update_indexes:
+                require(index < update_count, f"update index {index} is outside its chunk")
+                start, end = struct.unpack("<II", chunk.get_bytes(4 * index, 8))
+                outcome = outcomes.get_bytes(first_update_index + index, 1)
+                if transfer := decode_transfer(chunk.get_bytes(start, end - start), outcome):
+                    transfers.append(transfer)
+        require_ascending("chunk", chunk_indexes)
+        proof.expect_end()
+        return header, transfers
+
+    def _verify_checkpoint(self, proof: Reader) -> Header:
+        ancestors = proof.read_list(lambda: read_header(proof))
+        headers = [*ancestors, self._verify_certificate(proof)]
+        for parent, child in pairwise(headers):
+            is_parent = hash_header(parent) == child.parent_digest
+            require(is_parent, f"checkpoint {child.number} has another parent")
+        return headers[0]
+
+    def _verify_certificate(self, proof: Reader) -> Header:
+        header = read_header(proof)
+        require(header.ledger_id == self.ledger_id, "the ledger ID differs from that of genesis")
+        votes = proof.read_list(lambda: (proof.read_uint(16), proof.read_bytes(64)))
+        require(len(votes) >= self._quorum, f"{len(votes)} signatures are not a quorum")
+        require_ascending("authority", [index for index, _ in votes])
+        vote = struct.pack("<Q", header.number) + hash_header(header)
+        message = hash_bytes("sign-checkpoint", self.ledger_id + vote)
+        for index, signature in votes:
+            require(index < len(self._keys), f"authority {index} does not exist")
+            try:
+                Ed25519PublicKey.from_public_bytes(self._keys[index]).verify(signature, message)
+            except InvalidSignature:
+                raise VerificationError(f"the signature of authority {index} is invalid") from None
+        return header
+
+
+def require_ascending(kind: str, indexes: list[int]) -> None:
+    require(all(a < b for a, b in pairwise(indexes)), f"{kind} indexes are not strictly ascending")
+
+
+def read_header(proof: Reader) -> Header:
+    return Header(*HEADER.unpack(proof.read_bytes(HEADER.size)))
+
+
+def hash_header(header: Header) -> bytes:
+    return hash_bytes("checkpoint", HEADER.pack(*header))
+
+
+def decode_transfer(update: bytes, outcome: bytes) -> Transfer | None:
+    reader = Reader(update)
+    expires_at_ms, payer, nonce, tag = UPDATE_PREFIX.unpack(reader.read_bytes(UPDATE_PREFIX.size))
+    if tag != TRANSFER_TAG:
+        return None
+    return Transfer(
+        update_id=f"{expires_at_ms}-{payer}-{nonce}",
+        payer=payer,
+        payee=reader.read_uint(64),
+        amount=reader.read_uint(64),
+        memo=reader.read_bytes(reader.read_uint(32)),
+        is_applied=outcome == APPLIED_OUTCOME,
+    )
+
+
+def encode_genesis(genesis: dict[str, Any]) -> bytes:
+    keys, parameters = genesis["authority_keys"], genesis["parameters"]
+    return struct.pack(
+        f"<H Q I {32 * len(keys)}s 32s 6Q 32s 32s",
+        genesis["format_version"],
+        genesis["timestamp_ms"],
+        len(keys),
+        bytes.fromhex("".join(keys)),
+        bytes.fromhex(genesis["operator_key"]),
+        genesis["registrar"],
+        parameters["max_ttl_ms"],
+        parameters["stream_rate"],
+        parameters["stream_byte_rate"],
+        genesis["account_count"],
+        int(genesis["supply"]),
+        bytes.fromhex(genesis["balances_root"]),
+        bytes.fromhex(genesis["keys_digest"]),
+    )

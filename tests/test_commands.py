@@ -1,0 +1,10 @@
+"""The `sh` blocks of the manual work as written."""
+
+import pytest
+
+from support import REPOSITORY, run_command
+
+
+@pytest.mark.parametrize("page", ["auditing", "exchange", "monitoring", "operations", "runbook"])
+def test_commands_succeed(page: str) -> None:
+    run_command(REPOSITORY / "scripts/run-doc", REPOSITORY / f"docs/{page}.md")

@@ -1,0 +1,175 @@
+"""The example credits each deposit once, whatever its mirror does."""
+
+import json
+import sqlite3
+import subprocess
+import sys
+from base64 import b64decode, b64encode
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from threading import Thread
+from typing import Any
+
+import httpx
+import pytest
+
+from support import MIRROR, REPOSITORY, TIMEOUT_S, Cluster, run_command, start_process, wait_until
+
+GENESIS_BALANCE = 1_000_000_000
+
+Events = Iterator[dict[str, Any]]
+
+
+@dataclass
+class Exchange:
+    """Each test uses its own account, since all share one ledger."""
+
+    cluster: Cluster
+    account: int
+    database_path: Path
+
+    def build_command(self, mirror_url: str | None = None) -> list[str]:
+        return [
+            sys.executable,
+            f"{REPOSITORY}/examples/credit_deposits.py",
+            f"--genesis={self.cluster.genesis_path}",
+            f"--mirror={mirror_url or self.cluster.get_url(MIRROR)}",
+            f"--account={self.account}",
+            f"--opening-balance={GENESIS_BALANCE}",
+            f"--database={self.database_path}",
+        ]
+
+    def send_deposit(self, amount: int) -> None:
+        self.cluster.submit_transfer(0, self.account, amount, "alice")
+
+    def read_amounts(self) -> list[int]:
+        with closing(sqlite3.connect(self.database_path, timeout=TIMEOUT_S)) as database:
+            if not database.execute("PRAGMA table_info(deposits)").fetchall():
+                return []
+            rows = database.execute("SELECT amount FROM deposits ORDER BY rowid")
+            return [int(amount) for (amount,) in rows]
+
+    def wait_for_credit(self, amount: int) -> None:
+        wait_until(lambda: amount in self.read_amounts(), f"amount {amount} is credited")
+
+
+@contextmanager
+def start_proxy(mirror_url: str, alter_stream: Callable[[Events], Events]) -> Iterator[str]:
+    """Yield the URL of a mirror whose checkpoint stream passes through `alter_stream`."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            with httpx.stream("GET", mirror_url + self.path) as reply, suppress(ConnectionError):
+                self.send_response_only(reply.status_code)
+                self.end_headers()
+                events: Events = map(json.loads, reply.iter_lines())
+                if reply.is_success and "/stream" in self.path:
+                    events = alter_stream(events)
+                for event in events:
+                    self.wfile.write(f"{json.dumps(event)}\n".encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_deposits_are_credited_once_through_restarts(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = Exchange(cluster, 1, tmp_path / "deposits.db")
+    command = exchange.build_command()
+    exchange.send_deposit(1)
+    with start_process(*command):
+        exchange.wait_for_credit(1)
+        with cluster.kill_nodes(MIRROR):
+            exchange.send_deposit(2)
+        exchange.wait_for_credit(2)
+        exchange.send_deposit(3)
+    exchange.send_deposit(4)
+    with start_process(*command), start_process(*command):
+        exchange.send_deposit(5)
+        exchange.wait_for_credit(5)
+    assert exchange.read_amounts() == [1, 2, 3, 4, 5]
+
+
+def test_only_applied_incoming_transfers_are_credited(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = Exchange(cluster, 2, tmp_path / "deposits.db")
+    cluster.submit_transfer(0, 2, 2 * GENESIS_BALANCE)
+    cluster.submit_transfer(2, 0, 10)
+    cluster.submit_transfer(2, 2, 20)
+    exchange.send_deposit(30)
+    run_command(*exchange.build_command(), "--once")
+    assert exchange.read_amounts() == [30]
+
+
+def test_stream_that_ends_after_a_deposit_is_repeated(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = Exchange(cluster, 3, tmp_path / "deposits.db")
+    exchange.send_deposit(1)
+    exchange.send_deposit(2)
+    is_truncated = False
+
+    def truncate_first_stream(events: Events) -> Events:
+        nonlocal is_truncated
+        for event in events:
+            yield event
+            if event.get("updates") and not is_truncated:
+                is_truncated = True
+                return
+
+    with start_proxy(cluster.get_url(MIRROR), truncate_first_stream) as url:
+        run_command(*exchange.build_command(url), "--once")
+    assert is_truncated
+    assert exchange.read_amounts() == [1, 2]
+
+
+def forge_memos(events: Events) -> Events:
+    for event in events:
+        proof = b64decode(event.get("proof", "")).replace(b"alice", b"oscar")
+        yield event | {"proof": b64encode(proof).decode()}
+
+
+def omit_first_deposit(events: Events) -> Events:
+    for event in events:
+        yield event | {"updates": []}
+        if event.get("updates"):
+            yield from events
+
+
+def replay_first_deposit(events: Events) -> Events:
+    first_proof = None
+    for event in events:
+        first_proof = first_proof or event.get("proof")
+        yield event | {"proof": first_proof}
+
+
+@pytest.mark.parametrize(
+    ("account", "alter_stream", "message"),
+    [
+        (4, forge_memos, "the chunk root does not match"),
+        (5, omit_first_deposit, "the mirror omitted one"),
+        (6, replay_first_deposit, "expected a proof of checkpoint"),
+    ],
+)
+def test_byzantine_mirror_is_detected_and_nothing_is_lost(
+    cluster: Cluster,
+    tmp_path: Path,
+    account: int,
+    alter_stream: Callable[[Events], Events],
+    message: str,
+) -> None:
+    exchange = Exchange(cluster, account, tmp_path / "deposits.db")
+    exchange.send_deposit(7)
+    exchange.send_deposit(7)
+    with start_proxy(cluster.get_url(MIRROR), alter_stream) as url:
+        command = [*exchange.build_command(url), "--once"]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert message in result.stderr
+    assert result.returncode == 1
+    assert exchange.read_amounts() == []
+
+    run_command(*exchange.build_command(), "--once")
+    assert exchange.read_amounts() == [7, 7]
