@@ -28,6 +28,8 @@ pub enum Fault {
     OfferNoFeed,
     /// Answers a request for a window with one manifest, just within the timeout.
     TrickleManifests,
+    /// Like `Drip`, but also drops the feed and advertises each checkpoint before it exists.
+    AdvertiseEarlyAndDrip(Duration),
     /// Alters feed frames after their root has signed them.
     ForgeFeed,
 }
@@ -68,7 +70,7 @@ impl Fault {
             ) => holdings.feed_depth = None,
             (Self::ForgeFeed, Feed(frame)) => std::sync::Arc::make_mut(frame).body.batches.clear(),
             (
-                Self::Drip(delay),
+                Self::Drip(delay) | Self::AdvertiseEarlyAndDrip(delay),
                 Chunk(_)
                 | Window(_)
                 | Sketch { .. }
@@ -92,6 +94,14 @@ impl Fault {
                 window.manifests.truncate(1);
                 window.certificate = ledger.certify(window.manifests[0].header);
                 return Some(Duration::from_millis(280));
+            }
+            (Self::AdvertiseEarlyAndDrip(_), Feed(_)) => return None,
+            (
+                Self::AdvertiseEarlyAndDrip(_),
+                Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }),
+            ) => {
+                holdings.stored_through = holdings.stored_through.next();
+                holdings.manifests_through = holdings.stored_through;
             }
             (Self::BadSketch, Sketch { cells, .. }) => flip_last_bit(cells),
             (Self::UnsignedGarbage, Chunk(reply)) => flip_last_bit(&mut reply.bytes),

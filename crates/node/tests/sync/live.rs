@@ -194,6 +194,29 @@ fn descendants_of_a_stopped_relay_miss_no_checkpoint_interval() {
 }
 
 #[test]
+fn zone_whose_authorities_all_turn_faulty_stays_within_the_read_timeout() {
+    for delay in [280 * MILLISECOND, 30 * SECOND] {
+        let mut cluster = Cluster::start(14, 10, 24);
+        for id in (0..3).map(authority).chain((0..16).map(mirror)) {
+            cluster.stop_node(id);
+            cluster.get_replica(id).zone = "east";
+            cluster.start_node(id);
+        }
+        cluster.replicas.values_mut().for_each(|replica| replica.fsync_latency = 30 * MILLISECOND);
+        cluster.run_load(24, 0);
+        cluster.set_fault((0..3).map(authority), Fault::AdvertiseEarlyAndDrip(delay));
+        let mut lags = Vec::new();
+        for _ in 0..60 {
+            cluster.run_load(1, 20);
+            let lowest =
+                (0..24).map(|id| cluster.get_status(mirror(id)).stored_through).min().unwrap();
+            lags.push(cluster.chain.get_header().number.0 - lowest.0);
+        }
+        assert!(lags.iter().all(|&lag| lag <= 3), "{delay:?}: {lags:?}");
+    }
+}
+
+#[test]
 fn distant_feed_parent_is_kept() {
     let mut cluster = Cluster::start(12, 4, 6);
     cluster.one_way_delay = 100 * MILLISECOND;

@@ -14,6 +14,7 @@ use crate::{MILLISECOND, faults::Fault};
 /// What outlives a node's process.
 pub struct Replica {
     pub identity: Arc<Identity>,
+    pub zone: &'static str,
     pub disk: MemoryFileSystem,
     pub process: Option<Process>,
     pub fault: Option<Fault>,
@@ -47,6 +48,7 @@ impl Replica {
         Self {
             identity: Arc::new(ledger.derive_identity(id)),
             disk: MemoryFileSystem::new(seed),
+            zone: "",
             process: None,
             fault: None,
             partition_side: 0,
@@ -78,7 +80,7 @@ impl Replica {
             committee,
             parameters: ledger.genesis.parameters.clone(),
             identity: self.identity.clone(),
-            contact: Contact { address: String::new(), zone: String::new() },
+            contact: Contact { address: String::new(), zone: self.zone.into() },
             static_peers: Vec::new(),
             served_bytes_per_second: self.served_bytes_per_second,
             seed,
