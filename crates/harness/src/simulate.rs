@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use quorumsync_simulator::{
-    ADVERSARY_ACCOUNTS, Interceptor, InterceptorContext, Plan, Report, Role, Statistics,
+    ADVERSARY_ACCOUNTS, HostPlan, Interceptor, InterceptorContext, Plan, Report, Role, Statistics,
     run_simulation,
 };
 use quorumsync_types::{MAX_AUTHORITIES, NodeId};
@@ -87,18 +87,19 @@ pub fn simulate_behaviors(
     create_windows: impl Fn(NodeId) -> Vec<BehaviorWindow>,
 ) -> Report {
     tracing::info!("{plan:?}");
-    run_simulation(plan, &|context| create_adversary(plan, create_windows(context.node), context))
+    run_simulation(plan, &|context| {
+        create_adversary(plan.hosts.iter(), create_windows(context.node), context)
+    })
 }
 
-fn create_adversary(
-    plan: &Plan,
+pub(crate) fn create_adversary<'a>(
+    hosts: impl Iterator<Item = &'a HostPlan>,
     windows: Vec<BehaviorWindow>,
     context: InterceptorContext,
 ) -> Box<dyn Interceptor> {
     let InterceptorContext { node, ledger, now, seed } = context;
     tracing::info!("{node} has {windows:?}");
-    let accomplices =
-        plan.hosts.iter().filter(|host| host.role != Role::Honest && host.node != node);
+    let accomplices = hosts.filter(|host| host.role != Role::Honest && host.node != node);
     let mut adversary = Adversary::new(AdversaryConfig {
         node,
         ledger: ledger.clone(),

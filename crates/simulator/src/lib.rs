@@ -9,6 +9,7 @@ mod checker;
 mod clients;
 mod convergence;
 mod faults;
+mod herd;
 mod host;
 mod interceptor;
 mod network;
@@ -18,6 +19,7 @@ mod report;
 mod scheduler;
 mod simulation;
 
+pub use herd::{HerdHost, HerdPlan, ReplicaReport, WARM_UP as HERD_WARM_UP, run_herd_simulation};
 pub use interceptor::{Interceptor, InterceptorOutput};
 pub use plan::*;
 pub use report::{Property, Report, Statistics, Violation};

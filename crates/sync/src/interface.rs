@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkPosition, DataRequest, FeedBatch, Incident, Lane,
-    Message, NodeId, Snapshot, SyncMessage, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
+    Message, NodeId, Snapshot, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
     VerifiedWindow,
 };
 
@@ -77,7 +77,12 @@ pub enum Payload {
 #[derive(Debug)]
 pub enum Completion {
     Stored(Box<StoreReport>),
-    Served(ReplyTicket, SyncMessage),
+    /// `byte_count` is the size of `reply` on a link.
+    Served {
+        ticket: ReplyTicket,
+        reply: Message,
+        byte_count: usize,
+    },
     Sent(ReplyTicket),
     UpdatesCached(CheckpointNumber),
     DamageListed(DamageList),

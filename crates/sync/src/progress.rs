@@ -38,6 +38,8 @@ pub(crate) struct Progress {
     /// Whether this replica gains less than the required margin on the live rate.
     pub is_starved: bool,
     pub bytes_per_second: u64,
+    /// A lower bound on the capacity of the link.
+    pub peak_bytes_per_second: u64,
     /// Extrapolates the rate at which the gap shrank in the last interval, if it did.
     pub time_left_s: Option<u64>,
     gap_at_interval_start: u64,
@@ -75,6 +77,7 @@ impl Progress {
             pruned_through: CheckpointNumber::GENESIS,
             is_starved: false,
             bytes_per_second: 0,
+            peak_bytes_per_second: 0,
             time_left_s: None,
             gap_at_interval_start: 0,
             target: stored.number,
@@ -133,6 +136,11 @@ impl Progress {
         self.verified.cumulative_byte_count - self.stored.cumulative_byte_count
     }
 
+    pub fn compute_mean_chunk_bytes(&self) -> u64 {
+        let chunk_count = self.verified.cumulative_chunk_count - self.stored.cumulative_chunk_count;
+        self.count_pending_bytes() / chunk_count.max(1)
+    }
+
     pub fn count_pending_checkpoints(&self) -> u64 {
         self.verified.number.0 - self.stored.number.0
     }
@@ -172,6 +180,7 @@ impl Progress {
         let gain = std::mem::replace(&mut self.gap_at_interval_start, gap).saturating_sub(gap);
         self.time_left_s =
             gap.saturating_mul(elapsed_ms).checked_div(gain).map(|time_ms| time_ms.div_ceil(1000));
+        self.peak_bytes_per_second = self.peak_bytes_per_second.max(self.bytes_per_second);
         if was_lagging && self.is_lagging() {
             // A peer that trickles manifests leaves too few pending to estimate the live rate.
             let has_byte_margin = byte_count > 0

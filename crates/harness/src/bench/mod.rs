@@ -2,6 +2,7 @@
 
 mod authorities;
 mod catch_up;
+pub mod herd;
 mod history;
 mod leaders;
 mod mirror;
@@ -17,6 +18,8 @@ pub enum Benchmark {
     Leaders(leaders::LeadersArguments),
     /// Time a new mirror, syncing from one other mirror, until its first right `current` answer.
     CatchUp(CatchUpArguments),
+    /// Simulate mirrors that return together from an outage, on virtual time.
+    Herd(herd::HerdArguments),
     /// Compare an IBLT, a digest list and chunks over the size of a mirror's gap.
     Reconcile(ReconcileArguments),
 }
@@ -26,6 +29,7 @@ pub fn run_benchmark(benchmark: &Benchmark) -> Result<()> {
     match benchmark {
         Benchmark::Leaders(arguments) => leaders::run_leaders(arguments),
         Benchmark::CatchUp(arguments) => runtime.block_on(catch_up::run_catch_up(arguments)),
+        Benchmark::Herd(arguments) => herd::run_herd(arguments),
         // The source and the proxy run in this process, and must not wait for each other.
         Benchmark::Reconcile(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(reconcile::run_reconcile(arguments))

@@ -10,7 +10,7 @@ const STABLE_PERIOD_S: f64 = 10.0;
 const STABLE_SHARE: f64 = 0.99;
 
 /// The time for a process's start and first probe, which the floor ratio leaves out.
-const START_UP_ALLOWANCE_S: f64 = 2.0;
+pub(crate) const START_UP_ALLOWANCE_S: f64 = 2.0;
 
 impl Metrics<'_> {
     pub(super) fn compute_time_to_current(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quorumsync_types::NodeId;
 
+pub(crate) use self::catch_up::START_UP_ALLOWANCE_S;
 use self::resources::{get_cpu_s, get_egress_mbit, list_rates};
 pub use self::resources::{list_received_increments, list_rss_peaks};
 use crate::checker::Checker;
@@ -279,7 +280,7 @@ impl<'a> Metrics<'a> {
     }
 }
 
-fn find_max(values: impl Iterator<Item = f64>) -> Option<f64> {
+pub(crate) fn find_max(values: impl Iterator<Item = f64>) -> Option<f64> {
     values.reduce(f64::max)
 }
 
@@ -296,12 +297,12 @@ fn compute_mean(values: impl Iterator<Item = f64>) -> Option<f64> {
 }
 
 /// The share of `flags` that are true.
-fn compute_share(flags: impl Iterator<Item = bool>) -> Option<f64> {
+pub(crate) fn compute_share(flags: impl Iterator<Item = bool>) -> Option<f64> {
     compute_ratio(flags.map(|flag| (f64::from(flag), 1.0)))
 }
 
 /// The sum of the numerators divided by the sum of the denominators.
-fn compute_ratio(fractions: impl Iterator<Item = (f64, f64)>) -> Option<f64> {
+pub(crate) fn compute_ratio(fractions: impl Iterator<Item = (f64, f64)>) -> Option<f64> {
     let (numerator, denominator) =
         fractions.fold((0.0, 0.0), |sum, fraction| (sum.0 + fraction.0, sum.1 + fraction.1));
     (denominator > 0.0).then(|| numerator / denominator)

@@ -4,6 +4,7 @@ mod adversary;
 mod attacks;
 mod checker;
 mod fixture;
+mod herd;
 mod metrics;
 mod power_loss;
 mod proxy;

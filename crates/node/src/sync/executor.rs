@@ -7,7 +7,7 @@ use quorumsync_storage::{Damage, EvidenceStore, StorageError, StoreReader, Store
 use quorumsync_sync::{
     Command, Completion, DamageList, ExpectedChunk, Job, SyncConfig, SyncMachine,
 };
-use quorumsync_types::{CheckpointNumber, Committee, Now, VerifiedWindow};
+use quorumsync_types::{CheckpointNumber, Committee, Message, Now, VerifiedWindow, encoded_len};
 
 use super::{responder::Responder, skip_recoverable, writer::write_batch};
 
@@ -51,7 +51,8 @@ impl SyncExecutor {
                 batch,
             )?)),
             Job::Serve(ticket, request) => {
-                Completion::Served(ticket, self.responder.build_reply(request)?)
+                let reply = Message::Sync(self.responder.build_reply(request)?);
+                Completion::Served { ticket, byte_count: encoded_len(&reply), reply }
             }
             Job::CacheUpdates(header, payload) => {
                 self.responder.cache_updates(&header, payload);

@@ -65,7 +65,7 @@ pub struct NetworkPlan {
     pub segment_bytes: usize,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct LoadPlan {
     /// The mean time between two submissions, and between two `current` reads.
     pub interval: Duration,

@@ -1,7 +1,7 @@
 //! One run of a node: the product's machines and executors, driven by scheduled inputs.
 
 mod authority;
-mod sync;
+pub(crate) mod sync;
 
 use std::{sync::Arc, time::Duration};
 
@@ -61,7 +61,7 @@ pub(crate) struct Environment<'a> {
 }
 
 impl Environment<'_> {
-    fn get_host_plan(&self) -> &HostPlan {
+    pub fn get_host_plan(&self) -> &HostPlan {
         &self.plan.hosts[self.id.host]
     }
 
@@ -70,12 +70,12 @@ impl Environment<'_> {
     }
 
     /// Returns when a disk operation on `byte_count` bytes ends if it starts now.
-    fn reserve_disk(&mut self, byte_count: usize) -> Duration {
+    pub fn reserve_disk(&mut self, byte_count: usize) -> Duration {
         let latency = self.scheduler.draw_delay(self.get_host_plan().max_disk_latency);
         self.disk_bandwidth.reserve_transfer(self.now.monotonic, byte_count) + latency
     }
 
-    fn schedule_input(&mut self, time: Duration, input: Input) {
+    pub fn schedule_input(&mut self, time: Duration, input: Input) {
         self.scheduler.schedule_at(time, Event::Input(self.id, input));
     }
 

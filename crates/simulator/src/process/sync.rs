@@ -37,19 +37,7 @@ impl SyncTask {
         let (writer, store) =
             open_store(directory, &ledger.genesis, move || Ok(balances.clone()), options)?;
         let evidence = EvidenceStore::open(directory, &ledger.committee)?;
-        let host = environment.get_host_plan();
-        let config = SyncConfig {
-            committee: ledger.committee.clone(),
-            parameters: ledger.genesis.parameters.clone(),
-            identity,
-            contact: Contact {
-                address: host.node.to_string(),
-                zone: format!("zone-{}", host.zone),
-            },
-            static_peers: Vec::new(),
-            served_bytes_per_second: SyncSettings::default().get_served_bytes_per_second(host.node),
-            seed: environment.scheduler.rng.random(),
-        };
+        let config = create_config(environment, ledger, identity);
         let (executor, mut machine) = SyncExecutor::create_with_machine(
             config,
             writer,
@@ -101,7 +89,24 @@ impl SyncTask {
     }
 }
 
-fn perform_action(environment: &mut Environment, action: Action) {
+pub(crate) fn create_config(
+    environment: &mut Environment,
+    ledger: &TestLedger,
+    identity: Arc<Identity>,
+) -> SyncConfig {
+    let host = environment.get_host_plan();
+    SyncConfig {
+        committee: ledger.committee.clone(),
+        parameters: ledger.genesis.parameters.clone(),
+        identity,
+        contact: Contact { address: host.node.to_string(), zone: format!("zone-{}", host.zone) },
+        static_peers: Vec::new(),
+        served_bytes_per_second: SyncSettings::default().get_served_bytes_per_second(host.node),
+        seed: environment.scheduler.rng.random(),
+    }
+}
+
+pub(crate) fn perform_action(environment: &mut Environment, action: Action) {
     match action {
         Action::Send(peer, message) => environment.send_message(vec![peer], message),
         Action::Multicast(peers, message) => environment.send_message(peers, message),

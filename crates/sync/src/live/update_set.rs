@@ -103,6 +103,12 @@ impl UpdateSet {
     ) -> Result<Vec<VerifiedChunk>, InvalidData> {
         let mut updates: Vec<&Update> = self.0.iter().map(|(_, update)| update).collect();
         updates.sort_by_cached_key(|update| update.id());
-        manifest.verify_chunks(pack_chunks(&updates))
+        // Following the certified boundaries, and packing any excess too, leaves no update unchecked.
+        let mut remaining = &updates[..];
+        let parts = (manifest.chunks.iter())
+            .map_while(|descriptor| remaining.split_off(..descriptor.update_count as usize));
+        let mut chunks: Vec<_> = parts.flat_map(pack_chunks).collect();
+        chunks.extend(pack_chunks(remaining));
+        manifest.verify_chunks(chunks)
     }
 }

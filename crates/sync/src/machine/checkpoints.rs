@@ -76,9 +76,15 @@ impl SyncMachine {
         if chunk.position().checkpoint <= context.progress.stored.number {
             context.counters.chunks_repaired += 1;
         }
-        context.progress.record_chunk_bytes(chunk.bytes().len());
-        context.peers.forget_chunk(chunk.position());
+        context.peers.take_holders(chunk.position());
         self.store_queue.push_chunk(chunk);
+    }
+
+    fn accept_payload(&mut self, chunks: Vec<VerifiedChunk>) {
+        for chunk in chunks {
+            self.context.progress.record_chunk_bytes(chunk.bytes().len());
+            self.accept_chunk(chunk);
+        }
     }
 
     pub(super) fn handle_store_report(&mut self, mut report: StoreReport) {
@@ -103,14 +109,14 @@ impl SyncMachine {
         while let Some(resolution) = self.reconciler.poll_resolution() {
             match resolution {
                 Resolution::Complete(chunks) => {
-                    chunks.into_iter().for_each(|chunk| self.accept_chunk(chunk));
+                    self.accept_payload(chunks);
                 }
                 Resolution::Corrected(chunks, header, updates) => {
                     // The children have the same guess, and need not wait for this node's disk.
                     if self.relay.child_count() > 0 {
                         self.context.start_job(Job::CacheUpdates(header, Payload::Hashed(updates)));
                     }
-                    chunks.into_iter().for_each(|chunk| self.accept_chunk(chunk));
+                    self.accept_payload(chunks);
                 }
                 Resolution::NeedsChunks(checkpoint) => {
                     self.context.counters.checkpoints_from_chunks += 1;

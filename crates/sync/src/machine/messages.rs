@@ -1,8 +1,8 @@
 //! Dispatches network events.
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkReply, Contact, DataRequest, Envelope, FeedFrame, IncidentKind, Lane,
-    ManifestWindow, Message, MirrorId, NodeId, PollReply, Signed, SyncMessage,
+    CheckpointNumber, ChunkReply, Contact, DataRequest, Envelope, FeedFrame, Holdings,
+    IncidentKind, Lane, ManifestWindow, Message, MirrorId, NodeId, PollReply, Signed, SyncMessage,
 };
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use crate::{
     Action,
     context::DeliveryPath,
     live::Summary,
-    peers::{Discovery, poll_peer},
+    peers::{Discovery, Peer, poll_peer},
 };
 
 impl SyncMachine {
@@ -39,7 +39,7 @@ impl SyncMachine {
                 self.windows.cancel_requests(peer);
                 self.repairer.windows.cancel_requests(peer);
             }
-            Lane::Bulk => self.downloader.cancel_requests(peer),
+            Lane::Bulk => self.downloader.cancel_requests(&mut self.context, peer),
         }
     }
 
@@ -72,10 +72,7 @@ impl SyncMachine {
             }
             SyncMessage::Poll { follow } => self.handle_poll(peer, follow),
             SyncMessage::PollReply(reply) => self.handle_poll_reply(peer, reply),
-            SyncMessage::Holdings(holdings) => match context.peers.get_mut(peer) {
-                Some(peer) => peer.record_holdings(holdings, context.progress.stored.number),
-                None => context.send_message(peer, SyncMessage::Poll { follow: false }),
-            },
+            SyncMessage::Holdings(holdings) => self.handle_holdings(peer, holdings),
             SyncMessage::Subscribe => self.relay.handle_subscribe(context, peer),
             SyncMessage::Unsubscribe => self.relay.remove_child(peer),
             SyncMessage::SketchOffer(number) if self.subscription.parent() == Some(peer) => {
@@ -143,14 +140,23 @@ impl SyncMachine {
         let context = &mut self.context;
         if let Some(peer) = context.peers.get_mut(id) {
             peer.is_in_zone = reply.zone == context.config.contact.zone;
-            peer.record_holdings(reply.holdings, context.progress.stored.number);
             self.evidence.request_proofs(context, id, &reply.offenders);
             if let Some(offender) =
                 self.evidence.choose_proof_to_push(context, id, &reply.offenders)
             {
                 self.server.enqueue_request(context, id, DataRequest::Evidence { offender });
             }
+            self.handle_holdings(id, reply.holdings);
         }
+    }
+
+    fn handle_holdings(&mut self, id: NodeId, mut holdings: Holdings) {
+        let (context, missing) = (&mut self.context, &mut self.downloader.missing);
+        let Some(peer) = context.peers.get_mut(id) else {
+            return context.send_message(id, SyncMessage::Poll { follow: false });
+        };
+        holdings.new_chunks.retain(|&position| missing.record_advertisement(id, position));
+        peer.record_holdings(holdings, context.progress.stored.number);
     }
 
     fn handle_peers(&mut self, authority: NodeId, mirrors: Vec<(MirrorId, Contact)>) -> bool {
@@ -161,13 +167,27 @@ impl SyncMachine {
         else {
             return false;
         };
+        self.release_peers(removed);
+        true
+    }
+
+    pub(super) fn review_inbound_peers(&mut self) {
+        let is_in_use =
+            |id| self.subscription.get_upstream_peer() == Some(id) || self.downloader.is_using(id);
+        let followers = self.advertiser.followers();
+        let removed =
+            self.inbound.advance(&mut self.context, &self.directory, followers, is_in_use);
+        self.release_peers(removed);
+    }
+
+    fn release_peers(&mut self, removed: Vec<Peer>) {
+        let context = &mut self.context;
         for peer in removed {
-            self.downloader.remove_source(peer.id);
+            self.downloader.remove_source(context, peer.id);
             if !self.advertiser.is_client(peer.id, context.clock.now) {
                 context.actions.push_back(Action::Disconnect(peer.id));
             }
         }
-        true
     }
 
     fn handle_refusal(&mut self, peer: NodeId, request: DataRequest) -> bool {
@@ -183,7 +203,7 @@ impl SyncMachine {
                 return true;
             }
             DataRequest::Chunk(position) => {
-                (self.downloader.cancel_request(peer, position), position.to_string())
+                (self.downloader.cancel_request(context, peer, position), position.to_string())
             }
             DataRequest::Sketch { checkpoint, .. }
             | DataRequest::DigestList { checkpoint }

@@ -17,7 +17,7 @@ use crate::{
     evidence::EvidenceExchange,
     freshness::Freshness,
     live::{FeedPool, FeedRelay, Reconciler, Subscription},
-    peers::{Directory, Discovery, Poller},
+    peers::{Directory, Discovery, InboundPeers, Poller},
     range::{Downloader, WindowFetcher},
     repair::Repairer,
     serving::{Advertiser, IngressLimiter, Server},
@@ -39,6 +39,7 @@ pub struct SyncMachine {
 
     directory: Directory,
     discovery: Discovery,
+    inbound: InboundPeers,
     poller: Poller,
 
     subscription: Subscription,
@@ -73,6 +74,7 @@ impl SyncMachine {
             freshness: Freshness::new(context.config.committee.size()),
             directory: Directory::default(),
             discovery: Discovery::default(),
+            inbound: InboundPeers::default(),
             poller: Poller::default(),
             subscription: Subscription::default(),
             relay: FeedRelay::default(),
@@ -136,7 +138,9 @@ impl SyncMachine {
         context.clock.set_time(now);
         match completion {
             Completion::Stored(report) => self.handle_store_report(*report),
-            Completion::Served(ticket, reply) => self.server.handle_served(context, ticket, reply),
+            Completion::Served { ticket, reply, byte_count } => {
+                self.server.handle_served(context, ticket, reply, byte_count as u64)
+            }
             Completion::Sent(ticket) => self.server.handle_sent(ticket),
             Completion::UpdatesCached(number) => {
                 self.relay.send_to_children(context, SyncMessage::SketchOffer(number));
@@ -169,8 +173,9 @@ impl SyncMachine {
             self.subscription.advance(context);
             self.relay.set_ancestors(context, self.subscription.ancestors());
             self.auditor.advance(context);
+            self.review_inbound_peers();
         }
-        self.poller.advance(context, self.subscription.parent());
+        self.poller.advance(&mut self.context, self.subscription.parent());
         self.advance_downloads();
 
         let context = &mut self.context;

@@ -1,4 +1,4 @@
-//! An authority's list of mirrors.
+//! The mirrors that have registered: on an authority all, and on a mirror those that chose it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -32,6 +32,10 @@ impl Directory {
         {
             self.entries.insert(id, Entry { contact, seen_at: now });
         }
+    }
+
+    pub fn get_contact(&self, id: MirrorId) -> Option<&Contact> {
+        Some(&self.entries.get(&id)?.contact)
     }
 
     pub fn refresh_entry(&mut self, peer: NodeId, now: Duration) {

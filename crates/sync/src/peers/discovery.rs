@@ -42,9 +42,9 @@ impl Discovery {
         }
     }
 
-    /// Enters this node in the directory of `peer`, if they are a mirror and an authority.
+    /// Enters this node in the directory of `peer`, if it is a mirror that chose `peer`.
     pub fn register_with(context: &mut Context, peer: NodeId) {
-        if peer.is_authority() && !context.is_authority() {
+        if context.peers.get(peer).is_some_and(|peer| !peer.is_inbound) && !context.is_authority() {
             context.send_message(peer, SyncMessage::Register(context.config.contact.clone()));
         }
     }
@@ -111,7 +111,7 @@ impl Discovery {
     }
 }
 
-fn add_mirror(context: &mut Context, id: MirrorId, address: String) {
+pub(super) fn add_mirror(context: &mut Context, id: MirrorId, address: String) {
     context.peers.add_peer(id.into());
     context.actions.push_back(Action::SetAddress(id.into(), address));
     poll_peer(context, id.into());
@@ -121,12 +121,14 @@ fn add_mirror(context: &mut Context, id: MirrorId, address: String) {
 fn list_mirror_peers(context: &Context) -> impl Iterator<Item = &Peer> {
     let static_peers = &context.config.static_peers;
     context.peers.iter().filter(|peer| match peer.id {
-        NodeId::Mirror(id) => static_peers.iter().all(|(static_id, _)| *static_id != id),
+        NodeId::Mirror(id) => {
+            !peer.is_inbound && static_peers.iter().all(|(static_id, _)| *static_id != id)
+        }
         NodeId::Authority(_) => false,
     })
 }
 
-fn is_defunct(context: &Context, id: NodeId) -> bool {
+pub(super) fn is_defunct(context: &Context, id: NodeId) -> bool {
     context.peers.is_banned(id)
         || context.peers.get(id).is_some_and(|peer| peer.is_silent(context.clock.now))
 }

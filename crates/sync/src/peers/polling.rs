@@ -62,6 +62,8 @@ fn review_followed_peers(context: &mut Context, feed_parent: Option<NodeId>) {
     const ALL: usize = usize::MAX;
     let progress = &context.progress;
     let (mirror_count, authority_count) = match (context.is_authority(), progress.is_lagging()) {
+        // Mirrors that have just caught up trade each new checkpoint until they find parents.
+        (false, false) if feed_parent.is_none() => (ALL, if progress.is_starved { 6 } else { 1 }),
         (false, false) if progress.is_starved => (2, 6),
         (false, false) => (2, 1),
         (false, true) if !progress.is_starved => (ALL, 4),

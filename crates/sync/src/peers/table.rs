@@ -22,18 +22,28 @@ const MAX_BACK_OFF: Duration = Duration::from_secs(60);
 /// Failures are forgotten after this long without one. Successes do not reset the count, or a peer
 /// could alternate good and bad replies at no cost.
 const FAILURE_RETENTION: Duration = Duration::from_secs(90);
+/// Lets two new peers start trading.
+const INITIAL_CREDIT: u32 = 4;
+const MAX_CREDIT: u32 = 256;
+/// The credit for one supplied chunk. Trade between honest peers is often uneven.
+const CREDIT_PER_CHUNK: u32 = 4;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub id: NodeId,
     pub is_in_zone: bool,
+    /// Whether the peer chose this replica, instead of the reverse.
+    pub is_inbound: bool,
+    /// How many requests for history the peer may make with priority.
+    pub credit: u32,
     /// Whether this replica has asked the peer to push its holdings.
     pub is_followed: bool,
     pub pruned_through: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
     pub feed_depth: Option<u8>,
-    /// Advertised chunks beyond `stored_through`; at most [`REORDER_WINDOW_CHUNKS`], the newest.
+    /// Advertised chunks beyond `stored_through` that this replica has yet to request; at most
+    /// [`REORDER_WINDOW_CHUNKS`], the newest.
     pub extra_chunks: BTreeSet<ChunkPosition>,
     /// This replica's `stored_through` when the peer last reported its holdings.
     pub local_height_at_report: CheckpointNumber,
@@ -54,6 +64,10 @@ impl Peer {
     /// Tells whether the peer advertises all chunks of checkpoint `number`.
     pub fn has_checkpoint(&self, number: CheckpointNumber) -> bool {
         self.pruned_through < number && number <= self.stored_through
+    }
+
+    pub fn has_chunk(&self, position: ChunkPosition) -> bool {
+        self.has_checkpoint(position.checkpoint) || self.extra_chunks.contains(&position)
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
@@ -79,6 +93,10 @@ impl Peer {
         // One failure, which an honest mirror has now and then, does not shift load to authorities.
         let penalty = self.count_failures(now).saturating_add(self.id.is_authority().into());
         (penalty, self.id.is_authority(), !self.is_in_zone)
+    }
+
+    pub fn record_supplied_chunk(&mut self) {
+        self.credit = (self.credit + CREDIT_PER_CHUNK).min(MAX_CREDIT);
     }
 
     pub fn record_failure(&mut self, now: Duration) {
@@ -111,47 +129,54 @@ impl Peer {
 /// Every other authority, and on a mirror the chosen mirrors.
 #[derive(Debug, Default)]
 pub(crate) struct PeerTable {
-    peers: BTreeMap<NodeId, Peer>,
+    /// Sorted by ID. Every scheduling decision scans it.
+    peers: Vec<Peer>,
     /// The kinds of evidence held against each offender, whether or not it is a peer.
     offences: BTreeMap<NodeId, BTreeSet<&'static str>>,
 }
 
 impl PeerTable {
     pub fn add_peer(&mut self, id: NodeId) {
+        let Err(index) = self.find_index(id) else { return };
         let is_banned = self.is_banned(id);
-        self.peers.entry(id).or_insert(Peer {
-            id,
-            is_in_zone: false,
-            is_followed: false,
-            pruned_through: CheckpointNumber::GENESIS,
-            stored_through: CheckpointNumber::GENESIS,
-            manifests_through: CheckpointNumber::GENESIS,
-            feed_depth: None,
-            extra_chunks: BTreeSet::new(),
-            local_height_at_report: CheckpointNumber::GENESIS,
-            polled_at: None,
-            is_connected: false,
-            is_banned,
-            failure_count: 0,
-            failed_at: Duration::ZERO,
-            back_off_until: Duration::ZERO,
-        });
+        self.peers.insert(
+            index,
+            Peer {
+                id,
+                is_in_zone: false,
+                is_inbound: false,
+                credit: INITIAL_CREDIT,
+                is_followed: false,
+                pruned_through: CheckpointNumber::GENESIS,
+                stored_through: CheckpointNumber::GENESIS,
+                manifests_through: CheckpointNumber::GENESIS,
+                feed_depth: None,
+                extra_chunks: BTreeSet::new(),
+                local_height_at_report: CheckpointNumber::GENESIS,
+                polled_at: None,
+                is_connected: false,
+                is_banned,
+                failure_count: 0,
+                failed_at: Duration::ZERO,
+                back_off_until: Duration::ZERO,
+            },
+        );
     }
 
     pub fn remove_peer(&mut self, id: NodeId) -> Option<Peer> {
-        self.peers.remove(&id)
+        Some(self.peers.remove(self.find_index(id).ok()?))
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Peer> {
-        self.peers.get(&id)
+        self.peers.get(self.find_index(id).ok()?)
     }
 
     pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
-        self.peers.get_mut(&id)
+        self.find_index(id).ok().map(|index| &mut self.peers[index])
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Peer> + Clone {
-        self.peers.values()
+        self.peers.iter()
     }
 
     pub fn list_usable(&self, now: Duration) -> impl Iterator<Item = &Peer> + Clone {
@@ -162,11 +187,10 @@ impl PeerTable {
         self.get(id).is_some_and(|peer| peer.is_usable(now))
     }
 
-    /// Drops every advertisement of a chunk that this replica no longer needs.
-    pub fn forget_chunk(&mut self, position: ChunkPosition) {
-        for peer in self.peers.values_mut() {
-            peer.extra_chunks.remove(&position);
-        }
+    /// Drops every advertisement of a chunk, and returns the peers that had made one.
+    pub fn take_holders(&mut self, position: ChunkPosition) -> Vec<NodeId> {
+        let take_holder = |peer: &mut Peer| peer.extra_chunks.remove(&position).then_some(peer.id);
+        self.peers.iter_mut().filter_map(take_holder).collect()
     }
 
     /// Starts a back-off that doubles with each recent failure. Returns `false`, and does nothing,
@@ -204,5 +228,9 @@ impl PeerTable {
 
     pub fn list_banned(&self) -> Vec<NodeId> {
         self.offences.keys().copied().collect()
+    }
+
+    fn find_index(&self, id: NodeId) -> Result<usize, usize> {
+        self.peers.binary_search_by_key(&id, |peer| peer.id)
     }
 }

@@ -5,12 +5,17 @@
 //! chunk is requested elsewhere, and its peer is asked for nothing more until it answers. So a slow
 //! peer costs one timeout and then ranks last, without being treated as faulty.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use quorumsync_types::{
     ChunkPosition, ChunkReply, DataRequest, IncidentKind, NodeId, SyncMessage, VerifiedChunk,
 };
-use rand::RngExt;
+use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
     MissingChunks,
@@ -37,6 +42,25 @@ const MAX_UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
 /// While lagging, one request in this many goes outside the zone whatever the zone advertises, so
 /// that local peers cannot keep the replica from learning of faster sources.
 const REMOTE_REQUEST_PERIOD: u32 = 32;
+/// Puts remote peers first for that request, and keeps their order among themselves.
+const DUE_REMOTE_COST_DIVISOR: u32 = 1 << 16;
+/// The attempts to draw a random chunk that no peer in the zone advertises.
+const RANDOM_DRAW_COUNT: usize = 3;
+
+/// Each kind has its own deadlines: neither a thin link between zones nor the queues of a long
+/// download must stretch those of other requests.
+#[derive(Clone, Copy, Debug)]
+struct RequestKind {
+    /// Whether the peer is an authority or in another zone.
+    is_remote: bool,
+    is_lagging: bool,
+}
+
+impl RequestKind {
+    fn to_index(self) -> usize {
+        usize::from(self.is_remote) * 2 + usize::from(self.is_lagging)
+    }
+}
 
 #[derive(Debug)]
 struct Request {
@@ -44,8 +68,7 @@ struct Request {
     cost: u64,
     sent_at: Duration,
     deadline: Duration,
-    /// Whether the peer is an authority or in another zone.
-    is_remote: bool,
+    kind: RequestKind,
     is_overdue: bool,
 }
 
@@ -90,8 +113,7 @@ pub(crate) struct Downloader {
     limit: ByteLimit,
     remote_bytes: u64,
     requests_since_remote: u32,
-    local_timeout: TimeoutEstimator,
-    remote_timeout: TimeoutEstimator,
+    timeouts: [TimeoutEstimator; 4],
 }
 
 impl Default for Downloader {
@@ -103,8 +125,7 @@ impl Default for Downloader {
             limit: ByteLimit::new(TOTAL_LIMIT),
             remote_bytes: 0,
             requests_since_remote: 0,
-            local_timeout: TimeoutEstimator::default(),
-            remote_timeout: TimeoutEstimator::default(),
+            timeouts: Default::default(),
         }
     }
 }
@@ -119,6 +140,10 @@ impl Downloader {
         self.sources.get(&peer).is_some_and(|source| source.request_count > source.overdue_count)
     }
 
+    fn is_overdue(&self, peer: NodeId) -> bool {
+        self.sources.get(&peer).is_some_and(|source| source.overdue_count > 0)
+    }
+
     /// Returns the chunk if it was requested from `peer`, is right and is still missing.
     pub fn handle_reply(
         &mut self,
@@ -128,14 +153,15 @@ impl Downloader {
     ) -> Option<VerifiedChunk> {
         let position = reply.position;
         let request = self.requests.get(&(peer, position))?;
-        let (cost, is_remote) = (request.cost, request.is_remote);
+        let (cost, kind) = (request.cost, request.kind);
+        let byte_count = request.expected.descriptor().byte_count as usize;
         let latency = context.clock.measure_since(request.sent_at);
         context.count_update_bytes(peer, DeliveryPath::Range, reply.bytes.len());
         let chunk = match request.expected.verify_reply(reply, &context.config.committee) {
             Ok(chunk) => chunk,
             Err(fault) => {
                 context.reject_data(peer, fault, position);
-                self.cancel_request(peer, position);
+                self.cancel_request(context, peer, position);
                 return None;
             }
         };
@@ -143,15 +169,26 @@ impl Downloader {
         let is_prompt = source.record_latency(latency);
         source.limit.record_reply(cost, is_prompt);
         self.limit.record_reply(cost, is_prompt);
-        self.get_estimator(is_remote).record_latency(latency);
+        self.timeouts[kind.to_index()].record_latency(latency);
         let is_needed = self.missing.remove_chunk(position);
-        self.cancel_request(peer, position);
+        if is_needed {
+            context.progress.record_chunk_bytes(byte_count);
+            if let Some(peer) = context.peers.get_mut(peer) {
+                peer.record_supplied_chunk();
+            }
+        }
+        self.cancel_request(context, peer, position);
         is_needed.then_some(chunk)
     }
 
     /// Returns whether the request was outstanding.
-    pub fn cancel_request(&mut self, peer: NodeId, position: ChunkPosition) -> bool {
-        self.release_request(peer, position);
+    pub fn cancel_request(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        position: ChunkPosition,
+    ) -> bool {
+        self.release_request(context, peer, position);
         let was_outstanding = self.requests.remove(&(peer, position)).is_some();
         if was_outstanding && let Some(source) = self.sources.get_mut(&peer) {
             source.request_count -= 1;
@@ -161,15 +198,15 @@ impl Downloader {
     }
 
     /// Cancels the requests to `peer`, whose replies can no longer arrive.
-    pub fn cancel_requests(&mut self, peer: NodeId) {
+    pub fn cancel_requests(&mut self, context: &mut Context, peer: NodeId) {
         let keys: Vec<_> = self.requests.keys().filter(|key| key.0 == peer).copied().collect();
         for (peer, position) in keys {
-            self.cancel_request(peer, position);
+            self.cancel_request(context, peer, position);
         }
     }
 
-    pub fn remove_source(&mut self, peer: NodeId) {
-        self.cancel_requests(peer);
+    pub fn remove_source(&mut self, context: &mut Context, peer: NodeId) {
+        self.cancel_requests(context, peer);
         self.sources.remove(&peer);
     }
 
@@ -178,65 +215,96 @@ impl Downloader {
             .requests
             .iter()
             .filter(|(_, request)| context.clock.is_due(request.deadline))
-            .map(|(&key, request)| (key, request.is_overdue, request.is_remote, request.sent_at))
+            .map(|(&key, request)| (key, request.is_overdue, request.kind, request.sent_at))
             .collect();
-        for ((peer, position), was_overdue, is_remote, sent_at) in expired {
+        for ((peer, position), was_overdue, kind, sent_at) in expired {
             if was_overdue {
                 let elapsed = context.clock.measure_since(sent_at);
                 self.sources.entry(peer).or_default().record_latency(elapsed);
-                self.cancel_request(peer, position);
+                self.cancel_request(context, peer, position);
                 let detail = format_args!("no reply for {position} within {elapsed:.1?}");
                 context.penalize_peer(peer, IncidentKind::Refusal, detail);
             } else {
                 context.counters.chunk_requests_overdue += 1;
-                self.get_estimator(is_remote).record_timeout(sent_at, context.clock.now);
-                self.release_request(peer, position);
+                self.timeouts[kind.to_index()].record_timeout(sent_at, context.clock.now);
+                self.release_request(context, peer, position);
             }
         }
     }
 
     /// Sends requests until a limit is reached or no peer advertises an unrequested chunk.
     pub fn send_requests(&mut self, context: &mut Context, feed_parent: Option<NodeId>) {
+        let oldest = self.missing.get_oldest_unrequested().filter(|_| self.limit.has_capacity());
+        let Some(oldest) = oldest else { return };
+        let (now, policy) = (context.clock.now, SourcePolicy::new(context, oldest, feed_parent));
+        let candidates = context.peers.list_usable(now).filter_map(|peer| {
+            let cost = self.estimate_cost(&policy, peer, now)?;
+            Some(Reverse((cost, context.rng.random::<u32>(), peer.id)))
+        });
+        let mut candidates: BinaryHeap<_> = candidates.collect();
         while self.limit.has_capacity()
-            && let Some(oldest) = self.missing.get_oldest_unrequested()
-            && let policy = SourcePolicy::new(context, oldest, feed_parent)
-            && let Some((peer, position)) = self.choose_request(context, &policy)
-            && let Some(expected) = self.missing.mark_requested(position)
+            && let Some(Reverse((_, tiebreaker, id))) = candidates.pop()
         {
-            self.send_request(context, peer, expected);
+            if let Some(position) = self.choose_chunk(context, &policy, id)
+                && let Some(expected) = self.missing.mark_requested(position, &mut context.peers)
+            {
+                self.send_request(context, id, expected);
+                let cost =
+                    context.peers.get(id).and_then(|peer| self.estimate_cost(&policy, peer, now));
+                candidates.extend(cost.map(|cost| Reverse((cost, tiebreaker, id))));
+            }
         }
     }
 
-    fn choose_request(
+    fn choose_chunk(
         &self,
         context: &mut Context,
         policy: &SourcePolicy,
-    ) -> Option<(NodeId, ChunkPosition)> {
-        let now = context.clock.now;
+        id: NodeId,
+    ) -> Option<ChunkPosition> {
         let allows_remote = self.remote_bytes < policy.compute_remote_limit(self.limit.limit());
+        let peer = context.peers.get(id).filter(|peer| allows_remote || peer.is_local_mirror())?;
+        if policy.prefers_random_chunk(peer, &context.progress) {
+            self.draw_chunk(context, id)
+        } else {
+            self.missing.list_available(peer).next()
+        }
+    }
+
+    /// Draws a chunk that `id` advertises, preferably one that the zone lacks. Old chunks are more
+    /// likely: a uniform draw leaves gaps at the head of the window until the window is exhausted.
+    fn draw_chunk(&self, context: &mut Context, id: NodeId) -> Option<ChunkPosition> {
+        let Context { peers, clock, rng, .. } = context;
+        let available = self.missing.list_available(peers.get(id)?);
+        let local_sources = (peers.list_usable(clock.now))
+            .filter(|peer| peer.is_local_mirror() && peer.id != id && !self.is_overdue(peer.id));
+        let available_count = available.clone().count() as f64;
+        let mut draws = std::iter::from_fn(|| {
+            available.clone().nth((rng.random::<f64>().powi(2) * available_count) as usize)
+        });
+        let mut first_draws = draws.by_ref().take(RANDOM_DRAW_COUNT - 1);
+        let new_chunk = first_draws
+            .find(|&position| !local_sources.clone().any(|peer| peer.has_chunk(position)));
+        new_chunk.or_else(|| draws.next())
+    }
+
+    /// Returns the weighted latency of one more request, or `None` if `peer` is not to be asked.
+    fn estimate_cost(&self, policy: &SourcePolicy, peer: &Peer, now: Duration) -> Option<Duration> {
+        let factor = policy.get_cost_factor(peer)?;
+        let latency = self.estimate_latency(peer, now)?.saturating_mul(factor);
         let is_remote_due =
             self.remote_bytes == 0 && self.requests_since_remote >= REMOTE_REQUEST_PERIOD;
-        let candidates = context.peers.list_usable(now).filter_map(|peer| {
-            let is_local = peer.is_local_mirror();
-            let factor = policy.get_cost_factor(peer).filter(|_| is_local || allows_remote)?;
-            let cost = self.estimate_latency(peer, now)?.saturating_mul(factor);
-            Some((is_local && is_remote_due, cost, context.rng.random::<u32>(), peer))
-        });
-        let mut candidates: Vec<_> = candidates.collect();
-        candidates.sort_unstable_by_key(|&(is_deferred, cost, tie, _)| (is_deferred, cost, tie));
-        candidates.into_iter().find_map(|(.., peer)| {
-            let mut available = self.missing.list_available(peer);
-            let mut index = 0;
-            if policy.prefers_random_chunk(peer, &context.progress) {
-                index = context.rng.random_range(0..available.clone().count().max(1));
-            }
-            Some((peer.id, available.nth(index)?))
+        Some(if is_remote_due && !peer.is_local_mirror() {
+            latency / DUE_REMOTE_COST_DIVISOR
+        } else {
+            latency
         })
     }
 
     /// Returns the expected latency of one more request, or `None` if `peer` cannot take one.
     fn estimate_latency(&self, peer: &Peer, now: Duration) -> Option<Duration> {
-        let unmeasured = self.local_timeout.median().min(MAX_UNMEASURED_LATENCY);
+        let local = RequestKind { is_remote: false, is_lagging: true };
+        let unmeasured = self.timeouts[local.to_index()].median().min(MAX_UNMEASURED_LATENCY);
         let latency = match self.sources.get(&peer.id) {
             None => unmeasured,
             Some(source) if source.overdue_count > 0 || !source.limit.has_capacity() => {
@@ -262,20 +330,21 @@ impl Downloader {
             self.requests_since_remote = self.requests_since_remote.saturating_add(1);
         }
         let sent_at = context.clock.now;
-        let estimator = self.get_estimator(is_remote);
-        let timeout = if context.progress.is_lagging() {
+        let kind = RequestKind { is_remote, is_lagging: context.progress.is_lagging() };
+        let estimator = &self.timeouts[kind.to_index()];
+        let timeout = if kind.is_lagging {
             estimator.compute_timeout()
         } else {
             estimator.compute_live_timeout()
         };
         let deadline = context.clock.schedule_after(timeout);
-        let request = Request { expected, cost, sent_at, deadline, is_remote, is_overdue: false };
+        let request = Request { expected, cost, sent_at, deadline, kind, is_overdue: false };
         self.requests.insert((peer, position), request);
         context.send_message(peer, SyncMessage::Request(DataRequest::Chunk(position)));
     }
 
     /// Makes a request overdue, unless it already is.
-    fn release_request(&mut self, peer: NodeId, position: ChunkPosition) {
+    fn release_request(&mut self, context: &mut Context, peer: NodeId, position: ChunkPosition) {
         let request = self.requests.get_mut(&(peer, position));
         let Some(request) = request.filter(|request| !request.is_overdue) else { return };
         request.is_overdue = true;
@@ -284,14 +353,9 @@ impl Downloader {
         source.overdue_count += 1;
         source.limit.release_bytes(request.cost);
         self.limit.release_bytes(request.cost);
-        if request.is_remote {
+        if request.kind.is_remote {
             self.remote_bytes -= request.cost;
         }
-        self.missing.mark_unrequested(position);
-    }
-
-    /// A thin link between zones must not stretch the deadlines inside a zone.
-    fn get_estimator(&mut self, is_remote: bool) -> &mut TimeoutEstimator {
-        if is_remote { &mut self.remote_timeout } else { &mut self.local_timeout }
+        self.missing.mark_unrequested(position, &mut context.peers);
     }
 }

@@ -6,9 +6,12 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{CheckpointNumber, ChunkPosition};
+use quorumsync_types::{CheckpointNumber, ChunkPosition, NodeId};
 
-use crate::{ExpectedChunk, peers::Peer};
+use crate::{
+    ExpectedChunk,
+    peers::{MAX_MIRROR_PEERS, Peer, PeerTable},
+};
 
 #[derive(Debug)]
 pub(super) struct MissingChunk {
@@ -16,6 +19,9 @@ pub(super) struct MissingChunk {
     pub added_at: Duration,
     /// Whether a request for it was refused, overdue or answered wrongly.
     pub has_failed: bool,
+    /// While it is requested, the peers that advertise it. They are kept here instead of in
+    /// [`Peer::extra_chunks`], so that the search for the next request skips nothing.
+    holders: Vec<NodeId>,
 }
 
 /// Holds chunks of the reorder window, and damaged chunks.
@@ -24,6 +30,8 @@ pub(crate) struct MissingChunks {
     chunks: BTreeMap<ChunkPosition, MissingChunk>,
     /// The keys of `chunks` with no request, or with overdue requests only.
     unrequested: BTreeSet<ChunkPosition>,
+    /// The newest chunk that was ever added. Later ones have yet to enter the window.
+    newest: Option<ChunkPosition>,
 }
 
 impl MissingChunks {
@@ -31,7 +39,13 @@ impl MissingChunks {
         for expected in chunks {
             if let Entry::Vacant(entry) = self.chunks.entry(expected.position()) {
                 self.unrequested.insert(*entry.key());
-                entry.insert(MissingChunk { expected, added_at: now, has_failed: false });
+                self.newest = self.newest.max(Some(*entry.key()));
+                entry.insert(MissingChunk {
+                    expected,
+                    added_at: now,
+                    has_failed: false,
+                    holders: Vec::new(),
+                });
             }
         }
     }
@@ -59,6 +73,20 @@ impl MissingChunks {
         }
     }
 
+    /// Returns whether the advertisement belongs in the `extra_chunks` of `peer`.
+    pub fn record_advertisement(&mut self, peer: NodeId, position: ChunkPosition) -> bool {
+        if Some(position) > self.newest || self.unrequested.contains(&position) {
+            return true;
+        }
+        if let Some(MissingChunk { holders, .. }) = self.chunks.get_mut(&position)
+            && holders.len() < MAX_MIRROR_PEERS
+            && !holders.contains(&peer)
+        {
+            holders.push(peer);
+        }
+        false
+    }
+
     pub(super) fn get_oldest_unrequested(&self) -> Option<&MissingChunk> {
         self.chunks.get(self.unrequested.first()?)
     }
@@ -73,19 +101,33 @@ impl MissingChunks {
             .unrequested
             .range(first..)
             .take_while(|position| position.checkpoint <= peer.stored_through);
-        let extra = peer.extra_chunks.iter().filter(|position| self.unrequested.contains(position));
+        let extra = peer
+            .extra_chunks
+            .iter()
+            .take_while(|&&position| Some(position) <= self.newest)
+            .filter(|position| self.unrequested.contains(position));
         stored.chain(extra).copied()
     }
 
-    pub(super) fn mark_requested(&mut self, position: ChunkPosition) -> Option<ExpectedChunk> {
+    pub(super) fn mark_requested(
+        &mut self,
+        position: ChunkPosition,
+        peers: &mut PeerTable,
+    ) -> Option<ExpectedChunk> {
+        let chunk = self.chunks.get_mut(&position)?;
+        chunk.holders = peers.take_holders(position);
         self.unrequested.remove(&position);
-        Some(self.chunks.get(&position)?.expected.clone())
+        Some(chunk.expected.clone())
     }
 
-    pub(super) fn mark_unrequested(&mut self, position: ChunkPosition) {
-        if let Some(chunk) = self.chunks.get_mut(&position) {
-            chunk.has_failed = true;
-            self.unrequested.insert(position);
+    pub(super) fn mark_unrequested(&mut self, position: ChunkPosition, peers: &mut PeerTable) {
+        let Some(chunk) = self.chunks.get_mut(&position) else { return };
+        chunk.has_failed = true;
+        self.unrequested.insert(position);
+        for id in chunk.holders.drain(..) {
+            if let Some(peer) = peers.get_mut(id) {
+                peer.extra_chunks.insert(position);
+            }
         }
     }
 }

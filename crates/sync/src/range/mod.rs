@@ -13,6 +13,6 @@ pub(crate) use windows::WindowFetcher;
 
 /// The reorder window: chunks are requested this far beyond the stored checkpoint. They wait on
 /// disk, and a herd needs a wide window to have chunks to trade.
-pub(crate) const REORDER_WINDOW_BYTES: u64 = 512 << 20;
+pub(crate) const REORDER_WINDOW_BYTES: u64 = 1 << 30;
 /// The same in chunks, which bounds the bookkeeping when chunks are small.
 pub(crate) const REORDER_WINDOW_CHUNKS: usize = 4096;

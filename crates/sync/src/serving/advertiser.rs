@@ -38,6 +38,10 @@ impl Advertiser {
         self.polled_at.get(&peer).is_some_and(|&polled_at| now < polled_at + CLIENT_TIMEOUT)
     }
 
+    pub fn followers(&self) -> &BTreeSet<NodeId> {
+        &self.followers
+    }
+
     /// Returns the holdings for the reply. A new follower gets every chunk that others know of.
     pub fn handle_poll(
         &mut self,

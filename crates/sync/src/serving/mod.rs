@@ -3,6 +3,7 @@
 mod advertiser;
 mod ingress;
 mod server;
+mod surplus;
 
 pub(crate) use advertiser::Advertiser;
 pub(crate) use ingress::IngressLimiter;

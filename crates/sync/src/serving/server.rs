@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, time::Duration};
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
     DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, Message,
-    NodeId, SyncMessage, TokenBucket, encoded_len,
+    NodeId, TokenBucket,
 };
 
+use super::surplus::UplinkSurplus;
 use crate::{
     Action, Job, ReplyTicket, SyncConfig,
     context::{Context, Timer},
@@ -32,11 +33,11 @@ const QUEUE_LIMITS: FairQueueLimits =
 const FULL_SPEED_COPIES: u64 = 3;
 const QUOTA_PERIOD: Duration = Duration::from_secs(600);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Class {
     /// Recent checkpoints.
     Live,
-    /// History, for peers that this replica chose, which include all that supply it.
+    /// History, for this replica's own peers. While it lags they also need credit.
     Preferred,
     Other,
 }
@@ -62,6 +63,7 @@ pub(crate) struct Server {
     quotas: BTreeMap<NodeId, Quota>,
     quota_timer: Timer,
     budget: Option<TokenBucket>,
+    surplus: UplinkSurplus,
 }
 
 impl Server {
@@ -69,6 +71,7 @@ impl Server {
         Self {
             queues: std::array::from_fn(|_| FairQueue::new(QUEUE_LIMITS)),
             turn_index: 0,
+            surplus: UplinkSurplus::default(),
             running_job_count: 0,
             unsent_bytes: BTreeMap::new(),
             quotas: BTreeMap::new(),
@@ -82,7 +85,7 @@ impl Server {
     /// Returns `false` if the request was dropped as oversized, or because the queue of `peer` is full.
     pub fn enqueue_request(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         peer: NodeId,
         request: DataRequest,
     ) -> bool {
@@ -125,10 +128,11 @@ impl Server {
         &mut self,
         context: &mut Context,
         ticket: ReplyTicket,
-        reply: SyncMessage,
+        reply: Message,
+        byte_count: u64,
     ) {
         self.running_job_count -= 1;
-        let (now, byte_count) = (context.clock.now, encoded_len(&reply) as u64);
+        let now = context.clock.now;
         context.counters.bytes_served += byte_count;
         let cost = byte_count.max(MIN_COST);
         if let Some(budget) = &mut self.budget {
@@ -143,7 +147,7 @@ impl Server {
         if quota.served_bytes / FULL_SPEED_COPIES > estimate_ledger_bytes(&context.progress) {
             quota.excess.charge(now, cost);
         }
-        context.actions.push_back(Action::SendReply(ticket, Message::Sync(reply)));
+        context.actions.push_back(Action::SendReply(ticket, reply));
     }
 
     pub fn handle_sent(&mut self, ticket: ReplyTicket) {
@@ -155,18 +159,29 @@ impl Server {
     fn dequeue_request(&mut self, context: &mut Context) -> Option<(ReplyTicket, DataRequest)> {
         (0..TURNS.len()).find_map(|_| {
             self.turn_index = (self.turn_index + 1) % TURNS.len();
-            let queue = &mut self.queues[TURNS[self.turn_index] as usize];
+            let class = TURNS[self.turn_index];
+            let queue = &mut self.queues[class as usize];
             let ((peer, lane), (cost, request)) = queue.pop_if(|key, _| {
+                let needs_surplus = class == Class::Other && key.1 == Lane::Bulk;
                 let quota = self.quotas.get(&key.0);
                 self.unsent_bytes.get(key).is_none_or(|&bytes| bytes < MAX_UNSENT_BYTES)
                     && quota.is_none_or(|quota| context.clock.is_due(quota.excess.ready_at()))
+                    && (!needs_surplus || self.surplus.is_available(&mut context.clock))
             })?;
+            if let DataRequest::Chunk(_) = request {
+                self.surplus.record_reply(
+                    context,
+                    context.progress.compute_mean_chunk_bytes(),
+                    class != Class::Other,
+                );
+            }
             Some((ReplyTicket { peer, lane, cost }, request))
         })
     }
 }
 
-fn classify_request(context: &Context, peer: NodeId, request: &DataRequest) -> Class {
+/// Spends one credit of `peer` if that earns the request its class.
+fn classify_request(context: &mut Context, peer: NodeId, request: &DataRequest) -> Class {
     let number = match *request {
         _ if context.peers.is_banned(peer) => return Class::Other,
         DataRequest::Evidence { .. }
@@ -180,7 +195,10 @@ fn classify_request(context: &Context, peer: NodeId, request: &DataRequest) -> C
     };
     if is_recent(number, context.progress.target()) {
         Class::Live
-    } else if context.peers.get(peer).is_some() {
+    } else if let Some(peer) = context.peers.get_mut(peer)
+        && (peer.credit > 0 || !context.progress.is_lagging())
+    {
+        peer.credit = peer.credit.saturating_sub(1);
         Class::Preferred
     } else {
         Class::Other

@@ -1,0 +1,195 @@
+//! The clusters, outages and attacks that the benchmark simulates.
+
+use std::time::Duration;
+
+use clap::value_parser;
+use quorumsync_simulator::{HERD_WARM_UP, HerdHost, HerdPlan, HostPlan, NetworkPlan, Role};
+use quorumsync_types::{AuthorityIndex, MAX_AUTHORITIES, MirrorId, NodeId};
+use serde::Serialize;
+
+use crate::bench::history::UPDATE_BYTES;
+use crate::scenario::{BYTES_PER_MBIT, Behavior, BehaviorWindow};
+
+/// The zone that holds half of the mirrors.
+const HERD_ZONE: usize = 2;
+const WAVE_COUNT: u32 = 6;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct HerdSize {
+    #[arg(long, default_value_t = 40, value_parser = value_parser!(u16).range(4..=MAX_AUTHORITIES as i64))]
+    pub authorities: u16,
+    #[arg(long, default_value_t = 600, value_parser = value_parser!(u32).range(8..=100_000))]
+    pub mirrors: u32,
+    /// Of 512 bytes each.
+    #[arg(long, default_value_t = 20_000, value_parser = value_parser!(u32).range(100..))]
+    pub updates_per_s: u32,
+    /// Of each node, in each direction.
+    #[arg(long, default_value_t = 1000)]
+    pub link_mbit_s: u32,
+    /// What one whole zone can send to another, in node links.
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u16).range(1..))]
+    pub zone_link_multiple: u16,
+    #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(10..=86_400))]
+    pub outage_s: u64,
+    /// Chunks larger than the product's 256 KiB simulate faster, and trade worse.
+    #[arg(long, default_value_t = 256, value_parser = value_parser!(u16).range(16..=4096))]
+    pub chunk_kib: u16,
+}
+
+impl HerdSize {
+    pub(super) fn get_link_bytes_per_second(&self) -> u64 {
+        u64::from(self.link_mbit_s) * BYTES_PER_MBIT as u64
+    }
+
+    pub(super) fn get_live_bytes_per_second(&self) -> u64 {
+        u64::from(self.updates_per_s) * UPDATE_BYTES as u64
+    }
+}
+
+/// Unless a case says otherwise, one zone's mirrors return together, and f authorities drip and,
+/// from that moment, serve wrong bytes.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, clap::ValueEnum, strum::Display)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum HerdCase {
+    /// One zone returns: half of the mirrors.
+    Zone,
+    /// Every mirror returns.
+    All,
+    /// The zone returns in six waves, over a twentieth of the outage.
+    Waves,
+    /// The zone returns one mirror at a time, over a twentieth of the outage.
+    Staggered,
+    /// A fifth of the mirrors serve wrong bytes, half of them without signing those.
+    Lie,
+    /// A fifth of the mirrors drip.
+    Drip,
+    /// A fifth of the mirrors flood requests.
+    Flood,
+    /// A third of the mirrors have half the link rate, and a third twice the rate.
+    MixedLinks,
+    /// A third of the mirrors of every zone lose power midway.
+    SourcesDie,
+    /// One mirror returns.
+    Single,
+    /// The only mirror returns, and there are no authorities but the honest ones.
+    HonestSources,
+    /// The only mirror returns, and the f drip.
+    DrippingSources,
+    /// The only mirror returns, and the f are silent.
+    SilentSources,
+    /// The only mirror returns, and the f serve wrong bytes, half of them without signing those.
+    LyingSources,
+}
+
+impl HerdCase {
+    /// The multiple of the floor that the time to current, less two seconds, should not exceed.
+    pub fn get_target_ratio(self) -> f64 {
+        if self == Self::Flood { 1.5 } else { 1.25 }
+    }
+
+    pub(super) fn create_plan(self, size: &HerdSize, seed: u64) -> HerdPlan {
+        let mirror_count = if self.has_one_mirror() { 1 } else { size.mirrors };
+        let authorities = (0..size.authorities).map(|index| self.create_authority(size, index));
+        let mirrors = (0..mirror_count).map(|index| self.create_mirror(size, index));
+        HerdPlan {
+            seed,
+            hosts: authorities.chain(mirrors).collect(),
+            network: NetworkPlan {
+                local_delay: Duration::from_micros(500),
+                zone_delay: Duration::from_millis(25),
+                zone_bytes_per_second: u64::from(size.zone_link_multiple)
+                    * size.get_link_bytes_per_second(),
+                // About five milliseconds of a link, and at most one message.
+                segment_bytes: (size.get_link_bytes_per_second() as usize / 190).max(1500),
+            },
+            live_bytes_per_second: size.get_live_bytes_per_second(),
+            max_chunk_bytes: usize::from(size.chunk_kib) << 10,
+            outage: Duration::from_secs(size.outage_s),
+            time_limit: 4 * compute_floor(size) + Duration::from_secs(20),
+        }
+    }
+
+    pub(super) fn list_behavior_windows(self, node: NodeId) -> Vec<BehaviorWindow> {
+        use Behavior::{Drip, FloodRequests, Silent, UnsignedGarbage, WrongBytes};
+        let choose_lie =
+            |index: u32| if index.is_multiple_of(2) { WrongBytes } else { UnsignedGarbage };
+        let behaviors = match (self, node) {
+            (Self::Lie, NodeId::Mirror(id)) => vec![choose_lie(id.0)],
+            (Self::LyingSources, NodeId::Authority(index)) => vec![choose_lie(index.0.into())],
+            (Self::Flood, NodeId::Mirror(_)) => vec![FloodRequests],
+            (Self::SilentSources, _) => vec![Silent],
+            (Self::DrippingSources, _) | (_, NodeId::Mirror(_)) => vec![Drip],
+            _ => vec![Drip, WrongBytes],
+        };
+        let create_window = |behavior| BehaviorWindow {
+            behavior,
+            // An earlier lie would get its node banned before the mirrors return.
+            from_s: if behavior == Drip { 0.0 } else { HERD_WARM_UP.as_secs_f64() },
+            until_s: f64::INFINITY,
+            share: 1.0,
+            rate_multiple: 1.0,
+        };
+        behaviors.into_iter().map(create_window).collect()
+    }
+
+    fn has_one_mirror(self) -> bool {
+        use HerdCase::{DrippingSources, HonestSources, LyingSources, SilentSources};
+        matches!(self, HonestSources | DrippingSources | SilentSources | LyingSources)
+    }
+
+    fn create_authority(self, size: &HerdSize, index: u16) -> HerdHost {
+        let is_faulty = index < (size.authorities - 1) / 3;
+        // The commitment streams, which are not simulated, take one live rate in each direction.
+        let link_rate = size.get_link_bytes_per_second() - size.get_live_bytes_per_second();
+        let zone = usize::from(index) % (HERD_ZONE + 1);
+        HerdHost {
+            plan: create_host(AuthorityIndex(index).into(), is_faulty, zone, link_rate),
+            returns_at: None,
+            loses_power_at: (is_faulty && self == Self::HonestSources).then_some(Duration::ZERO),
+        }
+    }
+
+    fn create_mirror(self, size: &HerdSize, index: u32) -> HerdHost {
+        let herd_size = size.mirrors / 2;
+        let zone =
+            if index < herd_size { HERD_ZONE } else { usize::from(index < herd_size * 3 / 2) };
+        let is_faulty = matches!(self, Self::Lie | Self::Drip | Self::Flood) && index % 5 == 4;
+        let link_rate = match self {
+            Self::MixedLinks => (size.get_link_bytes_per_second() / 2) << (index % 3),
+            _ => size.get_link_bytes_per_second(),
+        };
+        let spread = Duration::from_secs(size.outage_s) / 20;
+        let returns_at = match self {
+            Self::All => Some(Duration::ZERO),
+            _ if zone != HERD_ZONE || (self == Self::Single && index > 0) => None,
+            Self::Waves => Some(spread * (index % WAVE_COUNT) / (WAVE_COUNT - 1)),
+            Self::Staggered => Some(spread * index / herd_size),
+            _ => Some(Duration::ZERO),
+        };
+        HerdHost {
+            plan: create_host(MirrorId(index).into(), is_faulty, zone, link_rate),
+            returns_at,
+            loses_power_at: (self == Self::SourcesDie && index % 3 == 2)
+                .then(|| compute_floor(size) / 2),
+        }
+    }
+}
+
+fn compute_floor(size: &HerdSize) -> Duration {
+    let (link_rate, live_rate) =
+        (size.get_link_bytes_per_second(), size.get_live_bytes_per_second());
+    super::figures::compute_floor(Duration::from_secs(size.outage_s), link_rate, live_rate)
+}
+
+fn create_host(node: NodeId, is_faulty: bool, zone: usize, link_bytes_per_second: u64) -> HostPlan {
+    HostPlan {
+        node,
+        role: if is_faulty { Role::Byzantine } else { Role::Honest },
+        zone,
+        storage: Default::default(),
+        link_bytes_per_second,
+        disk_bytes_per_second: 500_000_000,
+        max_disk_latency: Duration::from_millis(10),
+    }
+}

@@ -1,0 +1,31 @@
+//! Small herds on virtual time, where every figure is exactly repeatable.
+
+use quorumsync_harness::bench::herd::{HerdCase, HerdSize, simulate_herd};
+
+const SIZE: HerdSize = HerdSize {
+    authorities: 4,
+    mirrors: 20,
+    updates_per_s: 20_000,
+    link_mbit_s: 1000,
+    zone_link_multiple: 2,
+    outage_s: 150,
+    chunk_kib: 1280,
+};
+
+#[test]
+fn herd_trades_chunks_and_leaves_survivors_current() {
+    for case in [HerdCase::Zone, HerdCase::Drip] {
+        let figures = simulate_herd(case, &SIZE, 1);
+        // Without trade, ten mirrors behind four links would need at least 2.5 times the floor.
+        assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 1.75), "{figures:?}");
+        assert!(figures.cross_zone_byte_share.is_some_and(|share| share < 0.4), "{figures:?}");
+        assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
+    }
+}
+
+#[test]
+fn herd_simulation_replays_exactly() {
+    let [first, second] = [(); 2].map(|()| simulate_herd(HerdCase::DrippingSources, &SIZE, 2));
+    assert!(first.time_to_current_max_s.is_some_and(f64::is_finite), "{first:?}");
+    assert_eq!(first, second);
+}

@@ -1,0 +1,167 @@
+//! A model of a replica's store, which records only which parts of the shared chain it holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashSet;
+use quorumsync_storage::StoreOptions;
+use quorumsync_sync::{
+    Completion, DamageList, ExpectedChunk, Job, RECENT_CHECKPOINT_COUNT, StoreBatch, StoreReport,
+    StoreWrites, UpdateSet, derive_sketch_key,
+};
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, DataRequest,
+    Evidence, Identity, ManifestWindow, Message, NodeId, SignedClaim, SyncMessage, UpdatesReply,
+    VerifiedEvidence,
+};
+
+use super::chain::Chain;
+
+pub(super) struct ModelStore<'a> {
+    chain: &'a Chain,
+    stored_through: CheckpointNumber,
+    executed_through: CheckpointNumber,
+    /// The checkpoints at which a served window can end.
+    certified: BTreeSet<CheckpointNumber>,
+    /// Chunks beyond `executed_through`. It is never iterated, so its order has no effect.
+    unexecuted_chunks: HashSet<ChunkPosition>,
+    evidence: BTreeMap<NodeId, VerifiedEvidence>,
+    /// Accompanies all data, since a receiver verifies the claims of wrong data only.
+    claim: SignedClaim,
+}
+
+impl<'a> ModelStore<'a> {
+    pub fn new(chain: &'a Chain, identity: &Identity, stored_through: CheckpointNumber) -> Self {
+        Self {
+            chain,
+            stored_through,
+            executed_through: stored_through,
+            certified: (1..=stored_through.0).map(CheckpointNumber).collect(),
+            unexecuted_chunks: HashSet::default(),
+            evidence: BTreeMap::new(),
+            claim: SignedClaim::new(DataClaim::for_verified_updates(&[]), identity),
+        }
+    }
+
+    pub fn get_stored_header(&self) -> CheckpointHeader {
+        *self.chain.get_header(self.stored_through)
+    }
+
+    pub fn execute_job(&mut self, job: Job) -> Completion {
+        match job {
+            Job::Store(batch) => Completion::Stored(Box::new(self.write_batch(batch))),
+            Job::Serve(ticket, request) => {
+                let reply = self.read_reply(&request).unwrap_or(SyncMessage::Refusal(request));
+                let reply = Message::Sync(reply);
+                let byte_count = self.chain.compute_nominal_size(&reply);
+                Completion::Served { ticket, reply, byte_count }
+            }
+            Job::CacheUpdates(header, _) => Completion::UpdatesCached(header.number),
+            Job::ListDamage => Completion::DamageListed(DamageList::default()),
+            Job::LocateChunk { chunk_index } => {
+                let ChunkPosition { checkpoint, index } = self.chain.locate_chunk(chunk_index);
+                Completion::ChunkLocated(
+                    self.chain.get_window(checkpoint).and_then(|window| {
+                        ExpectedChunk::list_in_window(window).nth(index as usize)
+                    }),
+                )
+            }
+            Job::SaveEvidence(evidence) => {
+                let offender = evidence.offender();
+                self.evidence.insert(offender, evidence);
+                Completion::EvidenceSaved(Ok(offender))
+            }
+            Job::SaveIncidents(_) => Completion::IncidentsSaved,
+        }
+    }
+
+    fn get_manifests_through(&self) -> CheckpointNumber {
+        self.certified.last().copied().unwrap_or_default()
+    }
+
+    /// Commits when the real store would: near the last manifest, after a full run, or if forced.
+    fn write_batch(&mut self, batch: StoreBatch) -> StoreReport {
+        self.certified.extend(batch.writes.windows.iter().map(|window| window.last_number()));
+        let mut held_chunks: Vec<_> =
+            batch.writes.chunks.iter().map(|chunk| chunk.position()).collect();
+        self.unexecuted_chunks.extend(&held_chunks);
+        while let Some(next) = self.chain.get_checkpoint(self.executed_through.next())
+            && next.chunks.iter().all(|chunk| self.unexecuted_chunks.contains(&chunk.position()))
+        {
+            for chunk in &next.chunks {
+                self.unexecuted_chunks.remove(&chunk.position());
+            }
+            self.executed_through = self.executed_through.next();
+        }
+        let manifests_through = self.get_manifests_through();
+        let uncommitted_bytes = self.chain.get_header(self.executed_through).cumulative_byte_count
+            - self.get_stored_header().cumulative_byte_count;
+        if batch.force_commit
+            || manifests_through.0 - self.executed_through.0 <= RECENT_CHECKPOINT_COUNT
+            || uncommitted_bytes >= StoreOptions::default().run_byte_count
+        {
+            self.stored_through = self.executed_through;
+        }
+        held_chunks.retain(|position| position.checkpoint > self.stored_through);
+        StoreReport {
+            stored: self.get_stored_header(),
+            pruned_through: CheckpointNumber::GENESIS,
+            manifests_through,
+            held_chunks,
+            rejected: StoreWrites::default(),
+            is_disk_full: false,
+            has_uncommitted: self.executed_through > self.stored_through,
+            is_commit_due: false,
+            has_more_maintenance: false,
+            damaged_item_count: 0,
+        }
+    }
+
+    fn read_reply(&self, request: &DataRequest) -> Option<SyncMessage> {
+        let (chain, claim) = (self.chain, self.claim);
+        let hash_updates =
+            |number| Some(UpdateSet::from_chunks(&chain.get_checkpoint(number)?.chunks));
+        Some(match *request {
+            DataRequest::Window { first, is_short } => {
+                let length = DataRequest::get_window_length(is_short);
+                SyncMessage::Window(Box::new(self.read_window(first, length)?))
+            }
+            DataRequest::Chunk(position)
+                if position.checkpoint <= self.executed_through
+                    || self.unexecuted_chunks.contains(&position) =>
+            {
+                let bytes = chain.get_chunk(position)?.bytes().clone();
+                SyncMessage::Chunk(Box::new(ChunkReply { position, claim, bytes }))
+            }
+            DataRequest::Sketch { checkpoint, cell_count } => {
+                let key = derive_sketch_key(chain.get_header(checkpoint));
+                let cell_count = quorumsync_iblt::CellCount::new(cell_count as usize).ok()?;
+                let cells = hash_updates(checkpoint)?.encode_sketch(key, cell_count).into();
+                SyncMessage::Sketch { checkpoint, cells }
+            }
+            DataRequest::Updates { checkpoint, ref digests } => {
+                let updates = hash_updates(checkpoint)?;
+                let bodies =
+                    digests.iter().map(|digest| Some(updates.get(digest)?.bytes().clone()));
+                let bodies = bodies.collect::<Option<_>>()?;
+                SyncMessage::Updates(Box::new(UpdatesReply { checkpoint, claim, bodies }))
+            }
+            DataRequest::Evidence { offender } => {
+                SyncMessage::Evidence(Box::new(Evidence::clone(self.evidence.get(&offender)?)))
+            }
+            _ => return None,
+        })
+    }
+
+    fn read_window(&self, first: CheckpointNumber, length: usize) -> Option<ManifestWindow> {
+        let max_length = DataRequest::get_window_length(false) as u64;
+        let ends = self.certified.range(first..).take_while(|last| last.0 - first.0 < max_length);
+        let last =
+            ends.clone().find(|last| last.0 - first.0 + 1 >= length as u64).or(ends.last())?;
+        let read_manifest =
+            |number| Some(self.chain.get_checkpoint(CheckpointNumber(number))?.manifest.clone());
+        Some(ManifestWindow {
+            manifests: (first.0..=last.0).map(read_manifest).collect::<Option<_>>()?,
+            certificate: self.chain.get_window(*last)?.certificate().to_certificate(),
+        })
+    }
+}
