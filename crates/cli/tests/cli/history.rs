@@ -56,3 +56,35 @@ async fn history_pages_and_the_stream_list_the_same_updates_once() {
     }
     assert!(entries.into_iter().map(|entry| entry.update).eq(streamed));
 }
+
+#[tokio::test]
+async fn mirror_stays_current_under_continuous_history_queries() {
+    const READER_COUNT: usize = 32;
+    const BATCH_SIZE: u64 = 100;
+    let cluster = Cluster::start();
+    let (mirror, client, account) =
+        (cluster.connect_to(MIRROR), cluster.create_client(), AccountId(2));
+    let entry_count = std::cell::Cell::new(0);
+    let read_history = async || {
+        loop {
+            let page = mirror.get_history(account, HistoryQuery::default()).await;
+            entry_count.update(|count| count + page.map_or(0, |page| page.entries.len()));
+        }
+    };
+    let follow_deposits = async {
+        for total in (1..=5).map(|number| number * BATCH_SIZE) {
+            let updates: Vec<_> = (total - BATCH_SIZE..total)
+                .map(|nonce| create_update_id(1, nonce))
+                .map(|id| cluster.ledger.sign_update(id, create_transfer(2, 1), b""))
+                .collect();
+            assert!(client.submit(&updates).await.iter().all(Result::is_ok));
+            let reply =
+                retry_while_behind(|| mirror.get_balance(account, Consistency::Current)).await;
+            assert_eq!(reply.balance.0, INITIAL_BALANCE + total);
+        }
+    };
+    tokio::select! {
+        () = follow_deposits => assert!(entry_count.get() > 0),
+        _ = futures::future::join_all((0..READER_COUNT).map(|_| read_history())) => unreachable!(),
+    }
+}

@@ -50,7 +50,12 @@ fn render_chart(chart: &Chart, faults: &[FaultEvent], duration_s: f64) -> anyhow
             .x_label_area_size(36)
             .y_label_area_size(56)
             .build_cartesian_2d(0.0..duration_s, 0.0..max_value)?;
-        plot.configure_mesh().max_light_lines(0).y_labels(6).x_desc("seconds").draw()?;
+        plot.configure_mesh()
+            .disable_x_mesh()
+            .max_light_lines(0)
+            .y_labels(6)
+            .x_desc("seconds")
+            .draw()?;
         draw_faults(&mut plot, faults, max_value)?;
         draw_series(&mut plot, chart)?;
         area.present()?;
@@ -60,7 +65,7 @@ fn render_chart(chart: &Chart, faults: &[FaultEvent], duration_s: f64) -> anyhow
 
 fn draw_faults(plot: &mut Plot, faults: &[FaultEvent], max_value: f64) -> anyhow::Result<()> {
     plot.draw_series(faults.iter().map(|fault| {
-        PathElement::new([(fault.at_s, 0.0), (fault.at_s, max_value)], RED.mix(0.4))
+        PathElement::new([(fault.at_s, 0.0), (fault.at_s, max_value)], BLACK.mix(0.25))
     }))?;
     if faults.len() <= MAX_FAULT_LABELS {
         let heights = [1.0, 0.94, 0.88].into_iter().cycle();
@@ -85,7 +90,10 @@ fn draw_series<'a, 'b: 'a>(plot: &mut Plot<'a, 'b>, chart: &Chart) -> anyhow::Re
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], color));
     }
     if (1..=MAX_LEGEND_ENTRIES).contains(&chart.series.len()) {
-        plot.configure_series_labels().background_style(WHITE.mix(0.8)).draw()?;
+        plot.configure_series_labels()
+            .position(SeriesLabelPosition::UpperLeft)
+            .background_style(WHITE.mix(0.8))
+            .draw()?;
     }
     Ok(())
 }
