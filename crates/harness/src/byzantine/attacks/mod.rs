@@ -28,7 +28,7 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
     };
     match window.behavior {
         Behavior::Silent => vec![Box::new(delays::Silence)],
-        Behavior::Drip => create_server(Box::new(delays::Drip)),
+        Behavior::Drip => create_server(Box::<delays::Drip>::default()),
         Behavior::SwallowUpdates => vec![Box::new(clients::FalseAcceptance)],
         Behavior::DelayProposals => vec![Box::<leadership::DelayedProposals>::default()],
         Behavior::CensorUpdates => vec![Box::new(leadership::CensoredUpdates)],
