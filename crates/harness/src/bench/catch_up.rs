@@ -3,13 +3,10 @@
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use quorumsync::testnet::Layout;
-use quorumsync_client::NodeClient;
-use quorumsync_client::api::{Amount, Consistency};
 use quorumsync_node::Settings;
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{CheckpointNumber, Contact, MirrorId};
@@ -19,6 +16,7 @@ use tokio::net::TcpSocket;
 use super::authorities::MockAuthority;
 use super::history::{ExpectedAnswers, UPDATE_BYTES, generate_history};
 use super::mirror::{CpuList, Mirror};
+use super::reads::{check_other_reads, compute_p99_ms, time_as_of_reads, time_update_status_reads};
 use crate::disk::list_files;
 use crate::host::child::find_product_binary;
 use crate::host::topology::reserve_port;
@@ -32,6 +30,9 @@ pub struct CatchUpArguments {
     /// The number of 512-byte updates that the replica lacks.
     #[arg(long, default_value = "2000000")]
     updates: NonZeroUsize,
+    /// The number of earlier updates that both mirrors hold.
+    #[arg(long, default_value_t = 0)]
+    history: usize,
     #[arg(long, default_value = "10000000")]
     accounts: NonZeroU64,
     #[arg(long, default_value_t = 1)]
@@ -53,10 +54,14 @@ pub struct CatchUpArguments {
 #[derive(Serialize)]
 struct CatchUpResult {
     updates: usize,
+    history: usize,
     accounts: u64,
     seed: u64,
     elapsed_s: f64,
     updates_per_s: f64,
+    /// From the start of the replica until it has opened its store and answers HTTP.
+    start_up_s: f64,
+    updates_per_s_after_start_up: f64,
     replica_cpu_ns_per_update: f64,
     source_cpu_ns_per_update: f64,
     /// The replica's peak resident memory.
@@ -82,8 +87,8 @@ pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
     let expected = generate_history(
         layout.ledger(),
         arguments.seed,
-        arguments.updates.get(),
-        &source_directory,
+        [arguments.history, arguments.updates.get()],
+        [&layout.get_data_directory(REPLICA.into()), &source_directory],
     )?;
     load_page_cache(&source_directory)?;
     let _port_reservations = set_up_network(&layout, expected.latest.checkpoint)?;
@@ -132,6 +137,7 @@ async fn measure_catch_up(
     let source_start_up_cpu = source.process.read_cpu_time()?;
 
     let mut replica = start_replica()?;
+    let start_up_s = replica.wait_until_listening().await.as_secs_f64();
     let elapsed_s = replica.wait_until_current(expected).await.context("replica")?.as_secs_f64();
     let replica_cpu = replica.process.read_cpu_time()?;
     let source_cpu = source.process.read_cpu_time()? - source_start_up_cpu;
@@ -141,6 +147,7 @@ async fn measure_catch_up(
     let as_of_p99_ms = compute_p99_ms(time_as_of_reads(&replica.client, expected).await?);
     let update_status_p99_ms =
         compute_p99_ms(time_update_status_reads(&replica.client, expected).await?);
+    check_other_reads(&replica.client, &layout.ledger().committee, expected).await?;
     let rss_max_mib = replica.process.read_resource_usage().peak_rss_mib;
     drop(replica);
     let restart_s =
@@ -150,10 +157,13 @@ async fn measure_catch_up(
     let disk_bytes = measure_disk_bytes(&layout.get_data_directory(REPLICA.into()))?;
     Ok(CatchUpResult {
         updates: arguments.updates.get(),
+        history: arguments.history,
         accounts: arguments.accounts.get(),
         seed: arguments.seed,
         elapsed_s,
         updates_per_s: update_count / elapsed_s,
+        start_up_s,
+        updates_per_s_after_start_up: update_count / (elapsed_s - start_up_s),
         replica_cpu_ns_per_update: replica_cpu.as_nanos() as f64 / update_count,
         source_cpu_ns_per_update: source_cpu.as_nanos() as f64 / update_count,
         rss_max_mib,
@@ -162,47 +172,6 @@ async fn measure_catch_up(
         update_status_p99_ms,
         restart_s,
     })
-}
-
-async fn time_as_of_reads(
-    client: &NodeClient,
-    expected: &ExpectedAnswers,
-) -> Result<Vec<Duration>> {
-    let (checkpoint, mut latencies) = (expected.early.checkpoint, Vec::new());
-    for (&account, &balance) in expected.accounts.iter().zip(&expected.early.balances) {
-        let sent_at = Instant::now();
-        let Amount(actual) =
-            client.get_balance(account, Consistency::AsOf(checkpoint)).await?.balance;
-        latencies.push(sent_at.elapsed());
-        ensure!(
-            actual == balance,
-            "account {account} has {actual} as of checkpoint {checkpoint}, expected {balance}"
-        );
-    }
-    Ok(latencies)
-}
-
-async fn time_update_status_reads(
-    client: &NodeClient,
-    expected: &ExpectedAnswers,
-) -> Result<Vec<Duration>> {
-    let mut latencies = Vec::new();
-    for &(checkpoint, id, outcome) in &expected.updates {
-        let sent_at = Instant::now();
-        let reply = client.get_update(id, Consistency::AtLeast(checkpoint)).await?;
-        latencies.push(sent_at.elapsed());
-        let actual = reply.update.map(|update| (update.checkpoint, update.outcome));
-        ensure!(
-            actual == Some((checkpoint, outcome)),
-            "update {id} is {actual:?}, expected {outcome:?} in checkpoint {checkpoint}"
-        );
-    }
-    Ok(latencies)
-}
-
-fn compute_p99_ms(mut latencies: Vec<Duration>) -> f64 {
-    latencies.sort_unstable();
-    latencies[latencies.len() * 99 / 100].as_secs_f64() * 1e3
 }
 
 /// Both mirrors share one disk, so an uncached source would compete with the replica's writes.

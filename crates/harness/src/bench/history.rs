@@ -40,10 +40,10 @@ pub(super) struct ExpectedAnswers {
     /// Drawn like payers, so they range from the busiest account to cold ones.
     pub accounts: Vec<AccountId>,
     pub latest: ExpectedBalances,
-    /// A tenth of the way into the history.
+    /// A tenth of the way into the backlog.
     pub early: ExpectedBalances,
-    /// One update of each checkpoint.
-    pub updates: Vec<(CheckpointNumber, UpdateId, Outcome)>,
+    /// One update of each checkpoint, with its index there.
+    pub updates: Vec<(CheckpointNumber, u32, UpdateId, Outcome)>,
 }
 
 pub(super) struct Workload<'a> {
@@ -52,15 +52,18 @@ pub(super) struct Workload<'a> {
     ranks: Zipf<f64>,
 }
 
-/// Fills the new data directory `path` with `update_count` certified updates.
+/// Fills two new data directories: the replica's with `shared_count` certified updates, and the
+/// source's with `backlog_count` more.
 pub(super) fn generate_history(
     ledger: &TestLedger,
     seed: u64,
-    update_count: usize,
-    path: &Path,
+    [shared_count, backlog_count]: [usize; 2],
+    [replica_path, source_path]: [&Path; 2],
 ) -> Result<ExpectedAnswers> {
     let workload = Workload::new(ledger, seed)?;
-    let mut writer = create_store(ledger, path)?;
+    let update_count = shared_count + backlog_count;
+    let mut source = create_store(ledger, source_path)?;
+    let mut replica = create_store(ledger, replica_path)?;
     let accounts = ledger.create_accounts();
     let mut balances = accounts.balances.clone();
     let mut builder = CheckpointBuilder::from_genesis(&ledger.genesis, accounts)?;
@@ -68,9 +71,11 @@ pub(super) fn generate_history(
     let accounts = (0..SAMPLED_ACCOUNT_COUNT).map(|_| workload.draw_account(&mut rng)).collect();
     let mut expected = ExpectedAnswers { accounts, ..Default::default() };
 
-    for first_nonce in (0..update_count).step_by(UPDATES_PER_CHECKPOINT).progress() {
-        let nonces: Vec<_> =
-            (first_nonce as u64..update_count as u64).take(UPDATES_PER_CHECKPOINT).collect();
+    let boundaries = [0..shared_count, shared_count..update_count]
+        .map(|range| range.step_by(UPDATES_PER_CHECKPOINT));
+    let boundaries: Vec<_> = boundaries.into_iter().flatten().chain([update_count]).collect();
+    for &[first_nonce, end_nonce] in boundaries.array_windows().progress() {
+        let nonces: Vec<_> = (first_nonce as u64..end_nonce as u64).collect();
         let cut = workload.create_cut(builder.get_header().number.next(), nonces.len());
         let batches = nonces.par_chunks(UPDATES_PER_COMMITMENT);
         let mut updates: Vec<_> = batches
@@ -81,12 +86,21 @@ pub(super) fn generate_history(
         let outcomes: Vec<_> =
             updates.iter().map(|update| apply_transfer(&mut balances, update)).collect();
         let sampled_index = rng.random_range(0..updates.len());
-        expected.updates.push((cut.number, updates[sampled_index].id(), outcomes[sampled_index]));
+        expected.updates.push((
+            cut.number,
+            sampled_index as u32,
+            updates[sampled_index].id(),
+            outcomes[sampled_index],
+        ));
         expected.latest = expected.sample_balances(cut.number, &balances);
-        if first_nonce <= update_count / 10 {
+        if first_nonce <= shared_count + backlog_count / 10 {
             expected.early = expected.sample_balances(cut.number, &balances);
         }
-        store_checkpoint(ledger, &mut writer, builder.build(cut, updates))?;
+        let checkpoint = builder.build(cut, updates);
+        if first_nonce < shared_count {
+            store_checkpoint(ledger, &mut replica, checkpoint.clone())?;
+        }
+        store_checkpoint(ledger, &mut source, checkpoint)?;
     }
     let admitted_count = builder.get_header().cumulative_update_count;
     ensure!(
@@ -161,7 +175,7 @@ impl<'a> Workload<'a> {
             let id = UpdateId { expires_at_ms, payer: self.draw_account(&mut rng), nonce };
             let amount = rng.random_range(1..=INITIAL_BALANCE / 100);
             let operation = Operation::Transfer { payee: self.draw_account(&mut rng), amount };
-            let mut memo = [0; UPDATE_BYTES - MIN_UPDATE_BYTES];
+            let mut memo = [0_u8; UPDATE_BYTES - MIN_UPDATE_BYTES];
             rng.fill(&mut memo);
             self.ledger.sign_update(id, operation, &memo)
         };

@@ -75,15 +75,25 @@ impl Mirror {
         Ok(Self { process, client, started_at, log_path })
     }
 
+    /// Returns the time from the start of the process until it answers HTTP or has exited.
+    pub(super) async fn wait_until_listening(&mut self) -> Duration {
+        while self.is_running_in_time() && self.client.get_status().await.is_err() {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        self.started_at.elapsed()
+    }
+
+    fn is_running_in_time(&mut self) -> bool {
+        self.started_at.elapsed() < CATCH_UP_TIMEOUT && self.process.poll_exit_status().is_none()
+    }
+
     /// Returns the time from the start of the process to its first `current` answer, which must be
     /// right. A query waits inside the mirror, so polling adds almost no load and no delay.
     pub(super) async fn wait_until_current(
         &mut self,
         expected: &ExpectedAnswers,
     ) -> Result<Duration> {
-        while self.started_at.elapsed() < CATCH_UP_TIMEOUT
-            && self.process.poll_exit_status().is_none()
-        {
+        while self.is_running_in_time() {
             match self.client.get_balances(&expected.accounts, Consistency::Current).await {
                 Ok(reply) => {
                     return check_current_reply(&reply, expected)

@@ -6,6 +6,7 @@ pub mod herd;
 mod history;
 mod leaders;
 mod mirror;
+mod reads;
 mod reconcile;
 
 use anyhow::Result;
