@@ -1,10 +1,14 @@
 //! The effect of admitted updates on the state.
 
 use quorumsync_types::{
-    AccountId, CheckpointHeader, Chunk, Operation, Outcome, UpdateId, compute_outcomes_root,
+    AccountId, CheckpointHeader, Chunk, MIN_UPDATE_BYTES, Operation, Outcome, Signature, UpdateId,
+    compute_outcomes_root,
 };
 
 use crate::{LedgerError, LedgerState};
+
+/// The size of a transfer up to its memo.
+const TRANSFER_FIELD_BYTES: usize = MIN_UPDATE_BYTES - size_of::<Signature>();
 
 /// One update's part in one account's history. Every update has a posting for its payer, and an
 /// applied transfer to another account has a second one for its payee.
@@ -33,6 +37,13 @@ impl Effects {
             balance_before,
         });
     }
+}
+
+/// Loads `values` into the cache. The loop is so short that the CPU overlaps many more misses than
+/// it can in the loop that uses them.
+#[inline]
+fn prefetch<'a, T: Copy + Into<u64> + 'a>(values: impl Iterator<Item = Option<&'a T>>) {
+    std::hint::black_box(values.flatten().fold(0, |bits, &value| bits ^ value.into()));
 }
 
 impl LedgerState {
@@ -67,15 +78,25 @@ impl LedgerState {
             outcomes: Vec::with_capacity(update_count),
             postings: Vec::with_capacity(2 * update_count),
         };
-        // Parsing a whole chunk first keeps the second loop short, so that the CPU can overlap
-        // the cache misses of consecutive updates.
         let mut operations = Vec::new();
         for chunk in chunks {
+            // The fields that execution reads span up to two cache lines.
+            prefetch(
+                chunk.bodies().flat_map(|body| [body.first(), body.get(TRANSFER_FIELD_BYTES)]),
+            );
             for update in chunk.updates() {
                 let update = update?;
                 effects.ids.push(update.id);
                 operations.push((update.id, update.operation));
             }
+            prefetch(operations.iter().flat_map(|&(id, operation)| {
+                let payee = if let Operation::Transfer { payee, .. } = operation {
+                    payee
+                } else {
+                    id.payer
+                };
+                [id.payer, payee].map(|account| self.balances.get(account.0 as usize))
+            }));
             for (id, operation) in operations.drain(..) {
                 let outcome = self.execute_operation(id, operation, &mut effects)?;
                 effects.outcomes.push(outcome);

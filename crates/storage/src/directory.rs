@@ -10,15 +10,17 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumsync_types::LedgerId;
+use quorumsync_types::{LedgerId, align_end};
 
 use crate::{
     StateFile, StorageError, Stored,
     error::{Result, ignore_disk_full},
-    file_system::{AlignedBuffer, File, FileSystem, LockGuard, OpenMode, get_parent},
+    file_system::{BLOCK_SIZE, File, FileSystem, LockGuard, OpenMode, get_parent},
 };
 
 const IDENTITY_FILE: &str = "identity";
+/// The size at which one direct write at a time keeps a disk busy.
+pub(crate) const DIRECT_WRITE_BYTES: usize = 1024 * BLOCK_SIZE;
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// How a data directory came to exist.
@@ -152,16 +154,26 @@ impl DataDirectory {
 
     /// Durably and atomically replaces `path` with the concatenation of `parts`.
     pub(crate) fn replace_file(&self, path: &str, parts: &[&[u8]]) -> Result<()> {
+        self.replace_file_with(path, |file| {
+            let mut offset = 0;
+            parts.iter().try_for_each(|part| {
+                file.write_at(offset, part).map(|()| offset += part.len() as u64)
+            })
+        })
+    }
+
+    /// Durably and atomically replaces `path` with what `write` puts in an empty file.
+    pub(crate) fn replace_file_with(
+        &self,
+        path: &str,
+        write: impl FnOnce(&DataFile) -> Result<()>,
+    ) -> Result<()> {
         let temporary_path = format!("{path}{TEMPORARY_SUFFIX}");
         let file = self.open_writable(&temporary_path, OpenMode::Truncate)?;
-        let mut offset = 0;
-        for part in parts {
-            if let Err(error) = file.write_at(offset, part) {
-                // A partial file would occupy the last free space.
-                self.remove_file(&temporary_path)?;
-                return Err(error);
-            }
-            offset += part.len() as u64;
+        if let Err(error) = write(&file) {
+            // A partial file would occupy the last free space.
+            self.remove_file(&temporary_path)?;
+            return Err(error);
         }
         file.sync()?;
         self.rename_file(&temporary_path, path)
@@ -259,8 +271,24 @@ impl DataFile {
         self.directory.check_io(&self.path, self.file.write_at(offset, bytes))
     }
 
-    pub(crate) fn write_blocks_at(&self, offset: u64, blocks: &AlignedBuffer) -> Result<()> {
+    pub(crate) fn write_blocks_at(&self, offset: u64, blocks: &[&[u8]]) -> Result<()> {
         self.directory.check_io(&self.path, self.file.write_blocks_at(offset, blocks))
+    }
+
+    /// Writes the concatenation of `parts` from offset 0. All but its end bypasses the page cache.
+    pub(crate) fn write_uncached(&self, parts: &[&[u8]]) -> Result<()> {
+        let (mut buffer, mut offset) = (Vec::new(), 0);
+        let start = align_end(&mut buffer, DIRECT_WRITE_BYTES);
+        for mut part in parts.iter().copied() {
+            while let Some(piece) = part.split_off(..start + DIRECT_WRITE_BYTES - buffer.len()) {
+                buffer.extend_from_slice(piece);
+                self.write_blocks_at(offset, &[&buffer[start..]])?;
+                buffer.truncate(start);
+                offset += DIRECT_WRITE_BYTES as u64;
+            }
+            buffer.extend_from_slice(part);
+        }
+        self.write_at(offset, &buffer[start..])
     }
 
     pub(crate) fn get_length(&self) -> Result<u64> {

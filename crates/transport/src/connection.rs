@@ -96,7 +96,7 @@ async fn write_batch(
     frames: &[QueuedFrame],
 ) -> io::Result<()> {
     let mut slices: Vec<_> =
-        frames.iter().map(|queued| IoSlice::new(queued.frame.as_bytes())).collect();
+        frames.iter().flat_map(|queued| queued.frame.as_slices()).map(IoSlice::new).collect();
     let mut remaining = slices.as_mut_slice();
     while !remaining.is_empty() {
         match writer.write_vectored(remaining).await? {

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorumsync_types::{decode, encoded_len};
+use quorumsync_types::{Message, decode, encoded_len};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::ConnectionError;
@@ -13,22 +13,37 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// An encoded frame. Clones share the bytes.
 #[derive(Clone)]
-pub(crate) struct Frame(Bytes);
+pub(crate) struct Frame {
+    head: Bytes,
+    payload: Bytes,
+}
 
 impl Frame {
     pub fn encode(value: &impl BorshSerialize) -> Self {
-        let byte_count = encoded_len(value);
-        let mut bytes = Vec::with_capacity(LENGTH_BYTES + byte_count);
-        (byte_count as u32, value).serialize(&mut bytes).expect("writing to a Vec cannot fail");
-        Self(bytes.into())
+        Self::encode_with_payload(value, Bytes::new())
     }
 
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+    /// Shares the payload of `message` instead of copying it.
+    pub fn encode_message(message: &Message) -> Self {
+        Self::encode_with_payload(message, message.get_payload().cloned().unwrap_or_default())
+    }
+
+    /// `payload` is a suffix of the encoding of `value`.
+    fn encode_with_payload(value: &impl BorshSerialize, payload: Bytes) -> Self {
+        let byte_count = encoded_len(value);
+        let mut head = vec![0; LENGTH_BYTES + byte_count - payload.len()];
+        // Serialization stops where `head` is full, which is where the payload begins.
+        let is_complete = (byte_count as u32, value).serialize(&mut &mut head[..]).is_ok();
+        assert_eq!(is_complete, payload.is_empty());
+        Self { head: head.into(), payload }
+    }
+
+    pub fn as_slices(&self) -> [&[u8]; 2] {
+        [&self.head, &self.payload]
     }
 
     pub fn body_len(&self) -> usize {
-        self.0.len() - LENGTH_BYTES
+        self.head.len() + self.payload.len() - LENGTH_BYTES
     }
 }
 

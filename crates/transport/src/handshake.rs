@@ -90,7 +90,7 @@ impl Authenticator {
             ledger_id: self.committee.ledger_id(),
             body: encode(&(lane, self.credential)),
         };
-        stream.write_all(Frame::encode(&hello).as_bytes()).await?;
+        stream.write_all(&Frame::encode(&hello).as_slices().concat()).await?;
         stream.flush().await
     }
 

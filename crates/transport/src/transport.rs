@@ -96,11 +96,11 @@ impl Transport {
 
 impl Outbound for Transport {
     fn send(&self, recipient: NodeId, message: Message, lease: Lease) {
-        self.send_frame(recipient, message.lane(), Frame::encode(&message), lease);
+        self.send_frame(recipient, message.lane(), Frame::encode_message(&message), lease);
     }
 
     fn multicast(&self, recipients: &[NodeId], message: Message) {
-        let frame = Frame::encode(&message);
+        let frame = Frame::encode_message(&message);
         for &recipient in recipients {
             self.send_frame(recipient, message.lane(), frame.clone(), Lease::default());
         }

@@ -4,6 +4,7 @@
 //! ([`Certificate`], [`ManifestWindow`], [`Evidence`]) whose `verify` method is the only way to
 //! obtain its `Verified` counterpart, and storage accepts only the latter.
 
+mod alignment;
 mod certificate;
 mod chunk;
 mod commitment;
@@ -32,6 +33,7 @@ mod time;
 mod token_bucket;
 mod update;
 
+pub use alignment::*;
 pub use certificate::*;
 pub use chunk::*;
 pub use commitment::*;

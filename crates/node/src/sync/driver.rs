@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumsync_storage::{StorageError, StoreFlusher, StoreWriter};
-use quorumsync_sync::{Action, Command, Completion, ReplyTicket, SyncConfig, SyncMachine};
+use quorumsync_sync::{Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine};
 use quorumsync_transport::Outbound;
-use quorumsync_types::{Contact, Lease, NetworkEvent};
+use quorumsync_types::{Contact, DataRequest, Lease, NetworkEvent};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::JoinSet,
@@ -17,6 +17,9 @@ use crate::{
     clock::{read_clock, sleep_until},
     task::{MAX_EVENT_BATCH, STATUS_INTERVAL, propagate_panic},
 };
+
+/// Waking a thread costs about as much as reading a cached chunk, so reads share a task.
+const CHUNK_READS_PER_TASK: usize = 4;
 
 /// Creates the sync task. The future runs until storage fails or `events` closes.
 pub fn start(
@@ -89,7 +92,7 @@ struct Driver {
     commands: UnboundedReceiver<Command>,
     ticket_sender: UnboundedSender<ReplyTicket>,
     sent_tickets: UnboundedReceiver<ReplyTicket>,
-    jobs: JoinSet<Result<Completion, StorageError>>,
+    jobs: JoinSet<Result<Vec<Completion>, StorageError>>,
     /// At most one. It overlaps disk writes with the execution in a store job.
     flushes: JoinSet<Result<(), StorageError>>,
     status_due_at: Duration,
@@ -97,7 +100,7 @@ struct Driver {
 
 impl Driver {
     async fn run(mut self) -> Result<(), NodeError> {
-        let mut events = Vec::new();
+        let (mut events, mut tickets) = (Vec::new(), Vec::new());
         loop {
             self.advance_machine();
             let machine = &mut self.machine;
@@ -112,11 +115,17 @@ impl Driver {
                 }
                 Some(command) = self.commands.recv() => machine.handle_command(read_clock(), command),
                 command = self.handle.receive_probe_request() => machine.handle_command(read_clock(), command),
-                Some(ticket) = self.sent_tickets.recv() => {
-                    machine.handle_completion(read_clock(), Completion::Sent(ticket));
+                _ = self.sent_tickets.recv_many(&mut tickets, MAX_EVENT_BATCH) => {
+                    let now = read_clock();
+                    for ticket in tickets.drain(..) {
+                        machine.handle_completion(now, Completion::Sent(ticket));
+                    }
                 }
                 Some(result) = self.jobs.join_next() => {
-                    machine.handle_completion(read_clock(), propagate_panic(result).await?);
+                    for completion in propagate_panic(result).await? {
+                        machine.handle_completion(read_clock(), completion);
+                    }
+                    self.start_flush();
                 }
                 Some(result) = self.flushes.join_next() => propagate_panic(result).await?,
                 () = sleep_until(machine.get_deadline()) => {}
@@ -127,8 +136,19 @@ impl Driver {
     fn advance_machine(&mut self) {
         let now = read_clock();
         self.machine.advance(now);
+        let mut chunk_reads = Vec::new();
         while let Some(action) = self.machine.poll_action() {
-            self.perform_action(action);
+            match action {
+                Action::Execute(job @ Job::Serve(_, DataRequest::Chunk(_))) => {
+                    chunk_reads.push(job)
+                }
+                action => self.perform_action(action),
+            }
+        }
+        while !chunk_reads.is_empty() {
+            self.start_jobs(
+                chunk_reads.drain(..chunk_reads.len().min(CHUNK_READS_PER_TASK)).collect(),
+            );
         }
         if now.monotonic >= self.status_due_at {
             self.status_due_at = now.monotonic + STATUS_INTERVAL;
@@ -137,7 +157,13 @@ impl Driver {
         self.handle.publish_progress(&self.machine);
     }
 
-    /// Only network events start a flush, so one that fails on a full disk is not retried in a loop.
+    fn start_jobs(&mut self, jobs: Vec<Job>) {
+        let executor = self.executor.clone();
+        self.jobs
+            .spawn_blocking(move || jobs.into_iter().map(|job| executor.execute(job)).collect());
+    }
+
+    /// The end of a flush starts no other, so one that fails on a full disk is not retried in a loop.
     fn start_flush(&mut self) {
         if self.flushes.is_empty() && self.flusher.is_flush_due() {
             let flusher = self.flusher.clone();
@@ -157,10 +183,7 @@ impl Driver {
             Action::Multicast(peers, message) => self.outbound.multicast(&peers, message),
             Action::SetAddress(peer, address) => self.outbound.set_address(peer, address),
             Action::Disconnect(peer) => self.outbound.disconnect(peer),
-            Action::Execute(job) => {
-                let executor = self.executor.clone();
-                self.jobs.spawn_blocking(move || executor.execute(job));
-            }
+            Action::Execute(job) => self.start_jobs(vec![job]),
         }
     }
 }

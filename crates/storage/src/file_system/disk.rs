@@ -3,13 +3,15 @@
 use std::{
     fmt,
     fs::{self, OpenOptions, TryLockError},
-    io,
+    io::{self, IoSlice, Seek, SeekFrom, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
 
-use super::{AlignedBuffer, File, FileSystem, LockGuard, OpenMode};
+use parking_lot::Mutex;
+
+use super::{File, FileSystem, LockGuard, OpenMode};
 
 /// A [`FileSystem`] rooted at a real directory.
 pub struct DiskFileSystem {
@@ -95,7 +97,7 @@ struct DiskFile {
     path: PathBuf,
     buffered: fs::File,
     /// A second descriptor, opened on first use; `None` where direct I/O is unsupported.
-    direct: OnceLock<Option<fs::File>>,
+    direct: OnceLock<Option<Mutex<fs::File>>>,
 }
 
 impl File for DiskFile {
@@ -107,15 +109,15 @@ impl File for DiskFile {
         self.buffered.write_all_at(bytes, offset)
     }
 
-    fn write_blocks_at(&self, offset: u64, blocks: &AlignedBuffer) -> io::Result<()> {
-        if let Some(direct) = self.direct.get_or_init(|| open_direct(&self.path)) {
-            match direct.write_all_at(blocks.as_slice(), offset) {
+    fn write_blocks_at(&self, offset: u64, blocks: &[&[u8]]) -> io::Result<()> {
+        if let Some(direct) = self.direct.get_or_init(|| open_direct(&self.path).map(Mutex::new)) {
+            match write_vectored_at(&mut direct.lock(), offset, blocks) {
                 // The file system accepted the flag but requires a larger alignment.
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
                 result => return result,
             }
         }
-        self.buffered.write_all_at(blocks.as_slice(), offset)
+        self.buffered.write_all_at(&blocks.concat(), offset)
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -125,6 +127,20 @@ impl File for DiskFile {
     fn sync(&self) -> io::Result<()> {
         self.buffered.sync_data()
     }
+}
+
+fn write_vectored_at(file: &mut fs::File, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+    file.seek(SeekFrom::Start(offset))?;
+    let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+    let mut remaining = &mut slices[..];
+    while !remaining.is_empty() {
+        match file.write_vectored(remaining) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => IoSlice::advance_slices(&mut remaining, result?),
+        }
+    }
+    Ok(())
 }
 
 #[cfg(target_os = "linux")]

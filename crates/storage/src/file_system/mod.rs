@@ -7,9 +7,10 @@ mod read_only;
 
 use std::{any::Any, fmt, io, sync::Arc};
 
-pub use aligned::{AlignedBuffer, BLOCK_SIZE};
+pub(crate) use aligned::BounceBuffer;
 pub use disk::DiskFileSystem;
 pub use memory::{Corruption, Fault, MemoryFileSystem};
+pub use quorumsync_types::BLOCK_SIZE;
 pub use read_only::ReadOnlyFileSystem;
 
 /// Holds the exclusive lock of a file system until it is dropped.
@@ -64,9 +65,9 @@ pub trait File: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     /// Like `write_at`, but bypasses the page cache where the file system supports it. `offset`
-    /// and the length of `blocks` are multiples of [`BLOCK_SIZE`].
-    fn write_blocks_at(&self, offset: u64, blocks: &AlignedBuffer) -> io::Result<()> {
-        self.write_at(offset, blocks.as_slice())
+    /// and the address and length of each of `blocks` are multiples of [`BLOCK_SIZE`].
+    fn write_blocks_at(&self, offset: u64, blocks: &[&[u8]]) -> io::Result<()> {
+        self.write_at(offset, &blocks.concat())
     }
 
     fn get_length(&self) -> io::Result<u64>;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, Manifest,
     VerifiedChunk,
@@ -15,10 +15,12 @@ use quorumsync_types::{
 use super::cache::Cache;
 use crate::{
     DataDirectory,
-    directory::{DataFile, UnsyncedFiles, format_numbered_path, parse_numbered_names},
+    directory::{
+        DIRECT_WRITE_BYTES, DataFile, UnsyncedFiles, format_numbered_path, parse_numbered_names,
+    },
     envelope::FileKind,
     error::Result,
-    file_system::{AlignedBuffer, BLOCK_SIZE, OpenMode},
+    file_system::{BLOCK_SIZE, BounceBuffer, OpenMode},
 };
 
 pub(super) const DIRECTORY: &str = "chunks";
@@ -27,8 +29,9 @@ const KIND: FileKind = *b"QSCH";
 /// A chunk belongs to the 64 MiB segment in which it starts, and may extend past its end.
 const BLOCKS_PER_SEGMENT: u64 = 16_384;
 /// The size up to which adjacent chunks are coalesced into one write.
-const WRITE_BYTES: usize = 4 << 20;
-const MAX_STAGED_BYTES: usize = 4 * WRITE_BYTES;
+const WRITE_BYTES: usize = DIRECT_WRITE_BYTES;
+/// Enough to keep the disk busy while a commit hashes the state and sorts a run.
+const MAX_STAGED_BYTES: usize = 12 * WRITE_BYTES;
 const CACHE_BYTES: usize = 8 << 20;
 
 /// The blocks of the log that are reserved for one chunk.
@@ -81,9 +84,22 @@ struct Staging {
     byte_count: usize,
 }
 
+impl Staging {
+    fn get_oldest_batch(&self) -> Vec<(ChunkSlot, VerifiedChunk)> {
+        let Some((first, _)) = self.chunks.values().next() else { return Vec::new() };
+        let limit = (first.start_block + 1).next_multiple_of((WRITE_BYTES / BLOCK_SIZE) as u64);
+        let mut next_block = first.start_block;
+        let batch = self.chunks.values().take_while(|(slot, _)| {
+            slot.start_block == std::mem::replace(&mut next_block, slot.end_block)
+                && slot.start_block < limit
+        });
+        batch.cloned().collect()
+    }
+}
+
 #[derive(Default)]
 struct Output {
-    buffer: AlignedBuffer,
+    buffer: BounceBuffer,
     unsynced: UnsyncedFiles,
 }
 
@@ -213,52 +229,42 @@ impl ChunkLog {
     /// Makes every accepted chunk durable.
     pub(super) fn sync(&self) -> Result<()> {
         let mut output = self.output.lock();
-        self.write_staged(&mut output)?;
+        while self.write_oldest_batch(&mut output)? {}
         output.unsynced.sync()
     }
 
     fn flush_if_at_least(&self, byte_count: usize) -> Result<()> {
         let is_reached = || self.staging.lock().byte_count >= byte_count;
-        if is_reached() {
+        while is_reached() {
             let mut output = self.output.lock();
             // Another thread may have flushed while this one waited for the lock.
             if is_reached() {
-                self.write_staged(&mut output)?;
+                self.write_oldest_batch(&mut output)?;
             }
+            // A writer that waits for space resumes now, while the flusher still has work.
+            MutexGuard::unlock_fair(output);
         }
         Ok(())
     }
 
-    /// A chunk leaves the staging area only after its write succeeded.
-    fn write_staged(&self, output: &mut Output) -> Result<()> {
-        let staged: Vec<_> = self.staging.lock().chunks.values().cloned().collect();
-        let get_write_index =
-            |slot: &ChunkSlot| slot.start_block / (WRITE_BYTES / BLOCK_SIZE) as u64;
-        let batches = staged.chunk_by(|(left, _), (right, _)| {
-            left.end_block == right.start_block && get_write_index(left) == get_write_index(right)
-        });
-        for batch in batches {
-            self.write_batch(output, batch)?;
-            let mut staging = self.staging.lock();
-            for (slot, _) in batch {
-                staging.chunks.remove(&slot.position);
-                staging.byte_count -= slot.get_padded_length();
-            }
-        }
-        Ok(())
-    }
-
-    /// Writes adjacent chunks of one segment.
-    fn write_batch(&self, output: &mut Output, batch: &[(ChunkSlot, VerifiedChunk)]) -> Result<()> {
-        let first_slot = batch[0].0;
+    /// Writes the first staged chunks that are adjacent within one segment, and tells whether there
+    /// were any. A chunk leaves the staging area only after its write succeeded.
+    fn write_oldest_batch(&self, output: &mut Output) -> Result<bool> {
+        let batch = self.staging.lock().get_oldest_batch();
+        let Some((first_slot, _)) = batch.first() else { return Ok(false) };
         let file = self.open_for_writing(output, first_slot.get_segment())?;
-        output.buffer.reset(batch.iter().map(|(slot, _)| slot.get_padded_length()).sum());
-        for (slot, chunk) in batch {
-            output.buffer.append_padded(chunk.bytes(), slot.get_padded_length());
-        }
-        file.write_blocks_at(first_slot.get_file_offset(), &output.buffer)?;
+        let parts: Vec<_> = batch
+            .iter()
+            .map(|(slot, chunk)| (&chunk.bytes()[..], slot.get_padded_length()))
+            .collect();
+        file.write_blocks_at(first_slot.get_file_offset(), &output.buffer.align_parts(&parts))?;
         output.unsynced.add_file(file);
-        Ok(())
+        let mut staging = self.staging.lock();
+        for (slot, _) in &batch {
+            staging.chunks.remove(&slot.position);
+            staging.byte_count -= slot.get_padded_length();
+        }
+        Ok(true)
     }
 
     /// Opens a segment, and writes its header if that is missing or damaged.
@@ -269,9 +275,7 @@ impl ChunkLog {
         let stored_header = file.read_range(0, header.len())?.unwrap_or_default();
         if self.directory.decode_envelope(KIND, &path, &stored_header)? != Some(segment) {
             output.unsynced.mark_directory_changed();
-            output.buffer.reset(BLOCK_SIZE);
-            output.buffer.append_padded(&header, BLOCK_SIZE);
-            file.write_blocks_at(0, &output.buffer)?;
+            file.write_blocks_at(0, &output.buffer.align_parts(&[(&header, BLOCK_SIZE)]))?;
         }
         Ok(file)
     }

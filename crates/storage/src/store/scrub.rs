@@ -33,6 +33,10 @@ impl Scrubber {
         let growth = index.header.cumulative_byte_count - self.log_byte_count;
         self.log_byte_count += growth;
         let mut budget = (MIN_STEP_BYTES + 2 * growth).min(MAX_STEP_BYTES);
+        if growth > MAX_STEP_BYTES {
+            // No pass ends during such a catch-up, so reading more would only slow the writer.
+            budget = MIN_STEP_BYTES;
+        }
         let report_count = reader.shared.damage.len();
         if self.remaining_pause_steps > 0 && report_count == 0 {
             self.remaining_pause_steps -= 1;

@@ -9,8 +9,13 @@ use quorumsync_types::{
 };
 
 use super::{
-    Damage, Published, Shared, StoreOptions, StoreReader, chunk_log::ChunkSlot, index::IndexView,
-    pruning, rebuild::IndexRebuilder, replay::Replay, scrub::Scrubber,
+    Damage, Published, Shared, StoreOptions, StoreReader,
+    chunk_log::ChunkSlot,
+    index::{IndexView, Run},
+    pruning,
+    rebuild::IndexRebuilder,
+    replay::Replay,
+    scrub::Scrubber,
 };
 use crate::{
     StorageError,
@@ -185,15 +190,20 @@ impl StoreWriter {
     /// `stored_through`. One call publishes at most one run; see [`Self::has_uncommitted`].
     /// If the disk fills while the index is written, the call fails after it has published.
     pub fn commit(&mut self) -> Result<CheckpointNumber> {
-        // The logs are durable before anything that derives from them is written or shown.
+        // Hashing and sorting come first, while a flusher drains the staged chunks. The run is not
+        // used, by this process or a later one, unless its checkpoints are durable.
+        self.replay.state.check_state_root(&self.replay.header)?;
+        let run =
+            self.is_batch_full().then(|| self.replay.write_run(&self.reader.shared.run_files));
+        // The logs are durable before anything that derives from them is shown.
         self.reader.shared.chunks.sync()?;
         self.reader.shared.manifests.sync()?;
         self.has_unsynced = false;
         if self.has_unpublished() {
-            self.publish_executed()?;
+            self.publish_executed();
         }
-        if self.is_batch_full() {
-            self.move_batch_to_run()?;
+        if let Some(run) = run {
+            self.replace_batch(run?)?;
             self.execute_complete_checkpoints()?;
         }
         Ok(self.reader.get_stored_through())
@@ -216,8 +226,7 @@ impl StoreWriter {
     }
 
     /// Replaces the index in memory, all of which is published, with a run on disk.
-    fn move_batch_to_run(&mut self) -> Result<()> {
-        let run = self.replay.write_run(&self.reader.shared.run_files)?;
+    fn replace_batch(&mut self, run: Arc<Run>) -> Result<()> {
         let previous = self.reader.get_index();
         let runs = previous.runs.iter().cloned().chain([run]).collect();
         let index = Arc::new(IndexView { runs, recent: Vec::new(), ..*previous });
@@ -234,10 +243,9 @@ impl StoreWriter {
         Ok(())
     }
 
-    /// Shows readers the executed checkpoints, which are durable.
-    fn publish_executed(&mut self) -> Result<()> {
-        let Replay { header, state, batch, .. } = &mut self.replay;
-        state.check_state_root(header)?;
+    /// Shows readers the executed checkpoints, which are durable and match their state root.
+    fn publish_executed(&self) {
+        let Replay { header, state, batch, .. } = &self.replay;
         let previous = self.reader.get_index();
         let (runs, recent) = (previous.runs.clone(), batch.clone());
         let unpublished = &batch
@@ -250,7 +258,6 @@ impl StoreWriter {
             Arc::new(IndexView { base: previous.base, header: *header, runs, recent });
         drop(published);
         self.reader.shared.chunks.mark_published(header.number);
-        Ok(())
     }
 
     /// Adopts the chunks of `manifest` that an earlier process wrote, and returns the others.

@@ -175,3 +175,20 @@ fn restored_and_advanced_builders_refuse_saved_updates_and_build_identically() {
         node.sync_through(number).unwrap();
     }
 }
+
+#[test]
+fn a_backlog_costs_the_same_writes_on_ten_times_the_history() {
+    let shape = Shape { checkpoint_count: 330, max_update_count: 40, ..Shape::SMALL };
+    let (history, disk) = (History::generate(7, shape), MemoryFileSystem::new(7));
+    let mut node = Node::open(&disk, &history).unwrap();
+    let [early_count, late_count] = [30, 300].map(|held_count| {
+        node.sync_through(CheckpointNumber(held_count)).unwrap();
+        let previous_count = disk.get_mutation_count();
+        node.sync_through(CheckpointNumber(held_count + 30)).unwrap();
+        disk.get_mutation_count() - previous_count
+    });
+    assert!(
+        late_count.abs_diff(early_count) * 10 < early_count,
+        "{early_count}, then {late_count}"
+    );
+}

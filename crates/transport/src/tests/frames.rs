@@ -24,8 +24,8 @@ async fn bad_frame_closes_its_connection_and_delivers_nothing() {
     for (name, bad_frame) in bad_frames {
         let stream = TcpStream::connect(server.transport.local_address()).await.unwrap();
         let mut stream = client.connect(stream, SERVER, Lane::Control).await.unwrap();
-        let valid_frame = Frame::encode(&probe);
-        let bytes = [valid_frame.as_bytes(), &bad_frame, valid_frame.as_bytes()].concat();
+        let valid_frame = Frame::encode(&probe).as_slices().concat();
+        let bytes = [&valid_frame[..], &bad_frame, &valid_frame].concat();
         stream.write_all(&bytes).await.unwrap();
         stream.flush().await.unwrap();
         server.expect_probe(MIRROR, 1).await;

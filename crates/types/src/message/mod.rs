@@ -7,6 +7,7 @@ use std::fmt;
 
 pub use authority::*;
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 pub use sync::*;
 
 use crate::{CheckpointNumber, ConsensusMessage, NodeId};
@@ -28,6 +29,14 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns the large byte string with which this message's encoding ends, if there is one.
+    pub fn get_payload(&self) -> Option<&Bytes> {
+        match self {
+            Self::Sync(SyncMessage::Chunk(reply)) => Some(&reply.bytes),
+            _ => None,
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Consensus(_) | Self::Probe { .. } | Self::ProbeReply { .. } => Lane::Control,

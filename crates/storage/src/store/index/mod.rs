@@ -8,6 +8,7 @@
 mod run;
 mod run_files;
 mod section;
+mod sort;
 
 use std::{collections::BTreeMap, sync::Arc};
 

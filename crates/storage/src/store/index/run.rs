@@ -17,6 +17,7 @@ use quorumsync_types::{AccountId, CheckpointDigest, CheckpointNumber, Domain, Ou
 
 use super::{
     AccountPosting, ExecutedCheckpoint, Run, UpdateLocation, run_files::RunSpan, section::Section,
+    sort::sort_rows,
 };
 use crate::{DataDirectory, directory::DataFile, envelope::FileKind, error::Result};
 
@@ -103,8 +104,9 @@ pub(super) fn write_run_file(
         outcome_bytes.extend_from_slice(bytemuck::cast_slice(&effects.outcomes));
         first_sequences.push(id_rows.len() as u32);
     }
-    posting_rows.sort_unstable_by_key(|row| row[0]);
-    id_rows.sort_unstable_by_key(|row| row[0]);
+    // The rows are already in the order of their sequences.
+    sort_rows(&mut posting_rows, SEQUENCE_BITS);
+    sort_rows(&mut id_rows, SEQUENCE_BITS);
 
     let postings = Section::from_rows(None, &posting_rows);
     let ids = Section::from_rows(Some(&postings), &id_rows);

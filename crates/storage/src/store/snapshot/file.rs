@@ -65,10 +65,9 @@ impl SnapshotFile {
     pub(super) fn write_state(&self, state: &LedgerState) -> Result<()> {
         let envelope = self.directory.encode_envelope(KIND, &self.header);
         let balances = bytemuck::cast_slice(state.get_balances());
-        self.directory.replace_file(
-            &self.path,
-            &[&envelope, balances, bytemuck::cast_slice(state.get_opened_keys())],
-        )
+        let keys = bytemuck::cast_slice(state.get_opened_keys());
+        self.directory
+            .replace_file_with(&self.path, |file| file.write_uncached(&[&envelope, balances, keys]))
     }
 
     /// Returns `None` if the columns are damaged.
