@@ -1,7 +1,8 @@
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 ARCHIVE := quorumsync-$(VERSION)-$(shell uname -m)-linux
+VENV := target/venv
 
-.PHONY: attacks build demo dist lint test
+.PHONY: attacks build demo dist lint test test-docs
 
 build:
 	cargo build --locked --workspace --release
@@ -22,6 +23,21 @@ lint:
 
 test:
 	cargo test --locked --workspace
+
+$(VENV)/installed: tests/requirements.txt examples/requirements.txt
+	python3 -m venv $(VENV)
+	$(VENV)/bin/pip install --quiet --requirement $<
+	touch $@
+
+# Tests docs/, examples/, deploy/ and the OpenAPI document against real nodes.
+# Needs Python 3.11 with venv, curl, jq, openssl and prometheus. `--tests` reuses the build of `make test`.
+test-docs: export PATH := $(abspath $(VENV)/bin):$(abspath target/debug):$(PATH)
+test-docs: $(VENV)/installed
+	cargo build --locked --workspace --bins --tests
+	$(VENV)/bin/ruff check
+	$(VENV)/bin/ruff format --check
+	$(VENV)/bin/mypy --strict examples tests
+	$(VENV)/bin/pytest tests
 
 # Each Byzantine behavior alone and all together, at 10 and at 40 authorities: about 20 minutes.
 attacks:

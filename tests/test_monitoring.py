@@ -1,0 +1,100 @@
+"""A real Prometheus scrapes the nodes, and evaluates the alerts and the dashboard of deploy/."""
+
+import json
+import re
+import shutil
+import socket
+from collections.abc import Iterator
+from functools import partial
+from typing import Any
+
+import httpx
+import pytest
+import yaml
+
+from support import AUTHORITIES, MIRROR, REPOSITORY, TIMEOUT_S, Cluster, start_process, wait_until
+
+DEPLOY = REPOSITORY / "deploy"
+RULES = yaml.safe_load((DEPLOY / "alerts.yml").read_bytes())["groups"][0]["rules"]
+PANELS = json.loads((DEPLOY / "grafana-dashboard.json").read_bytes())["panels"]
+PANEL_QUERIES = [target["expr"] for panel in PANELS for target in panel["targets"]]
+
+
+@pytest.fixture(scope="module")
+def prometheus(
+    cluster: Cluster, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[httpx.Client]:
+    """Prometheus with the sample configuration, once it has scraped every node of `cluster`."""
+    config = yaml.safe_load((DEPLOY / "prometheus.yml").read_bytes())
+    config["global"] = {"scrape_interval": "2s", "evaluation_interval": "1s"}
+    for job, nodes in zip(config["scrape_configs"], [AUTHORITIES, [MIRROR]], strict=True):
+        job["scheme"] = "http"
+        job["static_configs"] = [{"targets": [cluster.get_address(node) for node in nodes]}]
+    directory = tmp_path_factory.mktemp("prometheus")
+    (directory / "prometheus.yml").write_text(yaml.safe_dump(config))
+    (directory / "quorumsync.token").write_text("unused")
+    shutil.copy(DEPLOY / "alerts.yml", directory)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    with (
+        start_process(
+            "prometheus",
+            f"--web.listen-address={address}",
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=data",
+            cwd=directory,
+        ),
+        httpx.Client(base_url=f"http://{address}", timeout=TIMEOUT_S) as client,
+    ):
+        wait_until(lambda: client.get("/-/ready").is_success, "Prometheus is ready")
+        wait_until(
+            lambda: len(run_query(client, "sum_over_time(up[5m]) >= 2")) == len(AUTHORITIES) + 1,
+            "every node is scraped twice",
+        )
+        yield client
+
+
+def get_data(prometheus: httpx.Client, route: str, **parameters: str) -> Any:
+    return prometheus.get(f"/api/v1/{route}", params=parameters).raise_for_status().json()["data"]
+
+
+def run_query(prometheus: httpx.Client, query: str) -> Any:
+    return get_data(prometheus, "query", query=query)["result"]
+
+
+def get_active_alerts(prometheus: httpx.Client) -> set[str]:
+    """Return the names of the pending and firing alerts, without their prefix."""
+    alerts = get_data(prometheus, "alerts")["alerts"]
+    return {alert["labels"]["alertname"].removeprefix("Quorumsync") for alert in alerts}
+
+
+def test_every_rule_evaluates(prometheus: httpx.Client) -> None:
+    def count_healthy_rules() -> int:
+        rules = get_data(prometheus, "rules")["groups"][0]["rules"]
+        return sum(rule["health"] == "ok" for rule in rules)
+
+    wait_until(lambda: count_healthy_rules() == len(RULES), "every rule is healthy")
+
+
+def test_every_named_metric_exists(prometheus: httpx.Client) -> None:
+    manual = (REPOSITORY / "docs/monitoring.md").read_text()
+    text = " ".join([manual, *PANEL_QUERIES, *(rule["expr"] for rule in RULES)])
+    names = set(re.findall(r"quorumsync_\w+", text))
+    assert names
+    assert names <= set(get_data(prometheus, "label/__name__/values"))
+
+
+def test_every_panel_has_data(prometheus: httpx.Client) -> None:
+    for query in PANEL_QUERIES:
+        expression = query.replace("$__rate_interval", "5m")
+        wait_until(partial(run_query, prometheus, expression), f"{expression} has data")
+
+
+def test_lost_quorum_raises_alerts_until_it_returns(
+    cluster: Cluster, prometheus: httpx.Client
+) -> None:
+    expected = {"MirrorBehind", "NodeDown", "QuorumAtRisk"}
+    with cluster.kill_nodes(*AUTHORITIES[2:]):
+        wait_until(lambda: get_active_alerts(prometheus) >= expected, f"{expected} are active")
+    wait_until(lambda: not get_active_alerts(prometheus), "no alert is active")
