@@ -94,7 +94,13 @@ impl CutRules<'_> {
         if collect_accused_leaders(self.committee, &self.parent.penalties, &complaints).is_empty() {
             complaints.clear();
         }
-        let penalties = compute_penalties(self.committee, self.parent, self.context, &complaints);
+        let penalties = compute_penalties(
+            self.committee,
+            self.parent,
+            self.context,
+            usage.timestamp_ms,
+            &complaints,
+        );
         Cut {
             number: self.parent.number.next(),
             epoch: self.context.round.epoch,
@@ -133,8 +139,13 @@ impl CutRules<'_> {
         if let Some(stale) = cut.complaints.iter().find(|signed| !self.is_usable(&signed.body)) {
             return Err(InvalidCut::UnusableComplaint(stale.signer));
         }
-        let penalties =
-            compute_penalties(self.committee, self.parent, self.context, &cut.complaints);
+        let penalties = compute_penalties(
+            self.committee,
+            self.parent,
+            self.context,
+            cut.timestamp_ms,
+            &cut.complaints,
+        );
         require(cut.penalties == penalties, "penalties")?;
         require(cut.ends_epoch == (penalties != self.parent.penalties), "ends_epoch")?;
         let mut checks = self.collect_signature_checks(&cut.clock_readings, "clock_readings")?;

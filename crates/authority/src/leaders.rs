@@ -18,6 +18,8 @@ const BASE_SUSPENSION: u64 = 128;
 const MAX_STRIKES: u8 = 4;
 /// A penalty is forgotten this many lengths of its suspension after its last strike.
 const PENALTY_LIFETIME_FACTOR: u64 = 8;
+/// Twice the base timeout of a view. Failed views that took longer show an outage or an overload.
+const MAX_VIEW_MS: u64 = 2000;
 
 /// More than half of the committee. At least this many authorities lead, and it takes this many to
 /// advance the ledger's time or to uphold a complaint.
@@ -85,18 +87,22 @@ pub(crate) fn collect_accused_leaders(
     committee.indexes().filter(is_accused).collect()
 }
 
-/// Returns the penalties of the child of `parent` in `context` that holds `complaints`.
+/// Returns the penalties of the child of `parent` in `context` with these two fields.
 pub(crate) fn compute_penalties(
     committee: &Committee,
     parent: &Cut,
     context: ProposalContext,
+    timestamp_ms: u64,
     complaints: &[Signed<Complaint>],
 ) -> Vec<Penalty> {
     let number = parent.number.next();
     let mut offenders = collect_accused_leaders(committee, &parent.penalties, complaints);
     let failed_views = context.parent_view + 1..context.round.view;
+    let failed_count = failed_views.end.saturating_sub(failed_views.start);
     // A longer run of failed views had an honest leader, so the network was at fault.
-    if (1..=committee.max_faulty()).contains(&failed_views.size_hint().0) {
+    if (1..=committee.max_faulty() as u64).contains(&failed_count)
+        && timestamp_ms - parent.timestamp_ms <= (failed_count + 1) * MAX_VIEW_MS
+    {
         let schedule = compute_leader_schedule(committee, context.round.epoch, &parent.penalties);
         offenders.extend(failed_views.map(|view| get_leader(&schedule, view)));
     }

@@ -45,6 +45,10 @@ impl Pacing {
         self.slowdown = (interval.div_duration_f64(CUT_INTERVAL) as u32).clamp(1, MAX_SLOWDOWN);
     }
 
+    pub fn is_slowed_down(&self) -> bool {
+        self.slowdown > 1
+    }
+
     /// The least time between this authority's commitments, unless one is full.
     pub fn get_batch_interval(&self) -> Duration {
         self.batch_interval * self.slowdown

@@ -92,7 +92,8 @@ impl Authority {
                 || (is_absent && is_punishable(&head.penalties, *leader, head.number))
         };
         let leaders: Vec<_> = self.committee.indexes().filter(is_at_fault).collect();
-        if !leaders.is_empty() && self.is_active() {
+        // Under overload every leader is late at times, and a new epoch would only add work.
+        if !leaders.is_empty() && self.is_active() && !self.pacing.is_slowed_down() {
             let complaint = self.sign(Complaint { number: head.number, leaders });
             self.monitor.complaints.insert(self.index, complaint.clone());
             self.broadcast_message(AuthorityMessage::Complaint(complaint));

@@ -48,9 +48,15 @@ fn failed_leader_is_suspended_for_longer_each_time_and_then_leads_again() {
 }
 
 #[test]
-fn outage_of_more_than_f_views_penalizes_nobody() {
-    let cut = create_empty_cut(&Peers::new(4), 2);
-    assert!(cut.penalties.is_empty() && !cut.ends_epoch);
+fn outage_of_many_views_or_a_long_time_penalizes_nobody() {
+    let peers = Node::new().peers;
+    for (failed_view_count, elapsed_ms, is_penalized) in
+        [(1, 1000, true), (2, 1000, false), (1, 9000, false)]
+    {
+        let cut =
+            peers.create_cut(failed_view_count, START_MS + elapsed_ms, Vec::new(), Vec::new());
+        assert_eq!(cut.ends_epoch, is_penalized);
+    }
 }
 
 #[test]
@@ -74,7 +80,7 @@ fn complaints_need_a_majority_and_count_once() {
 fn authority_complains_about_a_slow_leader_but_not_about_a_slow_network() {
     let mut node = Node::new();
     for _ in 0..8 {
-        assert_eq!(run_view(&mut node, 500), []);
+        assert_eq!(run_view(&mut node, 450), []);
     }
     let leader = node.peers.compute_leader(0);
     assert_eq!(run_view(&mut node, 800), [leader]);
