@@ -74,7 +74,7 @@ pub struct BuildJob {
 }
 
 impl BuildJob {
-    pub fn run(self, builder: &mut CheckpointBuilder) -> Completion {
+    pub fn run(self, builder: &mut CheckpointBuilder) -> BuiltCheckpoint {
         // Signing a header on another parent would be evidence against this authority.
         assert_eq!(
             self.cut.parent_digest,
@@ -85,6 +85,6 @@ impl BuildJob {
         let updates = bodies.map(|body| {
             Update::parse(body.clone()).expect("verified commitments hold valid updates")
         });
-        Completion::Built(Box::new(builder.build(Cut::clone(&self.cut), updates)))
+        builder.build(Cut::clone(&self.cut), updates)
     }
 }

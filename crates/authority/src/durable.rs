@@ -9,7 +9,7 @@ use quorumsync_types::{
 };
 
 /// The log is rewritten when it has grown to this multiple of its last snapshot.
-const COMPACTION_FACTOR: usize = 8;
+const COMPACTION_FACTOR: usize = 5;
 const MIN_COMPACTION_BYTES: usize = 4 << 20;
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
 

@@ -46,10 +46,7 @@ pub struct SimulateArguments {
 
 pub fn run_simulations(arguments: &SimulateArguments) -> Result<Verdict> {
     let SimulateArguments { seed, count, ref authorities, jobs, ref log } = *arguments;
-    if let Some(filter) = log {
-        let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(filter)?);
-        subscriber.with_ansi(std::io::stdout().is_terminal()).without_time().init();
-    }
+    enable_logging(log.as_deref())?;
     let (started_at, progress) = (Instant::now(), ProgressBar::new(count));
     let run_seed = |seed| {
         let plan = Plan::generate(seed, authorities.clone());
@@ -74,6 +71,15 @@ pub fn run_simulations(arguments: &SimulateArguments) -> Result<Verdict> {
     let failure_count = results.iter().filter(|(.., report)| report.violation.is_some()).count();
     println!("{} seeds, {failure_count} failed, in {:.1?}", results.len(), started_at.elapsed());
     Ok(if failure_count == 0 { Verdict::Passed } else { Verdict::PromiseViolated })
+}
+
+/// Prints the logs that pass the filter `log`, which carry virtual time.
+pub fn enable_logging(log: Option<&str>) -> Result<()> {
+    if let Some(filter) = log {
+        let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(filter)?);
+        subscriber.with_ansi(std::io::stdout().is_terminal()).without_time().init();
+    }
+    Ok(())
 }
 
 /// Runs `plan`, with behaviors for its Byzantine hosts that derive from its seed.

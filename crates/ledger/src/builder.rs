@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use quorumsync_types::{
     CheckpointHeader, Chunk, Cut, Genesis, GenesisAccounts, Manifest, Outcome, PublicKey, Update,
-    compute_chunk_list_root, compute_outcomes_root, describe_chunks, pack_chunks,
+    UpdateId, compute_chunk_list_root, compute_outcomes_root, describe_chunks, pack_chunks,
 };
 
 use crate::{AdmissionView, Effects, LedgerError, LedgerState, admission::Admission};
@@ -53,8 +53,13 @@ impl CheckpointBuilder {
             .updates()
             .map(|update| update.map(|update| update.id))
             .collect::<Result<_, _>>()?;
-        self.admission.write().record_ids(self.header.timestamp_ms, &ids);
+        self.record_admitted_ids(&ids);
         Ok(())
+    }
+
+    /// Adds the `ids` of already executed updates to the duplicate filter.
+    pub fn record_admitted_ids(&mut self, ids: &[UpdateId]) {
+        self.admission.write().record_ids(self.header.timestamp_ms, ids);
     }
 
     /// Returns the header of the last checkpoint that this builder built or advanced over.

@@ -62,8 +62,8 @@ impl Authority {
             }
             _ => floor,
         };
-        let (after_view, leader_count) = (floor.get_round().view, leaders.len());
-        tracing::info!(epoch, after_view, leader_count, "voting");
+        let schedule: Vec<_> = leaders.iter().map(|leader| leader.0).collect();
+        tracing::info!(epoch, after_view = floor.get_round().view, ?schedule, "voting");
         self.engine.running_epoch = Some(epoch);
         let discard_journal = std::mem::take(&mut self.engine.is_journal_obsolete);
         self.send_consensus_command(ConsensusCommand::Start { floor, leaders, discard_journal });

@@ -309,7 +309,7 @@ impl Node {
         let completion = match (job, self.disk_mode) {
             (Job::CheckSubmissions(check), _) => check.run(committee, &admission),
             (Job::CheckCommitments(check), _) => check.run(committee, &admission),
-            (Job::Build(build), _) => build.run(&mut self.builder),
+            (Job::Build(build), _) => Completion::Built(build.run(&mut self.builder).into()),
             (Job::Replay, _) => {
                 let unbuilt = &self.disk.store[self.builder.get_header().number.0 as usize..];
                 let cuts = unbuilt.iter().map(|(manifest, chunks)| {

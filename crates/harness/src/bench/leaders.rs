@@ -13,7 +13,7 @@ use quorumsync_types::{AuthorityIndex, Parameters};
 use crate::{
     metrics::compute_quantile,
     scenario::{Behavior, BehaviorWindow, Selection},
-    simulate::simulate_behaviors,
+    simulate::{enable_logging, simulate_behaviors},
 };
 
 const AUTHORITY_COUNT: u16 = 40;
@@ -40,9 +40,13 @@ pub struct LeadersArguments {
     zones: u16,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Print the nodes' logs that pass this filter, such as `info`.
+    #[arg(long, value_name = "FILTER")]
+    log: Option<String>,
 }
 
 pub fn run_leaders(arguments: &LeadersArguments) -> Result<()> {
+    enable_logging(arguments.log.as_deref())?;
     let create_window = |&behavior| BehaviorWindow {
         behavior,
         from_s: ATTACK_START_S as f64,

@@ -7,16 +7,19 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumsync_authority::{
-    Authority, AuthorityConfig, Completion, Job, RecoveredState, WriteBatch,
+    Authority, AuthorityConfig, BuildJob, Completion, Job, RecoveredState, WriteBatch,
 };
 use quorumsync_ledger::{AdmissionView, CheckpointBuilder};
 use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
 use quorumsync_types::{Committee, Genesis, Now, PublicKey};
 
 use super::{
+    id_cache::IdCache,
     logs::{PendingLog, SigningLog},
-    replay::{advance_builder, load_builder},
+    replay::{advance_builder, read_recent_cuts},
 };
+
+const PRECONDITION: &str = "checks and builds follow the first replay";
 
 /// Runs an authority machine's jobs. It blocks, needs no runtime, and may be shared between threads.
 pub struct AuthorityExecutor {
@@ -26,6 +29,7 @@ pub struct AuthorityExecutor {
     load_genesis_keys: Box<dyn Fn() -> io::Result<Vec<PublicKey>> + Send + Sync>,
     pending_log: Mutex<PendingLog>,
     signing_log: Mutex<SigningLog>,
+    id_cache: Mutex<IdCache>,
     /// Set, like `admission`, by the first replay that succeeds.
     builder: Mutex<Option<CheckpointBuilder>>,
     admission: OnceLock<AdmissionView>,
@@ -51,6 +55,7 @@ impl AuthorityExecutor {
             load_genesis_keys: Box::new(load_genesis_keys),
             pending_log: Mutex::new(pending_log),
             signing_log: Mutex::new(signing_log),
+            id_cache: Mutex::new(IdCache::open(directory, config.genesis.parameters.max_ttl_ms)?),
             builder: Mutex::new(None),
             admission: OnceLock::new(),
         };
@@ -59,12 +64,11 @@ impl AuthorityExecutor {
 
     /// Fails only if the node must stop.
     pub fn execute(&self, job: Job) -> Result<Completion, StorageError> {
-        const PRECONDITION: &str = "checks and builds follow the first replay";
         let get_admission = || self.admission.get().expect(PRECONDITION);
         match job {
             Job::CheckSubmissions(check) => Ok(check.run(&self.committee, get_admission())),
             Job::CheckCommitments(check) => Ok(check.run(&self.committee, get_admission())),
-            Job::Build(build) => Ok(build.run(self.builder.lock().as_mut().expect(PRECONDITION))),
+            Job::Build(build) => self.build_checkpoint(build),
             Job::Replay => match self.replay_store() {
                 Err(error) if !error.is_fatal() => Ok(Completion::ReplayUnavailable),
                 result => result,
@@ -76,14 +80,29 @@ impl AuthorityExecutor {
         }
     }
 
+    fn build_checkpoint(&self, job: BuildJob) -> Result<Completion, StorageError> {
+        let checkpoint = job.run(self.builder.lock().as_mut().expect(PRECONDITION));
+        match self.id_cache.lock().add_checkpoint(&checkpoint) {
+            Err(error) if error.is_fatal() => Err(error),
+            _ => Ok(Completion::Built(Box::new(checkpoint))),
+        }
+    }
+
     fn replay_store(&self) -> Result<Completion, StorageError> {
         let mut slot = self.builder.lock();
         if let Some(builder) = slot.as_mut() {
             return advance_builder(&self.store, builder);
         }
         let keys = (self.load_genesis_keys)().map_err(StorageError::Genesis)?;
-        let (builder, completion) =
-            load_builder(&self.store, keys, self.genesis.parameters.max_ttl_ms)?;
+        let mut id_cache = self.id_cache.lock();
+        let builder =
+            self.store.restore_builder(keys, |header| id_cache.find_recovered_ids(header))?;
+        let completion = read_recent_cuts(
+            &self.store,
+            builder.get_header(),
+            self.genesis.parameters.max_ttl_ms,
+        )?;
+        id_cache.release_recovered_ids();
         self.admission.get_or_init(|| builder.get_admission_view());
         *slot = Some(builder);
         Ok(completion)

@@ -4,6 +4,7 @@
 mod driver;
 mod executor;
 mod handle;
+mod id_cache;
 mod logs;
 mod replay;
 

@@ -5,20 +5,18 @@ use std::sync::Arc;
 use quorumsync_authority::Completion;
 use quorumsync_ledger::CheckpointBuilder;
 use quorumsync_storage::{StorageError, StoreReader};
-use quorumsync_types::{CheckpointNumber, Cut, PublicKey};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Cut};
 
 /// One replay stops at either bound, so that the machine can release memory as it goes.
 const MAX_REPLAY_CHECKPOINTS: usize = 256;
 const MAX_REPLAY_BYTES: u64 = 64 << 20;
 
-/// Returns a builder at the store's checkpoint, and the cuts whose commitments may be unexpired.
-pub(super) fn load_builder(
+/// Reads the cuts through `header` whose commitments may be unexpired.
+pub(super) fn read_recent_cuts(
     store: &StoreReader,
-    genesis_keys: Vec<PublicKey>,
+    header: &CheckpointHeader,
     max_ttl_ms: u64,
-) -> Result<(CheckpointBuilder, Completion), StorageError> {
-    let builder = store.restore_builder(genesis_keys)?;
-    let header = builder.get_header();
+) -> Result<Completion, StorageError> {
     let mut cuts = Vec::new();
     for number in (1..=header.number.0).rev() {
         let cut = read_cut(store, CheckpointNumber(number))?;
@@ -28,7 +26,7 @@ pub(super) fn load_builder(
         cuts.push(cut);
     }
     cuts.reverse();
-    Ok((builder, create_completion(store, cuts)))
+    Ok(create_completion(store, cuts))
 }
 
 /// Advances `builder` over some stored checkpoints. A recoverable error means that it has not moved.

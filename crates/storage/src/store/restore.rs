@@ -1,15 +1,20 @@
 //! Brings an authority's checkpoint builder up to the certified ledger.
 
 use quorumsync_ledger::CheckpointBuilder;
-use quorumsync_types::{CheckpointNumber, PublicKey};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, PublicKey, UpdateId};
 
 use super::StoreReader;
 use crate::error::Result;
 
 impl StoreReader {
     /// Returns a builder at `stored_through`. Its duplicate filter needs the last `max_ttl_ms` of
-    /// the log, so this fails until any damage there is repaired.
-    pub fn restore_builder(&self, genesis_keys: Vec<PublicKey>) -> Result<CheckpointBuilder> {
+    /// the log, so this fails until any damage there is repaired. It reads no chunk of a
+    /// checkpoint whose update IDs `find_cached_ids` returns.
+    pub fn restore_builder(
+        &self,
+        genesis_keys: Vec<PublicKey>,
+        find_cached_ids: impl Fn(&CheckpointHeader) -> Option<Vec<UpdateId>>,
+    ) -> Result<CheckpointBuilder> {
         let (header, state) = {
             let published = self.shared.published.read();
             (published.index.header, published.state.clone())
@@ -23,6 +28,10 @@ impl StoreReader {
                 <= header.timestamp_ms
             {
                 break;
+            }
+            if let Some(ids) = find_cached_ids(&manifest.header) {
+                builder.record_admitted_ids(&ids);
+                continue;
             }
             match self.read_payload(&manifest) {
                 Ok(chunks) => {

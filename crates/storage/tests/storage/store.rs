@@ -158,7 +158,7 @@ fn restored_and_advanced_builders_refuse_saved_updates_and_build_identically() {
     for expected in &history.checkpoints {
         let number = expected.manifest.header.number;
         let accounts = history.ledger.create_accounts();
-        let restored = node.reader.restore_builder(accounts.keys.clone()).unwrap();
+        let restored = node.reader.restore_builder(accounts.keys.clone(), |_| None).unwrap();
         let mut advanced =
             CheckpointBuilder::from_genesis(&history.ledger.genesis, accounts).unwrap();
         while node.reader.advance_builder(&mut advanced).unwrap() {}
