@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use commonware_consensus::{
-    simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy},
+    simplex::{self, Floor, ForwardPolicy, SkipPolicy},
     types::{Epoch, ViewDelta},
 };
 use commonware_cryptography::certificate::Scheme;
@@ -78,10 +78,9 @@ impl Engine {
             certification_timeout: timeouts::NOTARIZATION_TIMEOUT,
             timeout_retry: timeouts::NULLIFY_RETRY_INTERVAL,
             view_retention: ViewDelta::new(RETAINED_VIEW_COUNT),
-            skip: SkipPolicy::Enabled {
-                timeout: timeouts::INACTIVITY_TIMEOUT,
-                budget: SkipBudget::Participants,
-            },
+            // A new engine would take every leader outside its first quorum of voters for inactive.
+            // The leader schedule drops authorities that are down.
+            skip: SkipPolicy::Disabled,
             fetch_timeout: NZDuration!(timeouts::FETCH_TIMEOUT),
             fetch_retry_delay: timeouts::FETCH_RETRY_DELAY,
             forward: ForwardPolicy::Disabled,

@@ -9,8 +9,6 @@ use std::time::Duration;
 pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_millis(600);
 /// From entering a view until it is notarized.
 pub(crate) const NOTARIZATION_TIMEOUT: Duration = Duration::from_millis(1_000);
-/// A leader that sent nothing for this long is skipped at once.
-pub(crate) const INACTIVITY_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Between repeats of a vote to skip a view.
 pub(crate) const NULLIFY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// For a peer to answer a request for a missed certificate.
