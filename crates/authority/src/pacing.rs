@@ -45,8 +45,9 @@ impl Pacing {
         self.slowdown = (interval.div_duration_f64(CUT_INTERVAL) as u32).clamp(1, MAX_SLOWDOWN);
     }
 
-    pub fn is_slowed_down(&self) -> bool {
-        self.slowdown > 1
+    /// The factor by which cuts are slower than usual.
+    pub fn get_slowdown(&self) -> u32 {
+        self.slowdown
     }
 
     /// The least time between this authority's commitments, unless one is full.

@@ -12,7 +12,7 @@ const SEND_RATE_PERCENT: u64 = 115;
 /// Far above the size of any real vote.
 const MAX_VOTE_BYTES: usize = 512;
 /// A peer sends at least two `Have`s a second.
-const RESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const RESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Peer {
     /// The progress in the peer's last `Have`, with its arrival time.
@@ -22,6 +22,11 @@ pub(crate) struct Peer {
     /// This authority's stream, as sent to the peer.
     pub stream_budget: Budget,
     pub next_resend_time: Duration,
+    /// A commitment sent by this time is no longer in flight: the peer has acknowledged a later
+    /// one, or the connection is newer.
+    pub delivered_through: Duration,
+    /// When all the commitments that the peer had lost were last resent.
+    pub last_repair_time: Duration,
     /// The replies to the peer's pulls.
     pub pull_budget: Budget,
     pub next_incident_time: Duration,
@@ -44,6 +49,8 @@ impl Peer {
                 OWNER_BACKLOG_SECONDS,
             ),
             next_resend_time: Duration::ZERO,
+            delivered_through: Duration::ZERO,
+            last_repair_time: Duration::ZERO,
             pull_budget: Budget::new(
                 stream_rate.multiply(PULL_RATE_MULTIPLE),
                 authority_count as u64,
@@ -57,8 +64,16 @@ impl Peer {
 
     /// Returns the peer's progress, unless it has stopped reporting.
     pub fn get_recent_progress(&self, now: Duration) -> Option<AuthorityProgress> {
+        self.get_progress_within(now, RESPONSIVE_TIMEOUT)
+    }
+
+    pub fn get_progress_within(
+        &self,
+        now: Duration,
+        timeout: Duration,
+    ) -> Option<AuthorityProgress> {
         let (arrival_time, progress) = self.last_report?;
-        (now < arrival_time + RESPONSIVE_TIMEOUT).then_some(progress)
+        (now < arrival_time + timeout).then_some(progress)
     }
 
     pub fn record_consensus_message(&mut self, message: &ConsensusMessage) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, PullTarget};
+use quorumsync_types::{AuthorityIndex, CutDigest, PullTarget};
 use rand::{Rng, seq::IndexedRandom};
 
 /// What one peer may pull from another, as a multiple of one stream's rate.
@@ -14,10 +14,26 @@ const RETRY_STEP: Duration = Duration::from_millis(150);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// At least a third of the committee is honest and holds any notarized cut and its commitments.
 const MAX_FAN_OUT: u32 = 4;
+/// The most bytes that are being requested at once. An authority that lacks much is usually behind
+/// a congested link, on which the data is already queued.
+const WINDOW_BYTES: u64 = 2 << 20;
+
+pub(crate) struct MissingItem {
+    pub target: PullTarget,
+    /// The leader that proposed the target, which holds it if it is honest.
+    pub leader: Option<AuthorityIndex>,
+    pub byte_count: u32,
+}
+
+impl MissingItem {
+    pub fn for_cut(digest: CutDigest, leader: Option<AuthorityIndex>) -> Self {
+        Self { target: PullTarget::Cut(digest), leader, byte_count: 0 }
+    }
+}
 
 struct Pull {
-    /// The leader that proposed the target, which holds it if it is honest.
     leader: Option<AuthorityIndex>,
+    is_in_window: bool,
     attempt_count: u32,
     deadline: Duration,
 }
@@ -37,23 +53,32 @@ impl Puller {
         self.pulls.contains_key(&target)
     }
 
-    /// Replaces the targets, each given with its leader if known. Open pulls keep their schedules.
+    /// Replaces the targets by `items`, most urgent first. Open pulls keep their schedules. No
+    /// request is sent for a target that `has_arrived` and only waits for its check.
     pub fn set_targets(
         &mut self,
         now: Duration,
-        targets: Vec<(PullTarget, Option<AuthorityIndex>)>,
+        items: Vec<MissingItem>,
+        has_arrived: impl Fn(PullTarget) -> bool,
     ) {
         let mut previous = std::mem::take(&mut self.pulls);
-        for (target, leader) in targets {
-            let new_pull = Pull { leader, attempt_count: 0, deadline: now + FIRST_PULL_DELAY };
-            self.pulls
-                .entry(target)
-                .or_insert_with(|| previous.remove(&target).unwrap_or(new_pull));
+        let mut window_byte_count = 0;
+        for MissingItem { target, leader, byte_count } in items {
+            let is_in_window =
+                !has_arrived(target) && (byte_count == 0 || window_byte_count < WINDOW_BYTES);
+            if is_in_window {
+                window_byte_count += u64::from(byte_count);
+            }
+            let new_pull =
+                Pull { leader, is_in_window, attempt_count: 0, deadline: now + FIRST_PULL_DELAY };
+            let pull =
+                previous.remove(&target).map_or(new_pull, |pull| Pull { is_in_window, ..pull });
+            self.pulls.entry(target).or_insert(pull);
         }
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.pulls.values().map(|pull| pull.deadline).min()
+        self.pulls.values().filter(|pull| pull.is_in_window).map(|pull| pull.deadline).min()
     }
 
     /// Returns the requests that are due. The first goes to the leader, and retries go to a growing
@@ -65,7 +90,9 @@ impl Puller {
         rng: &mut impl Rng,
     ) -> Vec<(AuthorityIndex, PullTarget)> {
         let mut requests = Vec::new();
-        for (&target, pull) in self.pulls.iter_mut().filter(|(_, pull)| pull.deadline <= now) {
+        for (&target, pull) in
+            self.pulls.iter_mut().filter(|(_, pull)| pull.is_in_window && pull.deadline <= now)
+        {
             pull.attempt_count = pull.attempt_count.saturating_add(1);
             pull.deadline = now + (RETRY_STEP * pull.attempt_count).min(MAX_RETRY_DELAY);
             match pull.leader.take().filter(|leader| peers.contains(leader)) {

@@ -30,9 +30,12 @@ impl RecentUpdates {
         true
     }
 
-    /// Whether committing to `digest` again would most likely be redundant.
-    pub fn is_suppressed(&self, now: Duration, digest: &UpdateDigest) -> bool {
-        self.first_seen.get(digest).is_some_and(|&first_seen| now < first_seen + SUPPRESSION)
+    /// Whether committing to `digest` again would most likely be redundant, while cuts take
+    /// `slowdown` times as long as usual.
+    pub fn is_suppressed(&self, now: Duration, digest: &UpdateDigest, slowdown: u32) -> bool {
+        self.first_seen
+            .get(digest)
+            .is_some_and(|&first_seen| now < first_seen + SUPPRESSION * slowdown)
     }
 
     pub fn remove_expired(&mut self, now: Duration) {

@@ -12,6 +12,7 @@ use crate::{
     chain::{HashedCut, MAX_UNSTORED_CUTS, collect_commitments},
     cut_rules::COMPLAINT_LIFETIME,
     leaders::{compute_leader_schedule, get_leader, is_punishable},
+    peer::RESPONSIVE_TIMEOUT,
     samples::Samples,
 };
 
@@ -77,13 +78,17 @@ impl Authority {
     /// Names the leaders with recent faults, and those that will fail because they are down or lag.
     pub(super) fn broadcast_complaint(&mut self) {
         let head = self.chain.get_head();
+        // Under overload every leader is late at times, and a new epoch would only add work.
+        let slowdown = self.pacing.get_slowdown();
         self.monitor.faults.retain(|&leader, &mut number| {
-            number.0 + COMPLAINT_LIFETIME > head.number.0
+            slowdown == 1
+                && number.0 + COMPLAINT_LIFETIME > head.number.0
                 && is_punishable(&head.penalties, leader, number)
         });
         let is_at_fault = |leader: &AuthorityIndex| {
             let is_absent = self.peers.get(leader).is_some_and(|peer| {
-                let progress = peer.get_recent_progress(self.now.monotonic);
+                let progress =
+                    peer.get_progress_within(self.now.monotonic, RESPONSIVE_TIMEOUT * slowdown);
                 progress.is_none_or(|last| {
                     last.certified_through.0 < head.number.0.saturating_sub(MAX_UNSTORED_CUTS)
                 })
@@ -92,8 +97,7 @@ impl Authority {
                 || (is_absent && is_punishable(&head.penalties, *leader, head.number))
         };
         let leaders: Vec<_> = self.committee.indexes().filter(is_at_fault).collect();
-        // Under overload every leader is late at times, and a new epoch would only add work.
-        if !leaders.is_empty() && self.is_active() && !self.pacing.is_slowed_down() {
+        if !leaders.is_empty() && self.is_active() {
             let complaint = self.sign(Complaint { number: head.number, leaders });
             self.monitor.complaints.insert(self.index, complaint.clone());
             self.broadcast_message(AuthorityMessage::Complaint(complaint));

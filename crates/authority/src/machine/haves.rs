@@ -82,6 +82,11 @@ impl Authority {
             .and_modify(|peer| peer.last_report = Some((self.now.monotonic, have.progress)));
         self.clock_readings.record_reading(self.now.unix_ms, have.clock);
         for digest in have.digests {
+            if let Some(held) = self.pool.get(&digest).filter(|held| held.entry.owner == self.index)
+                && let Some(peer) = self.peers.get_mut(&sender)
+            {
+                peer.delivered_through = peer.delivered_through.max(held.arrival_time);
+            }
             self.record_holder(digest, sender);
         }
     }

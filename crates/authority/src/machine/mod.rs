@@ -240,9 +240,11 @@ impl Authority {
     fn advance_chain(&mut self) {
         if self.heights.is_builder_loaded() {
             let mut missing = self.extend_finalized_chain();
-            missing.extend(self.advance_proposal());
             missing.extend(self.list_missing_ordered_commitments());
-            self.puller.set_targets(self.now.monotonic, missing);
+            missing.extend(self.advance_proposal());
+            self.puller.set_targets(self.now.monotonic, missing, |target| {
+                self.reception.is_awaiting_check(target)
+            });
             self.enter_epoch();
         }
         self.lift_fence();

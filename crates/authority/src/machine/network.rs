@@ -22,6 +22,9 @@ impl Authority {
             NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Control } => {
                 self.peers.entry(index).and_modify(|peer| peer.needs_haves = true);
             }
+            NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Live } => {
+                self.peers.entry(index).and_modify(|peer| peer.delivered_through = now.monotonic);
+            }
             NetworkEvent::Connected { .. } | NetworkEvent::Disconnected { .. } => {}
         }
         self.start_jobs();

@@ -11,6 +11,7 @@ use super::{Authority, pulls::MissingData};
 use crate::{
     Action, MAX_CUT_ENTRIES,
     chain::{Ancestry, HashedCut, MAX_UNSTORED_CUTS},
+    pull::MissingItem,
     timings::Milestone,
 };
 
@@ -125,7 +126,7 @@ impl Authority {
     fn finalize_through(&mut self, digest: CutDigest) -> MissingData {
         let head_round = self.chain.get_head().get_round();
         match self.chain.trace_ancestry(digest) {
-            Ancestry::Missing(digest) => return vec![(PullTarget::Cut(digest), None)],
+            Ancestry::Missing(digest) => return vec![MissingItem::for_cut(digest, None)],
             Ancestry::Complete(cuts) => {
                 let max_number = self.heights.get_settled_through().0 + MAX_UNSTORED_CUTS;
                 for cut in cuts.into_iter().take_while(|cut| cut.number.0 <= max_number) {

@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, ConsensusCommand, CutDigest, CutEntry, IncidentKind,
-    ProposalContext, PullTarget, Round,
+    ProposalContext, Round,
 };
 
 use super::{Authority, pulls::MissingData};
 use crate::{
     CUT_INTERVAL, CutRules, InvalidCut, LogRecord, WriteId,
     chain::{Ancestry, HashedCut, collect_commitments},
+    pull::MissingItem,
     timings::Milestone,
 };
 
@@ -200,7 +201,7 @@ impl Authority {
         }
         let Some(cut) = self.chain.find_cut(&digest).cloned() else {
             let mut missing = ancestors.err().unwrap_or_default();
-            missing.push((PullTarget::Cut(digest), Some(context.leader)));
+            missing.push(MissingItem::for_cut(digest, Some(context.leader)));
             return Err(missing);
         };
         let ancestors = ancestors?;
@@ -249,7 +250,7 @@ impl Authority {
         }
         match self.chain.trace_ancestry(context.parent) {
             Ancestry::Complete(cuts) => Ok(cuts),
-            Ancestry::Missing(digest) => Err(vec![(PullTarget::Cut(digest), None)]),
+            Ancestry::Missing(digest) => Err(vec![MissingItem::for_cut(digest, None)]),
             Ancestry::Obsolete => Err(Vec::new()),
         }
     }

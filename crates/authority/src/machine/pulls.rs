@@ -5,10 +5,9 @@ use quorumsync_types::{
 };
 
 use super::Authority;
-use crate::budget::Cost;
+use crate::{budget::Cost, pull::MissingItem};
 
-/// Pull targets, each with the leader that proposed it, if known.
-pub(super) type MissingData = Vec<(PullTarget, Option<AuthorityIndex>)>;
+pub(super) type MissingData = Vec<MissingItem>;
 
 impl Authority {
     /// `cut` must be finalized or valid. Pulling on any weaker grounds, such as `Have`s, would let
@@ -19,7 +18,13 @@ impl Authority {
         leader: Option<AuthorityIndex>,
     ) -> MissingData {
         let missing = cut.entries.iter().filter(|entry| self.pool.get(&entry.digest).is_none());
-        missing.map(|entry| (PullTarget::Commitment(entry.digest), leader)).collect()
+        missing
+            .map(|entry| MissingItem {
+                target: PullTarget::Commitment(entry.digest),
+                leader,
+                byte_count: entry.byte_count,
+            })
+            .collect()
     }
 
     /// Lists what the next two builds lack. Later cuts can wait, and sync may supply them first.

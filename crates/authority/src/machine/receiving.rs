@@ -1,6 +1,6 @@
 //! Peers' commitments from arrival to the pool: fair queueing, checks and owners' caps.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, CommitmentBatch, CutEntry, DataClaim, Evidence, FairQueue, FairQueueLimits,
@@ -24,6 +24,8 @@ const SIGNATURES_PER_CHECK: u64 = 512;
 pub(super) struct Reception {
     /// By sender and whether the commitment was pulled, so that a pull never waits behind a stream.
     unchecked: FairQueue<(AuthorityIndex, bool), (ReceivedCommitment, Lease)>,
+    /// The commitments in `unchecked` or in a running check, apart from those of `suspects`.
+    awaiting_check: BTreeSet<PullTarget>,
     /// The senders of commitments that failed their check.
     suspects: AuthoritySet,
     running_check_count: usize,
@@ -42,10 +44,15 @@ impl Reception {
                 max_cost,
                 quantum: 64,
             }),
+            awaiting_check: BTreeSet::new(),
             suspects: AuthoritySet::default(),
             running_check_count: 0,
             next_check_time: Duration::ZERO,
         }
+    }
+
+    pub fn is_awaiting_check(&self, target: PullTarget) -> bool {
+        self.awaiting_check.contains(&target)
     }
 
     pub fn get_check_deadline(&self) -> Option<Duration> {
@@ -77,27 +84,26 @@ impl Authority {
         if !is_pulled {
             self.repeat_acknowledgement(entry.digest);
         }
-        let is_expected = if is_pulled {
-            self.puller.is_missing(PullTarget::Commitment(entry.digest))
-        } else {
-            entry.owner == sender
-        };
+        let target = PullTarget::Commitment(entry.digest);
+        let is_expected =
+            if is_pulled { self.puller.is_missing(target) } else { entry.owner == sender };
         // While no check can run, a queued commitment's lease would block its whole lane.
         let can_check = self.heights.is_builder_loaded() && !self.writes.is_disk_full();
         let is_valid_size =
             self.limits.allows_commitment(&entry) && self.committee.get_key(entry.owner).is_ok();
+        let is_suspect = self.reception.suspects.contains(sender);
+        let received = ReceivedCommitment { sender, entry, batch, claim, is_suspect };
         let is_queued = is_expected
             && can_check
             && is_valid_size
+            && !self.reception.is_awaiting_check(target)
             && self.choose_retention(&entry).is_some()
-            && {
-                let is_suspect = self.reception.suspects.contains(sender);
-                let received = ReceivedCommitment { sender, entry, batch, claim, is_suspect };
-                self.reception
-                    .unchecked
-                    .push((sender, is_pulled), count_signatures(&entry), (received, lease))
-                    .is_ok()
-            };
+            && (self.reception.unchecked)
+                .push((sender, is_pulled), count_signatures(&entry), (received, lease))
+                .is_ok();
+        if is_queued && !is_suspect {
+            self.reception.awaiting_check.insert(target);
+        }
         self.counters.commitments_dropped += u64::from(!is_queued);
     }
 
@@ -152,6 +158,7 @@ impl Authority {
     ) {
         self.reception.running_check_count -= 1;
         for (received, verdict) in verdicts {
+            self.reception.awaiting_check.remove(&PullTarget::Commitment(received.entry.digest));
             if verdict.is_err() {
                 self.counters.commitments_dropped += 1;
                 self.reception.suspects.insert(received.sender);

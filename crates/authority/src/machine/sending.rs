@@ -17,6 +17,8 @@ const MAX_UPDATES_PER_CHECK: usize = 256;
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// How often overdue updates are rejected while the stream is full.
 const REJECTION_INTERVAL: Duration = Duration::from_millis(25);
+/// The time for a commitment to reach a quorum, apart from the peers' pacing, that stops intake.
+const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(500);
 /// A peer that has not acknowledged a commitment for this long gets it again.
 const RESEND_DELAY: Duration = Duration::from_millis(1500);
 
@@ -68,8 +70,7 @@ impl Authority {
         if !self.is_active() || !self.heights.is_ledger_current() || self.writes.is_disk_full() {
             return self.intake.reject_all(&Rejection::Unavailable);
         }
-        let backlog_cap = self.limits.compute_stream_cost().multiply(OWNER_BACKLOG_SECONDS);
-        let has_backlog_room = self.pool.compute_unordered_cost(self.index).is_within(backlog_cap);
+        let has_backlog_room = self.has_backlog_room();
         let mut budget = self.stream.get_budget().clone();
         let mut updates = Vec::new();
         while has_backlog_room
@@ -95,6 +96,17 @@ impl Authority {
         }
     }
 
+    /// The stream's rate may exceed what the network or the peers can take. Replication then falls
+    /// behind, and refusing updates keeps its queues short.
+    fn has_backlog_room(&self) -> bool {
+        let max_delay = MAX_REPLICATION_DELAY + 2 * self.pacing.get_have_interval(false);
+        let is_congested = self.pool.iter_unordered(self.index).any(|held| {
+            held.available_time.is_none() && held.arrival_time + max_delay < self.now.monotonic
+        });
+        let cap = self.limits.compute_stream_cost().multiply(OWNER_BACKLOG_SECONDS);
+        !is_congested && self.pool.compute_unordered_cost(self.index).is_within(cap)
+    }
+
     pub(super) fn handle_checked_submissions(
         &mut self,
         CheckedSubmissions(verdicts): CheckedSubmissions,
@@ -110,7 +122,8 @@ impl Authority {
     fn commit_update(&mut self, checked: Option<CheckedUpdate>) -> Result<(), Rejection> {
         let now = self.now.monotonic;
         let is_pending = |digest| {
-            self.stream.contains_update(&digest) || self.recent_updates.is_suppressed(now, &digest)
+            self.stream.contains_update(&digest)
+                || self.recent_updates.is_suppressed(now, &digest, self.pacing.get_slowdown())
         };
         let Some(checked) = checked.filter(|checked| !is_pending(checked.digest)) else {
             self.counters.updates_duplicate += 1;
@@ -160,6 +173,9 @@ impl Authority {
 
     /// Sends each responsive peer the unordered commitments that it has not acknowledged, of earlier
     /// incarnations too. This covers reconnects, restarts and commitments that a peer had to drop.
+    ///
+    /// A peer that may only be slow gets just the newest, whose acknowledgement shows what it lost.
+    /// Resending them all would multiply the traffic on a link that is already congested.
     pub(super) fn resend_commitments(&mut self) {
         let now = self.now.monotonic;
         let overdue: Vec<_> = self
@@ -172,7 +188,18 @@ impl Authority {
             if peer.get_recent_progress(now).is_none() || now < peer.next_resend_time {
                 continue;
             }
-            for held in overdue.iter().filter(|held| !held.holders.contains(index)) {
+            let mut unacknowledged = overdue.iter().filter(|held| !held.holders.contains(index));
+            let mut selected: Vec<_> = (unacknowledged.clone())
+                .filter(|held| {
+                    held.arrival_time.max(peer.last_repair_time) <= peer.delivered_through
+                })
+                .collect();
+            if selected.is_empty() {
+                selected.extend(unacknowledged.next_back());
+            } else {
+                peer.last_repair_time = now;
+            }
+            for held in selected {
                 if peer.stream_budget.is_ready(now) {
                     peer.stream_budget.charge(now, Cost::from_entry(&held.entry));
                     peer.next_resend_time = now + RESEND_DELAY;

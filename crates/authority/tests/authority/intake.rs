@@ -67,6 +67,8 @@ fn pending_or_saved_update_is_not_committed_again() {
         node.advance_ms(2000);
         let id = node.submit_updates(1, &updates);
         assert_eq!(node.wait_for_results(id), [Ok(()), Ok(())]);
+        let batches = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.clone());
+        (1..=2).for_each(|sender| node.receive_have(sender, &batches));
     }
     assert_eq!(count_committed_updates(&node), 1);
 }
@@ -122,9 +124,35 @@ fn commitment_is_resent_across_a_restart_to_the_peers_that_lack_it() {
     );
     assert_eq!(resends, [(AuthorityIndex(2).into(), &batches[0])]);
 
+    node.receive_have(2, &batches);
     let updates = node.peers.create_updates(1);
     node.submit_updates(1, &updates);
     node.advance_ms(100);
     let incarnations = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.commitment.body.incarnation);
     assert_ne!(incarnations[0], incarnations[1]);
+}
+
+#[test]
+fn slow_replication_stops_intake_and_only_a_loss_causes_many_resends() {
+    let mut node = Node::new();
+    let updates = node.peers.create_updates(5);
+    for update in updates[..4].chunks(1) {
+        node.submit_updates(1, update);
+        node.advance_ms(100);
+    }
+    let batches = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.clone());
+    node.advance_ms(2000);
+    let id = node.submit_updates(1, &updates[4..]);
+    assert_eq!(node.wait_for_results(id), [Err(Rejection::RateLimited)]);
+
+    for (acknowledged, expected_resend_count) in [(&batches[..0], 1), (&batches[3..], 4)] {
+        for _ in 0..3 {
+            node.receive_have(1, acknowledged);
+            node.advance_ms(500);
+        }
+        assert_eq!(node.get_status().counters.commitments_resent, expected_resend_count);
+    }
+    (1..=2).for_each(|sender| node.receive_have(sender, &batches));
+    let id = node.submit_updates(1, &updates[4..]);
+    assert_eq!(node.wait_for_results(id), [Ok(())]);
 }
