@@ -31,7 +31,7 @@ fn main() -> ExitCode {
     let command = Arguments::parse().command;
     tracing_subscriber::fmt()
         .with_env_filter(
-            EnvFilter::try_from_default_env().unwrap_or_else(|_| "error,quorumsync=info".into()),
+            EnvFilter::try_from_default_env().unwrap_or_else(|_| command.get_log_filter().into()),
         )
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())

@@ -19,7 +19,7 @@ pub enum ClientError {
     #[error("the node closed the stream")]
     StreamClosed,
     /// The node's reply is wrong.
-    #[error("the reply failed verification: {0}")]
+    #[error("the reply failed verification")]
     Verification(#[from] InvalidData),
 }
 

@@ -120,7 +120,7 @@ impl CertifiedLog {
         match self.archive.read_payload(&manifest)? {
             Payload::Intact(chunks) => Ok(Checkpoint { manifest, chunks }),
             Payload::Damaged(position) => {
-                bail!("chunk {} is missing or does not match its certified digest", position.index)
+                bail!("chunk {} is altered, lost or not downloaded yet", position.index)
             }
         }
     }

@@ -23,7 +23,7 @@ pub enum Command {
     Revoke {
         #[command(flatten)]
         subject: Subject,
-        /// The revocation list, which is created if it does not exist
+        /// The existing revocation list; a file that holds `[]` is an empty one
         #[arg(long, value_name = "FILE")]
         list: PathBuf,
     },
@@ -78,8 +78,7 @@ impl Command {
 
 /// Replaces the list atomically, because a node may read it at any time.
 fn add_revocation(path: &Path, revocation: Revocation) -> Result<()> {
-    let mut revocations: Vec<Revocation> =
-        if path.try_exists()? { read_json(path)? } else { Vec::new() };
+    let mut revocations: Vec<Revocation> = read_json(path)?;
     if !revocations.contains(&revocation) {
         revocations.push(revocation);
     }

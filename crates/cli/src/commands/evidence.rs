@@ -25,7 +25,7 @@ pub enum Command {
     /// List the evidence and incidents that a running node holds
     List {
         /// The node's URL
-        #[arg(env = "QUORUMSYNC_MIRROR", hide_env_values = true)]
+        #[arg(env = "QUORUMSYNC_MIRROR", hide_env_values = true, value_parser = super::parse_node_url)]
         url: Url,
     },
 }

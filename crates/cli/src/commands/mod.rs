@@ -15,8 +15,9 @@ mod verify;
 
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
+use quorumsync_client::Url;
 use quorumsync_types::{AccountId, UpdateId};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -70,6 +71,15 @@ pub enum Command {
 }
 
 impl Command {
+    /// The default of `RUST_LOG`.
+    pub fn get_log_filter(&self) -> &'static str {
+        match self {
+            // A user who waits for a receipt should see why it takes long.
+            Self::Submit(_) => "error,quorumsync=debug",
+            _ => "error,quorumsync=info",
+        }
+    }
+
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Testnet(arguments) => arguments.run().await,
@@ -89,6 +99,14 @@ impl Command {
             Self::Unfence(arguments) => arguments.unfence(),
         }
     }
+}
+
+fn parse_node_url(text: &str) -> Result<Url> {
+    ensure!(
+        text.starts_with("http://") || text.starts_with("https://"),
+        "a node's URL must start with http:// or https://"
+    );
+    Ok(text.parse()?)
 }
 
 fn print_json(value: &impl serde::Serialize) -> Result<()> {

@@ -15,7 +15,7 @@ use super::print_json;
 #[derive(clap::Args)]
 pub struct Options {
     /// The mirror's URL
-    #[arg(long, env = "QUORUMSYNC_MIRROR", hide_env_values = true, value_name = "URL")]
+    #[arg(long, env = "QUORUMSYNC_MIRROR", hide_env_values = true, value_parser = super::parse_node_url, value_name = "URL")]
     mirror: Url,
     /// Accept an answer that was the latest this long ago, such as 500ms
     #[arg(long, group = "consistency", value_name = "DURATION", value_parser = humantime::parse_duration)]

@@ -32,13 +32,13 @@ impl Source {
         let log =
             CertifiedLog::open(&self.data_directory, &self.genesis, &self.get_accounts_path())?;
         let (held_through, path) =
-            (log.archive.find_downloaded_through()?, self.data_directory.display());
-        let required = last.unwrap_or(CheckpointNumber(1));
+            (log.archive.get_manifests_through(), self.data_directory.display());
         ensure!(
-            required <= held_through,
-            "checkpoint {} is missing from {path}",
-            held_through.next()
+            held_through > CheckpointNumber::GENESIS,
+            "{path} is not a data directory, or holds no checkpoint"
         );
-        Ok((log, last.unwrap_or(held_through)))
+        let last = last.unwrap_or(held_through);
+        ensure!(last <= held_through, "checkpoint {} is missing from {path}", held_through.next());
+        Ok((log, last))
     }
 }

@@ -24,6 +24,7 @@ pub struct Arguments {
     #[arg(
         env = "QUORUMSYNC_NODES",
         hide_env_values = true,
+        value_parser = super::parse_node_url,
         value_name = "URL",
         value_delimiter = ',',
         required = true

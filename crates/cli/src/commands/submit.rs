@@ -41,6 +41,7 @@ pub struct Arguments {
         long,
         env = "QUORUMSYNC_AUTHORITIES",
         hide_env_values = true,
+        value_parser = super::parse_node_url,
         value_name = "URLS",
         value_delimiter = ',',
         required = true

@@ -26,13 +26,6 @@ impl Arguments {
             "{} updates, {} accounts, supply {}",
             header.cumulative_update_count, header.account_count, log.genesis.supply
         );
-        let manifests_through = log.archive.get_manifests_through();
-        if self.through.is_none() && last < manifests_through {
-            println!(
-                "not verified: checkpoints {} to {manifests_through}, whose download is incomplete",
-                last.next()
-            );
-        }
         Ok(())
     }
 }

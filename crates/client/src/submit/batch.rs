@@ -1,6 +1,6 @@
 //! What the replies so far prove about a batch of updates.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, error::Error};
 
 use quorumsync_types::{InvalidData, Update, UpdateId, read_unix_ms};
 use tokio::time::Instant;
@@ -83,7 +83,7 @@ impl<'a> Batch<'a> {
                 vec![SubmitResult::Rejected { error }; attempt.indexes.len()]
             }
             Err(error) => {
-                self.last_failure = error.to_string();
+                self.record_failure(attempt.authority, describe_error(&error));
                 return None;
             }
         };
@@ -129,7 +129,7 @@ impl<'a> Batch<'a> {
     }
 
     fn handle_rejection(&mut self, authority: usize, index: usize, error: ApiError) {
-        self.last_failure.clone_from(&error.message);
+        self.record_failure(authority, error.message.clone());
         let id = self.updates[index].id();
         let is_permanent = match error.code {
             // Certified time lags after a stall, so the authority will accept this expiry later.
@@ -154,6 +154,13 @@ impl<'a> Batch<'a> {
         }
     }
 
+    fn record_failure(&mut self, authority: usize, failure: String) {
+        if failure != self.last_failure {
+            tracing::debug!(url = %self.client.authorities[authority].url(), ?failure, "attempt failed");
+        }
+        self.last_failure = failure;
+    }
+
     pub fn finish(self) -> Vec<Result<Receipt, SubmitError>> {
         let time_out = |update: &Update| {
             Err(SubmitError::TimedOut { id: update.id(), last_failure: self.last_failure.clone() })
@@ -164,4 +171,9 @@ impl<'a> Batch<'a> {
             .map(|(result, update)| result.unwrap_or_else(|| time_out(update)))
             .collect()
     }
+}
+
+fn describe_error(error: &dyn Error) -> String {
+    let causes = std::iter::successors(Some(error), |&error| error.source());
+    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
 }

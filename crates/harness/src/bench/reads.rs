@@ -53,9 +53,12 @@ pub(super) fn compute_p99_ms(mut latencies: Vec<Duration>) -> f64 {
     latencies[latencies.len() * 99 / 100].as_secs_f64() * 1e3
 }
 
-
 /// Checks proofs, account history, checkpoints and chunks.
-pub(super) async fn check_other_reads(client: &NodeClient, committee: &Committee, expected: &ExpectedAnswers) -> Result<()> {
+pub(super) async fn check_other_reads(
+    client: &NodeClient,
+    committee: &Committee,
+    expected: &ExpectedAnswers,
+) -> Result<()> {
     let consistency = Consistency::AtLeast(expected.latest.checkpoint);
     client.get_verified_balances(&expected.accounts[..10], consistency, committee).await?;
     let step = expected.updates.len().div_ceil(CHECKED_CHECKPOINT_COUNT);
@@ -65,9 +68,17 @@ pub(super) async fn check_other_reads(client: &NodeClient, committee: &Committee
         ensure!((proven.id, proven.outcome) == (id, outcome), "wrong proof for update {id}");
 
         let cursor = Some(HistoryCursor((checkpoint, index)));
-        let query = HistoryQuery { cursor, limit: Some(1), at_least: Some(checkpoint.0), ..Default::default() };
+        let query = HistoryQuery {
+            cursor,
+            limit: Some(1),
+            at_least: Some(checkpoint.0),
+            ..Default::default()
+        };
         let entry = client.get_history(id.payer, query).await?.entries.pop();
-        ensure!(entry.is_some_and(|entry| entry.update == *proven), "update {id} is not in its payer's history");
+        ensure!(
+            entry.is_some_and(|entry| entry.update == *proven),
+            "update {id} is not in its payer's history"
+        );
 
         let manifest = client.get_checkpoint(checkpoint).await?.verify(committee)?;
         let position = ChunkPosition { checkpoint, index: 0 };

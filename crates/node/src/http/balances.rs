@@ -65,8 +65,8 @@ async fn read_balances(
     let consistency = query.to_consistency()?;
     if query.proof && query.as_of.is_some() {
         return Err(ApiError::invalid_field(
-            "proof",
-            "not available with as_of: a mirror keeps only the latest state tree",
+            "as_of",
+            "a past balance has no proof, since a mirror keeps only the latest state tree",
         )
         .into());
     }

@@ -34,9 +34,8 @@ impl ApiState {
         tokio::time::timeout(CONSISTENCY_TIMEOUT, wait).await.map(drop).map_err(|_| {
             match (self.sync.get_status().behind, consistency) {
                 (Some(cause), _) => self.create_behind_error(cause),
-                (None, Consistency::AtLeast(number) | Consistency::AsOf(number)) => {
-                    self.create_behind_error(format!("it is not complete through checkpoint {number}"))
-                }
+                (None, Consistency::AtLeast(number) | Consistency::AsOf(number)) => self
+                    .create_behind_error(format!("it is not complete through checkpoint {number}")),
                 (None, _) => self.create_behind_error("no freshness probe was satisfied in time"),
             }
         })

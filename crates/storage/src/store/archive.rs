@@ -20,7 +20,6 @@ pub struct Archive {
     chunks: ChunkLog,
     snapshots: Snapshots,
     pruned_through: CheckpointNumber,
-    newest_snapshot: CheckpointNumber,
 }
 
 /// The chunks of one checkpoint, as found on disk.
@@ -48,30 +47,12 @@ impl Archive {
             chunks: ChunkLog::open(&directory)?,
             snapshots,
             pruned_through,
-            newest_snapshot,
         })
     }
 
     /// Returns the last checkpoint that has a certificate or a snapshot.
     pub fn get_manifests_through(&self) -> CheckpointNumber {
         self.manifests.get_last_number()
-    }
-
-    /// Returns the last checkpoint before the first chunk that was never written. A node stores
-    /// manifests ahead of their chunks, so beyond its newest snapshot such a gap is not damage.
-    pub fn find_downloaded_through(&self) -> Result<CheckpointNumber> {
-        let mut number = self.newest_snapshot;
-        while number < self.get_manifests_through() {
-            if let Some(entry) = self.manifests.read_entry(number.next())? {
-                for slot in ChunkSlot::list_slots(&entry.manifest) {
-                    if self.chunks.is_slot_unwritten(&slot)? {
-                        return Ok(number);
-                    }
-                }
-            }
-            number = number.next();
-        }
-        Ok(number)
     }
 
     /// Returns `None` if the record is missing or damaged. Only its checksum is checked. A

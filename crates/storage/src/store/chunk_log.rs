@@ -203,13 +203,6 @@ impl ChunkLog {
         self.read_from_disk(slot)
     }
 
-    /// A chunk starts with two offsets that are not zero, and unwritten space reads as zeros.
-    pub(super) fn is_slot_unwritten(&self, slot: &ChunkSlot) -> Result<bool> {
-        let path = format_path(slot.get_segment());
-        let offsets = self.directory.read_range(&path, slot.get_file_offset(), 8)?;
-        Ok(offsets.is_none_or(|offsets| offsets == [0; 8]))
-    }
-
     fn read_from_disk(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
         let (path, length) = (format_path(slot.get_segment()), slot.descriptor.byte_count as usize);
         let bytes = self.directory.read_range(&path, slot.get_file_offset(), length)?;
