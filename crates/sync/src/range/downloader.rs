@@ -15,12 +15,12 @@ use std::{
 use quorumsync_types::{
     ChunkPosition, ChunkReply, DataRequest, IncidentKind, NodeId, SyncMessage, VerifiedChunk,
 };
-use rand::{RngExt, seq::IndexedRandom};
+use rand::RngExt;
 
 use super::{
     MissingChunks,
     flow_control::{ABANDON_DELAY, ByteLimit, TimeoutEstimator},
-    source_selection::SourcePolicy,
+    source_selection::{SourcePolicy, Turn},
 };
 use crate::{
     ExpectedChunk,
@@ -39,11 +39,10 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
 /// Optimistic, so that every peer is measured once the others have queues.
 const MAX_UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
-/// While lagging, one request in this many goes outside the zone whatever the zone advertises, so
-/// that local peers cannot keep the replica from learning of faster sources.
-const REMOTE_REQUEST_PERIOD: u32 = 32;
-/// Puts remote peers first for that request, and keeps their order among themselves.
-const DUE_REMOTE_COST_DIVISOR: u32 = 1 << 16;
+/// While this many chunks are unrequested, a late one delays nothing, and requesting it twice only
+/// wastes the link. So timeouts are at least [`MIN_BULK_TIMEOUT`], which outlasts a retransmission.
+const BULK_CHUNK_COUNT: usize = 256;
+const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The attempts to draw a random chunk that no peer in the zone advertises.
 const RANDOM_DRAW_COUNT: usize = 3;
 
@@ -243,16 +242,20 @@ impl Downloader {
         });
         let mut candidates: BinaryHeap<_> = candidates.collect();
         while self.limit.has_capacity()
-            && let Some(Reverse((_, tiebreaker, id))) = candidates.pop()
+            && let Some(Reverse(((turn, _), tiebreaker, id))) = candidates.pop()
         {
-            if let Some(position) = self.choose_chunk(context, &policy, id)
-                && let Some(expected) = self.missing.mark_requested(position, &mut context.peers)
-            {
+            // An earlier request of this round may have ended the turn of remote peers.
+            let compute_turn = |peer| policy.compute_turn(peer, self.requests_since_remote);
+            if context.peers.get(id).map(compute_turn) <= Some(turn) {
+                let position = self.choose_chunk(context, &policy, id);
+                let expected = position
+                    .and_then(|position| self.missing.mark_requested(position, &mut context.peers));
+                let Some(expected) = expected else { continue };
                 self.send_request(context, id, expected);
-                let cost =
-                    context.peers.get(id).and_then(|peer| self.estimate_cost(&policy, peer, now));
-                candidates.extend(cost.map(|cost| Reverse((cost, tiebreaker, id))));
             }
+            let cost =
+                context.peers.get(id).and_then(|peer| self.estimate_cost(&policy, peer, now));
+            candidates.extend(cost.map(|cost| Reverse((cost, tiebreaker, id))));
         }
     }
 
@@ -288,17 +291,16 @@ impl Downloader {
         new_chunk.or_else(|| draws.next())
     }
 
-    /// Returns the weighted latency of one more request, or `None` if `peer` is not to be asked.
-    fn estimate_cost(&self, policy: &SourcePolicy, peer: &Peer, now: Duration) -> Option<Duration> {
+    /// Ranks one more request to `peer`, or returns `None` if it is not to be asked.
+    fn estimate_cost(
+        &self,
+        policy: &SourcePolicy,
+        peer: &Peer,
+        now: Duration,
+    ) -> Option<(Turn, Duration)> {
         let factor = policy.get_cost_factor(peer)?;
         let latency = self.estimate_latency(peer, now)?.saturating_mul(factor);
-        let is_remote_due =
-            self.remote_bytes == 0 && self.requests_since_remote >= REMOTE_REQUEST_PERIOD;
-        Some(if is_remote_due && !peer.is_local_mirror() {
-            latency / DUE_REMOTE_COST_DIVISOR
-        } else {
-            latency
-        })
+        Some((policy.compute_turn(peer, self.requests_since_remote), latency))
     }
 
     /// Returns the expected latency of one more request, or `None` if `peer` cannot take one.
@@ -332,7 +334,9 @@ impl Downloader {
         let sent_at = context.clock.now;
         let kind = RequestKind { is_remote, is_lagging: context.progress.is_lagging() };
         let estimator = &self.timeouts[kind.to_index()];
-        let timeout = if kind.is_lagging {
+        let timeout = if kind.is_lagging && self.missing.count_unrequested() >= BULK_CHUNK_COUNT {
+            estimator.compute_timeout().max(MIN_BULK_TIMEOUT)
+        } else if kind.is_lagging {
             estimator.compute_timeout()
         } else {
             estimator.compute_live_timeout()

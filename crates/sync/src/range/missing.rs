@@ -87,6 +87,10 @@ impl MissingChunks {
         false
     }
 
+    pub(super) fn count_unrequested(&self) -> usize {
+        self.unrequested.len()
+    }
+
     pub(super) fn get_oldest_unrequested(&self) -> Option<&MissingChunk> {
         self.chunks.get(self.unrequested.first()?)
     }

@@ -21,6 +21,20 @@ pub(crate) const AUTHORITY_DELAY: Duration = Duration::from_millis(150);
 const OTHER_ZONE_COST_FACTOR: u32 = 4;
 const AUTHORITY_COST_FACTOR: u32 = 8;
 
+/// While lagging, one request in this many goes outside the zone whatever the zone advertises, so
+/// that local peers cannot keep the replica from learning of faster sources.
+const MAX_REMOTE_PERIOD: u32 = 32;
+/// In a large herd at most one in this many does, while any peer in the zone can take a request.
+const MIN_REMOTE_PERIOD: u64 = 16;
+
+/// Orders peers before their expected latency does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Turn {
+    First,
+    Normal,
+    Last,
+}
+
 /// The policy for one round of requests.
 #[derive(Debug)]
 pub(super) struct SourcePolicy {
@@ -79,6 +93,17 @@ impl SourcePolicy {
         } else {
             (self.allows_authorities || Some(peer.id) == self.feed_parent)
                 .then_some(AUTHORITY_COST_FACTOR)
+        }
+    }
+
+    pub fn compute_turn(&self, peer: &Peer, requests_since_remote: u32) -> Turn {
+        let min_period =
+            if self.is_starved { 0 } else { MIN_REMOTE_PERIOD.min(self.herd_size / 2) };
+        match requests_since_remote {
+            _ if peer.is_local_mirror() => Turn::Normal,
+            MAX_REMOTE_PERIOD.. => Turn::First,
+            count if u64::from(count) < min_period => Turn::Last,
+            _ => Turn::Normal,
         }
     }
 
