@@ -37,6 +37,8 @@ pub(crate) struct Progress {
     pub verified: CheckpointHeader,
     /// Whether this replica gains less than the required margin on the live rate.
     pub is_starved: bool,
+    /// When the replica last lacked a chunk that the live path could not supply.
+    pub lacked_chunks_at: Option<Duration>,
     pub bytes_per_second: u64,
     /// A lower bound on the capacity of the link.
     pub peak_bytes_per_second: u64,
@@ -76,6 +78,7 @@ impl Progress {
             verified: stored,
             pruned_through: CheckpointNumber::GENESIS,
             is_starved: false,
+            lacked_chunks_at: None,
             bytes_per_second: 0,
             peak_bytes_per_second: 0,
             time_left_s: None,

@@ -5,14 +5,14 @@ use std::num::{NonZeroU32, NonZeroU64};
 use quorumsync_types::{MirrorId, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// Leaves most of a 1 Gbit/s link to streams, votes and the feed.
-const DEFAULT_AUTHORITY_SERVE_MBIT_S: u32 = 300;
+/// At the design load, streams and two feeds take 300 Mbit/s more, so the sum fits 500 Mbit/s.
+const DEFAULT_AUTHORITY_SERVE_MBIT_S: u32 = 100;
 const BYTES_PER_MBIT: u64 = 125_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct SyncSettings {
-    /// Caps this node's replies to data requests. The default is 300 on an authority, and no cap
+    /// Caps this node's replies to data requests. The default is 100 on an authority, and no cap
     /// on a mirror.
     pub serve_mbit_s: Option<NonZeroU32>,
     /// Mirrors to use as peers besides those that the authorities list.

@@ -8,8 +8,7 @@ use super::MAX_FEED_DEPTH;
 use crate::{context::Context, progress::is_recent};
 
 /// Each child costs one live rate of uplink.
-const MAX_MIRROR_CHILDREN: usize = 2;
-const MAX_AUTHORITY_CHILDREN: usize = 3;
+const MAX_CHILDREN: usize = 2;
 /// Every mirror verifies one signature per frame, so batches share frames for this long.
 const FRAME_DELAY: Duration = Duration::from_millis(50);
 const FRAME_BYTES: usize = 256 << 10;
@@ -32,8 +31,7 @@ impl FeedRelay {
     /// Returns this node's distance from the root if it accepts another child.
     pub fn get_offered_depth(&self) -> Option<u8> {
         let depth = self.path.len().checked_sub(1)?;
-        let limit = if depth == 0 { MAX_AUTHORITY_CHILDREN } else { MAX_MIRROR_CHILDREN };
-        (depth < MAX_FEED_DEPTH && self.children.len() < limit).then_some(depth as u8)
+        (depth < MAX_FEED_DEPTH && self.children.len() < MAX_CHILDREN).then_some(depth as u8)
     }
 
     /// Follows the relays above this node. `None` releases the children.

@@ -135,6 +135,9 @@ impl SyncMachine {
             self.repairer.advance(context, &self.downloader.missing);
             self.downloader.send_requests(context, feed_parent);
         }
+        if !self.downloader.missing.is_empty() {
+            context.progress.lacked_chunks_at = Some(context.clock.now);
+        }
         let is_waiting = self.windows.is_waiting_for(next)
             || self.reconciler.has_attempts()
             || !self.downloader.missing.is_empty();

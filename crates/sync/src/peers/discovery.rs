@@ -18,6 +18,9 @@ const MAX_INTERVAL: Duration = Duration::from_secs(8);
 const MAX_LAGGING_INTERVAL: Duration = Duration::from_secs(1);
 /// The most peers that one reply adds, so that no single authority chooses them all.
 const MAX_ADDED_PER_REPLY: usize = 12;
+/// How long a mirror must be starved before it resamples its peers. A returning herd is starved
+/// until its connections are open, and resampling then would break up its zone's trade.
+const RESAMPLE_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Discovery {
@@ -25,6 +28,7 @@ pub(crate) struct Discovery {
     interval: Duration,
     /// Authorities with an unanswered request.
     asked: BTreeSet<NodeId>,
+    starved_since: Option<Duration>,
 }
 
 impl Discovery {
@@ -50,6 +54,8 @@ impl Discovery {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
+        self.starved_since =
+            context.progress.is_starved.then(|| self.starved_since.unwrap_or(context.clock.now));
         let limit = if context.progress.is_lagging() { MAX_LAGGING_INTERVAL } else { MAX_INTERVAL };
         let interval = self.interval.clamp(MIN_INTERVAL, limit);
         let authorities = context
@@ -64,10 +70,14 @@ impl Discovery {
             self.interval = interval * 3 / 2;
             self.asked.insert(authority);
             // A starved mirror's zone may be short of data or full of liars.
-            let zone = (!context.progress.is_starved).then(|| context.config.contact.zone.clone());
+            let zone = (!self.is_resampling(context)).then(|| context.config.contact.zone.clone());
             Self::register_with(context, authority);
             context.send_message(authority, SyncMessage::PeersRequest { zone });
         }
+    }
+
+    fn is_resampling(&self, context: &Context) -> bool {
+        self.starved_since.is_some_and(|time| time + RESAMPLE_DELAY <= context.clock.now)
     }
 
     /// Adds some of `mirrors`, replacing peers for which `is_in_use` is false once the set is full.
@@ -80,7 +90,7 @@ impl Discovery {
         is_in_use: impl Fn(NodeId) -> bool,
     ) -> Option<Vec<Peer>> {
         self.asked.take(&authority)?;
-        let mut rotation_count = if context.progress.is_starved { MAX_ADDED_PER_REPLY } else { 1 };
+        let mut rotation_count = if self.is_resampling(context) { MAX_ADDED_PER_REPLY } else { 1 };
         let (mut added, mut removed) = (Vec::new(), Vec::new());
         for (id, contact) in mirrors.into_iter().take(MIRROR_PEER_COUNT) {
             let node = NodeId::Mirror(id);

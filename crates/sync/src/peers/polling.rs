@@ -16,6 +16,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The same while the replica is stalled or has no feed parent.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(60);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a mirror keeps following all of its mirror peers after it last lacked a chunk.
+const TRADE_HOLD: Duration = Duration::from_secs(2);
 /// A followed peer that is this many checkpoints behind this replica is replaced.
 const MAX_FOLLOWED_LAG: u64 = 3;
 
@@ -61,9 +63,13 @@ impl Poller {
 fn review_followed_peers(context: &mut Context, feed_parent: Option<NodeId>) {
     const ALL: usize = usize::MAX;
     let progress = &context.progress;
+    let lacks_chunks =
+        progress.lacked_chunks_at.is_some_and(|time| context.clock.now < time + TRADE_HOLD);
     let (mirror_count, authority_count) = match (context.is_authority(), progress.is_lagging()) {
-        // Mirrors that have just caught up trade each new checkpoint until they find parents.
-        (false, false) if feed_parent.is_none() => (ALL, if progress.is_starved { 6 } else { 1 }),
+        // Mirrors without a working feed trade the chunks of each new checkpoint.
+        (false, false) if feed_parent.is_none() || lacks_chunks => {
+            (ALL, if progress.is_starved { 6 } else { 1 })
+        }
         (false, false) if progress.is_starved => (2, 6),
         (false, false) => (2, 1),
         (false, true) if !progress.is_starved => (ALL, 4),

@@ -19,47 +19,26 @@ use rand::RngExt;
 
 use super::{
     MissingChunks,
-    flow_control::{ABANDON_DELAY, ByteLimit, TimeoutEstimator},
+    flow_control::{ABANDON_DELAY, ByteLimit},
+    latency::{RequestKind, Source, Timeouts},
     source_selection::{SourcePolicy, Turn},
 };
 use crate::{
     ExpectedChunk,
     context::{Context, DeliveryPath},
     peers::Peer,
+    progress::Progress,
 };
 
 const TOTAL_LIMIT: RangeInclusive<u64> = 768 << 10..=48 << 20;
-const PEER_LIMIT: RangeInclusive<u64> = 128 << 10..=16 << 20;
 /// Small chunks count as this many bytes, which bounds the number of requests.
 const MIN_REQUEST_COST: u64 = 32 << 10;
-/// The queueing delay at which the limits stop growing. It is also the slack that keeps the link
-/// busy while slow peers hold a part of the total limit.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
-/// The most of a peer's latency that is attributed to distance instead of queueing.
-const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
-/// Optimistic, so that every peer is measured once the others have queues.
-const MAX_UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
 /// While this many chunks are unrequested, a late one delays nothing, and requesting it twice only
 /// wastes the link. So timeouts are at least [`MIN_BULK_TIMEOUT`], which outlasts a retransmission.
 const BULK_CHUNK_COUNT: usize = 256;
 const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The attempts to draw a random chunk that no peer in the zone advertises.
 const RANDOM_DRAW_COUNT: usize = 3;
-
-/// Each kind has its own deadlines: neither a thin link between zones nor the queues of a long
-/// download must stretch those of other requests.
-#[derive(Clone, Copy, Debug)]
-struct RequestKind {
-    /// Whether the peer is an authority or in another zone.
-    is_remote: bool,
-    is_lagging: bool,
-}
-
-impl RequestKind {
-    fn to_index(self) -> usize {
-        usize::from(self.is_remote) * 2 + usize::from(self.is_lagging)
-    }
-}
 
 #[derive(Debug)]
 struct Request {
@@ -71,39 +50,6 @@ struct Request {
     is_overdue: bool,
 }
 
-/// One peer's requests and measured speed.
-#[derive(Debug)]
-struct Source {
-    limit: ByteLimit,
-    request_count: u32,
-    overdue_count: u32,
-    /// A moving average of the latency per request in flight.
-    service_time: Option<Duration>,
-    base_latency: Duration,
-}
-
-impl Default for Source {
-    fn default() -> Self {
-        Self {
-            limit: ByteLimit::new(PEER_LIMIT),
-            request_count: 0,
-            overdue_count: 0,
-            service_time: None,
-            base_latency: MAX_BASE_LATENCY,
-        }
-    }
-}
-
-impl Source {
-    /// Returns whether the reply was prompt.
-    fn record_latency(&mut self, latency: Duration) -> bool {
-        let sample = latency / self.request_count.max(1);
-        self.service_time = Some(self.service_time.map_or(sample, |mean| (mean + sample) / 2));
-        self.base_latency = self.base_latency.min(latency);
-        latency < self.base_latency + TARGET_QUEUE_DELAY
-    }
-}
-
 #[derive(Debug)]
 pub(crate) struct Downloader {
     pub missing: MissingChunks,
@@ -112,7 +58,7 @@ pub(crate) struct Downloader {
     limit: ByteLimit,
     remote_bytes: u64,
     requests_since_remote: u32,
-    timeouts: [TimeoutEstimator; 4],
+    timeouts: Timeouts,
 }
 
 impl Default for Downloader {
@@ -124,7 +70,7 @@ impl Default for Downloader {
             limit: ByteLimit::new(TOTAL_LIMIT),
             remote_bytes: 0,
             requests_since_remote: 0,
-            timeouts: Default::default(),
+            timeouts: Timeouts::default(),
         }
     }
 }
@@ -168,7 +114,7 @@ impl Downloader {
         let is_prompt = source.record_latency(latency);
         source.limit.record_reply(cost, is_prompt);
         self.limit.record_reply(cost, is_prompt);
-        self.timeouts[kind.to_index()].record_latency(latency);
+        self.timeouts.get_mut(kind).record_latency(latency);
         let is_needed = self.missing.remove_chunk(position);
         if is_needed {
             context.progress.record_chunk_bytes(byte_count);
@@ -225,7 +171,7 @@ impl Downloader {
                 context.penalize_peer(peer, IncidentKind::Refusal, detail);
             } else {
                 context.counters.chunk_requests_overdue += 1;
-                self.timeouts[kind.to_index()].record_timeout(sent_at, context.clock.now);
+                self.timeouts.get_mut(kind).record_timeout(sent_at, context.clock.now);
                 self.release_request(context, peer, position);
             }
         }
@@ -237,24 +183,27 @@ impl Downloader {
         let Some(oldest) = oldest else { return };
         let (now, policy) = (context.clock.now, SourcePolicy::new(context, oldest, feed_parent));
         let candidates = context.peers.list_usable(now).filter_map(|peer| {
-            let cost = self.estimate_cost(&policy, peer, now)?;
+            let cost = self.estimate_cost(&policy, &context.progress, peer, now)?;
             Some(Reverse((cost, context.rng.random::<u32>(), peer.id)))
         });
         let mut candidates: BinaryHeap<_> = candidates.collect();
         while self.limit.has_capacity()
             && let Some(Reverse(((turn, _), tiebreaker, id))) = candidates.pop()
         {
+            let Some(peer) = context.peers.get(id) else { continue };
+            let kind = RequestKind::new(peer, &context.progress);
             // An earlier request of this round may have ended the turn of remote peers.
-            let compute_turn = |peer| policy.compute_turn(peer, self.requests_since_remote);
-            if context.peers.get(id).map(compute_turn) <= Some(turn) {
+            if policy.compute_turn(peer, self.requests_since_remote) <= turn {
                 let position = self.choose_chunk(context, &policy, id);
                 let expected = position
                     .and_then(|position| self.missing.mark_requested(position, &mut context.peers));
                 let Some(expected) = expected else { continue };
-                self.send_request(context, id, expected);
+                self.send_request(context, id, kind, expected);
             }
-            let cost =
-                context.peers.get(id).and_then(|peer| self.estimate_cost(&policy, peer, now));
+            let cost = context
+                .peers
+                .get(id)
+                .and_then(|peer| self.estimate_cost(&policy, &context.progress, peer, now));
             candidates.extend(cost.map(|cost| Reverse((cost, tiebreaker, id))));
         }
     }
@@ -295,18 +244,24 @@ impl Downloader {
     fn estimate_cost(
         &self,
         policy: &SourcePolicy,
+        progress: &Progress,
         peer: &Peer,
         now: Duration,
     ) -> Option<(Turn, Duration)> {
         let factor = policy.get_cost_factor(peer)?;
-        let latency = self.estimate_latency(peer, now)?.saturating_mul(factor);
+        let latency = self.estimate_latency(progress, peer, now)?.saturating_mul(factor);
         Some((policy.compute_turn(peer, self.requests_since_remote), latency))
     }
 
     /// Returns the expected latency of one more request, or `None` if `peer` cannot take one.
-    fn estimate_latency(&self, peer: &Peer, now: Duration) -> Option<Duration> {
-        let local = RequestKind { is_remote: false, is_lagging: true };
-        let unmeasured = self.timeouts[local.to_index()].median().min(MAX_UNMEASURED_LATENCY);
+    fn estimate_latency(
+        &self,
+        progress: &Progress,
+        peer: &Peer,
+        now: Duration,
+    ) -> Option<Duration> {
+        let kind = RequestKind::new(peer, progress);
+        let unmeasured = self.timeouts.estimate_unmeasured_latency(kind);
         let latency = match self.sources.get(&peer.id) {
             None => unmeasured,
             Some(source) if source.overdue_count > 0 || !source.limit.has_capacity() => {
@@ -317,30 +272,30 @@ impl Downloader {
         Some(latency.saturating_mul(peer.count_failures(now).saturating_add(1)))
     }
 
-    fn send_request(&mut self, context: &mut Context, peer: NodeId, expected: ExpectedChunk) {
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        kind: RequestKind,
+        expected: ExpectedChunk,
+    ) {
         let position = expected.position();
         let cost = u64::from(expected.descriptor().byte_count).max(MIN_REQUEST_COST);
-        let is_remote = !context.peers.get(peer).is_some_and(Peer::is_local_mirror);
         let source = self.sources.entry(peer).or_default();
         source.request_count += 1;
         source.limit.acquire_bytes(cost);
         self.limit.acquire_bytes(cost);
-        if is_remote {
+        if kind.is_remote() {
             self.remote_bytes += cost;
             self.requests_since_remote = 0;
         } else if context.progress.is_lagging() {
             self.requests_since_remote = self.requests_since_remote.saturating_add(1);
         }
         let sent_at = context.clock.now;
-        let kind = RequestKind { is_remote, is_lagging: context.progress.is_lagging() };
-        let estimator = &self.timeouts[kind.to_index()];
-        let timeout = if kind.is_lagging && self.missing.count_unrequested() >= BULK_CHUNK_COUNT {
-            estimator.compute_timeout().max(MIN_BULK_TIMEOUT)
-        } else if kind.is_lagging {
-            estimator.compute_timeout()
-        } else {
-            estimator.compute_live_timeout()
-        };
+        let mut timeout = self.timeouts.compute_timeout(kind);
+        if self.missing.count_unrequested() >= BULK_CHUNK_COUNT {
+            timeout = timeout.max(MIN_BULK_TIMEOUT);
+        }
         let deadline = context.clock.schedule_after(timeout);
         let request = Request { expected, cost, sent_at, deadline, kind, is_overdue: false };
         self.requests.insert((peer, position), request);
@@ -357,7 +312,7 @@ impl Downloader {
         source.overdue_count += 1;
         source.limit.release_bytes(request.cost);
         self.limit.release_bytes(request.cost);
-        if request.kind.is_remote {
+        if request.kind.is_remote() {
             self.remote_bytes -= request.cost;
         }
         self.missing.mark_unrequested(position, &mut context.peers);

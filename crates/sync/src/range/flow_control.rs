@@ -40,8 +40,17 @@ impl TimeoutEstimator {
         self.median
     }
 
+    pub fn has_samples(&self) -> bool {
+        !self.samples.is_empty()
+    }
+
+    /// Doubles with each timeout since the last reply.
+    pub fn get_back_off_factor(&self) -> u32 {
+        1 << self.doubling_count
+    }
+
     pub fn compute_timeout(&self) -> Duration {
-        ((self.median * 3 + TIMEOUT_MARGIN) * (1 << self.doubling_count)).min(MAX_TIMEOUT)
+        ((self.median * 3 + TIMEOUT_MARGIN) * self.get_back_off_factor()).min(MAX_TIMEOUT)
     }
 
     /// The timeout while reads wait for the data. Only replies raise it, so silent peers cannot.

@@ -2,6 +2,7 @@
 
 mod downloader;
 mod flow_control;
+mod latency;
 mod missing;
 mod source_selection;
 mod windows;

@@ -38,7 +38,7 @@ pub(super) enum Turn {
 /// The policy for one round of requests.
 #[derive(Debug)]
 pub(super) struct SourcePolicy {
-    /// Lagging mirrors among the peers in this zone, if this replica lags too.
+    /// The peers in this zone that are mirrors, and lack about what this replica lacks.
     herd_size: u64,
     /// The other mirrors among the peers in this zone.
     complete_count: u64,
@@ -57,11 +57,15 @@ impl SourcePolicy {
         let mirrors =
             context.peers.list_usable(context.clock.now).filter(|peer| !peer.id.is_authority());
         let local_mirrors = mirrors.clone().filter(|peer| peer.is_in_zone);
+        let has_oldest = |peer: &Peer| peer.has_checkpoint(oldest.expected.position().checkpoint);
         let is_in_herd = |peer: &&Peer| {
-            progress.is_lagging() && !is_recent(peer.stored_through, progress.verified.number)
+            if progress.is_lagging() {
+                !is_recent(peer.stored_through, progress.verified.number)
+            } else {
+                peer.is_followed && !has_oldest(peer)
+            }
         };
         let herd_size = local_mirrors.clone().filter(is_in_herd).count() as u64;
-        let has_oldest = |peer: &Peer| peer.has_checkpoint(oldest.expected.position().checkpoint);
         let allows_authorities = progress.is_starved
             || mirrors.clone().next().is_none()
             || oldest.has_failed
@@ -97,8 +101,8 @@ impl SourcePolicy {
     }
 
     pub fn compute_turn(&self, peer: &Peer, requests_since_remote: u32) -> Turn {
-        let min_period =
-            if self.is_starved { 0 } else { MIN_REMOTE_PERIOD.min(self.herd_size / 2) };
+        let is_waiting = self.is_starved || self.is_urgent;
+        let min_period = if is_waiting { 0 } else { MIN_REMOTE_PERIOD.min(self.herd_size / 2) };
         match requests_since_remote {
             _ if peer.is_local_mirror() => Turn::Normal,
             MAX_REMOTE_PERIOD.. => Turn::First,

@@ -35,16 +35,18 @@ const QUOTA_PERIOD: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Class {
-    /// Recent checkpoints.
+    /// Manifests and reconciliation of recent checkpoints: small replies that reads wait for.
     Live,
+    /// Chunks of recent checkpoints.
+    Recent,
     /// History, for this replica's own peers. While it lags they also need credit.
     Preferred,
     Other,
 }
 
 const TURNS: [Class; 8] = {
-    use Class::{Live, Other, Preferred};
-    [Live, Preferred, Live, Preferred, Live, Preferred, Live, Other]
+    use Class::{Live, Other, Preferred, Recent};
+    [Live, Recent, Preferred, Live, Preferred, Recent, Preferred, Other]
 };
 
 #[derive(Debug)]
@@ -56,7 +58,7 @@ struct Quota {
 #[derive(Debug)]
 pub(crate) struct Server {
     /// By class. Lanes queue apart, so that chunks never delay the same peer's manifests.
-    queues: [FairQueue<(NodeId, Lane), (u64, DataRequest)>; 3],
+    queues: [FairQueue<(NodeId, Lane), (u64, DataRequest)>; 4],
     turn_index: usize,
     running_job_count: usize,
     unsent_bytes: BTreeMap<(NodeId, Lane), u64>,
@@ -194,7 +196,7 @@ fn classify_request(context: &mut Context, peer: NodeId, request: &DataRequest) 
         | DataRequest::Updates { checkpoint, .. } => checkpoint,
     };
     if is_recent(number, context.progress.target()) {
-        Class::Live
+        if request.lane() == Lane::Live { Class::Live } else { Class::Recent }
     } else if let Some(peer) = context.peers.get_mut(peer)
         && (peer.credit > 0 || !context.progress.is_lagging())
     {

@@ -1,0 +1,116 @@
+//! What the downloader has measured of each peer, and of each kind of peer.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use super::flow_control::{ByteLimit, TimeoutEstimator};
+use crate::{peers::Peer, progress::Progress};
+
+const PEER_LIMIT: RangeInclusive<u64> = 128 << 10..=16 << 20;
+/// The queueing delay at which the limits stop growing. It is also the slack that keeps the link
+/// busy while slow peers hold a part of the total limit.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// The most of a peer's latency that is attributed to distance instead of queueing.
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
+/// Optimistic, so that every peer is measured once the others have queues.
+const MAX_UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
+
+/// One peer's requests and measured speed.
+#[derive(Debug)]
+pub(super) struct Source {
+    pub limit: ByteLimit,
+    pub request_count: u32,
+    pub overdue_count: u32,
+    /// A moving average of the latency per request in flight.
+    pub service_time: Option<Duration>,
+    base_latency: Duration,
+}
+
+impl Default for Source {
+    fn default() -> Self {
+        Self {
+            limit: ByteLimit::new(PEER_LIMIT),
+            request_count: 0,
+            overdue_count: 0,
+            service_time: None,
+            base_latency: MAX_BASE_LATENCY,
+        }
+    }
+}
+
+impl Source {
+    /// Returns whether the reply was prompt.
+    pub fn record_latency(&mut self, latency: Duration) -> bool {
+        let sample = latency / self.request_count.max(1);
+        self.service_time = Some(self.service_time.map_or(sample, |mean| (mean + sample) / 2));
+        self.base_latency = self.base_latency.min(latency);
+        latency < self.base_latency + TARGET_QUEUE_DELAY
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Distance {
+    LocalMirror,
+    OtherZone,
+    Authority,
+}
+
+/// Each kind has its own deadlines: a thin link between zones, busy authorities or the queues of a
+/// long download must not stretch those of other requests.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RequestKind {
+    distance: Distance,
+    is_lagging: bool,
+}
+
+impl RequestKind {
+    pub fn new(peer: &Peer, progress: &Progress) -> Self {
+        let distance = match peer.is_in_zone {
+            _ if peer.id.is_authority() => Distance::Authority,
+            true => Distance::LocalMirror,
+            false => Distance::OtherZone,
+        };
+        Self { distance, is_lagging: progress.is_lagging() }
+    }
+
+    pub fn is_remote(self) -> bool {
+        self.distance != Distance::LocalMirror
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Timeouts([[TimeoutEstimator; 2]; 3]);
+
+impl Timeouts {
+    pub fn get_mut(&mut self, kind: RequestKind) -> &mut TimeoutEstimator {
+        &mut self.0[kind.distance as usize][usize::from(kind.is_lagging)]
+    }
+
+    pub fn compute_timeout(&self, kind: RequestKind) -> Duration {
+        let local = self.get(RequestKind { distance: Distance::LocalMirror, ..kind });
+        if kind.is_lagging {
+            self.get(kind).compute_timeout()
+        } else if local.has_samples() {
+            // Reads wait, and by then the zone probably has the chunk.
+            self.get(kind).compute_live_timeout().min(2 * local.compute_live_timeout())
+        } else {
+            self.get(kind).compute_live_timeout()
+        }
+    }
+
+    /// All mirrors share the authorities, so one that was not tried is as busy as those that were.
+    pub fn estimate_unmeasured_latency(&self, kind: RequestKind) -> Duration {
+        let local = self.get(RequestKind { distance: Distance::LocalMirror, ..kind });
+        if kind.distance == Distance::Authority
+            && local.has_samples()
+            && self.get(kind).has_samples()
+        {
+            self.get(kind).median()
+        } else {
+            local.median().min(MAX_UNMEASURED_LATENCY) * self.get(kind).get_back_off_factor()
+        }
+    }
+
+    fn get(&self, kind: RequestKind) -> &TimeoutEstimator {
+        &self.0[kind.distance as usize][usize::from(kind.is_lagging)]
+    }
+}
