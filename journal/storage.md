@@ -1,0 +1,45 @@
+# Storage
+
+## The problem
+
+A mirror must absorb 6 GB in seconds, in any order and from many peers, serve it while it arrives, and
+then answer `as_of`, update status and history for all of it. Power loss at any write and damage to any
+file may cost time but never a right answer.
+
+## Decisions
+
+The alternatives below were rejected by reasoning; only the chosen designs were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Engine | Own logs, with chunks in wire format | An LSM tree or B-tree rewrites each byte several times, and the disk is the limit with four cores. |
+| Chunk placement | At an offset computed from certified cumulative counts | Appending in arrival order needs an offset index that must itself be recovered. With fixed offsets the reorder window lives on disk and a repair is an overwrite. Padding costs one 4 KiB block per chunk. |
+| Chunk checksums | The certified digest | A CRC is cheaper to check, but a server signs what it serves, so a collision would frame it. |
+| Watermark | Not stored. A start executes what the logs prove | A watermark file is a third fsync per commit, and can disagree with the logs. |
+| History index | Immutable sorted runs, never merged | Merging makes catch-up slower as history grows. The price is one block read per later run for the `as_of` of an idle account. |
+| Posting | The balance *before* the update | With the balance after, `as_of` searches backward to genesis. Searching forward makes recent queries cheapest, and lets old runs be pruned. |
+| Readers' state | A second copy of the balances | One copy would show unsynced balances or lock readers out for a whole batch. It costs 80 MB at 10 million accounts. |
+| State root | BLAKE3 of the flat column, cached per 16 KiB | Smaller leaves hash less per change but cannot fill the SIMD lanes, and catch-up dirties every page anyway. |
+
+## Pruning
+
+A run holds balances, so rebuilding a damaged one needs an earlier state. Pruning at an arbitrary
+checkpoint would therefore turn one flipped bit into the loss of all earlier retained history. History is
+instead pruned through a snapshot, which takes over the role of genesis.
+
+The first plan recorded the boundary in a marker file. It cannot be written on a full disk, which is when
+an operator wants to prune, and a flipped bit loses it. The boundary is now the snapshot's file name.
+
+A snapshot could be verified once, when complete. Then one liar wastes the whole download, and with
+several sources nobody knows who lied. Balance parts are subtrees of the state root, and key parts are
+fetched from the end of their hash chain, so each is verified on arrival.
+
+The first snapshot downloader waited out its doubled timeout before each retry. The simulator showed a
+livelock: peers had replaced the chosen snapshot by then. A retry now proceeds once a quorum has answered.
+
+## Fuzzing
+
+Each decoder ran for 75 s under libFuzzer, with no failure: frames 3.5 million inputs, sketches 1.2,
+chunks 2.0, evidence 1.1, proofs 1.3, and 25,000 edited data directories. The one defect came from writing
+the verifier's steps down instead: an inclusion proof could list a chunk twice, and so yield an update
+twice. The snapshot messages were added after these runs.
