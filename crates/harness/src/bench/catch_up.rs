@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorumsync::testnet::Layout;
 use quorumsync_node::Settings;
 use quorumsync_types::testing::TestLedger;
@@ -49,6 +49,10 @@ pub struct CatchUpArguments {
     /// Where both mirrors keep their temporary data [default: the system's temporary directory].
     #[arg(long, value_name = "DIR")]
     work_dir: Option<PathBuf>,
+    /// A shell command, such as a load generator, to run against the replica after the measurement.
+    /// It gets QUORUMSYNC_MIRROR (the URL), QUORUMSYNC_GENESIS and DATA_DIRECTORY.
+    #[arg(long, value_name = "COMMAND")]
+    after: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -150,8 +154,11 @@ async fn measure_catch_up(
     check_other_reads(&replica.client, &layout.ledger().committee, expected).await?;
     let rss_max_mib = replica.process.read_resource_usage().peak_rss_mib;
     drop(replica);
-    let restart_s =
-        start_replica()?.wait_until_current(expected).await.context("restart")?.as_secs_f64();
+    let mut replica = start_replica()?;
+    let restart_s = replica.wait_until_current(expected).await.context("restart")?.as_secs_f64();
+    if let Some(command) = &arguments.after {
+        run_beside_replica(layout, command).await?;
+    }
 
     let update_count = arguments.updates.get() as f64;
     let disk_bytes = measure_disk_bytes(&layout.get_data_directory(REPLICA.into()))?;
@@ -172,6 +179,19 @@ async fn measure_catch_up(
         update_status_p99_ms,
         restart_s,
     })
+}
+
+async fn run_beside_replica(layout: &Layout, command: &str) -> Result<()> {
+    let settings = Settings::load(&layout.get_settings_path(REPLICA.into()))?;
+    let status = tokio::process::Command::new("sh")
+        .args(["-c", command])
+        .env("QUORUMSYNC_MIRROR", format!("http://{}", settings.http_address))
+        .env("QUORUMSYNC_GENESIS", settings.genesis)
+        .env("DATA_DIRECTORY", settings.data_directory)
+        .status()
+        .await?;
+    ensure!(status.success(), "the --after command failed with {status}");
+    Ok(())
 }
 
 /// Both mirrors share one disk, so an uncached source would compete with the replica's writes.
