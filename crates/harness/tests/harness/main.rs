@@ -2,6 +2,7 @@
 
 mod adversary;
 mod attacks;
+mod catch_up;
 mod checker;
 mod fixture;
 mod herd;
