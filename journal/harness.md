@@ -1,0 +1,88 @@
+# The harness and its adversaries
+
+Unless stated otherwise, runs were on a shared 8-core AMD EPYC VM at a load of 20 to 200, where the
+cluster got 0.6 to 2 cores. They show correctness, not speed.
+
+## Where Byzantine behavior lives
+
+| option | result |
+|---|---|
+| Switches in the product | Rejected: the shipped binary must contain no attack. |
+| A separate lying implementation | Rejected: it would have to follow consensus to be dangerous. |
+| A sans-IO layer between the real node and its transport | Chosen. Real processes and the simulator share it. |
+
+The price is that the node behind the layer does not know what was sent in its name. It pulls its own
+flood commitments from peers, and the layer must hide the replies to a request flood from it.
+
+Each behavior counts its actions by kind, because a single total hides a weak attack:
+
+- A lying server is harmless until it is asked, and a leaf of the feed tree is never asked. Liars now
+  advertise the next checkpoint and thin their feed. The same observation made mirrors audit other
+  mirrors, not only authorities.
+- In one 25 s run, `bad_sketch` altered 4 requested sketches and pushed 1,002 unrequested ones. Both
+  count as actions, so a run in which no peer asks for a sketch passes; its report shows that.
+- In 600 simulator seeds no cut was ever rejected, since no behavior attacked the validity rules.
+  Flooding authorities now also propose cuts that break exactly one rule.
+- `drip` first only delayed replies. Serving the shortest valid window is worse, because it trips no
+  timeout. Review found that, not a run.
+
+The P5 validator needs to know which offences must be proven. The adversary counts those that it
+sent at once in reply to a request, and forked checkpoint votes. Three require a proof, since a fault may
+drop one or two.
+
+## Planted bugs
+
+All eight are caught by the intended validator. Two needed more than expected:
+
+- With the chunk digest and the state root unchecked, no wrong answer appeared. The store compares the
+  digest a second time, so the mirrors stalled, which P4 and P5 reported. The patch now removes all three
+  checks, and P1 reports a balance that is off by one.
+- A premature watermark lasts only as long as a small catch-up. The scenario restarts
+  the wiped mirror inside a partition, where it lasts for seconds.
+
+The first real run of the fault scenarios found one product bug: an authority reported a watermark,
+which fell after a wipe.
+
+## The clients can cause the collapse that they measure
+
+The first soak got 0.7 cores and certified 106 checkpoints in 430 s. The harness used half a core on
+retries, and one authority refused 697,000 updates when 130,000 existed. Two causes:
+
+- After a round of refusals the client library waited 2 to 4 s and then asked all n authorities again.
+  It now pauses between attempts after the first round.
+- The harness sent 400 requests/s whatever the load. It now sends one batch per authority every 100 ms,
+  and larger ones as more are unanswered.
+
+The next soak also had about 2 cores, so the gain of these changes alone was not measured. Reports now
+warn when the load itself ran late. Running eight test clusters at once on one core failed two tests,
+so the tests run two at a time.
+
+## Egress
+
+Counting in the proxy forced all traffic through it, even on a real network. The kernel's per-socket
+counters need no proxy. They miss what a socket sends in the last half second before it closes.
+
+## Soak
+
+`scenarios/soak.toml` at commit 3704e53, dev profile: 60 outages in 30 minutes, 534,435 updates saved,
+236,277 answers checked, no violation, and every expectation met.
+
+Resident memory was not flat. On the two nodes that were never restarted, in MiB:
+
+| | 2.5 min | 17 min | 27 min |
+|---|---|---|---|
+| mirror, anonymous resident | 29 | 95 | 137 |
+| mirror, live in glibc's thread arenas | | 17 | 19 |
+| authority, anonymous resident | 45 | 111 | 151 |
+| authority, live in glibc's thread arenas | | 28 | 29 |
+
+The first guess was the history index. A walk of the heap showed free chunks instead, kept by more than
+20 arenas after each burst of serving. The product has since moved to mimalloc.
+
+## The demo on two cores
+
+Pinned to two shared cores, with 200 updates/s of 512 bytes on 8 Mbit/s links, the demo got 1.6 cores
+and did not recover before the load ended. With 25 updates/s of 4 KiB it passed on 1.4 cores, so most of
+its cost does not depend on the load. Survivors still answered `behind` for a moment during the catch-up
+(99.4% current), probably because catch-up flows crowd out the feed on so slow a link. At 16 Mbit/s they
+were 100% current, the time to current was 3.6 s, and the run used 1.1 cores.
