@@ -55,7 +55,8 @@ retries, and one authority refused 697,000 updates when 130,000 existed. Two cau
 
 The next soak also had about 2 cores, so the gain of these changes alone was not measured. Reports now
 warn when the load itself ran late. Running eight test clusters at once on one core failed two tests,
-so the tests run two at a time.
+so the tests run two at a time. With a 10 s wait for updates in flight, `saved_share = 1` was also an
+assertion on speed: an overloaded attack test saved 84%. Those tests now wait up to 100 s.
 
 ## Egress
 

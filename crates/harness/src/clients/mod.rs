@@ -29,9 +29,6 @@ use crate::host::telemetry::TelemetrySource;
 use crate::record::Record;
 use crate::scenario::is_mirror;
 
-/// How long the updates in flight may still take once the cluster has recovered.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// Runs the scenario's traffic from time zero. Fails only if the harness itself does.
 pub async fn record_run(
     recorder: Arc<Recorder>,
@@ -70,8 +67,9 @@ async fn run_traffic(recorder: &Arc<Recorder>) {
     }
     recorder.timeline.sleep_until(recorder.scenario.duration_s).await;
     recovery::wait_for_recovery(recorder).await;
+    let drain_timeout = Duration::from_secs_f64(recorder.scenario.drain_timeout_s);
     // What is still in flight after the timeout stays in the record without a result.
-    let _ = tokio::time::timeout(DRAIN_TIMEOUT, traffic.join_all()).await;
+    let _ = tokio::time::timeout(drain_timeout, traffic.join_all()).await;
 }
 
 /// Closes the record to further replies, then completes the history that those in it refer to.

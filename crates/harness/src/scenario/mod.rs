@@ -44,6 +44,9 @@ pub struct Scenario {
     /// How long after the load a mirror that reaches a quorum may stay behind without progress.
     #[serde(default = "get_default_recovery_timeout_s")]
     pub recovery_timeout_s: f64,
+    /// How long the updates in flight may still take once the cluster has recovered.
+    #[serde(default = "get_default_drain_timeout_s")]
+    pub drain_timeout_s: f64,
     pub cluster: Cluster,
     #[serde(default, rename = "zone")]
     pub zones: Vec<Zone>,
@@ -92,6 +95,10 @@ pub const BYTES_PER_MBIT: f64 = 125_000.0;
 
 fn get_default_recovery_timeout_s() -> f64 {
     60.0
+}
+
+fn get_default_drain_timeout_s() -> f64 {
+    10.0
 }
 
 impl Scenario {

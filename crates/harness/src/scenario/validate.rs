@@ -73,6 +73,7 @@ impl Table<'_> {
     fn validate_root(&self) -> Validation {
         let Scenario { cluster, network, queries, .. } = self.scenario;
         self.require_duration("duration_s", self.scenario.duration_s)?;
+        self.require_duration("drain_timeout_s", self.scenario.drain_timeout_s)?;
         self.require_duration("recovery_timeout_s", self.scenario.recovery_timeout_s)?;
         self.require_range(
             "cluster.authorities",

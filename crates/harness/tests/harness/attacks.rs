@@ -27,6 +27,7 @@ fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]
     let mut text = format!(
         "name = '{behaviors:?}'
         duration_s = {duration_s}
+        drain_timeout_s = 100
         cluster = {{ authorities = {authority_count}, mirrors = {mirror_count} }}
         load = {{ rate = 300, duplicate_share = 0.05, conflict_share = 0.005, invalid_share = 0.005 }}
         queries = {{ rate_per_mirror = 4 }}
@@ -106,7 +107,6 @@ define_attack_tests! {
     false_height: FalseHeight,
     false_receipt: FalseReceipt,
     bad_sketch: BadSketch,
-    junk_feed: JunkFeed,
     replay_old: ReplayOld,
     replay_commitments: ReplayCommitments,
     flood_updates: FloodUpdates,
@@ -116,3 +116,6 @@ define_attack_tests! {
 
 // Not part of `combined`: a leader that withholds its proposals has none to delay or to censor.
 define_attack_tests!(delay_and_censor = &[DelayProposals, CensorUpdates],);
+
+// Not part of `combined`: only the root of a feed can do this, and a proven liar has no children.
+define_attack_tests!(junk_feed = &[JunkFeed],);

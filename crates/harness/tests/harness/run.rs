@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use quorumsync_client::create_http_builder;
 use quorumsync_node::Settings;
 use quorumsync_types::read_unix_ms;
+use serde_json::json;
 
 use crate::sandbox::Sandbox;
 use crate::scenario::SCENARIO_DIRECTORY;
@@ -133,10 +134,9 @@ fn missed_expectation_exits_with_status_3() {
     let mut sandbox = Sandbox::new();
     let expectation = "expect = [{metric = 'proven_peer_count', min = 1}]";
     sandbox.run_harness(&format!("{SMALL_SCENARIO}duration_s = 1\n{expectation}"), 3);
-    let expected = serde_json::json!(
-        [{"metric": "proven_peer_count", "value": 0.0, "min": 1.0, "max": null, "passed": false}]
-    );
-    assert_eq!(sandbox.read_report()["expectations"], expected);
+    let result = &sandbox.read_report()["expectations"][0];
+    let fields = ["metric", "value", "min", "max", "passed"].map(|key| result.get(key).unwrap());
+    assert_eq!(json!(fields), json!(["proven_peer_count", 0.0, 1.0, null, false]));
 }
 
 #[test]
