@@ -4,8 +4,6 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use quorumsync_types::{AuthorityIndex, ClockReading, Committee, Signed, verify_batch};
 
-use crate::leaders::count_majority;
-
 /// Signatures are checked only when this authority proposes, and only for the readings that it uses.
 #[derive(Default)]
 pub(crate) struct ClockReadings {
@@ -36,7 +34,7 @@ impl ClockReadings {
     fn collect_highest(&self, committee: &Committee) -> Option<Vec<Signed<ClockReading>>> {
         let mut readings: Vec<_> = self.readings.values().copied().collect();
         readings.sort_by_key(|reading| Reverse(reading.body.unix_ms));
-        let mut highest = readings.get(..count_majority(committee))?.to_vec();
+        let mut highest = readings.get(..committee.majority())?.to_vec();
         highest.sort_by_key(|reading| reading.signer);
         Some(highest)
     }

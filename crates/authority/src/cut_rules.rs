@@ -5,17 +5,23 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use quorumsync_types::{
-    Allowance, AuthorityIndex, ClockReading, CommitmentDigest, Committee, Complaint, Cut, CutEntry,
-    FenceNonce, InvalidData, ProposalContext, Signable, SignatureCheck, Signed, verify_batch,
+    Allowance, AuthorityIndex, CheckpointNumber, ClockReading, CommitmentDigest, Committee,
+    Complaint, Cut, CutEntry, FenceNonce, InvalidData, ProposalContext, Signable, SignatureCheck,
+    Signed, verify_batch,
 };
 
 use crate::{
     Limits, MAX_CUT_ENTRIES,
-    leaders::{collect_accused_leaders, compute_penalties, count_majority},
+    leaders::{collect_accused_leaders, compute_penalties},
 };
 
 /// A complaint may appear in this many cuts after the one that it names.
-pub(crate) const COMPLAINT_LIFETIME: u64 = 8;
+const COMPLAINT_LIFETIME: u64 = 8;
+
+/// Whether the child of cut `parent` may hold a complaint that names cut `number`.
+pub(crate) fn is_complaint_recent(number: CheckpointNumber, parent: CheckpointNumber) -> bool {
+    parent.0.checked_sub(number.0).is_some_and(|age| age < COMPLAINT_LIFETIME)
+}
 
 /// The rule that a proposal breaks. Its leader is at fault.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -125,7 +131,7 @@ impl CutRules<'_> {
         require(cut.epoch == self.context.round.epoch, "epoch")?;
         require(cut.view == self.context.round.view, "view")?;
         require(cut.parent_digest == self.context.parent, "parent_digest")?;
-        let (actual, expected) = (cut.clock_readings.len(), count_majority(self.committee));
+        let (actual, expected) = (cut.clock_readings.len(), self.committee.majority());
         if actual != expected {
             return Err(InvalidCut::ClockReadingCount { actual, expected });
         }
@@ -155,8 +161,7 @@ impl CutRules<'_> {
     }
 
     fn is_usable(&self, complaint: &Complaint) -> bool {
-        let age = self.parent.number.0.checked_sub(complaint.number.0);
-        age.is_some_and(|age| age < COMPLAINT_LIFETIME)
+        is_complaint_recent(complaint.number, self.parent.number)
             && complaint.leaders.len() <= self.committee.size()
     }
 

@@ -14,18 +14,12 @@ use quorumsync_types::{
 
 /// The length of a first suspension in cuts: about 30 s.
 const BASE_SUSPENSION: u64 = 128;
-/// Each further strike makes a suspension four times as long, up to about half an hour.
-const MAX_STRIKES: u8 = 4;
-/// A penalty is forgotten this many lengths of its suspension after its last strike.
+/// Each further fault makes a suspension four times as long, up to about half an hour.
+const MAX_FAULT_COUNT: u8 = 4;
+/// A penalty is forgotten this many lengths of its suspension after its last fault.
 const PENALTY_LIFETIME_FACTOR: u64 = 8;
 /// Twice the base timeout of a view. Failed views that took longer show an outage or an overload.
 const MAX_VIEW_MS: u64 = 2000;
-
-/// More than half of the committee. At least this many authorities lead, and it takes this many to
-/// advance the ledger's time or to uphold a complaint.
-pub(crate) fn count_majority(committee: &Committee) -> usize {
-    committee.size() / 2 + 1
-}
 
 /// Returns the leaders of `epoch`, given the `penalties` of the cut that precedes any of its cuts.
 /// The leader of view `v` is at index `v % len`.
@@ -48,7 +42,7 @@ pub fn compute_leader_schedule(
         .collect();
 
     let mut suspects: Vec<_> = penalties.iter().filter(|penalty| !penalty.is_suspended).collect();
-    suspects.sort_by_key(|penalty| Reverse(penalty.strike_count));
+    suspects.sort_by_key(|penalty| Reverse(penalty.fault_count));
     let leader_count = leaders.len();
     suspects.truncate(leader_count / 2);
     leaders.retain(|&leader| suspects.iter().all(|suspect| suspect.leader != leader));
@@ -62,14 +56,14 @@ pub(crate) fn get_leader(schedule: &[AuthorityIndex], view: u64) -> AuthorityInd
     schedule[(view % schedule.len() as u64) as usize]
 }
 
-/// Whether a fault that was observed when cut `number` was the newest can still give a strike.
-pub(crate) fn is_punishable(
+/// Whether a fault that was observed when cut `number` was the newest can still be penalized.
+pub(crate) fn can_penalize(
     penalties: &[Penalty],
     leader: AuthorityIndex,
     number: CheckpointNumber,
 ) -> bool {
     find_penalty(penalties, leader)
-        .is_none_or(|penalty| !penalty.is_suspended && penalty.struck_at <= number)
+        .is_none_or(|penalty| !penalty.is_suspended && penalty.penalized_at <= number)
 }
 
 /// Returns the leaders that a majority of `complaints` names. The signers must be distinct.
@@ -80,9 +74,9 @@ pub(crate) fn collect_accused_leaders(
 ) -> BTreeSet<AuthorityIndex> {
     let is_accused = |leader: &AuthorityIndex| {
         let accusers = complaints.iter().filter(|Signed { body, .. }| {
-            body.leaders.contains(leader) && is_punishable(penalties, *leader, body.number)
+            body.leaders.contains(leader) && can_penalize(penalties, *leader, body.number)
         });
-        accusers.count() >= count_majority(committee)
+        accusers.count() >= committee.majority()
     };
     committee.indexes().filter(is_accused).collect()
 }
@@ -106,38 +100,38 @@ pub(crate) fn compute_penalties(
         let schedule = compute_leader_schedule(committee, context.round.epoch, &parent.penalties);
         offenders.extend(failed_views.map(|view| get_leader(&schedule, view)));
     }
-    let is_served = |penalty: &Penalty| penalty.is_suspended && compute_end(penalty, 1) <= number;
-    if offenders.is_empty() && !parent.penalties.iter().any(is_served) {
+    let has_expired = |penalty: &Penalty| penalty.is_suspended && compute_end(penalty, 1) <= number;
+    if offenders.is_empty() && !parent.penalties.iter().any(has_expired) {
         return parent.penalties.clone();
     }
 
     let mut penalties: BTreeMap<_, _> = (parent.penalties.iter())
         .filter(|penalty| compute_end(penalty, PENALTY_LIFETIME_FACTOR) > number)
         .map(|&penalty| {
-            let is_suspended = penalty.is_suspended && !is_served(&penalty);
+            let is_suspended = penalty.is_suspended && !has_expired(&penalty);
             (penalty.leader, Penalty { is_suspended, ..penalty })
         })
         .collect();
     for leader in offenders {
-        let previous_count = penalties.get(&leader).map_or(0, |penalty| penalty.strike_count);
-        let strike_count = (previous_count + 1).min(MAX_STRIKES);
-        let penalty = Penalty { leader, strike_count, struck_at: number, is_suspended: true };
+        let previous_count = penalties.get(&leader).map_or(0, |penalty| penalty.fault_count);
+        let fault_count = (previous_count + 1).min(MAX_FAULT_COUNT);
+        let penalty = Penalty { leader, fault_count, penalized_at: number, is_suspended: true };
         penalties.insert(leader, penalty);
     }
-    // A majority keeps leading, so that some leaders are honest whoever was struck.
+    // A majority keeps leading, so that some leaders are honest whoever was penalized.
     let mut suspended: Vec<_> =
         penalties.values_mut().filter(|penalty| penalty.is_suspended).collect();
     suspended.sort_by_key(|penalty| Reverse(compute_end(penalty, 1)));
-    for penalty in suspended.into_iter().skip(committee.size() - count_majority(committee)) {
+    for penalty in suspended.into_iter().skip(committee.size() - committee.majority()) {
         penalty.is_suspended = false;
     }
     penalties.into_values().collect()
 }
 
-/// Returns the cut that follows the last strike by `factor` lengths of the suspension.
+/// Returns the cut that follows the last fault by `factor` lengths of the suspension.
 fn compute_end(penalty: &Penalty, factor: u64) -> CheckpointNumber {
-    let length = BASE_SUSPENSION << (2 * (penalty.strike_count - 1));
-    CheckpointNumber(penalty.struck_at.0 + factor * length)
+    let length = BASE_SUSPENSION << (2 * (penalty.fault_count - 1));
+    CheckpointNumber(penalty.penalized_at.0 + factor * length)
 }
 
 fn find_penalty(penalties: &[Penalty], leader: AuthorityIndex) -> Option<&Penalty> {

@@ -50,13 +50,13 @@ impl OwnStream {
     }
 
     /// Whether the open commitment can take one more update of `byte_count` bytes.
-    pub fn has_room(&self, byte_count: usize) -> bool {
+    pub fn has_capacity(&self, byte_count: usize) -> bool {
         (self.open_updates.len() as u64) < self.limits.max_commitment_updates
             && u64::from(self.open_commitment.byte_count) + byte_count as u64
                 <= self.limits.max_commitment_bytes
     }
 
-    /// Adds an update to the open commitment, which must have room for it.
+    /// Adds an update to the open commitment, which must have capacity for it.
     pub fn append_update(&mut self, now: Duration, checked: CheckedUpdate) {
         let (digest, update) = (checked.digest, &checked.update);
         self.budget.charge(now, Cost::from_update(update.bytes()));

@@ -45,6 +45,12 @@ impl Committee {
         self.size() - self.max_faulty()
     }
 
+    /// n / 2 + 1. At least this many authorities lead, and it takes this many to advance the
+    /// ledger's time or to uphold a complaint.
+    pub fn majority(&self) -> usize {
+        self.size() / 2 + 1
+    }
+
     pub fn indexes(&self) -> impl Iterator<Item = AuthorityIndex> + Clone + use<> {
         (0..self.size() as u16).map(AuthorityIndex)
     }

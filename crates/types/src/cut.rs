@@ -94,9 +94,9 @@ impl Signable for Complaint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Penalty {
     pub leader: AuthorityIndex,
-    pub strike_count: u8,
-    /// The cut that gave the last strike.
-    pub struck_at: CheckpointNumber,
+    pub fault_count: u8,
+    /// The cut that recorded the last fault.
+    pub penalized_at: CheckpointNumber,
     /// A suspended authority leads no view.
     pub is_suspended: bool,
 }

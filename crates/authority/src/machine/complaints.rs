@@ -10,8 +10,8 @@ use super::Authority;
 use crate::{
     CUT_INTERVAL,
     chain::{HashedCut, MAX_UNSTORED_CUTS, collect_commitments},
-    cut_rules::COMPLAINT_LIFETIME,
-    leaders::{compute_leader_schedule, get_leader, is_punishable},
+    cut_rules::is_complaint_recent,
+    leaders::{can_penalize, compute_leader_schedule, get_leader},
     peer::RESPONSIVE_TIMEOUT,
     samples::Samples,
 };
@@ -82,8 +82,8 @@ impl Authority {
         let slowdown = self.pacing.get_slowdown();
         self.monitor.faults.retain(|&leader, &mut number| {
             slowdown == 1
-                && number.0 + COMPLAINT_LIFETIME > head.number.0
-                && is_punishable(&head.penalties, leader, number)
+                && is_complaint_recent(number, head.number)
+                && can_penalize(&head.penalties, leader, number)
         });
         let is_at_fault = |leader: &AuthorityIndex| {
             let is_absent = self.peers.get(leader).is_some_and(|peer| {
@@ -94,7 +94,7 @@ impl Authority {
                 })
             });
             self.monitor.faults.contains_key(leader)
-                || (is_absent && is_punishable(&head.penalties, *leader, head.number))
+                || (is_absent && can_penalize(&head.penalties, *leader, head.number))
         };
         let leaders: Vec<_> = self.committee.indexes().filter(is_at_fault).collect();
         if !leaders.is_empty() && self.is_active() {
@@ -104,12 +104,16 @@ impl Authority {
         }
     }
 
-    pub(super) fn collect_valid_complaints(&mut self) -> Vec<Signed<Complaint>> {
-        let oldest_usable = self.chain.get_head().number.0.saturating_sub(COMPLAINT_LIFETIME);
-        self.monitor.complaints.retain(|_, complaint| {
-            complaint.body.number.0 >= oldest_usable && complaint.verify(&self.committee).is_ok()
+    /// Returns the complaints that the child of cut `parent` may hold.
+    pub(super) fn collect_valid_complaints(
+        &self,
+        parent: CheckpointNumber,
+    ) -> Vec<Signed<Complaint>> {
+        let valid = self.monitor.complaints.values().filter(|complaint| {
+            is_complaint_recent(complaint.body.number, parent)
+                && complaint.verify(&self.committee).is_ok()
         });
-        self.monitor.complaints.values().cloned().collect()
+        valid.cloned().collect()
     }
 
     pub(super) fn receive_complaint(

@@ -158,7 +158,8 @@ impl Authority {
         let clock_readings =
             self.clock_readings.select_readings(&self.committee).ok_or_else(Vec::new)?;
         let fences = self.fence_requests.values().copied().collect();
-        let complaints = self.collect_valid_complaints();
+        let parent = ancestors.last().unwrap_or(self.chain.get_head());
+        let complaints = self.collect_valid_complaints(parent.number);
         // The first owner rotates, so that a full cut does not always favor the same streams.
         let size = self.committee.size();
         let owners = self

@@ -70,10 +70,10 @@ impl Authority {
         if !self.is_active() || !self.heights.is_ledger_current() || self.writes.is_disk_full() {
             return self.intake.reject_all(&Rejection::Unavailable);
         }
-        let has_backlog_room = self.has_backlog_room();
+        let has_backlog_capacity = self.has_backlog_capacity();
         let mut budget = self.stream.get_budget().clone();
         let mut updates = Vec::new();
-        while has_backlog_room
+        while has_backlog_capacity
             && budget.is_ready(now)
             && updates.len() < MAX_UPDATES_PER_CHECK
             && let Some((slot, update)) = self.intake.pop_update()
@@ -98,7 +98,7 @@ impl Authority {
 
     /// The stream's rate may exceed what the network or the peers can take. Replication then falls
     /// behind, and refusing updates keeps its queues short.
-    fn has_backlog_room(&self) -> bool {
+    fn has_backlog_capacity(&self) -> bool {
         let max_delay = MAX_REPLICATION_DELAY + 2 * self.pacing.get_have_interval(false);
         let is_congested = self.pool.iter_unordered(self.index).any(|held| {
             held.available_time.is_none() && held.arrival_time + max_delay < self.now.monotonic
@@ -130,7 +130,7 @@ impl Authority {
             return Ok(());
         };
         self.check_expiry(checked.update.id().expires_at_ms)?;
-        if !self.stream.has_room(checked.update.bytes().len()) {
+        if !self.stream.has_capacity(checked.update.bytes().len()) {
             self.publish_commitment();
         }
         self.stream.append_update(now, checked);

@@ -45,8 +45,8 @@ fn derived_fields_must_be_exact() {
     assert_rejected!(WrongField("allowances"), |cut, _| cut.allowances[1].byte_count += 1);
     assert_rejected!(WrongField("ends_epoch"), |cut, _| cut.ends_epoch = true);
     assert_rejected!(WrongField("penalties"), |cut, _| {
-        let (leader, struck_at) = (AuthorityIndex(2), cut.number);
-        cut.penalties.push(Penalty { leader, strike_count: 1, struck_at, is_suspended: true });
+        let (leader, penalized_at) = (AuthorityIndex(2), cut.number);
+        cut.penalties.push(Penalty { leader, fault_count: 1, penalized_at, is_suspended: true });
     });
 }
 

@@ -63,16 +63,15 @@ fn outage_of_many_views_or_a_long_time_penalizes_nobody() {
 fn complaints_need_a_majority_and_count_once() {
     let mut peers = Peers::new(7);
     let complaints = sign_complaints(&peers, 0..4, &[6]);
-    for (complaint_count, expected_strikes) in [(3, 0), (4, 1), (4, 1)] {
+    for (complaint_count, expected_fault_count) in [(3, 0), (4, 1), (4, 1)] {
         peers.finalize_cut(peers.create_cut(
             0,
             START_MS,
             complaints[..complaint_count].to_vec(),
             Vec::new(),
         ));
-        let strike_count: u8 =
-            peers.head.penalties.iter().map(|penalty| penalty.strike_count).sum();
-        assert_eq!(strike_count, expected_strikes);
+        let fault_count: u8 = peers.head.penalties.iter().map(|penalty| penalty.fault_count).sum();
+        assert_eq!(fault_count, expected_fault_count);
     }
 }
 
@@ -162,8 +161,8 @@ proptest! {
     ) {
         let create_penalty = |&index| Penalty {
             leader: AuthorityIndex(index),
-            strike_count: 1,
-            struck_at: CheckpointNumber(1),
+            fault_count: 1,
+            penalized_at: CheckpointNumber(1),
             is_suspended: false,
         };
         let penalties: Vec<_> = suspects.iter().map(create_penalty).collect();
