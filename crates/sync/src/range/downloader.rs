@@ -20,7 +20,7 @@ use rand::RngExt;
 use super::{
     MissingChunks,
     flow_control::{ABANDON_DELAY, ByteLimit},
-    latency::{RequestKind, Source, Timeouts},
+    latency::{RequestKind, Source, TARGET_QUEUE_DELAY, Timeouts},
     source_selection::{SourcePolicy, Turn},
 };
 use crate::{
@@ -114,6 +114,9 @@ impl Downloader {
         let is_prompt = source.record_latency(latency);
         source.limit.record_reply(cost, is_prompt);
         self.limit.record_reply(cost, is_prompt);
+        // Below this limit a delay is the servers' queues, and fewer requests would only lose turns.
+        let peak_rate = context.progress.peak_bytes_per_second;
+        self.limit.raise_limit(peak_rate * TARGET_QUEUE_DELAY.as_millis() as u64 / 1000);
         self.timeouts.get_mut(kind).record_latency(latency);
         let is_needed = self.missing.remove_chunk(position);
         if is_needed {

@@ -50,7 +50,7 @@ impl TimeoutEstimator {
     }
 
     pub fn compute_timeout(&self) -> Duration {
-        ((self.median * 3 + TIMEOUT_MARGIN) * self.get_back_off_factor()).min(MAX_TIMEOUT)
+        (self.compute_base_timeout() * self.get_back_off_factor()).min(MAX_TIMEOUT)
     }
 
     /// The timeout while reads wait for the data. Only replies raise it, so silent peers cannot.
@@ -58,8 +58,12 @@ impl TimeoutEstimator {
         if self.samples.is_empty() {
             INITIAL_LATENCY + TIMEOUT_MARGIN
         } else {
-            self.median * 3 + TIMEOUT_MARGIN
+            self.compute_base_timeout()
         }
+    }
+
+    fn compute_base_timeout(&self) -> Duration {
+        self.median * 3 + TIMEOUT_MARGIN
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
@@ -109,6 +113,10 @@ impl ByteLimit {
 
     pub fn release_bytes(&mut self, byte_count: u64) {
         self.in_flight -= byte_count;
+    }
+
+    pub fn raise_limit(&mut self, byte_count: u64) {
+        self.limit = self.limit.max(byte_count).min(*self.bounds.end());
     }
 
     /// Adapts the limit to a reply of `byte_count` bytes, before those are released.

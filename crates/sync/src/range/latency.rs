@@ -8,7 +8,7 @@ use crate::{peers::Peer, progress::Progress};
 const PEER_LIMIT: RangeInclusive<u64> = 128 << 10..=16 << 20;
 /// The queueing delay at which the limits stop growing. It is also the slack that keeps the link
 /// busy while slow peers hold a part of the total limit.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
+pub(super) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// The most of a peer's latency that is attributed to distance instead of queueing.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
 /// Optimistic, so that every peer is measured once the others have queues.
