@@ -50,7 +50,7 @@ enum Phase {
         deadline: Duration,
     },
     Installing,
-    /// A quorum of authorities has no snapshot yet, so the whole history is short.
+    /// The authorities have no snapshot yet, so the whole history is short.
     Unnecessary,
 }
 
@@ -170,9 +170,13 @@ impl Bootstrap {
             let failure_count = sources.iter().map(|peer| self.failure_counts.get(peer)).min();
             (authority_count > committee.max_faulty(), Reverse(failure_count), number)
         });
+        // Faulty peers alone must not keep a young ledger's mirror retrying their snapshots.
+        let sources = self.candidates.values().flat_map(|candidate| &candidate.sources);
+        let has_honest_source =
+            sources.filter(|peer| peer.is_authority()).count() > committee.max_faulty();
         let chosen = ranks.max().map(|(.., number)| number);
         self.candidates.retain(|&number, _| Some(number) == chosen);
-        let is_unnecessary = chosen.is_none() && has_quorum;
+        let is_unnecessary = has_quorum && (chosen.is_none() || (is_retry && !has_honest_source));
         self.phase = if is_unnecessary { Phase::Unnecessary } else { Phase::NeedsPart };
     }
 

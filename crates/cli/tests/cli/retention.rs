@@ -1,6 +1,6 @@
 //! Pruning and the start from a snapshot, between real processes.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorumsync::testnet::{Layout, reserve_port};
 use quorumsync_client::{Client, ClientError, NodeClient, Url, api::*};
@@ -13,6 +13,7 @@ use crate::fixture::{
     AUTHORITY, MIRROR, create_command, create_transfer, retry_while_behind, run_command,
 };
 
+const PRUNING_TIMEOUT: Duration = Duration::from_secs(120);
 const NEW_MIRROR: NodeId = NodeId::Mirror(MirrorId(1));
 
 fn start_node(layout: &Layout, node: NodeId) -> Child {
@@ -26,7 +27,8 @@ fn start_node(layout: &Layout, node: NodeId) -> Child {
 
 /// Waits until `mirror` answers without checkpoint `number`, and returns its oldest checkpoint.
 async fn wait_until_pruned(mirror: &NodeClient, number: CheckpointNumber) -> CheckpointNumber {
-    for _ in 0..1_200 {
+    let started_at = Instant::now();
+    while started_at.elapsed() < PRUNING_TIMEOUT {
         if let Ok(reply) = mirror.get_balance(AccountId(2), Consistency::Current).await
             && let Some(oldest) = reply.context.oldest_checkpoint.filter(|&oldest| oldest > number)
         {
@@ -34,7 +36,7 @@ async fn wait_until_pruned(mirror: &NodeClient, number: CheckpointNumber) -> Che
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    panic!("the mirror still holds checkpoint {number}");
+    panic!("the mirror still holds checkpoint {number} after {PRUNING_TIMEOUT:?}");
 }
 
 #[tokio::test]

@@ -22,6 +22,7 @@ pub enum Fault {
     UnsignedGarbage,
     BadSketch,
     WrongSnapshot,
+    RefuseSnapshotParts,
     DropFeed,
     DropSketchOffers,
     /// Advertises no room for feed children.
@@ -103,6 +104,10 @@ impl Fault {
                 holdings.stored_through = holdings.stored_through.next();
                 holdings.manifests_through = holdings.stored_through;
             }
+            (
+                Self::RefuseSnapshotParts,
+                &mut SyncMessage::SnapshotPart { checkpoint, part, .. },
+            ) => *message = SyncMessage::Refusal(DataRequest::SnapshotPart { checkpoint, part }),
             (Self::BadSketch, Sketch { cells, .. }) => flip_last_bit(cells),
             (Self::UnsignedGarbage, Chunk(reply)) => flip_last_bit(&mut reply.bytes),
             (Self::UnsignedGarbage, Updates(reply)) => flip_last_bit(&mut reply.bodies[0]),

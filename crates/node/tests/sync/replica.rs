@@ -26,6 +26,7 @@ pub struct Replica {
     pub disk_bytes_per_second: u32,
     pub fsync_latency: Duration,
     pub served_bytes_per_second: Option<NonZeroU64>,
+    pub run_byte_count: u64,
     pub retention_ms: Option<u64>,
     pub starts_from_snapshot: bool,
     /// When the uplink has sent all frames so far, by lane.
@@ -58,6 +59,7 @@ impl Replica {
             disk_bytes_per_second: 1_000_000_000,
             fsync_latency: 5 * MILLISECOND,
             served_bytes_per_second: None,
+            run_byte_count: 8 << 20,
             retention_ms: None,
             starts_from_snapshot: false,
             uplink_idle_at: Default::default(),
@@ -72,7 +74,8 @@ impl Replica {
         let directory =
             DataDirectory::open(Arc::new(self.disk.clone()), committee.ledger_id()).unwrap();
         let balances = ledger.create_accounts().balances;
-        let options = StoreOptions { run_byte_count: 8 << 20, retention_ms: self.retention_ms };
+        let options =
+            StoreOptions { run_byte_count: self.run_byte_count, retention_ms: self.retention_ms };
         let (writer, store) =
             open_store(&directory, &ledger.genesis, move || Ok(balances.clone()), options).unwrap();
         let evidence = EvidenceStore::open(&directory, &committee).unwrap();

@@ -73,3 +73,19 @@ fn a_ledger_without_snapshots_is_synced_from_genesis() {
     cluster.wait_until_current(NEW, 30 * SECOND);
     assert_eq!(cluster.get_status(NEW).oldest_checkpoint, None);
 }
+
+#[test]
+fn a_faulty_peer_with_the_only_snapshot_cannot_stall_a_new_mirror() {
+    let mut cluster = Cluster::start(5, 4, 2);
+    (0..2).for_each(|id| cluster.stop_node(mirror(id)));
+    cluster.get_replica(mirror(1)).run_byte_count = 256 << 10;
+    cluster.set_fault([mirror(1)], Fault::RefuseSnapshotParts);
+    cluster.start_node(mirror(1));
+    cluster.create_history(20, 4);
+    cluster.run_for(5 * SECOND);
+    cluster.get_replica(NEW).starts_from_snapshot = true;
+    cluster.start_node(NEW);
+    cluster.wait_until_current(NEW, 30 * SECOND);
+    assert!(cluster.get_process(mirror(1)).store.read_snapshot_offer().unwrap().is_some());
+    assert_eq!(cluster.get_status(NEW).oldest_checkpoint, None);
+}
