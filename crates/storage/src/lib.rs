@@ -18,7 +18,7 @@ mod state_file;
 mod store;
 mod wal;
 
-pub use directory::{DataDirectory, Origin};
+pub use directory::DataDirectory;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, MAX_PROOFS_PER_OFFENDER, StoredEvidence};
 pub use file_system::{Corruption, DiskFileSystem, Fault, FileSystem, MemoryFileSystem};

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use quorumsync_storage::{
-    Corruption, DataDirectory, DiskFileSystem, Fault, MemoryFileSystem, Origin, StateFile,
-    StorageError, Stored,
+    Corruption, DataDirectory, DiskFileSystem, Fault, MemoryFileSystem, StateFile, StorageError,
+    Stored,
 };
 use quorumsync_types::LedgerId;
 
@@ -29,18 +29,7 @@ fn a_directory_is_locked_and_initialized_once() {
         DataDirectory::create(file_system.clone(), LEDGER_ID),
         Err(StorageError::AlreadyInitialized { .. })
     ));
-    assert_eq!(
-        DataDirectory::open(file_system, LEDGER_ID).unwrap().get_origin(),
-        Origin::Initialized
-    );
-}
-
-#[test]
-fn an_empty_directory_stays_recovered_across_starts() {
-    let disk = MemoryFileSystem::new(0);
-    for _ in 0..2 {
-        assert_eq!(open_directory(&disk, LEDGER_ID).unwrap().get_origin(), Origin::Recovered);
-    }
+    assert!(DataDirectory::open(file_system, LEDGER_ID).is_ok());
 }
 
 #[test]

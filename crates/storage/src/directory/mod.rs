@@ -1,7 +1,8 @@
 //! A locked data directory, and file access that maps I/O errors to [`StorageError`].
 
+mod file;
+
 use std::{
-    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -9,34 +10,23 @@ use std::{
     },
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use quorumsync_types::{LedgerId, align_end};
+pub(crate) use file::{DIRECT_WRITE_BYTES, DataFile, UnsyncedFiles};
+use quorumsync_types::LedgerId;
 
 use crate::{
     StateFile, StorageError, Stored,
     error::{Result, ignore_disk_full},
-    file_system::{BLOCK_SIZE, File, FileSystem, LockGuard, OpenMode, get_parent},
+    file_system::{FileSystem, LockGuard, OpenMode, get_parent},
 };
 
+/// An empty envelope, which holds the ledger ID and the format version.
 const IDENTITY_FILE: &str = "identity";
-/// The size at which one direct write at a time keeps a disk busy.
-pub(crate) const DIRECT_WRITE_BYTES: usize = 1024 * BLOCK_SIZE;
 const TEMPORARY_SUFFIX: &str = ".tmp";
-
-/// How a data directory came to exist.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Origin {
-    /// [`DataDirectory::create`] made it.
-    Initialized,
-    /// At this or an earlier start, its identity file was missing or damaged.
-    Recovered,
-}
 
 /// One node's files. The directory stays locked until the last clone is dropped.
 #[derive(Clone)]
 pub struct DataDirectory {
     shared: Arc<Shared>,
-    origin: Origin,
 }
 
 struct Shared {
@@ -50,22 +40,20 @@ struct Shared {
 impl DataDirectory {
     /// Initializes a directory that no node has used.
     pub fn create(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId) -> Result<Self> {
-        let directory = Self::lock(file_system, ledger_id, Origin::Initialized)?;
+        let directory = Self::lock(file_system, ledger_id)?;
         let identity = StateFile::new(&directory, IDENTITY_FILE);
         if identity.load()? != Stored::Missing {
             return Err(StorageError::AlreadyInitialized { path: directory.describe_path("") });
         }
-        identity.store(&directory.origin)?;
+        identity.store(&())?;
         Ok(directory)
     }
 
     /// Opens a directory in any condition, an empty one included, unless it is another ledger's.
     pub fn open(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId) -> Result<Self> {
-        let mut directory = Self::lock(file_system, ledger_id, Origin::Recovered)?;
+        let directory = Self::lock(file_system, ledger_id)?;
         directory.sync_directory("")?;
-        if let Stored::Present(origin) = StateFile::new(&directory, IDENTITY_FILE).load()? {
-            directory.origin = origin;
-        }
+        StateFile::<()>::new(&directory, IDENTITY_FILE).load()?;
         Ok(directory)
     }
 
@@ -75,11 +63,11 @@ impl DataDirectory {
         let identity = StateFile::new(self, IDENTITY_FILE);
         match identity.load()? {
             Stored::Present(_) => Ok(()),
-            Stored::Missing | Stored::Damaged => ignore_disk_full(identity.store(&self.origin)),
+            Stored::Missing | Stored::Damaged => ignore_disk_full(identity.store(&())),
         }
     }
 
-    fn lock(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId, origin: Origin) -> Result<Self> {
+    fn lock(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId) -> Result<Self> {
         let path = file_system.to_string();
         let lock =
             file_system.try_lock().map_err(|error| StorageError::from_io(path.clone(), error))?;
@@ -89,11 +77,7 @@ impl DataDirectory {
             has_failed_sync: AtomicBool::new(false),
             _lock: lock.ok_or(StorageError::Locked { path })?,
         };
-        Ok(Self { shared: Arc::new(shared), origin })
-    }
-
-    pub fn get_origin(&self) -> Origin {
-        self.origin
+        Ok(Self { shared: Arc::new(shared) })
     }
 
     pub fn get_ledger_id(&self) -> LedgerId {
@@ -240,91 +224,6 @@ impl DataDirectory {
             Ok(()) => return Ok(()),
         };
         Err(StorageError::SyncFailed { path: self.describe_path(path), source })
-    }
-}
-
-/// An open file of a [`DataDirectory`].
-pub(crate) struct DataFile {
-    directory: DataDirectory,
-    path: String,
-    file: Arc<dyn File>,
-}
-
-impl DataFile {
-    /// Returns `None` if the file is too short or the device cannot read the range.
-    pub(crate) fn read_range(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>> {
-        let mut bytes = vec![0; length];
-        Ok(self.read_into(offset, &mut bytes)?.then_some(bytes))
-    }
-
-    /// Fills `buffer`, and tells whether the whole range was readable.
-    pub(crate) fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
-        Ok(self.directory.check_read(&self.path, self.file.read_at(offset, buffer))?.is_some())
-    }
-
-    /// An unreadable file is returned as empty, which no format accepts as intact.
-    pub(crate) fn read_all(&self) -> Result<Vec<u8>> {
-        Ok(self.read_range(0, self.get_length()? as usize)?.unwrap_or_default())
-    }
-
-    pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.directory.check_io(&self.path, self.file.write_at(offset, bytes))
-    }
-
-    pub(crate) fn write_blocks_at(&self, offset: u64, blocks: &[&[u8]]) -> Result<()> {
-        self.directory.check_io(&self.path, self.file.write_blocks_at(offset, blocks))
-    }
-
-    /// Writes the concatenation of `parts` from offset 0. All but its end bypasses the page cache.
-    pub(crate) fn write_uncached(&self, parts: &[&[u8]]) -> Result<()> {
-        let (mut buffer, mut offset) = (Vec::new(), 0);
-        let start = align_end(&mut buffer, DIRECT_WRITE_BYTES);
-        for mut part in parts.iter().copied() {
-            while let Some(piece) = part.split_off(..start + DIRECT_WRITE_BYTES - buffer.len()) {
-                buffer.extend_from_slice(piece);
-                self.write_blocks_at(offset, &[&buffer[start..]])?;
-                buffer.truncate(start);
-                offset += DIRECT_WRITE_BYTES as u64;
-            }
-            buffer.extend_from_slice(part);
-        }
-        self.write_at(offset, &buffer[start..])
-    }
-
-    pub(crate) fn get_length(&self) -> Result<u64> {
-        self.directory.check_io(&self.path, self.file.get_length())
-    }
-
-    pub(crate) fn sync(&self) -> Result<()> {
-        self.directory.check_sync(&self.path, self.file.sync())
-    }
-}
-
-/// The files of one subdirectory that were written since the last sync.
-#[derive(Default)]
-pub(crate) struct UnsyncedFiles {
-    /// The first descriptor of each path stays open, so that its fsync reports a write-back error.
-    files: BTreeMap<String, DataFile>,
-    is_directory_changed: bool,
-}
-
-impl UnsyncedFiles {
-    pub(crate) fn add_file(&mut self, file: DataFile) {
-        self.files.entry(file.path.clone()).or_insert(file);
-    }
-
-    pub(crate) fn mark_directory_changed(&mut self) {
-        self.is_directory_changed = true;
-    }
-
-    pub(crate) fn sync(&mut self) -> Result<()> {
-        self.files.values().try_for_each(DataFile::sync)?;
-        if let Some(file) = self.files.values().next().filter(|_| self.is_directory_changed) {
-            file.directory.sync_directory(get_parent(&file.path))?;
-            self.is_directory_changed = false;
-        }
-        self.files.clear();
-        Ok(())
     }
 }
 

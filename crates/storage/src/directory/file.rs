@@ -1,0 +1,99 @@
+//! Open files of a data directory.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use quorumsync_types::align_end;
+
+use super::DataDirectory;
+use crate::{
+    error::Result,
+    file_system::{BLOCK_SIZE, File, get_parent},
+};
+
+/// The size at which one direct write at a time keeps a disk busy.
+pub(crate) const DIRECT_WRITE_BYTES: usize = 1024 * BLOCK_SIZE;
+
+/// An open file of a [`DataDirectory`].
+pub(crate) struct DataFile {
+    pub(super) directory: DataDirectory,
+    pub(super) path: String,
+    pub(super) file: Arc<dyn File>,
+}
+
+impl DataFile {
+    /// Returns `None` if the file is too short or the device cannot read the range.
+    pub(crate) fn read_range(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>> {
+        let mut bytes = vec![0; length];
+        Ok(self.read_into(offset, &mut bytes)?.then_some(bytes))
+    }
+
+    /// Fills `buffer`, and tells whether the whole range was readable.
+    pub(crate) fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        Ok(self.directory.check_read(&self.path, self.file.read_at(offset, buffer))?.is_some())
+    }
+
+    /// An unreadable file is returned as empty, which no format accepts as intact.
+    pub(crate) fn read_all(&self) -> Result<Vec<u8>> {
+        Ok(self.read_range(0, self.get_length()? as usize)?.unwrap_or_default())
+    }
+
+    pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.directory.check_io(&self.path, self.file.write_at(offset, bytes))
+    }
+
+    pub(crate) fn write_blocks_at(&self, offset: u64, blocks: &[&[u8]]) -> Result<()> {
+        self.directory.check_io(&self.path, self.file.write_blocks_at(offset, blocks))
+    }
+
+    /// Writes the concatenation of `parts` from offset 0. All but its end bypasses the page cache.
+    pub(crate) fn write_uncached(&self, parts: &[&[u8]]) -> Result<()> {
+        let (mut buffer, mut offset) = (Vec::new(), 0);
+        let start = align_end(&mut buffer, DIRECT_WRITE_BYTES);
+        for mut part in parts.iter().copied() {
+            while let Some(piece) = part.split_off(..start + DIRECT_WRITE_BYTES - buffer.len()) {
+                buffer.extend_from_slice(piece);
+                self.write_blocks_at(offset, &[&buffer[start..]])?;
+                buffer.truncate(start);
+                offset += DIRECT_WRITE_BYTES as u64;
+            }
+            buffer.extend_from_slice(part);
+        }
+        self.write_at(offset, &buffer[start..])
+    }
+
+    pub(crate) fn get_length(&self) -> Result<u64> {
+        self.directory.check_io(&self.path, self.file.get_length())
+    }
+
+    pub(crate) fn sync(&self) -> Result<()> {
+        self.directory.check_sync(&self.path, self.file.sync())
+    }
+}
+
+/// The files of one subdirectory that were written since the last sync.
+#[derive(Default)]
+pub(crate) struct UnsyncedFiles {
+    /// The first descriptor of each path stays open, so that its fsync reports a write-back error.
+    files: BTreeMap<String, DataFile>,
+    is_directory_changed: bool,
+}
+
+impl UnsyncedFiles {
+    pub(crate) fn add_file(&mut self, file: DataFile) {
+        self.files.entry(file.path.clone()).or_insert(file);
+    }
+
+    pub(crate) fn mark_directory_changed(&mut self) {
+        self.is_directory_changed = true;
+    }
+
+    pub(crate) fn sync(&mut self) -> Result<()> {
+        self.files.values().try_for_each(DataFile::sync)?;
+        if let Some(file) = self.files.values().next().filter(|_| self.is_directory_changed) {
+            file.directory.sync_directory(get_parent(&file.path))?;
+            self.is_directory_changed = false;
+        }
+        self.files.clear();
+        Ok(())
+    }
+}
