@@ -58,7 +58,9 @@ Three changes have no measurement of their own:
   time, 2.32 for 16 MiB, and 2.69 with four in flight, so there is still one flusher.
 - Removing two of the replica's copies saved less than expected. The remaining ones, three of them in
   and around rustls, still take 6%.
-- Huge pages raise an idle authority's memory from 18 to 45 MiB, and a mirror's from 15 to 35.
+- Huge pages raise an idle authority's memory from 18 to 45 MiB, and a mirror's from 15 to 35. Under
+  a small load it was worse: 153 and 72 MiB, against 40 and 26 without huge pages, so 100 nodes no longer
+  fitted on one machine comfortably. A node now disables them unless genesis has over 2^20 accounts.
 
 ## What is left
 

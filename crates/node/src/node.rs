@@ -82,6 +82,8 @@ impl Node {
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
         let access_policy = AccessPolicy::load(&self.settings, &self.committee)?;
         let max_open_files = raise_open_file_limit();
+        #[cfg(target_os = "linux")]
+        limit_huge_pages(&self.genesis);
         let directory = self.open_data_directory()?;
         let Self { settings, genesis, committee, identity } = self;
         let load_genesis_balances = files::create_balance_loader(&settings.accounts, &genesis);
@@ -151,6 +153,18 @@ impl Node {
         tasks.spawn(reload_task.map(Ok));
         let first_result = tasks.join_next().await.expect("the set is not empty");
         first_result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+/// Huge pages speed up random access to a large balance column, but cost each process about 100 MiB.
+/// A column that fits in the cache gains little from them. See journal/catch-up.md.
+#[cfg(target_os = "linux")]
+fn limit_huge_pages(genesis: &Genesis) {
+    const MAX_SMALL_ACCOUNT_COUNT: u64 = 1 << 20;
+    if genesis.account_count <= MAX_SMALL_ACCOUNT_COUNT
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
     }
 }
 
