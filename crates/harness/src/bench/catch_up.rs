@@ -174,7 +174,8 @@ async fn measure_catch_up(
         replica_cpu_ns_per_update: replica_cpu.as_nanos() as f64 / update_count,
         source_cpu_ns_per_update: source_cpu.as_nanos() as f64 / update_count,
         rss_max_mib,
-        disk_to_update_bytes: disk_bytes as f64 / (update_count * UPDATE_BYTES as f64),
+        disk_to_update_bytes: disk_bytes as f64
+            / ((arguments.history + arguments.updates.get()) * UPDATE_BYTES) as f64,
         as_of_p99_ms,
         update_status_p99_ms,
         restart_s,
