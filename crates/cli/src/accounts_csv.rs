@@ -69,7 +69,10 @@ impl Column {
             .filter(|&index| header[index].replace([' ', '-'], "_").eq_ignore_ascii_case(name));
         let index = indexes.next().with_context(|| {
             let columns: Vec<_> = header.iter().collect();
-            format!("the header {columns:?} has no column {name:?}; the file must be UTF-8, and --delimiter must name its separator")
+            format!(
+                "the header {columns:?} has no column {name:?}; \
+                 the file must be UTF-8, and --delimiter must name its separator"
+            )
         })?;
         ensure!(indexes.next().is_none(), "column {name:?} occurs twice");
         Ok(Self { name, index })

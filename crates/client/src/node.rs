@@ -137,11 +137,10 @@ impl NodeClient {
     ) -> Result<UpdateReply, ClientError> {
         let reply = self.get_update(id, consistency.with_proof()).await?;
         if reply.status == UpdateStatus::Saved || reply.update.is_some() {
-            require_match(
-                reply.verify(committee)?.id == id,
-                "the request",
-                reply.context.checkpoint,
-            )?;
+            let saved = reply.verify(committee)?;
+            let is_in_range =
+                ReadQuery::from(consistency).as_of.is_none_or(|last| saved.checkpoint.0 <= last);
+            require_match(saved.id == id && is_in_range, "the request", reply.context.checkpoint)?;
         }
         Ok(reply)
     }

@@ -95,7 +95,11 @@ fn read_token_digests(path: &Path) -> Result<HashSet<[u8; 32]>, NodeError> {
                     .bytes()
                     .all(|byte| byte.is_ascii_alphanumeric() || b"-._~".contains(&byte))
             {
-                return Err(format!("line {line_number}: a token needs at least {MIN_TOKEN_BYTES} characters, all letters, digits or one of -._~").into());
+                return Err(format!(
+                    "line {line_number}: a token needs at least {MIN_TOKEN_BYTES} characters, \
+                     all letters, digits or one of -._~"
+                )
+                .into());
             }
             Ok(hash_token(token))
         };

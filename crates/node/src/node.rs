@@ -186,7 +186,12 @@ fn load_identity(settings: &Settings, committee: &Committee) -> Result<Identity,
         }
         None => files::access_file(&settings.key, || {
             let public_key = key.public_key();
-            let index = committee.find_index(&public_key).ok_or_else(|| format!("public key {public_key} is not in genesis; a mirror needs the `certificate` setting"))?;
+            let index = committee.find_index(&public_key).ok_or_else(|| {
+                format!(
+                    "public key {public_key} is not in genesis; \
+                     a mirror needs the `certificate` setting"
+                )
+            })?;
             Ok(Identity::new(key, Credential::Authority(index), committee)?)
         }),
     }

@@ -71,11 +71,12 @@ impl Options {
         if self.json {
             return print_json(&reply);
         }
-        // Absence has no proof.
-        print_context(&reply.context, self.verify && reply.update.is_some());
+        // The proof covers a saved update, but neither an absence nor the reply's checkpoint.
+        print_context(&reply.context, false);
+        let suffix = if self.verify { " (verified)" } else { "" };
         match (reply.update, reply.status) {
             (Some(update), _) => {
-                println!("saved in checkpoint {}: {}", update.checkpoint, update.outcome)
+                println!("saved in checkpoint {}{suffix}: {}", update.checkpoint, update.outcome)
             }
             (None, UpdateStatus::Expired) => println!("expired: it will never be saved"),
             (None, _) => println!("not found: it may still be saved"),

@@ -68,7 +68,7 @@ impl Client {
         Ok(Self {
             committee: Arc::new(genesis.to_committee()),
             max_ttl_ms: genesis.parameters.max_ttl_ms,
-            suspects: Arc::new(Mutex::new(Suspects::new(authority_urls.len()))),
+            suspects: Arc::default(),
             authorities: authority_urls
                 .into_iter()
                 .map(|url| NodeClient::with_http_client(url, http.clone()))
@@ -112,7 +112,7 @@ impl Client {
             self.authorities.len(),
             first_index,
             self.policy.resend_after,
-            &self.suspects.lock(),
+            &self.suspects.lock().list_worst(self.committee.max_faulty()),
         );
         let send_attempt = |attempt: Attempt| async move {
             let bodies = attempt.indexes.iter().map(|&index| updates[index].bytes().clone());
@@ -125,13 +125,16 @@ impl Client {
             batch.pending.values().map(|update| update.resendable_at).min()
         {
             tokio::select! {
-                Some((reply, attempt)) = attempts.next() => {
+                Some(((reply, is_timely), attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
                     attempts.extend(batch.handle_reply(&attempt, reply).map(send_attempt));
                     if !is_follow_up {
                         schedule.handle_reply(authority);
                     } else if batch.is_any_pending(&attempt) {
-                        self.suspects.lock().insert(authority);
+                        self.suspects.lock().record_timeout(authority);
+                    }
+                    if is_timely && !batch.is_any_pending(&attempt) {
+                        self.suspects.lock().record_success(authority);
                     }
                 }
                 () = sleep_until(schedule.next_attempt_at.max(resendable_at)) => {
@@ -143,13 +146,13 @@ impl Client {
         batch.finish()
     }
 
-    /// Awaits `reply`, and suspects `authority` as soon as it is overdue.
-    async fn await_reply<T>(&self, authority: usize, reply: impl Future<Output = T>) -> T {
+    /// Returns `reply` and whether it was timely. A timeout counts against `authority` at once.
+    async fn await_reply<T>(&self, authority: usize, reply: impl Future<Output = T>) -> (T, bool) {
         let mut reply = std::pin::pin!(reply);
         if let Ok(reply) = timeout(self.policy.resend_after, &mut reply).await {
-            return reply;
+            return (reply, true);
         }
-        self.suspects.lock().insert(authority);
-        reply.await
+        self.suspects.lock().record_timeout(authority);
+        (reply.await, false)
     }
 }

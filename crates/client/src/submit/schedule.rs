@@ -5,8 +5,6 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::suspects::Suspects;
-
 /// The pause between attempts once every authority has refused. It doubles with each such round.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -25,12 +23,12 @@ impl Schedule {
         authority_count: usize,
         first_index: usize,
         resend_after: Duration,
-        suspects: &Suspects,
+        suspects: &[usize],
     ) -> Self {
         let mut order: Vec<usize> = (0..authority_count).collect();
         order.swap(0, first_index % authority_count);
         order[1..].shuffle(&mut rand::rng());
-        order.sort_by_cached_key(|&authority| suspects.contains(authority));
+        order.sort_by_cached_key(|authority| suspects.contains(authority));
         Self { order, attempt_count: 0, resend_after, next_attempt_at: Instant::now() }
     }
 

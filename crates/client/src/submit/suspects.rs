@@ -1,35 +1,35 @@
 //! What a client remembers about authorities between submissions.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
 
 const SUSPICION_PERIOD: Duration = Duration::from_secs(300);
 
-/// The authorities that most recently took updates and gave no receipt in time. They are tried
-/// last, so one that drops updates delays a client once instead of at every n-th submission.
-#[derive(Debug)]
+/// The authorities that took updates and gave no receipt in time. The worst are tried last, so
+/// one that drops updates delays a client a few times instead of at every n-th submission.
+#[derive(Debug, Default)]
 pub(super) struct Suspects {
-    /// Oldest first, each with the end of its suspicion.
-    entries: VecDeque<(usize, Instant)>,
-    /// A stalled ledger makes every authority time out, and must not make all of them suspects.
-    capacity: usize,
+    /// The number of consecutive timeouts, and the time of the last.
+    timeouts: BTreeMap<usize, (u64, Instant)>,
 }
 
 impl Suspects {
-    pub fn new(authority_count: usize) -> Self {
-        Self { entries: VecDeque::new(), capacity: authority_count / 2 }
+    pub fn record_timeout(&mut self, authority: usize) {
+        let count = self.timeouts.get(&authority).map_or(0, |&(count, _)| count);
+        self.timeouts.insert(authority, (count + 1, Instant::now()));
     }
 
-    pub fn insert(&mut self, authority: usize) {
-        self.entries.retain(|&(other, _)| other != authority);
-        self.entries.push_back((authority, Instant::now() + SUSPICION_PERIOD));
-        if self.entries.len() > self.capacity {
-            self.entries.pop_front();
-        }
+    pub fn record_success(&mut self, authority: usize) {
+        self.timeouts.remove(&authority);
     }
 
-    pub fn contains(&self, authority: usize) -> bool {
-        self.entries.iter().any(|&(other, until)| other == authority && Instant::now() < until)
+    /// A stalled ledger makes every authority time out, so at most `max_faulty` are listed.
+    pub fn list_worst(&mut self, max_faulty: usize) -> Vec<usize> {
+        self.timeouts.retain(|_, (_, timed_out_at)| timed_out_at.elapsed() < SUSPICION_PERIOD);
+        let mut authorities: Vec<_> = self.timeouts.keys().copied().collect();
+        authorities.sort_by_key(|authority| Reverse(self.timeouts[authority]));
+        authorities.truncate(max_faulty);
+        authorities
     }
 }

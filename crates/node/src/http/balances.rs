@@ -5,7 +5,7 @@ use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
     Consistency, MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery,
 };
-use quorumsync_types::AccountId;
+use quorumsync_types::{AccountId, CheckpointNumber};
 
 use super::{
     caller::Caller,
@@ -78,6 +78,8 @@ async fn read_balances(
             None,
         ),
         _ if query.proof => {
+            // Genesis has no certificate.
+            caller.wait_for_consistency(Consistency::AtLeast(CheckpointNumber(1))).await?;
             let (read, proof) =
                 caller.read_store(move |store| store.prove_balances(&requested)).await?;
             (read, Some(Base64::from_value(&proof)))

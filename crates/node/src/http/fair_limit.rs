@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 
 /// Grants a client no more than stays free. One greedy client so holds half of the capacity, two
-/// hold at most three quarters, and a client that holds little still finds room.
+/// hold at most three quarters, and a client that holds little is still admitted.
 pub(super) struct FairLimit<K>(Arc<Mutex<Holdings<K>>>);
 
 struct Holdings<K> {
@@ -59,7 +59,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn greedy_clients_leave_room_and_return_all_that_they_held() {
+    fn greedy_clients_leave_capacity_and_return_all_that_they_held() {
         let limit = FairLimit::new(64);
         let acquire_all =
             |client| Vec::from_iter(std::iter::from_fn(|| limit.try_acquire(client, 1)));

@@ -85,8 +85,17 @@ pub(crate) fn create_router(
         .split_for_parts();
     router
         .route("/openapi.json", get(async || Json(document)))
-        .fallback(async |uri: Uri| HttpError::new(ErrorCode::NotFound, format!("this node has no route {:?}; authorities accept updates and mirrors answer reads", uri.path())))
-        .method_not_allowed_fallback(async |method: Method| HttpError::new(ErrorCode::MethodNotAllowed, format!("this route has no method {method}")))
+        .fallback(reject_route)
+        .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(state)
+}
+
+async fn reject_route(uri: Uri) -> HttpError {
+    let hint = "authorities accept updates and mirrors answer reads";
+    HttpError::new(ErrorCode::NotFound, format!("this node has no route {:?}; {hint}", uri.path()))
+}
+
+async fn reject_method(method: Method) -> HttpError {
+    HttpError::new(ErrorCode::MethodNotAllowed, format!("this route has no method {method}"))
 }
