@@ -1,0 +1,76 @@
+# Rate limits and overload
+
+## Problem
+
+Thirteen authorities may send valid, signed data as fast as they like. Every honest authority must
+verify it (25 to 57 µs per signature), fsync it and hold it until it is ordered. Honest clients can
+overload a committee too, when `stream_rate` is more than its network carries.
+
+## Why three layers
+
+| layer | what it bounds | what gets past it |
+|---|---|---|
+| token buckets at ingress | bytes and digests per sender | bursts, which would queue ahead of honest data |
+| deficit round robin, and a cap on unordered data | CPU order, memory, disk | a faulty leader's proposal, whose commitments must be pulled |
+| allowances in the cut | what any leader can order per stream | |
+
+Messages over the rate are delayed, not dropped, because an honest sender exceeds it whenever its
+receiver was paused, and a drop would cost a resend.
+
+## What the cap gains
+
+One machine, scaled down: 4 authorities, of which one attacks, and one mirror; 200 honest updates/s for
+15 s; `stream_rate` 100; a development build. The machine was shared, and held each authority to about
+0.16 cores, so timings are rough. "No cap" is a build whose three layers allow 1,000 times the rate.
+Each row is one run.
+
+| attacker | honest updates/s after 4 s | visible p99 | peak unordered | updates in the ledger |
+|---|---|---|---|---|
+| silent | 199 | 1.5 s | 0.05 MiB | 2,999 |
+| replay at the fair rate | 198 | 1.7 s | 0.14 MiB | 2,999 |
+| replay at 10× | 192 | 2.7 s | 0.46 MiB | 2,999 |
+| replay at 10×, no cap | 152 | 5.3 s | 2.6 MiB | 2,999 |
+| new updates at 10× | 204 | 1.8 s | 0.54 MiB | 4,620 |
+| new updates at 10×, no cap | 189 | 3.9 s | 2.4 MiB | 16,572 |
+
+An earlier set of the same six runs, with half to three quarters of that CPU, gave 187, 174, 146, 160,
+209 and 66 updates/s. So the throughput column does not settle the replay case. The other results
+repeated: every honest update was saved, unordered data peaked at 0.6 MiB with the cap against 5.7 and
+7.3 MiB without, and the capped attacker added about its rate to the ledger.
+
+With no attacker and clients offering 800 updates/s to streams that allow 400, the ledger gained 413
+updates/s between seconds 6 and 22.
+
+## Congestion collapse
+
+On separate machines (40 eight-core authorities in three zones, `stream_rate` 5,000), a rising load
+reached 66,000 to 68,000 updates/s and then fell to one checkpoint every 5 to 10 s. The wrong assumption
+was that traffic within `stream_rate` is harmless. That rate summed to 200,000 updates/s, so no limit
+applied. Reading the code showed four mechanisms that add traffic exactly when delivery is slow:
+
+| mechanism | change |
+|---|---|
+| An owner resent every commitment whose `Have` was 1.5 s late, at up to 115% of `stream_rate`, though the original was still queued. | It resends all only after a reconnect or a gap in acknowledgements, and otherwise just one. |
+| A slow voter pulled everything that it lacked, from up to four peers per retry, even what was in its own check queue. | Pulls have a 2 MiB window and skip queued commitments. Copies are dropped before their check. |
+| Intake stopped only at four seconds of `stream_rate`. | It also stops while a commitment has waited 0.7 s for a quorum. |
+| Clients resend after 1 s, and an available update suppressed its copies for only 1 s. | Suppression stretches with the time between cuts. |
+
+These causes were inferred, not reproduced one by one, so their separate gains are unknown.
+
+## Signature batches
+
+CPU time per signature with distinct keys, median of three runs on the shared machine:
+
+| batch | 1 | 16 | 64 | 128 | 256 | 512 | 1,024 |
+|---|---|---|---|---|---|---|---|
+| µs | 57.1 | 31.1 | 30.1 | 27.6 | 26.0 | 24.8 | 25.3 |
+
+Commitments share batches of 256, so 100,000 updates/s need 2.6 cores on every authority. One bad
+signature makes a whole batch be verified again singly, which let a faulty owner triple the cost of honest
+streams within its own rate. A sender that has failed a check once now gets batches of its own.
+
+## Intake quantum
+
+The round robin over clients first had a quantum of 1,024 bytes. With small updates and a slow stream, one
+turn of a flooding client then outlasts the 100 ms that another client's update may wait. The quantum is
+now the smallest update.
