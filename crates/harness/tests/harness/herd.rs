@@ -3,7 +3,7 @@
 use quorumsync_harness::bench::herd::{HerdCase, HerdSize, simulate_herd};
 
 const SIZE: HerdSize = HerdSize {
-    authorities: 4,
+    authorities: 10,
     mirrors: 20,
     updates_per_s: 20_000,
     link_mbit_s: 1000,
