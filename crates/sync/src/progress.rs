@@ -44,7 +44,8 @@ pub(crate) struct Progress {
     pub peak_bytes_per_second: u64,
     /// Extrapolates the rate at which the gap shrank in the last interval, if it did.
     pub time_left_s: Option<u64>,
-    gap_at_interval_start: u64,
+    /// The missing checkpoints and the pending bytes at the start of the interval.
+    initial_gap: (u64, u64),
     target: CheckpointNumber,
     stored_at: Duration,
     /// When the replica last stored a checkpoint or fell behind `target`, whichever is later.
@@ -82,7 +83,7 @@ impl Progress {
             bytes_per_second: 0,
             peak_bytes_per_second: 0,
             time_left_s: None,
-            gap_at_interval_start: 0,
+            initial_gap: (0, 0),
             target: stored.number,
             stored_at: now,
             waiting_since: now,
@@ -179,10 +180,7 @@ impl Progress {
         let stored_span_ms = self.stored.timestamp_ms.saturating_sub(first_stored.timestamp_ms);
         let has_progressed = byte_count > 0 || self.stored.number > first_stored.number;
         self.bytes_per_second = byte_count * 1000 / elapsed_ms;
-        let gap = self.target.0 - self.stored.number.0;
-        let gain = std::mem::replace(&mut self.gap_at_interval_start, gap).saturating_sub(gap);
-        self.time_left_s =
-            gap.saturating_mul(elapsed_ms).checked_div(gain).map(|time_ms| time_ms.div_ceil(1000));
+        self.update_time_left(elapsed_ms);
         self.peak_bytes_per_second = self.peak_bytes_per_second.max(self.bytes_per_second);
         if was_lagging && self.is_lagging() {
             // A peer that trickles manifests leaves too few pending to estimate the live rate.
@@ -196,6 +194,24 @@ impl Progress {
         {
             self.starved_until = clock.now + STARVATION_HOLD;
         }
+    }
+
+    /// Bytes predict better than checkpoints when the load has changed, but they are known only
+    /// once the manifests reach the target.
+    fn update_time_left(&mut self, elapsed_ms: u64) {
+        let (count, bytes) = (self.target.0 - self.stored.number.0, self.count_pending_bytes());
+        let (initial_count, initial_bytes) =
+            std::mem::replace(&mut self.initial_gap, (count, bytes));
+        let extrapolate = |initial: u64, left: u64| {
+            Some(
+                left.saturating_mul(elapsed_ms)
+                    .checked_div(initial.saturating_sub(left))?
+                    .div_ceil(1000),
+            )
+        };
+        self.time_left_s = extrapolate(initial_bytes, bytes)
+            .filter(|_| is_recent(self.verified.number, self.target))
+            .or(extrapolate(initial_count, count));
     }
 
     /// The bytes per second, in certified time, at which the pending checkpoints were produced.

@@ -253,7 +253,11 @@ impl SyncMachine {
                 Some(BehindCause::AwaitingSnapshot)
             }
             Some(_) if self.is_next_checkpoint_pruned() => Some(BehindCause::PeersPruned),
-            Some(BehindCause::CatchingUp) if progress.is_starved => Some(BehindCause::NotGaining),
+            Some(BehindCause::CatchingUp)
+                if progress.is_starved && progress.time_left_s.is_none() =>
+            {
+                Some(BehindCause::NotGaining)
+            }
             cause => cause,
         }
     }
