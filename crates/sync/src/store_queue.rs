@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use quorumsync_types::{Snapshot, VerifiedChunk, VerifiedWindow};
+use quorumsync_types::{Snapshot, VerifiedChunk, VerifiedWindow, encoded_len};
 
 use crate::{
     Job, StoreBatch, StoreReport, StoreWrites,
@@ -47,6 +47,7 @@ impl StoreQueue {
     }
 
     pub fn push_window(&mut self, window: VerifiedWindow) {
+        self.queued_bytes += encoded_len(window.manifests());
         self.windows.push(window);
     }
 
@@ -66,6 +67,7 @@ impl StoreQueue {
         if report.is_disk_full || !windows.is_empty() {
             self.retry_at = now + RETRY_INTERVAL;
         }
+        self.queued_bytes += count_window_bytes(&windows);
         self.windows.splice(..0, windows);
         chunks.into_iter().for_each(|chunk| self.push_chunk(chunk));
         (self.is_job_running, self.is_disk_full) = (false, report.is_disk_full);
@@ -95,6 +97,7 @@ impl StoreQueue {
         }
         let chunks: Vec<_> = self.chunks.drain(..self.chunks.len().min(MAX_BATCH_CHUNKS)).collect();
         self.queued_bytes -= chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>();
+        self.queued_bytes -= count_window_bytes(&self.windows);
         self.is_job_running = true;
         let writes = StoreWrites {
             snapshot: self.snapshot.take(),
@@ -103,4 +106,8 @@ impl StoreQueue {
         };
         context.start_job(Job::Store(StoreBatch { writes, force_commit, run_maintenance }));
     }
+}
+
+fn count_window_bytes(windows: &[VerifiedWindow]) -> usize {
+    windows.iter().map(|window| encoded_len(window.manifests())).sum()
 }

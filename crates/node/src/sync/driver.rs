@@ -89,7 +89,7 @@ struct Driver {
     outbound: Arc<dyn Outbound>,
     handle: SyncHandle,
     events: UnboundedReceiver<NetworkEvent>,
-    commands: UnboundedReceiver<Command>,
+    commands: UnboundedReceiver<(Command, Lease)>,
     ticket_sender: UnboundedSender<ReplyTicket>,
     sent_tickets: UnboundedReceiver<ReplyTicket>,
     jobs: JoinSet<Result<Vec<Completion>, StorageError>>,
@@ -113,7 +113,9 @@ impl Driver {
                     events.drain(..).for_each(|event| machine.handle_event(now, event));
                     self.start_flush();
                 }
-                Some(command) = self.commands.recv() => machine.handle_command(read_clock(), command),
+                Some((command, _lease)) = self.commands.recv() => {
+                    machine.handle_command(read_clock(), command);
+                }
                 command = self.handle.receive_probe_request() => machine.handle_command(read_clock(), command),
                 _ = self.sent_tickets.recv_many(&mut tickets, MAX_EVENT_BATCH) => {
                     let now = read_clock();

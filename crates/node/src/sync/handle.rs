@@ -12,12 +12,17 @@ use parking_lot::Mutex;
 use quorumsync_storage::StoreReader;
 use quorumsync_sync::{Command, SyncMachine};
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, FeedBatch, Incident, SyncStatus, Update,
+    CheckpointNumber, CommitmentDigest, FeedBatch, Incident, Lease, SyncStatus, Update,
     VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
-use tokio::sync::{Notify, mpsc::UnboundedSender, watch};
+use tokio::sync::{Notify, Semaphore, mpsc::UnboundedSender, watch};
 
 use crate::clock::read_clock;
+
+/// Bounds the queued feed batches and incidents. Further ones are dropped.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// What a command counts as at least, so that the bound limits their number too.
+const MIN_COMMAND_BYTES: usize = 1 << 10;
 
 /// Reads the sync machine's published state, and sends it commands. Cloning is cheap.
 ///
@@ -27,7 +32,8 @@ pub struct SyncHandle(Arc<Shared>);
 
 struct Shared {
     store: StoreReader,
-    commands: UnboundedSender<Command>,
+    commands: UnboundedSender<(Command, Lease)>,
+    queue_budget: Arc<Semaphore>,
     stored_through: watch::Sender<CheckpointNumber>,
     watermark: watch::Sender<Option<CheckpointNumber>>,
     fresh_time: watch::Sender<Option<Duration>>,
@@ -42,11 +48,12 @@ impl SyncHandle {
     pub(super) fn new(
         machine: &SyncMachine,
         store: StoreReader,
-        commands: UnboundedSender<Command>,
+        commands: UnboundedSender<(Command, Lease)>,
     ) -> Self {
         Self(Arc::new(Shared {
             store,
             commands,
+            queue_budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             stored_through: watch::Sender::new(machine.get_stored_through()),
             watermark: watch::Sender::new(machine.get_watermark()),
             fresh_time: watch::Sender::new(machine.get_fresh_time()),
@@ -114,7 +121,8 @@ impl SyncHandle {
     }
 
     pub fn publish_feed(&self, commitment: CommitmentDigest, updates: Vec<Update>) {
-        self.send_command(Command::PublishFeed(FeedBatch { commitment, updates }));
+        let batch = FeedBatch { commitment, updates };
+        self.send_unless_full(batch.count_bytes(), Command::PublishFeed(batch));
     }
 
     pub fn report_evidence(&self, evidence: VerifiedEvidence) {
@@ -122,12 +130,20 @@ impl SyncHandle {
     }
 
     pub fn report_incident(&self, incident: Incident) {
-        self.send_command(Command::ReportIncident(incident));
+        self.send_unless_full(incident.detail.len(), Command::ReportIncident(incident));
     }
 
+    fn send_unless_full(&self, byte_count: usize, command: Command) {
+        let cost = byte_count.clamp(MIN_COMMAND_BYTES, MAX_QUEUED_BYTES) as u32;
+        if let Ok(permit) = self.0.queue_budget.clone().try_acquire_many_owned(cost) {
+            let _ = self.0.commands.send((command, Lease::new(permit)));
+        }
+    }
+
+    /// For commands that must not be lost. Each needs a new certificate or proof, or a retry timer.
     fn send_command(&self, command: Command) {
         // The channel closes only when the sync task has failed, which stops the node.
-        let _ = self.0.commands.send(command);
+        let _ = self.0.commands.send((command, Lease::default()));
     }
 
     pub(super) async fn receive_probe_request(&self) -> Command {

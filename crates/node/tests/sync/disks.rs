@@ -90,7 +90,7 @@ fn scrub_of_a_growing_log_returns_to_old_checkpoints() {
 }
 
 #[test]
-fn damage_to_any_file_is_repaired_and_frames_nobody() {
+fn damage_to_any_file_is_repaired_and_creates_no_evidence() {
     let mut cluster = Cluster::start(4, 1, 2);
     cluster.create_history(300, 2);
     cluster.wait_until_current(MIRROR, 2 * SECOND);

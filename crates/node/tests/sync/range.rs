@@ -96,7 +96,7 @@ fn authorities_supply_a_mirror_whose_peers_are_all_faulty() {
 }
 
 #[test]
-fn empty_checkpoints_sync_in_seconds_and_blame_nobody() {
+fn empty_checkpoints_sync_in_seconds_and_penalize_no_peer() {
     let mut cluster = Cluster::start(5, 1, 1);
     cluster.stop_node(LAGGING);
     cluster.create_history(100_000, 0);

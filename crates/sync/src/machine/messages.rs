@@ -244,7 +244,9 @@ impl SyncMachine {
         if is_from_parent && !is_requested {
             self.subscription.record_announcement(first);
         }
-        if !(is_repair || is_new && (is_requested || is_from_parent)) {
+        if !(is_repair
+            || is_new && (is_requested || is_from_parent && self.has_manifest_capacity()))
+        {
             return is_requested;
         }
         match window.verify(&self.context.config.committee) {
