@@ -78,7 +78,13 @@ Resident memory was not flat. On the two nodes that were never restarted, in MiB
 | authority, live in glibc's thread arenas | | 28 | 29 |
 
 The first guess was the history index. A walk of the heap showed free chunks instead, kept by more than
-20 arenas after each burst of serving. The product has since moved to mimalloc.
+20 arenas.
+
+The second guess was that mimalloc, which the product now uses, would return them. With huge pages the
+same two nodes held 131 and 263 MiB after 4 minutes, so small ledgers now run without those. Without
+them the mirror held 95 MiB and the authority 96 MiB after 11 minutes, which is no better than glibc.
+**Unsolved.** Each node has 30 to 60 threads that allocate buffers for others to free; fewer blocking
+threads are the next thing to try.
 
 ## The demo on two cores
 
