@@ -92,4 +92,5 @@ Pinned to two shared cores, with 200 updates/s of 512 bytes on 8 Mbit/s links, t
 and did not recover before the load ended. With 25 updates/s of 4 KiB it passed on 1.4 cores, so most of
 its cost does not depend on the load. Survivors still answered `behind` for a moment during the catch-up
 (99.4% current), probably because catch-up flows crowd out the feed on so slow a link. At 16 Mbit/s they
-were 100% current, the time to current was 3.6 s, and the run used 1.1 cores.
+were 100% current, the time to current was 3.6 s, and the run used 1.1 cores. That hides the symptom
+and leaves its cause, so the first version stays as `scenarios/slow-links.toml`.

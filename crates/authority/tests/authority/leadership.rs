@@ -55,7 +55,7 @@ fn outage_of_many_views_or_a_long_time_penalizes_nobody() {
     {
         let cut =
             peers.create_cut(failed_view_count, START_MS + elapsed_ms, Vec::new(), Vec::new());
-        assert_eq!(cut.ends_epoch, is_penalized);
+        assert_eq!((cut.ends_epoch, !cut.penalties.is_empty()), (is_penalized, is_penalized));
     }
 }
 

@@ -27,7 +27,6 @@ fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]
     let mut text = format!(
         "name = '{behaviors:?}'
         duration_s = {duration_s}
-        drain_timeout_s = 100
         cluster = {{ authorities = {authority_count}, mirrors = {mirror_count} }}
         load = {{ rate = 300, duplicate_share = 0.05, conflict_share = 0.005, invalid_share = 0.005 }}
         queries = {{ rate_per_mirror = 4 }}
@@ -56,9 +55,20 @@ fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]
     text
 }
 
+/// Gives updates in flight 100 s, so that the result does not depend on the machine's speed.
 fn assert_promises_hold(authority_count: u32, duration_s: u32, behaviors: &[Behavior]) {
     let scenario = create_scenario(authority_count, duration_s, behaviors);
-    println!("{}", Sandbox::new().run_harness(&scenario, 0));
+    Sandbox::new().run_harness(&format!("drain_timeout_s = 100\n{scenario}"), 0);
+}
+
+/// Also requires that every update is saved within the default drain timeout.
+fn assert_promises_hold_in_time(authority_count: u32, behaviors: &[Behavior]) {
+    println!("{}", Sandbox::new().run_harness(&create_scenario(authority_count, 25, behaviors), 0));
+}
+
+#[test]
+fn promises_hold_against_servers_of_wrong_data() {
+    assert_promises_hold(4, 10, &[WrongBytes, OmitUpdates, BadSketch, FalseReceipt]);
 }
 
 #[test]
@@ -83,13 +93,13 @@ macro_rules! define_attack_tests {
             #[test]
             #[ignore = "part of `make attacks`"]
             fn at_10_authorities() {
-                assert_promises_hold(10, 25, $behaviors);
+                assert_promises_hold_in_time(10, $behaviors);
             }
 
             #[test]
             #[ignore = "part of `make attacks`"]
             fn at_40_authorities() {
-                assert_promises_hold(40, 25, $behaviors);
+                assert_promises_hold_in_time(40, $behaviors);
             }
         }
     )*};

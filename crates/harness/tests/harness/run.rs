@@ -134,7 +134,8 @@ fn missed_expectation_exits_with_status_3() {
     let mut sandbox = Sandbox::new();
     let expectation = "expect = [{metric = 'proven_peer_count', min = 1}]";
     sandbox.run_harness(&format!("{SMALL_SCENARIO}duration_s = 1\n{expectation}"), 3);
-    let result = &sandbox.read_report()["expectations"][0];
+    let report = sandbox.read_report();
+    let [result] = &report["expectations"].as_array().unwrap()[..] else { panic!("{report}") };
     let fields = ["metric", "value", "min", "max", "passed"].map(|key| result.get(key).unwrap());
     assert_eq!(json!(fields), json!(["proven_peer_count", 0.0, 1.0, null, false]));
 }

@@ -68,7 +68,10 @@ fn pruning_frees_each_kind_of_file_and_keeps_the_retention_period() {
     let node = Node::open(&disk, &history).unwrap();
     for position in history.list_positions() {
         let expected = (position.checkpoint > base.number).then(|| history.get_chunk(position));
-        assert_eq!(node.reader.read_chunk(position).ok().flatten(), expected);
+        match node.reader.read_chunk(position) {
+            Err(quorumsync_storage::StorageError::Pruned { .. }) => assert_eq!(expected, None),
+            result => assert_eq!(result.unwrap(), expected),
+        }
     }
 }
 
