@@ -50,7 +50,7 @@ fn unsigned_garbage_is_an_incident_and_no_proof() {
     assert!(cluster.has_incident(mirror(0), authority(0), IncidentKind::UnsignedGarbage));
     assert_eq!(list_proofs(&cluster, mirror(0)), []);
     cluster.get_replica(authority(0)).fault = None;
-    cluster.wait_until_current(mirror(0), 20 * SECOND);
+    cluster.wait_until_current(mirror(0), 5 * SECOND);
 }
 
 #[test]

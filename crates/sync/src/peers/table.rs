@@ -196,11 +196,12 @@ impl PeerTable {
     /// Starts a back-off that doubles with each recent failure. Returns `false`, and does nothing,
     /// if `id` is not a peer or is already in back-off.
     pub fn start_back_off(&mut self, id: NodeId, kind: IncidentKind, now: Duration) -> bool {
+        let has_other_source = self.list_usable(now).any(|peer| peer.id != id);
         let Some(peer) = self.get_mut(id).filter(|peer| peer.back_off_until <= now) else {
             return false;
         };
         let (initial, limit) = match kind {
-            IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage => {
+            IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage if has_other_source => {
                 (MIN_HOSTILE_BACK_OFF, MAX_BACK_OFF)
             }
             // The cause may be this replica's own guess, and the peer may be the only source of
