@@ -21,6 +21,8 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- --deny warnings
 
+# Property tests repeat exactly; pass another seed to explore.
+test: export PROPTEST_RNG_SEED ?= 1
 test:
 	cargo test --locked --workspace
 
