@@ -3,7 +3,7 @@
 use quorumsync_harness::bench::herd::{HerdCase, HerdSize, simulate_herd};
 
 const SIZE: HerdSize = HerdSize {
-    authorities: 10,
+    authorities: 4,
     mirrors: 20,
     updates_per_s: 20_000,
     link_mbit_s: 1000,
@@ -25,7 +25,9 @@ fn herd_trades_chunks_and_leaves_survivors_current() {
 
 #[test]
 fn herd_simulation_replays_exactly() {
-    let [first, second] = [(); 2].map(|()| simulate_herd(HerdCase::DrippingSources, &SIZE, 2));
+    // Here the authorities are the only sources, so their budgets set the duration.
+    let size = HerdSize { authorities: 10, ..SIZE };
+    let [first, second] = [(); 2].map(|()| simulate_herd(HerdCase::DrippingSources, &size, 2));
     assert!(first.time_to_current_max_s.is_some_and(f64::is_finite), "{first:?}");
     assert_eq!(first, second);
 }
