@@ -57,7 +57,12 @@ stretched the timeouts. Herds of 50 and 60 did not relapse.
 - A run with 600 mirrors on 500 Mbit/s links collapsed when the herd returned: checkpoints slowed to one
   in 5 s. An authority could then send 300 Mbit/s of replies and three feeds of 82, more than its link. The
   defaults are now 100 Mbit/s and two feeds, and a starved mirror resamples its peers only after 10 s.
-  The simulation has no consensus, so it neither reproduces the collapse nor confirms this cause.
+  The simulation has no consensus, so it neither reproduces the collapse nor confirms this cause. That run was at 20,000
+  updates/s on 340 machines, with a 60 s outage; it had not recovered when it was stopped 100 s later.
+- With those changes, the run at a quarter of the rates in `docs/performance.md` did not collapse. Its
+  mirrors took 2 to 4 s to start, and a sampled machine of the herd was 88% busy, more than a core of it
+  for its network tunnel. A 30 s outage earlier in the same run took 9.6 s to recover. Ordering paused for
+  up to 7.4 s, and went through 28 epochs in the first 2.5 minutes.
 
 ## Unsolved
 
