@@ -7,7 +7,7 @@ use quorumsync_simulator::{
     FaultAction, HostAction, HostPlan, Interceptor, InterceptorOutput, Plan, Property, Report,
     Role, run_simulation,
 };
-use quorumsync_types::{CheckpointNumber, Lease, Message, NetworkEvent, NodeId, Now};
+use quorumsync_types::{CheckpointNumber, Lane, Lease, Message, NetworkEvent, NodeId, Now};
 
 const MIRROR: usize = 4;
 
@@ -87,8 +87,9 @@ fn more_than_f_twins_fork_the_ledger() {
 fn quorum_of_false_probe_replies_makes_a_stale_answer_current() {
     assert_violation(Property::Freshness, |plan| {
         plan.hosts[..3].iter_mut().for_each(|host| host.role = Role::Byzantine);
-        plan.faults.push((Duration::ZERO, FaultAction::Host(MIRROR, HostAction::Kill)));
-        plan.faults.push((plan.heal_time, FaultAction::Host(MIRROR, HostAction::Start)));
+        // The mirror receives probe replies and no checkpoints, so it is certain to be stale.
+        let streams = (0..MIRROR).map(|authority| ([authority, MIRROR], Lane::Live)).collect();
+        plan.faults.push((Duration::ZERO, FaultAction::StallStreams(streams)));
     });
 }
 
