@@ -82,9 +82,15 @@ The first guess was the history index. A walk of the heap showed free chunks ins
 
 The second guess was that mimalloc, which the product now uses, would return them. With huge pages the
 same two nodes held 131 and 263 MiB after 4 minutes, so small ledgers now run without those. Without
-them the mirror held 95 MiB and the authority 96 MiB after 11 minutes, which is no better than glibc.
-**Unsolved.** Each node has 30 to 60 threads that allocate buffers for others to free; fewer blocking
-threads are the next thing to try.
+them, a second soak passed too, with 211,219 answers checked. After 11 minutes it looked no better than
+glibc, but it then levelled off. The largest resident size of any node, in MiB:
+
+| minute | 3 | 9 | 12 | 16 | 20 | 24 | 29 |
+|---|---|---|---|---|---|---|---|
+| mirror | 73 | 116 | 138 | 156 | 155 | 152 | 149 |
+| authority | 112 | 160 | 154 | 160 | 154 | 132 | 159 |
+
+One authority reached 229 MiB for a minute.
 
 ## The demo on two cores
 
