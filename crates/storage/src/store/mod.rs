@@ -31,7 +31,6 @@ use parking_lot::RwLock;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::Genesis;
 pub use reader::{Balances, StoreReader};
-pub use scrub::SCRUB_PAUSE_STEP_COUNT;
 pub use writer::{StoreFlusher, StoreWriter};
 
 use self::{

@@ -12,7 +12,7 @@ const MIN_READ_BYTES: u64 = 4096;
 
 /// The maintenance steps that the scrub skips after a pass without damage, so that a short log is
 /// not read again every second.
-pub const SCRUB_PAUSE_STEP_COUNT: usize = 60;
+const SCRUB_PAUSE_STEP_COUNT: usize = 60;
 
 /// Cycles through the stored checkpoints and verifies their manifests, chunks and index runs.
 #[derive(Default)]
@@ -26,6 +26,10 @@ pub(super) struct Scrubber {
 }
 
 impl Scrubber {
+    pub(super) fn is_paused(&self, reader: &StoreReader) -> bool {
+        self.remaining_pause_steps > 0 && reader.shared.damage.len() == 0
+    }
+
     /// Verifies twice as much as the log grew since the previous step, so that a pass ends.
     /// Returns `true` if it found new damage, since there is probably more next to it.
     pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<bool> {
@@ -38,7 +42,7 @@ impl Scrubber {
             budget = MIN_STEP_BYTES;
         }
         let report_count = reader.shared.damage.len();
-        if self.remaining_pause_steps > 0 && report_count == 0 {
+        if self.is_paused(reader) {
             self.remaining_pause_steps -= 1;
             return Ok(false);
         }

@@ -217,6 +217,11 @@ impl StoreWriter {
             || self.scrubber.run_step(&self.reader)?)
     }
 
+    /// Tells whether the next maintenance step skips the scrub, as it does after a clean pass.
+    pub fn is_scrub_paused(&self) -> bool {
+        self.scrubber.is_paused(&self.reader)
+    }
+
     fn has_unpublished(&self) -> bool {
         self.replay.header.number > self.reader.get_stored_through()
     }

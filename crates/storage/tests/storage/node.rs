@@ -1,8 +1,7 @@
 //! Drives a store as the sync task does, with a [`History`] in place of peers.
 
 use quorumsync_storage::{
-    Damage, DataDirectory, MemoryFileSystem, SCRUB_PAUSE_STEP_COUNT, StoreOptions, StoreReader,
-    StoreWriter, open_store,
+    Damage, DataDirectory, MemoryFileSystem, StoreOptions, StoreReader, StoreWriter, open_store,
 };
 use quorumsync_types::CheckpointNumber;
 use rand::{SeedableRng, seq::SliceRandom};
@@ -86,7 +85,10 @@ impl<'a> Node<'a> {
 
     /// Runs `step_count` idle steps of maintenance beyond a pause, and repairs what each finds.
     pub fn scrub_and_repair(&mut self, step_count: usize) -> Result<()> {
-        for _ in 0..SCRUB_PAUSE_STEP_COUNT + step_count {
+        for _ in 0..step_count {
+            while self.writer.is_scrub_paused() {
+                self.writer.run_maintenance()?;
+            }
             while self.writer.run_maintenance()? {}
             self.repair_reported_damage()?;
         }
