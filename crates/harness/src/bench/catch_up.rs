@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, ensure};
-use quorumsync::testnet::Layout;
+use quorumsync::testnet::{Layout, reserve_port};
 use quorumsync_node::Settings;
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{CheckpointNumber, Contact, MirrorId};
@@ -19,7 +19,6 @@ use super::mirror::{CpuList, Mirror};
 use super::reads::{check_other_reads, compute_p99_ms, time_as_of_reads, time_update_status_reads};
 use crate::disk::list_files;
 use crate::host::child::find_product_binary;
-use crate::host::topology::reserve_port;
 
 const AUTHORITY_COUNT: u16 = 40;
 const SOURCE: MirrorId = MirrorId(0);

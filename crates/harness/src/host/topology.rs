@@ -1,10 +1,10 @@
 //! Where each node runs, and the addresses that it uses.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
+use quorumsync::testnet::reserve_port;
 use quorumsync_client::Url;
 use quorumsync_node::Settings;
 use quorumsync_types::NodeId;
@@ -179,13 +179,6 @@ impl Topology {
             })
             .chain([(relay_address.into(), ListenerKind::Relay)])
     }
-}
-
-pub(crate) fn reserve_port() -> io::Result<TcpSocket> {
-    let socket = TcpSocket::new_v4()?;
-    socket.set_reuseaddr(true)?;
-    socket.bind((LOOPBACK, 0).into())?;
-    Ok(socket)
 }
 
 fn create_url(host_name: &str, port: u16) -> Result<Url> {

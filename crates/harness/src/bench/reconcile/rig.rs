@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use quorumsync::testnet::Layout;
+use quorumsync::testnet::{Layout, reserve_port};
 use quorumsync_client::api::{Amount, Consistency, ErrorCode};
 use quorumsync_node::Settings;
 use quorumsync_types::testing::TestLedger;
@@ -22,7 +22,6 @@ use super::source::{SOURCE, SOURCE_ADDRESS, Source};
 use super::{GapKind, Measurement, Method};
 use crate::bench::history::{UPDATE_BYTES, UPDATES_PER_CHECKPOINT};
 use crate::bench::mirror::Mirror;
-use crate::host::topology::reserve_port;
 use crate::proxy::{Endpoint, ListenerKind, Proxy, Route};
 use crate::random::create_rng;
 use crate::scenario::Network;
