@@ -45,6 +45,8 @@ impl WindowFetcher {
     ) {
         self.expire_requests(context);
         let Some(first) = first else { return };
+        // A full window may have ended the backlog, and the rest must not wait for long timeouts.
+        self.is_backlog_long &= !is_recent(first, context.progress.target());
         let parallel = self.requests.values().filter(|request| request.first == first);
         if parallel.clone().any(|request| !request.is_overdue) {
             return;
