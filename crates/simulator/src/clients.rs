@@ -72,7 +72,7 @@ impl Clients {
     /// Returns this tick's requests, and schedules the next tick.
     pub fn run_tick(
         &mut self,
-        scheduler: &mut Scheduler,
+        scheduler: &mut Scheduler<Event>,
         history: &History,
     ) -> Vec<(HostIndex, Input)> {
         let delay = scheduler.draw_delay(self.load.interval * 2);

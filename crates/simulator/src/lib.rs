@@ -21,6 +21,8 @@ mod simulation;
 
 pub use herd::{HerdHost, HerdPlan, ReplicaReport, WARM_UP as HERD_WARM_UP, run_herd_simulation};
 pub use interceptor::{Interceptor, InterceptorOutput};
+pub use network::{Network, NetworkStep};
 pub use plan::*;
 pub use report::{Property, Report, Statistics, Violation};
+pub use scheduler::Scheduler;
 pub use simulation::{InterceptorContext, InterceptorFactory, run_simulation};

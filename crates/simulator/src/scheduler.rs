@@ -17,6 +17,12 @@ pub(crate) enum Event {
     ConvergenceCheck,
 }
 
+impl From<NetworkStep> for Event {
+    fn from(step: NetworkStep) -> Self {
+        Self::Network(step)
+    }
+}
+
 /// One run of a node's program on a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ProcessId {
@@ -24,17 +30,18 @@ pub(crate) struct ProcessId {
     pub start_count: u32,
 }
 
-pub(crate) struct Scheduler {
+/// A queue of future events of type `E`.
+pub struct Scheduler<E> {
     pub now: Duration,
     pub rng: ChaCha8Rng,
     /// Keyed by time in nanoseconds and then by order of scheduling.
-    events: BTreeMap<(u64, u64), Box<Event>>,
+    events: BTreeMap<(u64, u64), Box<E>>,
     scheduled_count: u64,
-    lease_sender: mpsc::Sender<Event>,
-    released_leases: mpsc::Receiver<Event>,
+    lease_sender: mpsc::Sender<E>,
+    released_leases: mpsc::Receiver<E>,
 }
 
-impl Scheduler {
+impl<E> Scheduler<E> {
     pub fn new(seed: u64) -> Self {
         let (lease_sender, released_leases) = mpsc::channel();
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -44,12 +51,12 @@ impl Scheduler {
         Self { now: Duration::ZERO, rng, events, scheduled_count: 0, lease_sender, released_leases }
     }
 
-    pub fn schedule_at(&mut self, time: Duration, event: Event) {
+    pub fn schedule_at(&mut self, time: Duration, event: E) {
         self.scheduled_count += 1;
         self.events.insert((time.as_nanos() as u64, self.scheduled_count), Box::new(event));
     }
 
-    pub fn schedule_after(&mut self, delay: Duration, event: Event) {
+    pub fn schedule_after(&mut self, delay: Duration, event: E) {
         self.schedule_at(self.now + delay, event);
     }
 
@@ -59,12 +66,15 @@ impl Scheduler {
     }
 
     /// Returns a lease that schedules `event` when it is dropped.
-    pub fn create_lease(&self, event: Event) -> Lease {
+    pub fn create_lease(&self, event: E) -> Lease
+    where
+        E: Send + Sync + 'static,
+    {
         Lease::new(LeaseGuard { event: Some(event), sender: self.lease_sender.clone() })
     }
 
     /// Advances time to the next event. No two events see the same time, as on a real clock.
-    pub fn pop_event(&mut self) -> Option<Event> {
+    pub fn pop_event(&mut self) -> Option<E> {
         while let Ok(event) = self.released_leases.try_recv() {
             self.schedule_at(self.now, event);
         }
@@ -74,12 +84,12 @@ impl Scheduler {
     }
 }
 
-struct LeaseGuard {
-    event: Option<Event>,
-    sender: mpsc::Sender<Event>,
+struct LeaseGuard<E> {
+    event: Option<E>,
+    sender: mpsc::Sender<E>,
 }
 
-impl Drop for LeaseGuard {
+impl<E> Drop for LeaseGuard<E> {
     fn drop(&mut self) {
         if let Some(event) = self.event.take() {
             // The channel is closed once the simulation has ended.
@@ -91,7 +101,7 @@ impl Drop for LeaseGuard {
 /// A link or a disk, which transfers bytes in order of arrival at a fixed rate.
 #[derive(Clone)]
 pub(crate) struct Bandwidth {
-    bytes_per_second: u64,
+    pub bytes_per_second: u64,
     busy_until: Duration,
 }
 

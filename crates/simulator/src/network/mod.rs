@@ -3,7 +3,7 @@
 mod stream;
 mod topology;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, marker::PhantomData, time::Duration};
 
 use foldhash::{HashMap, HashSet};
 use quorumsync_transport::LaneLimits;
@@ -11,10 +11,7 @@ use quorumsync_types::{Envelope, Lane, NetworkEvent, NodeId};
 use rand::RngExt;
 
 use self::{stream::Stream, topology::Topology};
-use crate::{
-    HostIndex, NetworkConditions, Plan,
-    scheduler::{Event, Scheduler},
-};
+use crate::{HostIndex, NetworkConditions, Plan, scheduler::Scheduler};
 
 /// One-way delays of the TCP and TLS handshakes and the hello.
 const HANDSHAKE_DELAY_COUNT: u32 = 5;
@@ -27,7 +24,7 @@ const TRANSMIT_LOOKAHEAD: Duration = Duration::from_millis(1);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A scheduled step of a connection. It is void once that connection has closed.
-pub(crate) struct NetworkStep {
+pub struct NetworkStep {
     endpoint: Endpoint,
     generation: u32,
     kind: StepKind,
@@ -63,19 +60,21 @@ enum ConnectionState {
     Open,
 }
 
+/// Schedules its steps as events of type `E`, which the event loop passes to [`Self::run_step`].
 /// The hash tables are never iterated, so their order has no effect.
-pub(crate) struct Network<'a> {
-    topology: Topology<'a>,
+pub struct Network<E> {
+    topology: Topology,
     connections: Vec<Connection>,
     connection_indexes: HashMap<([HostIndex; 2], Lane), usize>,
     /// By host, the mirrors that it can dial. Every host can dial every authority.
     known_mirrors: Vec<HashSet<NodeId>>,
     stalled_streams: HashSet<([HostIndex; 2], Lane)>,
     deliveries: VecDeque<(HostIndex, NetworkEvent)>,
+    event_type: PhantomData<E>,
 }
 
-impl<'a> Network<'a> {
-    pub fn new(plan: &'a Plan) -> Self {
+impl<E: From<NetworkStep>> Network<E> {
+    pub fn new(plan: &Plan) -> Self {
         Self {
             topology: Topology::new(plan),
             connections: Vec::new(),
@@ -83,6 +82,7 @@ impl<'a> Network<'a> {
             known_mirrors: vec![HashSet::default(); plan.hosts.len()],
             stalled_streams: HashSet::default(),
             deliveries: VecDeque::new(),
+            event_type: PhantomData,
         }
     }
 
@@ -101,7 +101,7 @@ impl<'a> Network<'a> {
 
     pub fn send_frame(
         &mut self,
-        scheduler: &mut Scheduler,
+        scheduler: &mut Scheduler<E>,
         host: HostIndex,
         recipient: NodeId,
         frame: Envelope,
@@ -126,7 +126,7 @@ impl<'a> Network<'a> {
         }
     }
 
-    pub fn disconnect_peer(&mut self, scheduler: &mut Scheduler, host: HostIndex, peer: NodeId) {
+    pub fn disconnect_peer(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex, peer: NodeId) {
         for lane in Lane::ALL {
             if let Some(endpoint) = self.find_endpoint(host, peer, lane) {
                 self.close_connection(scheduler, endpoint.connection);
@@ -134,7 +134,7 @@ impl<'a> Network<'a> {
         }
     }
 
-    pub fn reset_connections(&mut self, scheduler: &mut Scheduler, host: HostIndex) {
+    pub fn reset_connections(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex) {
         for index in 0..self.connections.len() {
             if self.connections[index].hosts.contains(&host) {
                 self.close_connection(scheduler, index);
@@ -143,26 +143,26 @@ impl<'a> Network<'a> {
     }
 
     /// Prepares for a new process, which resets the connections that a power loss left open.
-    pub fn attach_host(&mut self, scheduler: &mut Scheduler, host: HostIndex) {
+    pub fn attach_host(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex) {
         self.reset_connections(scheduler, host);
         self.known_mirrors[host].clear();
         self.topology.interfaces[host].is_listening = true;
     }
 
     /// Silences `host` without telling its peers.
-    pub fn detach_host(&mut self, scheduler: &mut Scheduler, host: HostIndex) {
+    pub fn detach_host(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex) {
         self.topology.interfaces[host].is_listening = false;
         self.apply_reachability(scheduler, |hosts| hosts.contains(&host));
     }
 
-    pub fn set_partition(&mut self, scheduler: &mut Scheduler, hosts: &[HostIndex]) {
+    pub fn set_partition(&mut self, scheduler: &mut Scheduler<E>, hosts: &[HostIndex]) {
         for (host, interface) in self.topology.interfaces.iter_mut().enumerate() {
             interface.partition_side = hosts.contains(&host);
         }
         self.apply_reachability(scheduler, |_| true);
     }
 
-    pub fn route_twins(&mut self, scheduler: &mut Scheduler, hosts: &[HostIndex]) {
+    pub fn route_twins(&mut self, scheduler: &mut Scheduler<E>, hosts: &[HostIndex]) {
         for (host, interface) in self.topology.interfaces.iter_mut().enumerate() {
             interface.twin_side = hosts.contains(&host);
         }
@@ -171,7 +171,7 @@ impl<'a> Network<'a> {
 
     pub fn stall_streams(
         &mut self,
-        scheduler: &mut Scheduler,
+        scheduler: &mut Scheduler<E>,
         streams: Vec<([HostIndex; 2], Lane)>,
     ) {
         self.stalled_streams = streams.into_iter().collect();
@@ -182,7 +182,14 @@ impl<'a> Network<'a> {
         self.topology.conditions = conditions;
     }
 
-    pub fn run_step(&mut self, scheduler: &mut Scheduler, step: NetworkStep) {
+    /// Sets what `host` can send and receive from now on, in bytes per second.
+    pub fn set_link_rates(&mut self, host: HostIndex, uplink: u64, downlink: u64) {
+        let interface = &mut self.topology.interfaces[host];
+        interface.uplink.bytes_per_second = uplink;
+        interface.downlink.bytes_per_second = downlink;
+    }
+
+    pub fn run_step(&mut self, scheduler: &mut Scheduler<E>, step: NetworkStep) {
         let NetworkStep { endpoint, generation, kind } = step;
         let connection = &mut self.connections[endpoint.connection];
         if generation != connection.generation {
@@ -221,7 +228,7 @@ impl<'a> Network<'a> {
     /// Stalls, resumes or closes the open connections whose hosts `is_affected` selects.
     fn apply_reachability(
         &mut self,
-        scheduler: &mut Scheduler,
+        scheduler: &mut Scheduler<E>,
         is_affected: impl Fn([HostIndex; 2]) -> bool,
     ) {
         for connection in 0..self.connections.len() {
@@ -245,21 +252,21 @@ impl<'a> Network<'a> {
         }
     }
 
-    fn start_dial(&mut self, scheduler: &mut Scheduler, connection: usize, backoff: Duration) {
+    fn start_dial(&mut self, scheduler: &mut Scheduler<E>, connection: usize, backoff: Duration) {
         self.connections[connection].state = ConnectionState::Dialing;
         let delay = self.topology.draw_one_way_delay(scheduler, self.connections[connection].hosts);
         let time = scheduler.now + backoff + delay * HANDSHAKE_DELAY_COUNT;
         self.schedule_step(scheduler, time, Endpoint { connection, side: 0 }, StepKind::FinishDial);
     }
 
-    fn open_connection(&mut self, scheduler: &mut Scheduler, connection: usize) {
+    fn open_connection(&mut self, scheduler: &mut Scheduler<E>, connection: usize) {
         self.connections[connection].state = ConnectionState::Open;
         self.notify_hosts(connection, |peer, lane| NetworkEvent::Connected { peer, lane });
         self.resume_streams(scheduler, connection);
     }
 
     /// Loses every queued frame and every frame in flight. Authorities dial each other again.
-    fn close_connection(&mut self, scheduler: &mut Scheduler, index: usize) {
+    fn close_connection(&mut self, scheduler: &mut Scheduler<E>, index: usize) {
         if self.connections[index].state == ConnectionState::Open {
             self.notify_hosts(index, |peer, lane| NetworkEvent::Disconnected { peer, lane });
         }
@@ -283,13 +290,13 @@ impl<'a> Network<'a> {
         }
     }
 
-    fn resume_streams(&mut self, scheduler: &mut Scheduler, connection: usize) {
+    fn resume_streams(&mut self, scheduler: &mut Scheduler<E>, connection: usize) {
         for side in 0..2 {
             self.transmit_frames(scheduler, Endpoint { connection, side });
         }
     }
 
-    fn transmit_frames(&mut self, scheduler: &mut Scheduler, endpoint: Endpoint) {
+    fn transmit_frames(&mut self, scheduler: &mut Scheduler<E>, endpoint: Endpoint) {
         let Connection { hosts, lane, .. } = self.connections[endpoint.connection];
         let path = [hosts[endpoint.side], hosts[1 - endpoint.side]];
         loop {
@@ -317,7 +324,7 @@ impl<'a> Network<'a> {
         }
     }
 
-    fn read_frames(&mut self, scheduler: &mut Scheduler, endpoint: Endpoint) {
+    fn read_frames(&mut self, scheduler: &mut Scheduler<E>, endpoint: Endpoint) {
         let connection = &mut self.connections[endpoint.connection];
         let receiver = connection.hosts[1 - endpoint.side];
         let stream = &mut connection.streams[endpoint.side];
@@ -336,12 +343,12 @@ impl<'a> Network<'a> {
 
     fn schedule_step(
         &self,
-        scheduler: &mut Scheduler,
+        scheduler: &mut Scheduler<E>,
         time: Duration,
         endpoint: Endpoint,
         kind: StepKind,
     ) {
         let generation = self.connections[endpoint.connection].generation;
-        scheduler.schedule_at(time, Event::Network(NetworkStep { endpoint, generation, kind }));
+        scheduler.schedule_at(time, NetworkStep { endpoint, generation, kind }.into());
     }
 }

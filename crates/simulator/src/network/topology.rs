@@ -12,8 +12,8 @@ use crate::{
 
 const RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(200);
 
-pub(crate) struct Topology<'a> {
-    pub plan: &'a Plan,
+pub(crate) struct Topology {
+    pub plan: Plan,
     pub conditions: NetworkConditions,
     pub interfaces: Vec<Interface>,
     /// Indexed by the sending and then the receiving zone.
@@ -26,12 +26,12 @@ pub(crate) struct Interface {
     pub is_listening: bool,
     pub partition_side: bool,
     pub twin_side: bool,
-    uplink: Bandwidth,
-    downlink: Bandwidth,
+    pub uplink: Bandwidth,
+    pub downlink: Bandwidth,
 }
 
-impl<'a> Topology<'a> {
-    pub fn new(plan: &'a Plan) -> Self {
+impl Topology {
+    pub fn new(plan: &Plan) -> Self {
         let zone_count = plan.hosts.iter().map(|host| host.zone + 1).max().unwrap_or(0);
         let zone_link = Bandwidth::new(plan.network.zone_bytes_per_second);
         let mut hosts_by_node = foldhash::HashMap::<_, Vec<_>>::default();
@@ -48,7 +48,7 @@ impl<'a> Topology<'a> {
         }
         let zone_links = vec![vec![zone_link; zone_count]; zone_count];
         Self {
-            plan,
+            plan: plan.clone(),
             conditions: NetworkConditions::default(),
             interfaces,
             zone_links,
@@ -101,7 +101,11 @@ impl<'a> Topology<'a> {
         end
     }
 
-    pub fn draw_one_way_delay(&self, scheduler: &mut Scheduler, hosts: [HostIndex; 2]) -> Duration {
+    pub fn draw_one_way_delay<E>(
+        &self,
+        scheduler: &mut Scheduler<E>,
+        hosts: [HostIndex; 2],
+    ) -> Duration {
         let [first, second] = hosts.map(|host| self.plan.hosts[host].zone);
         let network = &self.plan.network;
         let base = if first == second { network.local_delay } else { network.zone_delay };

@@ -55,7 +55,7 @@ pub(crate) struct Environment<'a> {
     pub id: ProcessId,
     pub now: Now,
     pub plan: &'a Plan,
-    pub scheduler: &'a mut Scheduler,
+    pub scheduler: &'a mut Scheduler<Event>,
     pub disk_bandwidth: &'a mut Bandwidth,
     pub effects: Vec<Effect>,
 }

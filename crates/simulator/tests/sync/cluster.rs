@@ -1,16 +1,14 @@
-//! A discrete-event network of replicas. After every step it checks that no watermark has fallen,
+//! Replicas on the simulator's network. After every step it checks that no watermark has fallen,
 //! and that no mirror considers itself fresher than it is.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
+use quorumsync_simulator::{HostIndex, Network, NetworkConditions, NetworkStep, Plan, Scheduler};
 use quorumsync_sync::{Action, Command, Completion, Job};
 use quorumsync_transport::LaneLimits;
 use quorumsync_types::{
-    CheckpointNumber, Envelope, FeedBatch, IncidentKind, Lane, Lease, Message, NetworkEvent,
-    NodeId, SyncCounters, SyncStatus, encoded_len,
+    CheckpointNumber, Envelope, FeedBatch, IncidentKind, Lease, Message, NetworkEvent, NodeId,
+    SyncCounters, SyncStatus, encoded_len,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -28,7 +26,24 @@ pub const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(CHECKPOINT_INTER
 const SETTLING_CHECKPOINT_COUNT: u32 = 16;
 
 enum Event {
+    NetworkStep(NetworkStep),
+    /// For the process of a node with this `start_count`.
+    Input(NodeId, u32, Input),
+    /// The timeout of [`Cluster::run_until`].
+    Timeout,
+}
+
+impl From<NetworkStep> for Event {
+    fn from(step: NetworkStep) -> Self {
+        Self::NetworkStep(step)
+    }
+}
+
+enum Input {
     Network(NetworkEvent),
+    Timer,
+    /// A frame that a [`Fault`] has held back, with its recipient.
+    DelayedFrame(NodeId, Envelope),
     Command(Command),
     Job(Job),
     Completion(Completion),
@@ -40,11 +55,10 @@ pub struct Cluster {
     pub rng: ChaCha8Rng,
     pub one_way_delay: Duration,
     pub replicas: BTreeMap<NodeId, Replica>,
-    /// By time and sequence number, with the recipient and its `start_count`.
-    events: BTreeMap<(Duration, u64), (NodeId, u32, Event)>,
-    event_count: u64,
-    /// Holds both directions of each connection.
-    connections: BTreeSet<(NodeId, NodeId, Lane)>,
+    scheduler: Scheduler<Event>,
+    /// Its hosts are the `replicas`, in their order.
+    network: Network<Event>,
+    partitioned_hosts: Vec<HostIndex>,
     certified_at: BTreeMap<Duration, CheckpointNumber>,
 }
 
@@ -55,15 +69,20 @@ impl Cluster {
         let ids = (0..authority_count).map(authority).chain((0..mirror_count).map(mirror));
         let replicas =
             ids.clone().map(|id| (id, Replica::new(&chain.ledger, id, rng.random()))).collect();
+        let mut plan = Plan::generate_fault_free(seed, authority_count, mirror_count);
+        plan.network.local_delay = Duration::ZERO;
+        plan.hosts.iter_mut().for_each(|host| host.zone = 0);
+        let mut scheduler = Scheduler::new(seed);
+        scheduler.now = SECOND;
         let mut cluster = Self {
             chain,
-            now: SECOND,
+            now: scheduler.now,
             rng,
             one_way_delay: MILLISECOND,
             replicas,
-            events: BTreeMap::new(),
-            event_count: 0,
-            connections: BTreeSet::new(),
+            scheduler,
+            network: Network::new(&plan),
+            partitioned_hosts: Vec::new(),
             certified_at: BTreeMap::new(),
         };
         ids.for_each(|id| cluster.start_node(id));
@@ -108,6 +127,9 @@ impl Cluster {
     pub fn start_node(&mut self, id: NodeId) {
         let replica = self.replicas.get_mut(&id).unwrap();
         replica.start_process(&self.chain.ledger, self.rng.random(), replica.read_clock(self.now));
+        let host = self.get_host_index(id);
+        self.network.attach_host(&mut self.scheduler, host);
+        self.schedule_input(self.now, id, Input::Timer);
     }
 
     /// Cuts the node's power, which drops its unsynced writes.
@@ -115,15 +137,16 @@ impl Cluster {
         let replica = self.get_replica(id);
         replica.disk.lose_power();
         replica.process = None;
-        let closed: Vec<_> =
-            self.connections.extract_if(.., |key| key.0 == id || key.1 == id).collect();
-        for (node, peer, lane) in closed {
-            self.schedule_event(
-                self.now,
-                node,
-                Event::Network(NetworkEvent::Disconnected { peer, lane }),
-            );
-        }
+        let host = self.get_host_index(id);
+        self.network.detach_host(&mut self.scheduler, host);
+        self.network.reset_connections(&mut self.scheduler, host);
+    }
+
+    /// Stops the node but keeps its host reachable, so that a test can send messages in its name.
+    pub fn impersonate_node(&mut self, id: NodeId) {
+        self.stop_node(id);
+        let host = self.get_host_index(id);
+        self.network.attach_host(&mut self.scheduler, host);
     }
 
     pub fn publish_batch(&mut self, batch: &FeedBatch) {
@@ -164,10 +187,10 @@ impl Cluster {
     /// Performs a `current` read. Returns its latency, or `None` after `timeout`.
     pub fn read_current(&mut self, id: NodeId, timeout: Duration) -> Option<Duration> {
         let after = self.now;
-        self.schedule_event(
+        self.schedule_input(
             after + Duration::from_micros(1),
             id,
-            Event::Command(Command::RequestProbe { after }),
+            Input::Command(Command::RequestProbe { after }),
         );
         self.run_until(timeout, |cluster| {
             cluster.get_process(id).machine.get_fresh_time() > Some(after)
@@ -193,104 +216,109 @@ impl Cluster {
         mut condition: impl FnMut(&Self) -> bool,
     ) -> Option<Duration> {
         let started_at = self.now;
+        self.apply_network_settings();
+        self.scheduler.schedule_after(timeout, Event::Timeout);
         while !condition(self) {
-            if !self.run_step(started_at + timeout) {
+            if self.now >= started_at + timeout {
                 return None;
             }
+            self.run_step();
         }
         Some(self.now - started_at)
     }
 
-    /// Sends `message`, and returns when it has left the sender.
-    pub fn send_message(
+    pub fn send_message(&mut self, sender: NodeId, recipient: NodeId, message: Message) {
+        self.send_with_lease(sender, recipient, message, Lease::default());
+    }
+
+    fn send_with_lease(
         &mut self,
         sender: NodeId,
         recipient: NodeId,
         mut message: Message,
-    ) -> Duration {
-        let (lane, byte_count) = (message.lane(), encoded_len(&message));
-        assert!(byte_count <= LaneLimits::new(sender, lane).max_message_bytes);
-        let side = self
-            .replicas
-            .get(&recipient)
-            .filter(|peer| peer.process.is_some())
-            .map(|peer| peer.partition_side);
-        let replica = self.replicas.get_mut(&sender).unwrap();
+        lease: Lease,
+    ) {
+        let byte_count = encoded_len(&message);
+        assert!(byte_count <= LaneLimits::new(sender, message.lane()).max_message_bytes);
+        let replica = &self.replicas[&sender];
         let delay = replica.fault.map_or(Some(Duration::ZERO), |fault| {
             fault.alter_message(&mut message, &replica.identity, &self.chain.ledger)
         });
-        let Some(delay) = delay.filter(|_| side == Some(replica.partition_side)) else {
-            return self.now;
-        };
-        let idle_at = &mut replica.uplink_idle_at[lane as usize];
-        let sent_at =
-            self.now.max(*idle_at) + SECOND * byte_count as u32 / replica.uplink_bytes_per_second;
-        *idle_at = sent_at;
-        for (node, peer) in [(sender, recipient), (recipient, sender)] {
-            if self.connections.insert((node, peer, lane)) {
-                self.schedule_event(
-                    self.now,
-                    node,
-                    Event::Network(NetworkEvent::Connected { peer, lane }),
-                );
+        let frame = Envelope { sender, message, byte_count, lease: Lease::default() };
+        match delay {
+            Some(Duration::ZERO) => self.send_frame(recipient, Envelope { lease, ..frame }),
+            Some(delay) => {
+                self.schedule_input(self.now + delay, sender, Input::DelayedFrame(recipient, frame))
             }
+            None => {}
         }
-        let event = NetworkEvent::Received(Envelope {
-            sender,
-            message,
-            byte_count,
-            lease: Lease::default(),
-        });
-        let mut received_at = sent_at + self.one_way_delay;
-        let receiver = self.get_replica(recipient);
-        if let Some(rate) = receiver.downlink_bytes_per_second {
-            let idle_at = &mut receiver.downlink_idle_at[lane as usize];
-            received_at = received_at.max(*idle_at) + SECOND * byte_count as u32 / rate;
-            *idle_at = received_at;
+    }
+
+    fn send_frame(&mut self, recipient: NodeId, frame: Envelope) {
+        let host = self.get_host_index(frame.sender);
+        self.network.send_frame(&mut self.scheduler, host, recipient, frame);
+    }
+
+    fn get_host_index(&self, id: NodeId) -> HostIndex {
+        self.replicas.range(..id).count()
+    }
+
+    /// Passes on the delay, link rates and partition that the test has set since the last step.
+    fn apply_network_settings(&mut self) {
+        let extra_delay = self.one_way_delay;
+        self.network.set_conditions(NetworkConditions { extra_delay, ..Default::default() });
+        let mut partitioned_hosts = Vec::new();
+        for (host, replica) in self.replicas.values().enumerate() {
+            let downlink = replica.downlink_bytes_per_second.map_or(u64::MAX, u64::from);
+            self.network.set_link_rates(host, replica.uplink_bytes_per_second.into(), downlink);
+            partitioned_hosts.extend((replica.partition_side != 0).then_some(host));
         }
-        self.schedule_event(received_at + delay, recipient, Event::Network(event));
-        sent_at
+        if partitioned_hosts != self.partitioned_hosts {
+            self.network.set_partition(&mut self.scheduler, &partitioned_hosts);
+            self.partitioned_hosts = partitioned_hosts;
+        }
     }
 
     fn command_authorities(&mut self, create_command: impl Fn() -> Command) {
         for index in self.chain.ledger.committee.indexes() {
-            self.schedule_event(self.now, index.into(), Event::Command(create_command()));
+            self.schedule_input(self.now, index.into(), Input::Command(create_command()));
         }
     }
 
-    fn schedule_event(&mut self, time: Duration, id: NodeId, event: Event) {
-        self.event_count += 1;
-        self.events.insert((time, self.event_count), (id, self.replicas[&id].start_count, event));
+    fn create_event(&self, id: NodeId, input: Input) -> Event {
+        Event::Input(id, self.replicas[&id].start_count, input)
     }
 
-    /// Runs the next timer or event. Returns `false` if there is none until `end`.
-    fn run_step(&mut self, end: Duration) -> bool {
-        let timers = self.replicas.iter().filter_map(|(&id, replica)| {
-            Some((replica.process.as_ref()?.machine.get_deadline(), id))
-        });
-        let event_time = self.events.keys().next().map_or(Duration::MAX, |key| key.0);
-        if let Some((time, id)) = timers.min().filter(|&(time, _)| time <= end.min(event_time)) {
-            self.now = self.now.max(time);
-            self.advance_node(id);
-        } else if event_time <= end {
-            let (id, start_count, event) = self.events.pop_first().unwrap().1;
-            self.now = event_time;
-            if self.replicas[&id].start_count == start_count {
-                self.deliver_event(id, event);
+    fn schedule_input(&mut self, time: Duration, id: NodeId, input: Input) {
+        self.scheduler.schedule_at(time, self.create_event(id, input));
+    }
+
+    fn run_step(&mut self) {
+        if let Some((host, event)) = self.network.poll_delivery() {
+            let id = *self.replicas.keys().nth(host).unwrap();
+            return self.deliver_input(id, Input::Network(event));
+        }
+        let event = self.scheduler.pop_event().expect("the timeout is still scheduled");
+        self.now = self.scheduler.now;
+        match event {
+            Event::NetworkStep(step) => self.network.run_step(&mut self.scheduler, step),
+            Event::Input(id, start_count, input)
+                if self.replicas[&id].start_count == start_count =>
+            {
+                self.deliver_input(id, input)
             }
-        } else {
-            self.now = end;
-            return false;
+            Event::Input(..) | Event::Timeout => {}
         }
-        true
     }
 
-    fn deliver_event(&mut self, id: NodeId, event: Event) {
+    fn deliver_input(&mut self, id: NodeId, input: Input) {
         let replica = self.replicas.get_mut(&id).unwrap();
         let now = replica.read_clock(self.now);
-        let Some(Process { machine, executor, .. }) = &mut replica.process else { return };
-        match event {
-            Event::Network(NetworkEvent::Received(Envelope {
+        let Some(Process { machine, executor, timer_time, .. }) = &mut replica.process else {
+            return;
+        };
+        match input {
+            Input::Network(NetworkEvent::Received(Envelope {
                 sender,
                 message: Message::Probe { nonce },
                 ..
@@ -298,16 +326,19 @@ impl Cluster {
                 let height = self.chain.get_header().number;
                 self.send_message(id, sender, Message::ProbeReply { nonce, height });
             }
-            Event::Network(event) => machine.handle_event(now, event),
-            Event::Command(command) => machine.handle_command(now, command),
-            Event::Job(job) => match executor.execute(job) {
+            Input::Network(event) => machine.handle_event(now, event),
+            Input::Timer if *timer_time > self.now => return,
+            Input::Timer => {}
+            Input::DelayedFrame(recipient, frame) => return self.send_frame(recipient, frame),
+            Input::Command(command) => machine.handle_command(now, command),
+            Input::Job(job) => match executor.execute(job) {
                 Ok(completion) => machine.handle_completion(now, completion),
                 Err(error) => {
                     assert!(replica.disk.has_crashed(), "{id} stopped: {error}");
                     return self.stop_node(id);
                 }
             },
-            Event::Completion(completion) => machine.handle_completion(now, completion),
+            Input::Completion(completion) => machine.handle_completion(now, completion),
         }
         self.advance_node(id);
     }
@@ -315,7 +346,7 @@ impl Cluster {
     fn advance_node(&mut self, id: NodeId) {
         let replica = self.replicas.get_mut(&id).unwrap();
         let now = replica.read_clock(self.now);
-        let machine = &mut replica.process.as_mut().unwrap().machine;
+        let Process { machine, timer_time, .. } = replica.process.as_mut().unwrap();
         machine.advance(now);
         assert!(machine.get_deadline() > self.now, "{id} would busy-loop");
         if let watermark @ Some(_) = machine.get_watermark() {
@@ -329,26 +360,32 @@ impl Cluster {
                 "{id} reports a stale state as fresh"
             );
         }
-        for action in std::iter::from_fn(|| machine.poll_action()).collect::<Vec<_>>() {
-            self.perform_action(id, action);
+        let actions: Vec<_> = std::iter::from_fn(|| machine.poll_action()).collect();
+        let deadline = machine.get_deadline();
+        if std::mem::replace(timer_time, deadline) != deadline {
+            self.schedule_input(deadline, id, Input::Timer);
         }
+        actions.into_iter().for_each(|action| self.perform_action(id, action));
     }
 
     fn perform_action(&mut self, id: NodeId, action: Action) {
+        let host = self.get_host_index(id);
         match action {
-            Action::Send(peer, message) => {
-                self.send_message(id, peer, message);
-            }
+            Action::Send(peer, message) => self.send_message(id, peer, message),
             Action::SendReply(ticket, message) => {
-                let sent_at = self.send_message(id, ticket.peer, message);
-                self.schedule_event(sent_at, id, Event::Completion(Completion::Sent(ticket)));
+                let peer = ticket.peer;
+                let sent = self.create_event(id, Input::Completion(Completion::Sent(ticket)));
+                self.send_with_lease(id, peer, message, self.scheduler.create_lease(sent));
             }
             Action::Multicast(peers, message) => {
                 for peer in peers {
                     self.send_message(id, peer, message.clone());
                 }
             }
-            Action::SetAddress(..) | Action::Disconnect(_) => {}
+            Action::SetAddress(peer, address) => self.network.set_address(host, peer, &address),
+            Action::Disconnect(peer) => {
+                self.network.disconnect_peer(&mut self.scheduler, host, peer)
+            }
             Action::Execute(job) => {
                 let (replica, mut duration) = (&self.replicas[&id], MILLISECOND / 10);
                 if let Job::Store(batch) = &job {
@@ -357,7 +394,7 @@ impl Cluster {
                     duration = replica.fsync_latency
                         + SECOND * byte_count as u32 / replica.disk_bytes_per_second;
                 }
-                self.schedule_event(self.now + duration, id, Event::Job(job));
+                self.schedule_input(self.now + duration, id, Input::Job(job));
             }
         }
     }

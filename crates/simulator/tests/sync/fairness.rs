@@ -28,7 +28,8 @@ fn create_chunk_request() -> SyncMessage {
 #[test]
 fn flooder_gets_half_of_the_serving_budget() {
     let mut cluster = Cluster::start(1, 1, 2);
-    [SERVER, HONEST, FLOODER].into_iter().for_each(|id| cluster.stop_node(id));
+    [SERVER, HONEST].into_iter().for_each(|id| cluster.stop_node(id));
+    cluster.impersonate_node(FLOODER);
     cluster.get_replica(SERVER).served_bytes_per_second = NonZeroU64::new(4_000_000);
     cluster.start_node(SERVER);
     cluster.create_history(200, 200);
@@ -46,7 +47,8 @@ fn flooder_gets_half_of_the_serving_budget() {
 #[test]
 fn repeated_requests_are_throttled_after_a_few_ledger_copies() {
     let mut cluster = Cluster::start(2, 1, 2);
-    [HONEST, FLOODER].into_iter().for_each(|id| cluster.stop_node(id));
+    cluster.stop_node(HONEST);
+    cluster.impersonate_node(FLOODER);
     cluster.create_history(10, 200);
     for _ in 0..100 {
         send_flood(&mut cluster, 20, create_chunk_request());
@@ -72,7 +74,8 @@ fn message_flood_is_dropped_across_reconnects_and_spares_other_peers() {
 #[test]
 fn oversized_pull_is_not_served() {
     let mut cluster = Cluster::start(4, 1, 2);
-    [HONEST, FLOODER].into_iter().for_each(|id| cluster.stop_node(id));
+    cluster.stop_node(HONEST);
+    cluster.impersonate_node(FLOODER);
     let batch = cluster.chain.create_batch(1);
     let digest = batch.updates[0].compute_digest();
     cluster.run_checkpoint(&batch.clone(), batch);

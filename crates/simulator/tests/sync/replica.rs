@@ -18,7 +18,7 @@ pub struct Replica {
     pub disk: MemoryFileSystem,
     pub process: Option<Process>,
     pub fault: Option<Fault>,
-    /// Nodes on different sides of a partition lose each other's messages.
+    /// 0 or 1. Nodes on different sides of the partition cannot reach each other.
     pub partition_side: u8,
     pub unix_offset_ms: u64,
     pub uplink_bytes_per_second: u32,
@@ -29,9 +29,6 @@ pub struct Replica {
     pub run_byte_count: u64,
     pub retention_ms: Option<u64>,
     pub starts_from_snapshot: bool,
-    /// When the uplink has sent all frames so far, by lane.
-    pub uplink_idle_at: [Duration; 3],
-    pub downlink_idle_at: [Duration; 3],
     pub highest_watermark: Option<CheckpointNumber>,
     /// Events that were scheduled for an earlier process are dropped.
     pub start_count: u32,
@@ -42,6 +39,8 @@ pub struct Process {
     pub executor: SyncExecutor,
     pub store: StoreReader,
     pub evidence: EvidenceStore,
+    /// The deadline for which a timer is scheduled.
+    pub timer_time: Duration,
 }
 
 impl Replica {
@@ -62,8 +61,6 @@ impl Replica {
             run_byte_count: 8 << 20,
             retention_ms: None,
             starts_from_snapshot: false,
-            uplink_idle_at: Default::default(),
-            downlink_idle_at: Default::default(),
             highest_watermark: None,
             start_count: 0,
         }
@@ -83,7 +80,10 @@ impl Replica {
             committee,
             parameters: ledger.genesis.parameters.clone(),
             identity: self.identity.clone(),
-            contact: Contact { address: String::new(), zone: self.zone.into() },
+            contact: Contact {
+                address: self.identity.node_id().to_string(),
+                zone: self.zone.into(),
+            },
             static_peers: Vec::new(),
             served_bytes_per_second: self.served_bytes_per_second,
             seed,
@@ -94,7 +94,8 @@ impl Replica {
             machine.start_from_snapshot();
         }
         self.start_count += 1;
-        self.process = Some(Process { machine, executor, store, evidence });
+        self.process =
+            Some(Process { machine, executor, store, evidence, timer_time: now.monotonic });
     }
 
     pub fn read_clock(&self, monotonic: Duration) -> Now {
