@@ -53,6 +53,15 @@ impl Oracle<'_> {
         }
     }
 
+    #[track_caller]
+    fn expect_pruned(&mut self, error: Option<StorageError>, subject: impl Debug) {
+        match error {
+            Some(StorageError::Pruned { through }) => assert_eq!(through, self.base),
+            Some(StorageError::Unavailable { .. }) => self.unavailable_count += 1,
+            other => panic!("a read of {subject:?} gave the error {other:?}, expected `Pruned`"),
+        }
+    }
+
     fn check_balances(&mut self, accounts: &[AccountId]) {
         let history = self.history;
         let get_expected = |number: u64| -> Vec<_> {
@@ -79,7 +88,7 @@ impl Oracle<'_> {
     /// No read answers, not even "not found", for a checkpoint that the store lacks.
     fn check_pruned(&mut self, number: CheckpointNumber) {
         let (reader, start) = (self.reader, UpdateLocation { checkpoint: number, index: 0 });
-        let mut errors = vec![
+        let errors = [
             reader.read_balances_as_of(number.previous(), &[AccountId(0)]).err(),
             reader.read_history(AccountId(0), start, 1).err(),
             reader.read_manifest(number).err(),
@@ -87,30 +96,29 @@ impl Oracle<'_> {
             reader.prove_checkpoint(number).err(),
             reader.prove_inclusion(number, &[]).err(),
         ];
-        let updates = self.history.updates.iter().filter(|saved| saved.checkpoint == number);
-        errors.extend(updates.map(|saved| reader.find_updates(&[saved.update.id()]).err()));
-        for error in errors {
-            match error {
-                Some(StorageError::Pruned { through }) => assert_eq!(through, self.base),
-                Some(StorageError::Unavailable { .. }) => self.unavailable_count += 1,
-                other => panic!("a read of pruned checkpoint {number} gave the error {other:?}"),
-            }
-        }
+        errors.into_iter().for_each(|error| self.expect_pruned(error, number));
         let mut positions = self.history.get_checkpoint(number).manifest.positions();
         assert!(!positions.any(|(position, _)| reader.has_chunk(position)));
     }
 
     fn check_update_status(&mut self) {
-        // A pruned store cannot tell that a recent ID is absent.
-        let updates = self.history.updates.iter().filter(|saved| {
-            self.base == CheckpointNumber::GENESIS
-                || (self.base.next()..=self.through).contains(&saved.checkpoint)
+        let max_ttl_ms = self.history.ledger.genesis.parameters.max_ttl_ms;
+        let max_pruned_expiry_ms = (self.base > CheckpointNumber::GENESIS).then(|| {
+            self.history.get_checkpoint(self.base).manifest.header.timestamp_ms + max_ttl_ms
         });
-        let (ids, expected): (Vec<_>, _) = updates
-            .map(|saved| {
-                (saved.update.id(), (saved.checkpoint <= self.through).then(|| saved.clone()))
-            })
-            .unzip();
+        let (mut ids, mut expected) = (Vec::new(), Vec::new());
+        for saved in &self.history.updates {
+            let id = saved.update.id();
+            let is_stored = (self.base.next()..=self.through).contains(&saved.checkpoint);
+            if is_stored || Some(id.expires_at_ms) > max_pruned_expiry_ms {
+                assert!(saved.checkpoint > self.base, "{id} exceeds the maximum TTL");
+                ids.push(id);
+                expected.push(is_stored.then(|| saved.clone()));
+            } else {
+                // A pruned checkpoint could have admitted this ID, so "not found" would be a guess.
+                self.expect_pruned(self.reader.find_updates(&[id]).err(), id);
+            }
+        }
         self.compare(self.reader.find_updates(&ids).map(|search| search.updates), expected);
     }
 
