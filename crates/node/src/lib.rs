@@ -21,7 +21,7 @@ mod task;
 pub use context::NodeContext;
 pub use error::NodeError;
 pub use middleware::Middleware;
-pub use node::Node;
+pub use node::{Node, raise_open_file_limit};
 pub use routing::{RoutedEvent, route_event};
 pub use settings::{HttpSettings, Settings, TlsSettings};
 pub use storage_settings::StorageSettings;

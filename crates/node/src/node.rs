@@ -169,7 +169,7 @@ fn limit_huge_pages(genesis: &Genesis) {
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in force.
-fn raise_open_file_limit() -> usize {
+pub fn raise_open_file_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

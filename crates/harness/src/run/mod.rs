@@ -12,8 +12,8 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use quorumsync::testnet::Layout;
 use quorumsync_client::{NodeClient, create_http_builder};
+use quorumsync_node::raise_open_file_limit;
 use quorumsync_types::read_unix_ms;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::arguments::RunArguments;
 use crate::checker::Checker;
@@ -44,7 +44,8 @@ struct Run<'a> {
 
 /// An error means a bad file or a failed set-up.
 pub fn run_scenario(arguments: &RunArguments) -> Result<Verdict> {
-    raise_file_limit()?;
+    // The proxy and the clients hold thousands of sockets.
+    raise_open_file_limit();
     let run = Run::set_up(arguments)?;
     let record = tokio::runtime::Runtime::new()?.block_on(async {
         let result = run.drive_cluster().await;
@@ -60,12 +61,6 @@ pub fn run_scenario(arguments: &RunArguments) -> Result<Verdict> {
         fs::remove_file(run.work_directory.get_cluster_directory().join("accounts.bin"))?;
     }
     Ok(verdict)
-}
-
-/// The proxy and the clients hold thousands of sockets. The nodes inherit the limit.
-fn raise_file_limit() -> Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
 impl<'a> Run<'a> {
