@@ -8,6 +8,7 @@ mod balance_tree;
 mod builder;
 mod execution;
 mod state;
+pub mod testing;
 
 pub use admission::AdmissionView;
 pub use builder::{BuiltCheckpoint, CheckpointBuilder};

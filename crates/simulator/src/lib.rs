@@ -19,6 +19,7 @@ mod report;
 mod scheduler;
 mod simulation;
 
+pub use checker::FairnessChecker;
 pub use herd::{HerdHost, HerdPlan, ReplicaReport, WARM_UP as HERD_WARM_UP, run_herd_simulation};
 pub use interceptor::{Interceptor, InterceptorOutput};
 pub use network::{Network, NetworkStep};

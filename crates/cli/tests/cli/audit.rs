@@ -45,10 +45,7 @@ fn store_history(ledger: &TestLedger, updates: &[Update]) -> TempDir {
             Cut { timestamp_ms: parent.timestamp_ms + 1, ..Cut::default() },
             [update.clone()],
         );
-        let certificate = ledger.certify(built.manifest.header).verify(&ledger.committee).unwrap();
-        writer
-            .append_window(&VerifiedWindow::new(vec![built.manifest.clone()], certificate).unwrap())
-            .unwrap();
+        writer.append_window(&ledger.certify_window(vec![built.manifest.clone()])).unwrap();
         for chunk in built.manifest.verify_chunks(built.chunks).unwrap() {
             writer.write_chunk(chunk).unwrap();
         }

@@ -8,15 +8,14 @@ mod durability;
 mod evidence;
 mod fairness;
 mod freshness;
-mod model;
 mod monotonicity;
+mod replay;
 mod validity;
 
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, NodeId};
 use serde::Serialize;
 
-pub use self::model::LedgerModel;
-use self::model::Replay;
+use self::replay::Replay;
 use crate::record::{Frontier, Record};
 use crate::scenario::{ClusterState, Scenario};
 

@@ -1,10 +1,10 @@
 //! The record of a correct run, which tests then spoil.
 
-use quorumsync_harness::checker::{Checker, LedgerModel};
+use quorumsync_harness::checker::Checker;
 use quorumsync_harness::ledger_spec::LedgerSpec;
 use quorumsync_harness::record::*;
 use quorumsync_harness::scenario::{Scenario, ScenarioError};
-use quorumsync_types::testing::{INITIAL_BALANCE, TestLedger};
+use quorumsync_types::testing::{INITIAL_BALANCE, LedgerModel, TestLedger};
 use quorumsync_types::{
     AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, MirrorId, NodeId, Operation,
     Outcome, UpdateDigest, UpdateId, compute_outcomes_root,
@@ -120,7 +120,10 @@ impl Fixture {
     ) -> CheckpointHeader {
         let parent =
             self.record.history.last().map_or(self.ledger.genesis.to_header(), |last| last.header);
-        let outcomes: Vec<_> = updates.iter().map(|update| model.execute_update(update)).collect();
+        let outcomes: Vec<_> = updates
+            .iter()
+            .map(|update| model.execute_operation(update.id.payer, update.operation))
+            .collect();
         let header = CheckpointHeader {
             number: parent.number.next(),
             parent_digest: parent.compute_digest(),

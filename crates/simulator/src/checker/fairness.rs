@@ -1,45 +1,61 @@
 //! P7: no stream orders more than its rate, measured by a leaky bucket on certified time.
 
-use quorumsync_types::{Cut, Genesis};
+use std::collections::BTreeMap;
 
-use crate::{Violation, report::ensure};
+use quorumsync_types::{AuthorityIndex, CheckpointHeader, CutEntry, Genesis, NodeId};
 
-pub(super) struct FairnessChecker {
-    /// Per second: updates, then bytes.
+const UNITS: [&str; 2] = ["digests", "bytes"];
+
+/// Follows the certified cuts from genesis on. It shares no code with the product's allowances.
+pub struct FairnessChecker {
+    /// Per second, in each of [`UNITS`].
     rates: [u64; 2],
+    /// How much of its rate a stream may accumulate, to outlast f + 1 failed leaders.
     burst_seconds: u64,
-    /// By stream, in thousandths of the units of `rates`.
-    levels: Vec<[u64; 2]>,
+    /// In thousandths of each of [`UNITS`].
+    levels: BTreeMap<AuthorityIndex, [u64; 2]>,
+    timestamp_ms: u64,
 }
 
 impl FairnessChecker {
     pub fn new(genesis: &Genesis) -> Self {
-        let committee = genesis.to_committee();
         Self {
             rates: [genesis.parameters.stream_rate, genesis.parameters.stream_byte_rate],
-            burst_seconds: committee.max_faulty() as u64 + 1,
-            levels: vec![[0; 2]; committee.size()],
+            burst_seconds: genesis.to_committee().max_faulty() as u64 + 1,
+            levels: BTreeMap::new(),
+            timestamp_ms: genesis.timestamp_ms,
         }
     }
 
-    pub fn check_cut(&mut self, cut: &Cut, elapsed_ms: u64) -> Result<(), Violation> {
+    /// Charges the `entries` of the next checkpoint, and describes each that exceeds a rate.
+    pub fn charge_entries(
+        &mut self,
+        header: &CheckpointHeader,
+        entries: &[CutEntry],
+    ) -> Vec<String> {
+        let elapsed_ms = header.timestamp_ms.saturating_sub(self.timestamp_ms);
+        self.timestamp_ms = header.timestamp_ms;
+        let mut violations = Vec::new();
         for (unit, rate) in self.rates.into_iter().enumerate() {
-            for levels in &mut self.levels {
+            for levels in self.levels.values_mut() {
                 levels[unit] = levels[unit].saturating_sub(rate.saturating_mul(elapsed_ms));
             }
-            for entry in &cut.entries {
-                let level = &mut self.levels[entry.owner.as_usize()][unit];
+            for entry in entries {
+                let level = &mut self.levels.entry(entry.owner).or_default()[unit];
                 *level += 1_000 * u64::from([entry.update_count, entry.byte_count][unit]);
                 // Allowances are whole units, so one may be earned a fraction of a unit early.
-                ensure!(
-                    Fairness,
-                    *level / 1_000 <= rate * self.burst_seconds,
-                    "by checkpoint {}, authority {} has exceeded its rate of {rate}/s",
-                    cut.number,
-                    entry.owner
-                );
+                let (excess, burst) = (*level / 1_000, rate * self.burst_seconds);
+                if excess > burst {
+                    violations.push(format!(
+                        "by checkpoint {}, {} ordered {excess} {} beyond its rate of {rate}/s; \
+                         the burst limit is {burst}",
+                        header.number,
+                        NodeId::from(entry.owner),
+                        UNITS[unit],
+                    ));
+                }
             }
         }
-        Ok(())
+        violations
     }
 }

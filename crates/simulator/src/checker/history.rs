@@ -106,7 +106,8 @@ impl History {
         let chunks = chunks.iter().filter(|chunk| chunk.position().checkpoint == header.number);
         let balances =
             self.validity.execute_checkpoint(&header, chunks.flat_map(|chunk| chunk.bodies()))?;
-        self.fairness.check_cut(&manifest.cut, header.timestamp_ms - parent.timestamp_ms)?;
+        let excesses = self.fairness.charge_entries(&header, &manifest.cut.entries);
+        ensure!(Fairness, excesses.is_empty(), "{}", excesses[0]);
         self.checkpoints.push(Checkpoint { header, balances });
         Ok(())
     }

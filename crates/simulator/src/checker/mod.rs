@@ -9,6 +9,7 @@ mod votes;
 
 use std::{collections::BTreeSet, time::Duration};
 
+pub use fairness::FairnessChecker;
 pub(crate) use history::History;
 use quorumsync_ordering::{VoteBody, decode_vote};
 use quorumsync_storage::StoreReader;

@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use quorumsync_types::{
-    CheckpointHeader, Digest, Operation, Outcome, PublicKey, UpdateId, UpdateView,
-    compute_balances_root, compute_outcomes_root, compute_state_root, extend_keys_digest,
-    testing::TestLedger,
+    CheckpointHeader, Operation, Outcome, PublicKey, UpdateId, UpdateView, compute_outcomes_root,
+    testing::{LedgerModel, TestLedger},
 };
 
 use crate::{Property, Violation, report::ensure};
@@ -13,9 +12,8 @@ use crate::{Property, Violation, report::ensure};
 /// A ledger that shares no admission or execution code with the product's.
 pub(super) struct ValidityChecker {
     ledger: TestLedger,
-    balances: Vec<u64>,
+    model: LedgerModel,
     keys: Vec<PublicKey>,
-    keys_digest: Digest,
     saved_ids: BTreeSet<UpdateId>,
 }
 
@@ -23,9 +21,8 @@ impl ValidityChecker {
     pub fn new(ledger: &TestLedger) -> Self {
         Self {
             ledger: ledger.clone(),
-            balances: ledger.create_accounts().balances,
+            model: LedgerModel::new(&ledger.genesis),
             keys: ledger.create_accounts().keys,
-            keys_digest: ledger.genesis.keys_digest,
             saved_ids: BTreeSet::new(),
         }
     }
@@ -49,16 +46,14 @@ impl ValidityChecker {
             self.check_admission(&update, header.timestamp_ms)?;
             outcomes.push(self.execute_update(&update));
         }
-        let state_root =
-            compute_state_root(compute_balances_root(&self.balances), self.keys_digest);
         ensure!(
             Validity,
             (header.outcomes_root, header.state_root)
-                == (compute_outcomes_root(&outcomes), state_root),
+                == (compute_outcomes_root(&outcomes), self.model.compute_state_root()),
             "the roots of checkpoint {} differ from the model's",
             header.number
         );
-        Ok(self.balances.clone())
+        Ok(self.model.get_balances().to_vec())
     }
 
     fn check_admission(&mut self, update: &UpdateView, timestamp_ms: u64) -> Result<(), Violation> {
@@ -77,28 +72,10 @@ impl ValidityChecker {
     }
 
     fn execute_update(&mut self, update: &UpdateView) -> Outcome {
-        let payer = update.id.payer;
-        match update.operation {
-            Operation::OpenAccount { .. } if payer != self.ledger.genesis.registrar => {
-                return Outcome::NotRegistrar;
-            }
-            Operation::OpenAccount { key } => {
-                self.balances.push(0);
-                self.keys.push(key);
-                self.keys_digest = extend_keys_digest(self.keys_digest, &[key]);
-            }
-            Operation::Transfer { payee, amount } => {
-                let (payer, payee) = (payer.0 as usize, payee.0 as usize);
-                if payee >= self.balances.len() {
-                    return Outcome::UnknownPayee;
-                }
-                if self.balances[payer] < amount {
-                    return Outcome::InsufficientFunds;
-                }
-                self.balances[payer] -= amount;
-                self.balances[payee] += amount;
-            }
+        let outcome = self.model.execute_operation(update.id.payer, update.operation);
+        if let (Operation::OpenAccount { key }, Outcome::Applied) = (update.operation, outcome) {
+            self.keys.push(key);
         }
-        Outcome::Applied
+        outcome
     }
 }

@@ -4,8 +4,8 @@ use std::{cell::OnceCell, time::Duration};
 
 use quorumsync_types::{
     AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, ChunkPosition, CommitmentDigest,
-    Cut, CutEntry, FeedBatch, Manifest, ManifestWindow, Message, Operation, SyncMessage, Update,
-    UpdateId, VerifiedChunk, VerifiedWindow, compute_chunk_list_root, describe_chunks, encoded_len,
+    Cut, CutEntry, FeedBatch, Manifest, Message, Operation, SyncMessage, Update, UpdateId,
+    VerifiedChunk, VerifiedWindow, compute_chunk_list_root, describe_chunks, encoded_len,
     pack_chunks, testing::TestLedger,
 };
 
@@ -71,11 +71,7 @@ impl Chain {
     /// Returns checkpoint `number` with its certificate.
     pub fn get_window(&self, number: CheckpointNumber) -> Option<&VerifiedWindow> {
         let Checkpoint { manifest, window, .. } = self.get_checkpoint(number)?;
-        Some(window.get_or_init(|| {
-            let certificate = self.ledger.certify(manifest.header);
-            let window = ManifestWindow { manifests: vec![manifest.clone()], certificate };
-            window.verify(&self.ledger.committee).expect("a quorum has signed the header")
-        }))
+        Some(window.get_or_init(|| self.ledger.certify_window(vec![manifest.clone()])))
     }
 
     pub fn get_chunk(&self, position: ChunkPosition) -> Option<&VerifiedChunk> {

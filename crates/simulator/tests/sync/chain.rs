@@ -1,32 +1,31 @@
-//! Certified checkpoints without consensus.
+//! The feed batches and the cuts that the scripted authorities produce.
 
-use quorumsync_ledger::CheckpointBuilder;
+use quorumsync_ledger::testing::TestChain;
 use quorumsync_types::{
-    AccountId, AuthorityIndex, CheckpointHeader, CommitmentDigest, Cut, CutEntry, FeedBatch,
-    MIN_UPDATE_BYTES, ManifestWindow, Operation, Update, UpdateId, VerifiedChunk, VerifiedWindow,
+    AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, CommitmentDigest, Cut, CutEntry,
+    FeedBatch, MIN_UPDATE_BYTES, Operation, Update, UpdateId, VerifiedChunk, VerifiedWindow,
     encode, testing::TestLedger,
 };
 
 const ACCOUNT_COUNT: u64 = 16;
+const TTL_MS: u64 = 120_000;
 pub const CHECKPOINT_INTERVAL_MS: u64 = 250;
 pub const UPDATE_BYTES: usize = 512;
 
 pub struct Chain {
     pub ledger: TestLedger,
-    builder: CheckpointBuilder,
+    checkpoints: TestChain,
     update_count: u64,
 }
 
 impl Chain {
     pub fn new(seed: u64, authority_count: u16) -> Self {
         let ledger = TestLedger::new(seed, authority_count, ACCOUNT_COUNT);
-        let builder =
-            CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
-        Self { ledger, builder, update_count: 0 }
+        Self { checkpoints: TestChain::new(ledger.clone()), ledger, update_count: 0 }
     }
 
     pub fn get_header(&self) -> CheckpointHeader {
-        *self.builder.get_header()
+        self.checkpoints.get_header()
     }
 
     /// Returns new transfers. Their signatures are zero, because replicas do not check them.
@@ -40,39 +39,27 @@ impl Chain {
         &mut self,
         batches: Vec<FeedBatch>,
     ) -> (VerifiedWindow, Vec<VerifiedChunk>) {
-        let (mut manifests, mut chunks) = (Vec::new(), Vec::new());
-        for batch in batches {
-            let built = self.builder.build(self.create_cut(&batch), batch.updates);
-            chunks.extend(built.manifest.verify_chunks(built.chunks).unwrap());
-            manifests.push(built.manifest);
-        }
-        let window =
-            ManifestWindow { manifests, certificate: self.ledger.certify(self.get_header()) };
-        (window.verify(&self.ledger.committee).unwrap(), chunks)
-    }
-
-    fn create_cut(&self, batch: &FeedBatch) -> Cut {
         let parent = self.get_header();
-        let entry = CutEntry {
-            digest: batch.commitment,
-            owner: AuthorityIndex(0),
-            update_count: batch.updates.len() as u32,
-            byte_count: batch.count_bytes() as u32,
-            expires_at_ms: self.get_expiry_ms(),
-        };
-        let timestamp_ms = parent.timestamp_ms + CHECKPOINT_INTERVAL_MS;
-        Cut { number: parent.number.next(), timestamp_ms, entries: vec![entry], ..Cut::default() }
-    }
-
-    fn get_expiry_ms(&self) -> u64 {
-        self.get_header().timestamp_ms + 120_000
+        let cuts = (1..).zip(batches).map(|(offset, batch)| {
+            let timestamp_ms = parent.timestamp_ms + offset * CHECKPOINT_INTERVAL_MS;
+            let entry = CutEntry {
+                digest: batch.commitment,
+                owner: AuthorityIndex(0),
+                update_count: batch.updates.len() as u32,
+                byte_count: batch.count_bytes() as u32,
+                expires_at_ms: parent.timestamp_ms + TTL_MS,
+            };
+            let number = CheckpointNumber(parent.number.0 + offset);
+            (Cut { number, timestamp_ms, entries: vec![entry], ..Cut::default() }, batch.updates)
+        });
+        self.checkpoints.certify_cuts(cuts)
     }
 
     fn create_update(&mut self) -> Update {
         self.update_count += 1;
         let nonce = self.update_count;
         let payer = AccountId(nonce % ACCOUNT_COUNT);
-        let id = UpdateId { expires_at_ms: self.get_expiry_ms(), payer, nonce };
+        let id = UpdateId { expires_at_ms: self.get_header().timestamp_ms + TTL_MS, payer, nonce };
         let operation = Operation::Transfer { payee: AccountId(nonce % 7), amount: nonce % 100 };
         let signer = self.ledger.get_account_key(payer).public_key();
         let memo = vec![nonce as u8; UPDATE_BYTES - MIN_UPDATE_BYTES];

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use quorumsync_ledger::CheckpointBuilder;
+use quorumsync_ledger::testing::TestChain;
 use quorumsync_storage::{
     DataDirectory, MemoryFileSystem, StorageError, StoreOptions, StoreReader, StoreWriter, Wal,
     open_store,
@@ -38,20 +38,13 @@ pub fn open_sample_store(
 impl Sample {
     fn generate() -> Self {
         let ledger = TestLedger::new(1, 4, 300);
-        let mut builder =
-            CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
-        let (mut updates, mut manifests, mut chunks) = (Vec::new(), Vec::new(), Vec::new());
-        for number in 1..=3 {
+        let cuts = [1, 2, 3].map(|number| {
             let timestamp_ms = GENESIS_TIMESTAMP_MS + 250 * number;
             let cut = Cut { number: CheckpointNumber(number), timestamp_ms, ..Cut::default() };
-            let candidates = sign_updates(&ledger, timestamp_ms + 120_000);
-            let built = builder.build(cut, candidates.clone());
-            updates.extend(candidates);
-            chunks.extend(built.manifest.verify_chunks(built.chunks).unwrap());
-            manifests.push(built.manifest);
-        }
-        let certificate = ledger.certify(*builder.get_header());
-        let window = ManifestWindow { manifests, certificate }.verify(&ledger.committee).unwrap();
+            (cut, Vec::from_iter(sign_updates(&ledger, timestamp_ms + 120_000)))
+        });
+        let updates = cuts.iter().flat_map(|(_, updates)| updates.clone()).collect();
+        let (window, chunks) = TestChain::new(ledger.clone()).certify_cuts(cuts);
 
         let disk = MemoryFileSystem::new(1);
         let (directory, mut writer, store) = open_sample_store(&ledger, &disk).unwrap();

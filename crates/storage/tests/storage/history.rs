@@ -3,9 +3,9 @@
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_storage::{HistoryEntry, SavedUpdate};
 use quorumsync_types::{
-    AccountId, CheckpointNumber, ChunkPosition, Cut, ManifestWindow, Operation, Outcome,
-    Parameters, Update, UpdateId, VerifiedChunk, VerifiedWindow,
-    testing::{INITIAL_BALANCE, TestLedger},
+    AccountId, CheckpointNumber, ChunkPosition, Cut, Operation, Outcome, Parameters, Update,
+    UpdateId, VerifiedChunk, VerifiedWindow,
+    testing::{INITIAL_BALANCE, LedgerModel, TestLedger},
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -64,9 +64,11 @@ impl History {
             .collect();
         let windows = checkpoints
             .chunks(shape.window_length)
-            .map(|window| certify_window(&ledger, window))
+            .map(|window| window.iter().map(|checkpoint| checkpoint.manifest.clone()).collect())
+            .map(|manifests| ledger.certify_window(manifests))
             .collect();
-        let balances = vec![ledger.create_accounts().balances];
+        let mut model = LedgerModel::new(&ledger.genesis);
+        let balances = vec![model.get_balances().to_vec()];
         let mut history = Self {
             ledger,
             retention_ms: None,
@@ -76,7 +78,7 @@ impl History {
             updates: Vec::new(),
             entries: Vec::new(),
         };
-        checkpoints.iter().for_each(|checkpoint| history.execute_naively(checkpoint));
+        checkpoints.iter().for_each(|checkpoint| history.record_answers(&mut model, checkpoint));
         history
     }
 
@@ -107,31 +109,15 @@ impl History {
             .collect()
     }
 
-    fn execute_naively(&mut self, checkpoint: &BuiltCheckpoint) {
-        let mut balances = self.balances.last().unwrap().clone();
+    fn record_answers(&mut self, model: &mut LedgerModel, checkpoint: &BuiltCheckpoint) {
         for (index, body) in (0..).zip(checkpoint.chunks.iter().flat_map(|chunk| chunk.bodies())) {
             let update = Update::parse(body.to_vec().into()).unwrap();
-            let payer = update.id().payer.0 as usize;
+            let (payer, operation) = (update.id().payer, update.view().operation);
+            let outcome = model.execute_operation(payer, operation);
             let mut accounts = vec![payer];
-            let outcome = match update.view().operation {
-                Operation::OpenAccount { .. } if payer != 0 => Outcome::NotRegistrar,
-                Operation::OpenAccount { .. } => {
-                    balances.push(0);
-                    Outcome::Applied
-                }
-                Operation::Transfer { payee, .. } if payee.0 >= balances.len() as u64 => {
-                    Outcome::UnknownPayee
-                }
-                Operation::Transfer { amount, .. } if amount > balances[payer] => {
-                    Outcome::InsufficientFunds
-                }
-                Operation::Transfer { payee, amount } => {
-                    balances[payer] -= amount;
-                    balances[payee.0 as usize] += amount;
-                    accounts.push(payee.0 as usize);
-                    Outcome::Applied
-                }
-            };
+            if let (Operation::Transfer { payee, .. }, Outcome::Applied) = (operation, outcome) {
+                accounts.push(payee);
+            }
             let saved = SavedUpdate {
                 checkpoint: checkpoint.manifest.header.number,
                 index,
@@ -140,20 +126,13 @@ impl History {
             };
             accounts.dedup();
             for account in accounts {
-                let entry = HistoryEntry { saved: saved.clone(), balance_after: balances[account] };
-                self.entries.push((AccountId(account as u64), entry));
+                let balance_after = model.get_balance(account).unwrap();
+                self.entries.push((account, HistoryEntry { saved: saved.clone(), balance_after }));
             }
             self.updates.push(saved);
         }
-        self.balances.push(balances);
+        self.balances.push(model.get_balances().to_vec());
     }
-}
-
-fn certify_window(ledger: &TestLedger, checkpoints: &[BuiltCheckpoint]) -> VerifiedWindow {
-    let manifests: Vec<_> =
-        checkpoints.iter().map(|checkpoint| checkpoint.manifest.clone()).collect();
-    let certificate = ledger.certify(manifests.last().unwrap().header);
-    ManifestWindow { manifests, certificate }.verify(&ledger.committee).unwrap()
 }
 
 /// One checkpoint in five is empty. Low account numbers are the busiest.

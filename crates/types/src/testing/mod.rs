@@ -1,12 +1,15 @@
 //! A ledger whose keys all derive from a public seed, for tests, test networks and benchmarks.
 
+mod model;
+
 use std::sync::{Arc, OnceLock};
 
+pub use self::model::LedgerModel;
 pub use crate::signature_cache::SignatureCache;
 use crate::{
     AccountId, AuthorityIndex, Certificate, CheckpointHeader, Committee, Credential, Domain,
-    Genesis, GenesisAccounts, Identity, InvalidData, MirrorCertificate, NodeId, Operation,
-    Parameters, SecretKey, Signable, Signed, Update, UpdateId,
+    Genesis, GenesisAccounts, Identity, InvalidData, Manifest, ManifestWindow, MirrorCertificate,
+    NodeId, Operation, Parameters, SecretKey, Signable, Signed, Update, UpdateId, VerifiedWindow,
 };
 
 /// The genesis balance of every account.
@@ -153,5 +156,12 @@ impl TestLedger {
             .map(|signer| (signer, self.sign_as_authority(signer, header.to_vote()).signature))
             .collect();
         Certificate { header, signatures }
+    }
+
+    /// Certifies the last of `manifests`. Panics unless they form one valid window.
+    pub fn certify_window(&self, manifests: Vec<Manifest>) -> VerifiedWindow {
+        let certificate = self.certify(manifests.last().expect("a window is not empty").header);
+        let window = ManifestWindow { manifests, certificate };
+        window.verify(&self.committee).expect("the manifests form a valid window")
     }
 }

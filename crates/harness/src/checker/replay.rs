@@ -1,51 +1,13 @@
-//! The checker's own ledger, and the result of running the certified history through it.
+//! The result of running the certified history through the reference ledger.
 
 use std::collections::HashMap;
 
-use quorumsync_types::testing::INITIAL_BALANCE;
+use quorumsync_types::testing::LedgerModel;
 use quorumsync_types::{
-    AccountId, CheckpointNumber, Digest, Genesis, Operation, Outcome, UpdateDigest, UpdateId,
-    compute_balances_root, compute_outcomes_root, compute_state_root,
+    AccountId, CheckpointNumber, Digest, Genesis, UpdateDigest, UpdateId, compute_outcomes_root,
 };
 
 use crate::record::{Inclusion, Record, SavedUpdate, Subject};
-
-/// Balances alone. No scenario lets the registrar open an account, so the set of accounts is fixed.
-pub struct LedgerModel {
-    balances: Vec<u64>,
-    keys_digest: Digest,
-}
-
-impl LedgerModel {
-    pub fn new(genesis: &Genesis) -> Self {
-        let balances = vec![INITIAL_BALANCE; genesis.account_count as usize];
-        Self { balances, keys_digest: genesis.keys_digest }
-    }
-
-    pub fn get_balance(&self, account: AccountId) -> Option<u64> {
-        self.balances.get(account.0 as usize).copied()
-    }
-
-    /// Never changes the sum of the balances.
-    pub fn execute_update(&mut self, update: &SavedUpdate) -> Outcome {
-        let Operation::Transfer { payee, amount } = update.operation else {
-            return Outcome::NotRegistrar;
-        };
-        if self.get_balance(payee).is_none() {
-            return Outcome::UnknownPayee;
-        }
-        if self.get_balance(update.id.payer).is_none_or(|balance| balance < amount) {
-            return Outcome::InsufficientFunds;
-        }
-        self.balances[update.id.payer.0 as usize] -= amount;
-        self.balances[payee.0 as usize] += amount;
-        Outcome::Applied
-    }
-
-    pub fn compute_state_root(&self) -> Digest {
-        compute_state_root(compute_balances_root(&self.balances), self.keys_digest)
-    }
-}
 
 pub struct Replay {
     /// The first update in the history under each ID.
@@ -77,8 +39,10 @@ impl Replay {
     }
 
     fn execute_checkpoint(&mut self, checkpoint: CheckpointNumber, updates: &[SavedUpdate]) {
-        let outcomes: Vec<_> =
-            updates.iter().map(|update| self.model.execute_update(update)).collect();
+        let outcomes: Vec<_> = updates
+            .iter()
+            .map(|update| self.model.execute_operation(update.id.payer, update.operation))
+            .collect();
         for (update, &outcome) in updates.iter().zip(&outcomes) {
             let saved = (update.digest, Inclusion { checkpoint, outcome });
             self.saved_updates.entry(update.id).or_insert(saved);
