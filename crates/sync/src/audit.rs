@@ -1,5 +1,5 @@
 //! Random audits. A current mirror needs no chunks, so it asks an authority and a mirror for one
-//! anyway, to find a liar before it depends on it. To the server an audit is an ordinary request.
+//! anyway, to find a faulty server early. To the server an audit is an ordinary request.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 

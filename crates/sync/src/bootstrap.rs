@@ -144,7 +144,7 @@ impl Bootstrap {
         true
     }
 
-    /// Prefers a snapshot that an honest authority offers, since liars could offer a newer one and
+    /// Prefers a snapshot that an honest authority offers, since others could offer a newer one and
     /// then deliver it slowly. Otherwise prefers the source that has failed least.
     fn collect_offers(&mut self, context: &mut Context) {
         let peers = context.peers.list_usable(context.clock.now).map(|peer| peer.id);

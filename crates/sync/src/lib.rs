@@ -11,7 +11,7 @@
 //! | `freshness` | establishes that no later checkpoint was certified |
 //! | `peers` | chooses, polls and ranks peers |
 //! | `serving` | answers other replicas in fair order |
-//! | `evidence`, `audit`, `repair` | prove lies, look for them, and replace damaged data |
+//! | `evidence`, `audit`, `repair` | prove offences, look for them, and replace damaged data |
 //!
 //! Only verified windows and chunks reach the store. Everything else that a peer says affects just
 //! the choice of whom to ask.

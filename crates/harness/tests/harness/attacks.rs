@@ -18,9 +18,9 @@ fn get_combined_share(behavior: Behavior) -> f64 {
 
 fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]) -> String {
     let mirror_count = 10.max(authority_count / 2);
-    let (faulty_count, liar_count) = ((authority_count - 1) / 3, mirror_count / 5);
+    let (faulty_count, faulty_mirror_count) = ((authority_count - 1) / 3, mirror_count / 5);
     let honest_count = authority_count - faulty_count;
-    let herd = format!("{}-{}", 3 * liar_count, mirror_count - 1);
+    let herd = format!("{}-{}", 3 * faulty_mirror_count, mirror_count - 1);
     // Other offences are proven only if a request happens to reach their node, which P5 checks.
     let is_always_proven = behaviors.contains(&WrongBytes) || behaviors.contains(&Equivocate);
     let proven_count = if is_always_proven { faulty_count } else { 0 };
@@ -49,7 +49,7 @@ fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]
             authorities = '0-{}'
             mirrors = '0-{}'\n",
             faulty_count - 1,
-            liar_count - 1
+            faulty_mirror_count - 1
         );
     }
     text

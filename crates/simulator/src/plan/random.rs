@@ -157,7 +157,7 @@ impl FaultGenerator {
         }
         let mut authorities: Vec<_> = (0..authority_count).collect();
         authorities.shuffle(&mut self.rng);
-        // Wrong clocks and liars together must not be a majority.
+        // Wrong clocks and Byzantine authorities together must not be a majority.
         self.unreliable_clocks.extend(&authorities[..authority_count / 2]);
         for &host in &authorities[..(authority_count - 1) / 3] {
             match self.rng.random_range(0..10) {
@@ -169,7 +169,7 @@ impl FaultGenerator {
                 6..9 => self.unreliable_disks.extend([host; 3]),
                 _ => self.lost_hosts.push(host),
             }
-            // A liar may help to finalize a cut, and then leave with the data.
+            // A faulty authority may help to finalize a cut, and then leave with the data.
             if self.rng.random_bool(0.25) {
                 self.lost_hosts.push(host);
             }

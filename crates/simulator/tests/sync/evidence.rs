@@ -13,7 +13,7 @@ fn list_proofs(cluster: &Cluster, id: NodeId) -> Vec<(NodeId, &'static str)> {
 }
 
 #[test]
-fn audit_finds_a_liar_and_the_proof_reaches_every_node() {
+fn audit_finds_an_offender_and_the_proof_reaches_every_node() {
     let mut cluster = Cluster::start_with_feed(1, 8);
     cluster.set_fault([authority(0)], Fault::WrongBytes);
     cluster.run_load(4 * 40, 5);
@@ -26,18 +26,18 @@ fn audit_finds_a_liar_and_the_proof_reaches_every_node() {
 #[test]
 fn ban_for_wrong_updates_survives_power_loss_and_spares_the_quorum() {
     let mut cluster = Cluster::start_with_feed(2, 1);
-    let liar = cluster.get_status(mirror(0)).feed_parent.unwrap();
-    cluster.set_fault([liar], Fault::WrongBytes);
+    let offender = cluster.get_status(mirror(0)).feed_parent.unwrap();
+    cluster.set_fault([offender], Fault::WrongBytes);
     let certified = cluster.chain.create_batch(100);
     let mut published = certified.clone();
     published.updates.pop();
     cluster.run_checkpoint(&published, certified);
-    assert_eq!(list_proofs(&cluster, mirror(0)), [(liar, "wrong_updates")]);
+    assert_eq!(list_proofs(&cluster, mirror(0)), [(offender, "wrong_updates")]);
 
-    cluster.stop_node((0..4).map(authority).find(|&id| id != liar).unwrap());
+    cluster.stop_node((0..4).map(authority).find(|&id| id != offender).unwrap());
     cluster.stop_node(mirror(0));
     cluster.start_node(mirror(0));
-    assert_eq!(cluster.get_status(mirror(0)).banned_peers, [liar]);
+    assert_eq!(cluster.get_status(mirror(0)).banned_peers, [offender]);
     cluster.wait_until_current(mirror(0), SECOND);
 }
 

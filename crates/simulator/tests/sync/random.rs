@@ -104,9 +104,9 @@ fn inject_fault(cluster: &mut Cluster) {
             }
         }
         6 | 7 => {
-            let (liar, fault) =
+            let (offender, fault) =
                 (BYZANTINE.choose(&mut cluster.rng), FAULTS.choose(&mut cluster.rng));
-            cluster.set_fault(liar.copied(), *fault.unwrap());
+            cluster.set_fault(offender.copied(), *fault.unwrap());
         }
         8..14 => restore_node(cluster, id),
         _ => {}

@@ -69,7 +69,7 @@ impl Discovery {
         {
             self.interval = interval * 3 / 2;
             self.asked.insert(authority);
-            // A starved mirror's zone may be short of data or full of liars.
+            // A starved mirror's zone may be short of data or full of Byzantine peers.
             let zone = (!self.is_resampling(context)).then(|| context.config.contact.zone.clone());
             Self::register_with(context, authority);
             context.send_message(authority, SyncMessage::PeersRequest { zone });

@@ -1,4 +1,4 @@
-//! `swallow_updates` and `false_receipt`: lies to clients.
+//! `swallow_updates` and `false_receipt`: false replies to clients.
 
 use std::time::Duration;
 

@@ -10,10 +10,10 @@ use crate::byzantine::ActionKind;
 use crate::byzantine::attack::{Attack, Outgoing};
 use crate::byzantine::context::Context;
 
-/// All accomplices tell the same lie at the same time, to reach any threshold that they can.
-const LIES: [fn(u64) -> u64; 5] =
+/// All accomplices report the same false value at the same time, to reach any threshold that they can.
+const FALSIFIERS: [fn(u64) -> u64; 5] =
     [|_| 1 << 60, |_| 0, |value| value.saturating_add(1000), |_| u64::MAX, |value| value / 2];
-const LIE_PERIOD_S: f64 = 2.0;
+const FALSIFIER_PERIOD_S: f64 = 2.0;
 
 const ADVERTISED_CHUNK_COUNT: u32 = 64;
 
@@ -25,7 +25,8 @@ impl Attack for FalseHeights {
         context: &mut Context,
         outgoing: &Outgoing,
     ) -> Option<Vec<Outgoing>> {
-        let falsify = LIES[context.get_period_index(LIE_PERIOD_S) as usize % LIES.len()];
+        let falsify =
+            FALSIFIERS[context.get_period_index(FALSIFIER_PERIOD_S) as usize % FALSIFIERS.len()];
         let (mut message, mut kind) = (outgoing.message.clone(), ActionKind::FalseHeights);
         match &mut message {
             Message::ProbeReply { height, .. } => height.0 = falsify(height.0),

@@ -22,7 +22,8 @@ use crate::scenario::{Behavior, BehaviorWindow};
 pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
     // A dishonest server does harm only when it is asked, so it also competes for requests.
     let create_server = |attack: Box<dyn Attack>| vec![attack, Box::new(false_offers::FalseOffers)];
-    let create_liar = |alteration| create_server(Box::new(WrongData::new(alteration, window)));
+    let create_wrong_server =
+        |alteration| create_server(Box::new(WrongData::new(alteration, window)));
     let create_flooder = |attack: Box<dyn Attack>| {
         vec![attack, Box::<invalid_proposals::InvalidProposals>::default()]
     };
@@ -34,9 +35,9 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::CensorUpdates => vec![Box::new(leadership::CensoredUpdates)],
         Behavior::WithholdProposals => vec![Box::<withholding::WithheldProposals>::default()],
         Behavior::SelectiveSend => create_server(Box::new(withholding::SelectiveSend)),
-        Behavior::WrongBytes => create_liar(Alteration::SignedChange),
-        Behavior::OmitUpdates => create_liar(Alteration::SignedOmission),
-        Behavior::UnsignedGarbage => create_liar(Alteration::UnsignedChange),
+        Behavior::WrongBytes => create_wrong_server(Alteration::SignedChange),
+        Behavior::OmitUpdates => create_wrong_server(Alteration::SignedOmission),
+        Behavior::UnsignedGarbage => create_wrong_server(Alteration::UnsignedChange),
         Behavior::FalseHeight => vec![Box::new(false_heights::FalseHeights)],
         Behavior::FalseReceipt => vec![Box::new(clients::FalseReceipts)],
         Behavior::BadSketch => create_server(Box::<sketches::BadSketches>::default()),
