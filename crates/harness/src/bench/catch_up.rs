@@ -2,22 +2,22 @@
 
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, ensure};
 use quorumsync::testnet::{Layout, reserve_port};
 use quorumsync_node::Settings;
 use quorumsync_types::testing::TestLedger;
-use quorumsync_types::{CheckpointNumber, Contact, MirrorId};
+use quorumsync_types::{Contact, MirrorId};
 use serde::Serialize;
 use tokio::net::TcpSocket;
 
 use super::authorities::MockAuthority;
-use super::history::{ExpectedAnswers, UPDATE_BYTES, generate_history};
+use super::history::{ExpectedAnswers, History, UPDATE_BYTES, Workload};
 use super::mirror::{CpuList, Mirror};
 use super::reads::{check_other_reads, compute_p99_ms, time_as_of_reads, time_update_status_reads};
-use crate::disk::list_files;
+use crate::disk::{copy_directory, list_files};
 use crate::host::child::find_product_binary;
 
 const AUTHORITY_COUNT: u16 = 40;
@@ -48,6 +48,9 @@ pub struct CatchUpArguments {
     /// Where both mirrors keep their temporary data [default: the system's temporary directory].
     #[arg(long, value_name = "DIR")]
     work_dir: Option<PathBuf>,
+    /// Keep the generated history here, so that later runs with the same sizes and seed reuse it.
+    #[arg(long, value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
     /// A shell command, such as a load generator, to run against the replica after the measurement.
     /// It gets QUORUMSYNC_MIRROR (the URL), QUORUMSYNC_GENESIS and DATA_DIRECTORY.
     #[arg(long, value_name = "COMMAND")]
@@ -85,20 +88,23 @@ pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
     let ledger = TestLedger::new(arguments.seed, AUTHORITY_COUNT, arguments.accounts.get());
     let layout = Layout::create(work_directory.path(), ledger)?;
 
-    eprintln!("generating {} updates", arguments.updates);
-    let source_directory = layout.get_data_directory(SOURCE.into());
-    let expected = generate_history(
-        layout.ledger(),
-        arguments.seed,
+    let history = History::load_or_generate(
+        &Workload::new(layout.ledger(), arguments.seed)?,
         [arguments.history, arguments.updates.get()],
-        [&layout.get_data_directory(REPLICA.into()), &source_directory],
+        arguments.cache_dir.as_deref().unwrap_or(work_directory.path()),
     )?;
-    load_page_cache(&source_directory)?;
-    let _port_reservations = set_up_network(&layout, expected.latest.checkpoint)?;
+    let replica_directory = layout.get_data_directory(REPLICA.into());
+    copy_directory(&history.replica_directory, &replica_directory)?;
+    for path in list_files(&replica_directory)? {
+        fs::File::open(path)?.sync_all()?;
+    }
+    load_page_cache(&history.source_directory)?;
+    let _port_reservations = set_up_network(&layout, &history)?;
 
     eprintln!("syncing");
-    let result =
-        serde_json::to_string_pretty(&measure_catch_up(arguments, &layout, &expected).await?)?;
+    let result = serde_json::to_string_pretty(
+        &measure_catch_up(arguments, &layout, &history.expected).await?,
+    )?;
     println!("{result}");
     if let Some(path) = &arguments.json {
         fs::write(path, result + "\n")
@@ -108,7 +114,7 @@ pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
 }
 
 /// Starts the mock authorities and writes both mirrors' settings. Returns their reserved ports.
-fn set_up_network(layout: &Layout, height: CheckpointNumber) -> Result<Vec<TcpSocket>> {
+fn set_up_network(layout: &Layout, history: &History) -> Result<Vec<TcpSocket>> {
     let mut reservations = Vec::new();
     let mut create_settings = || -> Result<Settings> {
         let sockets = [reserve_port()?, reserve_port()?];
@@ -117,6 +123,8 @@ fn set_up_network(layout: &Layout, height: CheckpointNumber) -> Result<Vec<TcpSo
         Ok(Settings { peer_address, http_address, ..Settings::default() })
     };
     let (source, replica) = (create_settings()?, create_settings()?);
+    let source = Settings { data_directory: path::absolute(&history.source_directory)?, ..source };
+    let height = history.expected.latest.checkpoint;
     let contact = Contact { address: source.get_advertised_address(), zone: source.zone.clone() };
     let addresses =
         MockAuthority { height, source: (SOURCE, contact) }.start_committee(layout.ledger())?;

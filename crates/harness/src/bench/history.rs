@@ -1,11 +1,13 @@
 //! Generates certified history with the product's checkpoint builder, and the answers to expect.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::{panic, thread};
 
 use anyhow::{Result, ensure};
 use indicatif::ProgressIterator;
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
+use quorumsync_node::files::{read_json, write_json};
 use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, StoreWriter, open_store};
 use quorumsync_types::testing::{INITIAL_BALANCE, TestLedger};
 use quorumsync_types::{
@@ -15,7 +17,9 @@ use quorumsync_types::{
 use rand::RngExt;
 use rand_distr::Zipf;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
+use crate::disk::empty_directory;
 use crate::random::create_rng;
 
 pub(super) const UPDATE_BYTES: usize = 512;
@@ -23,19 +27,21 @@ pub(super) const UPDATES_PER_CHECKPOINT: usize = 5_000;
 const UPDATES_PER_COMMITMENT: usize = 50;
 const CHECKPOINT_INTERVAL_MS: u64 = 250;
 const TTL_MS: u64 = 120_000;
+/// The checkpoints that may wait between two stages of the generator.
+const PIPELINE_DEPTH: usize = 32;
 const SAMPLED_ACCOUNT_COUNT: usize = 1_000;
 /// A prime that scatters the popular accounts over the whole balance column.
 const RANK_MULTIPLIER: u128 = (1 << 61) - 1;
 
 /// The balances of [`ExpectedAnswers::accounts`] at one checkpoint.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct ExpectedBalances {
     pub checkpoint: CheckpointNumber,
     pub balances: Vec<u64>,
 }
 
 /// Samples of the history, computed without the product's execution code.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct ExpectedAnswers {
     /// Drawn like payers, so they range from the busiest account to cold ones.
     pub accounts: Vec<AccountId>,
@@ -52,61 +58,99 @@ pub(super) struct Workload<'a> {
     ranks: Zipf<f64>,
 }
 
-/// Fills two new data directories: the replica's with `shared_count` certified updates, and the
-/// source's with `backlog_count` more.
-pub(super) fn generate_history(
-    ledger: &TestLedger,
-    seed: u64,
-    [shared_count, backlog_count]: [usize; 2],
-    [replica_path, source_path]: [&Path; 2],
-) -> Result<ExpectedAnswers> {
-    let workload = Workload::new(ledger, seed)?;
-    let update_count = shared_count + backlog_count;
-    let mut source = create_store(ledger, source_path)?;
-    let mut replica = create_store(ledger, replica_path)?;
-    let accounts = ledger.create_accounts();
-    let mut balances = accounts.balances.clone();
-    let mut builder = CheckpointBuilder::from_genesis(&ledger.genesis, accounts)?;
-    let mut rng = create_rng(seed, "sampled accounts");
-    let accounts = (0..SAMPLED_ACCOUNT_COUNT).map(|_| workload.draw_account(&mut rng)).collect();
-    let mut expected = ExpectedAnswers { accounts, ..Default::default() };
+/// Two data directories: the replica's with the shared updates, and the source's with the backlog too.
+pub(super) struct History {
+    pub replica_directory: PathBuf,
+    pub source_directory: PathBuf,
+    pub expected: ExpectedAnswers,
+}
 
+impl History {
+    /// Generates the history in a subdirectory of `cache_directory`, unless an earlier run did.
+    pub(super) fn load_or_generate(
+        workload: &Workload<'_>,
+        [shared_count, backlog_count]: [usize; 2],
+        cache_directory: &Path,
+    ) -> Result<Self> {
+        let ledger_id = workload.ledger.committee.ledger_id();
+        let directory =
+            cache_directory.join(format!("{ledger_id:.12}-{shared_count}-{backlog_count}"));
+        let [replica_directory, source_directory, expected_path] =
+            ["replica", "source", "expected.json"].map(|name| directory.join(name));
+        if !expected_path.exists() {
+            eprintln!("generating {} updates", shared_count + backlog_count);
+            empty_directory(&directory)?;
+            let replica = create_store(workload.ledger, &replica_directory)?;
+            let source = create_store(workload.ledger, &source_directory)?;
+            let stores = [(replica, shared_count), (source, shared_count + backlog_count)];
+            write_json(&expected_path, &generate_history(workload, stores)?)?;
+        }
+        Ok(Self { replica_directory, source_directory, expected: read_json(&expected_path)? })
+    }
+}
+
+/// Fills each of `stores` with its number of updates. Signing, building and storing overlap.
+fn generate_history(
+    workload: &Workload<'_>,
+    stores: [(StoreWriter, usize); 2],
+) -> Result<ExpectedAnswers> {
+    let [(_, shared_count), (_, update_count)] = stores;
     let boundaries = [0..shared_count, shared_count..update_count]
         .map(|range| range.step_by(UPDATES_PER_CHECKPOINT));
     let boundaries: Vec<_> = boundaries.into_iter().flatten().chain([update_count]).collect();
-    for &[first_nonce, end_nonce] in boundaries.array_windows().progress() {
-        let nonces: Vec<_> = (first_nonce as u64..end_nonce as u64).collect();
-        let cut = workload.create_cut(builder.get_header().number.next(), nonces.len());
-        let batches = nonces.par_chunks(UPDATES_PER_COMMITMENT);
-        let mut updates: Vec<_> = batches
-            .flat_map_iter(|nonces| workload.sign_transfers(cut.timestamp_ms, nonces))
-            .collect();
-        updates.sort_by_cached_key(Update::id);
+    let (cut_sender, cuts) = mpsc::sync_channel(PIPELINE_DEPTH);
+    let (checkpoint_sender, checkpoints) = mpsc::sync_channel(PIPELINE_DEPTH);
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            let mut ranges = boundaries.array_windows().progress().zip(1..);
+            ranges.all(|(&[first_nonce, end_nonce], number)| {
+                let nonces: Vec<_> = (first_nonce as u64..end_nonce as u64).collect();
+                let cut = workload.create_cut(CheckpointNumber(number), nonces.len());
+                let mut updates: Vec<_> = (nonces.par_chunks(UPDATES_PER_COMMITMENT))
+                    .flat_map_iter(|nonces| workload.sign_transfers(cut.timestamp_ms, nonces))
+                    .collect();
+                updates.sort_by_cached_key(Update::id);
+                cut_sender.send((cut, updates)).is_ok()
+            })
+        });
+        let storing = scope.spawn(|| store_checkpoints(workload.ledger, checkpoints, stores));
+        let early_count = shared_count + (update_count - shared_count) / 10;
+        let expected = build_checkpoints(workload, cuts, early_count as u64, checkpoint_sender);
+        storing.join().unwrap_or_else(|payload| panic::resume_unwind(payload))?;
+        expected
+    })
+}
 
+/// Samples the early balances at the checkpoint that holds update number `early_count`.
+fn build_checkpoints(
+    workload: &Workload<'_>,
+    cuts: mpsc::Receiver<(Cut, Vec<Update>)>,
+    early_count: u64,
+    checkpoints: mpsc::SyncSender<BuiltCheckpoint>,
+) -> Result<ExpectedAnswers> {
+    let accounts = workload.ledger.create_accounts();
+    let mut balances = accounts.balances.clone();
+    let mut builder = CheckpointBuilder::from_genesis(&workload.ledger.genesis, accounts)?;
+    let mut rng = create_rng(workload.seed, "sampled accounts");
+    let accounts = (0..SAMPLED_ACCOUNT_COUNT).map(|_| workload.draw_account(&mut rng)).collect();
+    let mut expected = ExpectedAnswers { accounts, ..Default::default() };
+    for (cut, updates) in cuts {
         let outcomes: Vec<_> =
             updates.iter().map(|update| apply_transfer(&mut balances, update)).collect();
-        let sampled_index = rng.random_range(0..updates.len());
-        expected.updates.push((
-            cut.number,
-            sampled_index as u32,
-            updates[sampled_index].id(),
-            outcomes[sampled_index],
-        ));
+        let index = rng.random_range(0..updates.len());
+        expected.updates.push((cut.number, index as u32, updates[index].id(), outcomes[index]));
         expected.latest = expected.sample_balances(cut.number, &balances);
-        if first_nonce <= shared_count + backlog_count / 10 {
+        if builder.get_header().cumulative_update_count <= early_count {
             expected.early = expected.sample_balances(cut.number, &balances);
         }
         let checkpoint = builder.build(cut, updates);
-        if first_nonce < shared_count {
-            store_checkpoint(ledger, &mut replica, checkpoint.clone())?;
-        }
-        store_checkpoint(ledger, &mut source, checkpoint)?;
+        let (admitted_count, update_count) = (checkpoint.outcomes.len(), outcomes.len());
+        ensure!(
+            admitted_count == update_count,
+            "the builder admitted {admitted_count} of {update_count} updates"
+        );
+        checkpoints.send(checkpoint)?;
     }
-    let admitted_count = builder.get_header().cumulative_update_count;
-    ensure!(
-        admitted_count == update_count as u64,
-        "the builder admitted {admitted_count} of {update_count} updates"
-    );
     Ok(expected)
 }
 
@@ -119,17 +163,27 @@ fn create_store(ledger: &TestLedger, path: &Path) -> Result<StoreWriter> {
 }
 
 /// Gives each checkpoint its own certificate, as a mirror that followed the ledger live has.
-fn store_checkpoint(
+fn store_checkpoints(
     ledger: &TestLedger,
-    writer: &mut StoreWriter,
-    checkpoint: BuiltCheckpoint,
+    checkpoints: mpsc::Receiver<BuiltCheckpoint>,
+    mut stores: [(StoreWriter, usize); 2],
 ) -> Result<()> {
-    let chunks = checkpoint.manifest.verify_chunks(checkpoint.chunks)?;
-    let certificate = ledger.certify(checkpoint.manifest.header);
-    let window = ManifestWindow { manifests: vec![checkpoint.manifest], certificate };
-    writer.append_window(&window.verify(&ledger.committee)?)?;
-    chunks.into_iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
-    writer.commit()?;
+    for BuiltCheckpoint { manifest, chunks, .. } in checkpoints {
+        let (header, chunks) = (manifest.header, manifest.verify_chunks(chunks)?);
+        let window =
+            ManifestWindow { manifests: vec![manifest], certificate: ledger.certify(header) };
+        let window = window.verify(&ledger.committee)?;
+        let stored_count = header.cumulative_update_count as usize;
+        for (writer, update_count) in stores.iter_mut().filter(|store| stored_count <= store.1) {
+            writer.append_window(&window)?;
+            chunks.iter().try_for_each(|chunk| writer.write_chunk(chunk.clone()))?;
+            let is_commit_due = stored_count == *update_count
+                || header.number.0.is_multiple_of(PIPELINE_DEPTH as u64);
+            while is_commit_due && writer.has_uncommitted() {
+                writer.commit()?;
+            }
+        }
+    }
     Ok(())
 }
 
