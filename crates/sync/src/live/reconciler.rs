@@ -160,7 +160,7 @@ impl Reconciler {
     ) -> bool {
         let checkpoint = reply.checkpoint;
         let Some(mut attempt) = self.take_attempt(peer, checkpoint) else {
-            // A lie that arrives after its deadline is still a proof.
+            // Wrong data that arrives after its deadline is still a proof.
             if reply.claim.claim.is_contradictory()
                 && let Ok(evidence) = (Evidence::WrongUpdates { claim: reply.claim })
                     .verify(&context.config.committee)

@@ -1,36 +1,31 @@
 //! Certified checkpoints, and the balances to expect after them.
 
 use anyhow::Result;
-use quorumsync_ledger::CheckpointBuilder;
-use quorumsync_types::testing::TestLedger;
-use quorumsync_types::{
-    CheckpointNumber, Cut, ManifestWindow, Update, VerifiedChunk, VerifiedWindow,
-};
+use quorumsync_ledger::testing::TestChain;
+use quorumsync_types::testing::{LedgerModel, TestLedger};
+use quorumsync_types::{CheckpointNumber, Cut, Update, VerifiedChunk, VerifiedWindow};
 use rayon::prelude::*;
 
-use crate::bench::history::{Workload, apply_transfer};
+use crate::bench::history::Workload;
 
 const SIGNING_BATCH_SIZE: usize = 250;
 
 pub(super) struct Chain {
     ledger: TestLedger,
     seed: u64,
-    builder: CheckpointBuilder,
+    checkpoints: TestChain,
     next_nonce: u64,
-    /// Computed without the product's execution code.
-    pub balances: Vec<u64>,
+    pub model: LedgerModel,
 }
 
 impl Chain {
-    pub fn new(ledger: TestLedger, seed: u64) -> Result<Self> {
-        let accounts = ledger.create_accounts();
-        let balances = accounts.balances.clone();
-        let builder = CheckpointBuilder::from_genesis(&ledger.genesis, accounts)?;
-        Ok(Self { ledger, seed, builder, next_nonce: 0, balances })
+    pub fn new(ledger: TestLedger, seed: u64) -> Self {
+        let model = LedgerModel::new(&ledger.genesis);
+        Self { checkpoints: TestChain::new(ledger.clone()), ledger, seed, next_nonce: 0, model }
     }
 
     pub fn get_height(&self) -> CheckpointNumber {
-        self.builder.get_header().number
+        self.checkpoints.get_header().number
     }
 
     /// Returns the next checkpoint's cut, which has one entry, and new updates for it.
@@ -50,15 +45,11 @@ impl Chain {
         &mut self,
         cut: Cut,
         mut updates: Vec<Update>,
-    ) -> Result<(VerifiedWindow, Vec<VerifiedChunk>)> {
+    ) -> (VerifiedWindow, Vec<VerifiedChunk>) {
         updates.sort_by_cached_key(Update::id);
-        for update in &updates {
-            apply_transfer(&mut self.balances, update);
+        for update in updates.iter().map(Update::view) {
+            self.model.execute_operation(update.id.payer, update.operation);
         }
-        let built = self.builder.build(cut, updates);
-        let chunks = built.manifest.verify_chunks(built.chunks)?;
-        let certificate = self.ledger.certify(built.manifest.header);
-        let window = ManifestWindow { manifests: vec![built.manifest], certificate };
-        Ok((window.verify(&self.ledger.committee)?, chunks))
+        self.checkpoints.certify_cuts([(cut, updates)])
     }
 }

@@ -4,8 +4,8 @@
 //! task as the single authority, decides what the feed loses, and so selects the method.
 
 mod chain;
+mod cluster;
 mod plot;
-mod rig;
 mod source;
 
 use std::fs;
@@ -13,9 +13,10 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use serde::Serialize;
 
-use self::rig::Rig;
+use self::cluster::Cluster;
 use crate::scenario::Network;
 
 /// More updates in one checkpoint would overflow a mirror's feed pool.
@@ -122,13 +123,15 @@ pub(super) async fn run_reconcile(arguments: &ReconcileArguments) -> Result<()> 
     println!("kind          gap method          median ms slowest ms        bytes  path");
     let mut rows = Vec::new();
     for (kind, gap) in gaps {
-        let mut runs = vec![Vec::new(); kind.list_methods().len()];
-        for seed in (arguments.seed..).take(arguments.repeats.get()) {
-            for (&method, runs) in kind.list_methods().iter().zip(&mut runs) {
-                // A new mirror for each run, so that none profits from what an earlier one learned.
-                let mut rig = Rig::start(seed, network, method).await?;
-                runs.push(rig.measure_gap(kind, gap, arguments.checkpoint_updates.get()).await?);
-            }
+        // A new mirror for each run, so that none profits from what an earlier one learned.
+        let methods = kind.list_methods();
+        let starts = (arguments.seed..).take(arguments.repeats.get()).flat_map(|seed| {
+            methods.iter().map(move |&method| Cluster::start(seed, network, method))
+        });
+        let mut runs = vec![Vec::new(); methods.len()];
+        for (index, mut cluster) in try_join_all(starts).await?.into_iter().enumerate() {
+            let run = cluster.measure_gap(kind, gap, arguments.checkpoint_updates.get()).await?;
+            runs[index % methods.len()].push(run);
         }
         rows.extend(runs.into_iter().map(summarize_runs).inspect(print_row));
     }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::Ipv4Addr;
-
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -33,7 +32,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(60);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1800);
 
-pub(super) struct Rig {
+pub(super) struct Cluster {
     method: Method,
     seed: u64,
     chain: Chain,
@@ -45,7 +44,7 @@ pub(super) struct Rig {
     _directory: TempDir,
 }
 
-impl Rig {
+impl Cluster {
     /// Returns once the mirror has subscribed to the feed.
     pub async fn start(seed: u64, network: Network, method: Method) -> Result<Self> {
         let directory = TempDir::with_prefix("quorumsync-bench-")?;
@@ -75,18 +74,18 @@ impl Rig {
         ];
         let proxy = Proxy::new(network, endpoints);
         let proxy_task = proxy.serve_listener(listener, ListenerKind::Advertised(0));
-        let rig = Self {
+        let cluster = Self {
             method,
             seed,
             source,
-            chain: Chain::new(layout.ledger().clone(), seed)?,
+            chain: Chain::new(layout.ledger().clone(), seed),
             mirror: Mirror::start(&layout, MIRROR, None)?,
             _proxy_task: JoinSet::from_iter([proxy_task]),
             _port_reservations: ports,
             _directory: directory,
         };
-        rig.wait_for_status(|status| status.feed_parent.is_some()).await?;
-        Ok(rig)
+        cluster.wait_for_status(|status| status.feed_parent.is_some()).await?;
+        Ok(cluster)
     }
 
     pub async fn measure_gap(
@@ -149,7 +148,7 @@ impl Rig {
         self.source.hide_checkpoints_after(Some(self.chain.get_height()));
         while update_count > UPDATES_PER_CHECKPOINT {
             let (cut, updates) = self.chain.create_updates(UPDATES_PER_CHECKPOINT)?;
-            let (window, chunks) = self.chain.certify_updates(cut, updates)?;
+            let (window, chunks) = self.chain.certify_updates(cut, updates);
             self.source.handle.store_checkpoint(window, chunks);
             self.wait_for_source().await?;
             update_count -= UPDATES_PER_CHECKPOINT;
@@ -159,7 +158,7 @@ impl Rig {
 
     /// Certifies a checkpoint. Returns the time and the bytes until the mirror answers from it.
     async fn time_checkpoint(&mut self, cut: Cut, updates: Vec<Update>) -> Result<(Duration, u64)> {
-        let (window, chunks) = self.chain.certify_updates(cut, updates)?;
+        let (window, chunks) = self.chain.certify_updates(cut, updates);
         let initial_byte_count = self.source.count_message_bytes();
         self.source.hide_checkpoints_after(None);
         self.source.handle.store_checkpoint(window, chunks);
@@ -183,7 +182,7 @@ impl Rig {
                 result => break result?,
             }
         };
-        let expected = self.chain.balances.iter().map(|&balance| Some(Amount(balance)));
+        let expected = self.chain.model.get_balances().iter().map(|&balance| Some(Amount(balance)));
         ensure!(
             reply.balances.iter().map(|entry| entry.balance).eq(expected),
             "wrong balances at checkpoint {height}"
