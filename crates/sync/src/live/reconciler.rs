@@ -32,10 +32,8 @@ const MAX_HIDDEN_DIFFERENCES: usize = 10_000;
 /// How the live path ended for one checkpoint.
 #[derive(Debug)]
 pub(crate) enum Resolution {
-    /// The guess was exact.
-    Complete(Vec<VerifiedChunk>),
-    /// The guess was corrected to this set.
-    Corrected(Vec<VerifiedChunk>, Box<CheckpointHeader>, UpdateSet),
+    /// The guess was this set, or was corrected to it.
+    Complete(Vec<VerifiedChunk>, Box<CheckpointHeader>, UpdateSet),
     NeedsChunks(CertifiedCheckpoint),
 }
 
@@ -69,7 +67,8 @@ impl Reconciler {
             && let Ok(chunks) = guess.pack_payload(manifest)
         {
             context.counters.checkpoints_from_feed += 1;
-            self.resolutions.push_back(Resolution::Complete(chunks));
+            let header = Box::new(manifest.header);
+            self.resolutions.push_back(Resolution::Complete(chunks, header, guess));
         } else if let Some(kind) = self.choose_summary(manifest, guess.update_count()) {
             let number = manifest.header.number;
             self.attempts.insert(number, Attempt::new(checkpoint, guess, kind, context.clock.now));
@@ -214,7 +213,7 @@ impl Reconciler {
                 counters.updates_missing_from_guess += correction.missing_count as u64;
                 counters.updates_recovered_by_sketch += correction.pulled_count as u64;
                 counters.extra_updates_in_guess += correction.extra_count as u64;
-                self.resolutions.push_back(Resolution::Corrected(
+                self.resolutions.push_back(Resolution::Complete(
                     chunks,
                     Box::new(header),
                     attempt.guess,

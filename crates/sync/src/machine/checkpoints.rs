@@ -108,11 +108,8 @@ impl SyncMachine {
         self.reconciler.advance(&mut self.context, feed_parent);
         while let Some(resolution) = self.reconciler.poll_resolution() {
             match resolution {
-                Resolution::Complete(chunks) => {
-                    self.accept_payload(chunks);
-                }
-                Resolution::Corrected(chunks, header, updates) => {
-                    // The children have the same guess, and need not wait for this node's disk.
+                Resolution::Complete(chunks, header, updates) => {
+                    // The children then wait neither for this node's disk nor for hashing.
                     if self.relay.child_count() > 0 {
                         self.context.start_job(Job::CacheUpdates(header, Payload::Hashed(updates)));
                     }
