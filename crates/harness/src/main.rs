@@ -11,6 +11,10 @@ use quorumsync_harness::report::Verdict;
 use quorumsync_harness::run::{RunArguments, run_scenario};
 use quorumsync_harness::simulate::{SimulateArguments, run_simulations};
 
+/// The product's allocator. journal/simulator.md has its gain here.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Tests and measures Quorumsync clusters.
 #[derive(Debug, Parser)]
 #[command(version)]

@@ -1,9 +1,10 @@
 //! Ed25519 under the ZIP 215 rules, so that single and batch verification agree.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::BorshSerialize;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 
 use crate::{
     Domain, InvalidData, LedgerId, encode, ids::define_byte_string, signature_cache::SignatureCache,
@@ -38,29 +39,35 @@ pub trait Signable: BorshSerialize {
     }
 }
 
-/// An Ed25519 private key.
+/// An Ed25519 private key. It signs with AWS-LC, which gives the same signatures as the verifying
+/// library in less time; see journal/simulator.md.
 #[derive(Clone)]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey {
+    seed: [u8; 32],
+    key_pair: Arc<Ed25519KeyPair>,
+}
 
 impl SecretKey {
     pub fn generate() -> Self {
-        Self(SigningKey::new(rand::rng()))
+        Self::from_seed(rand::random())
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&seed))
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("every seed is valid");
+        Self { seed, key_pair: Arc::new(key_pair) }
     }
 
     pub fn to_seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.seed
     }
 
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(self.0.verification_key().into())
+        PublicKey(self.key_pair.public_key().as_ref().try_into().expect("a key has 32 bytes"))
     }
 
     pub fn sign(&self, digest: SigningDigest) -> Signature {
-        let signature = Signature(self.0.sign(&digest.0).to_bytes());
+        let signature = self.key_pair.sign(&digest.0);
+        let signature = Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"));
         SignatureCache::insert(SignatureCheck { key: self.public_key(), digest, signature });
         signature
     }
