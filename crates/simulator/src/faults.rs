@@ -1,9 +1,9 @@
 //! Carries out fault actions, and starts and ends processes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use quorumsync_node::NodeError;
-use quorumsync_storage::{Fault, MemoryFileSystem};
+use quorumsync_node::{NodeError, authority::unfence};
+use quorumsync_storage::{DataDirectory, Fault, MemoryFileSystem};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
@@ -67,6 +67,11 @@ impl Simulation<'_> {
                 host.disk_bandwidth.reserve_transfer(self.scheduler.now + duration, 0);
             }
             HostAction::WipeDisk => host.disk = MemoryFileSystem::new(rng.random()),
+            HostAction::Unfence => {
+                let file_system = Arc::new(host.disk.clone());
+                let directory = DataDirectory::open(file_system, self.ledger.committee.ledger_id());
+                unfence(&directory.expect("the host is stopped")).expect("the disk has no fault");
+            }
             HostAction::BackUpDisk => host.backup = Some(host.disk.create_backup()),
             HostAction::RestoreDisk => {
                 host.disk = host.backup.as_ref().unwrap_or(&host.disk).create_backup()
@@ -135,10 +140,10 @@ impl Simulation<'_> {
     }
 
     fn cut_power(&mut self, index: HostIndex) {
+        self.statistics.add_count("power_losses", self.hosts[index].process.is_some().into());
         self.end_process(index);
         self.network.detach_host(&mut self.scheduler, index);
         self.hosts[index].disk.lose_power();
-        self.statistics.add_count("power_losses", 1);
     }
 
     pub fn end_process(&mut self, index: HostIndex) {

@@ -7,7 +7,9 @@ use quorumsync_simulator::{
     FaultAction, HostAction, HostPlan, Interceptor, InterceptorOutput, Plan, Property, Report,
     Role, run_simulation,
 };
-use quorumsync_types::{CheckpointNumber, Lane, Lease, Message, NetworkEvent, NodeId, Now};
+use quorumsync_types::{
+    CheckpointNumber, Lane, Lease, Message, NetworkEvent, NodeId, Now, Parameters,
+};
 
 const MIRROR: usize = 4;
 
@@ -90,6 +92,45 @@ fn quorum_of_false_probe_replies_makes_a_stale_answer_current() {
         // The mirror receives probe replies and no checkpoints, so it is certain to be stale.
         let streams = (0..MIRROR).map(|authority| ([authority, MIRROR], Lane::Live)).collect();
         plan.faults.push((Duration::ZERO, FaultAction::StallStreams(streams)));
+    });
+}
+
+#[test]
+fn wiped_authority_without_a_fence_contradicts_its_votes() {
+    use HostAction::{Start, Unfence, WipeDisk};
+    // Without a mirror there is no probe, so only the consensus votes show the missing fence.
+    for (host_count, expected) in [(MIRROR, "lost its votes"), (MIRROR + 1, "reported height")] {
+        let find_violation = |actions: &[HostAction]| {
+            let schedule_action = |&action| (Duration::from_secs(5), FaultAction::Host(0, action));
+            let report = run_plan(|plan| {
+                plan.hosts.truncate(host_count);
+                plan.load.interval = Duration::from_millis(20);
+                plan.parameters = Parameters::default();
+                plan.faults.extend(actions.iter().map(schedule_action));
+            });
+            report.violation
+        };
+        assert_eq!(find_violation(&[WipeDisk, Start]), None);
+        let violation = find_violation(&[WipeDisk, Unfence, Start]).expect("the run must fail");
+        assert!(violation.detail.contains(expected), "{violation}");
+    }
+}
+
+#[test]
+fn stream_above_the_checked_rate_is_unfair() {
+    for (stream_rate, stream_byte_rate) in [(1, 1 << 30), (1 << 30, 100)] {
+        assert_violation(Property::Fairness, |plan| {
+            plan.load.interval = Duration::from_millis(50);
+            plan.checked_parameters =
+                Some(Parameters { stream_rate, stream_byte_rate, ..plan.parameters });
+        });
+    }
+}
+
+#[test]
+fn update_beyond_the_checked_ttl_is_invalid() {
+    assert_violation(Property::Validity, |plan| {
+        plan.checked_parameters = Some(Parameters { max_ttl_ms: 1, ..plan.parameters });
     });
 }
 

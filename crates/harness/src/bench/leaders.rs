@@ -88,6 +88,7 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
         max_disk_latency: Duration::from_millis(4),
     };
     Plan {
+        checked_parameters: None,
         seed: arguments.seed,
         // Clients draw expiries up to the limit, and one next to it is refused at first.
         parameters: Parameters { max_ttl_ms: 3_600_000, ..Parameters::with_stream_rate(100) },

@@ -9,7 +9,7 @@ use quorumsync_simulator::FairnessChecker;
 use super::Checker;
 
 pub fn validate_fairness(checker: &Checker) -> Vec<String> {
-    let mut fairness = FairnessChecker::new(checker.genesis);
+    let mut fairness = FairnessChecker::new(checker.genesis, &checker.genesis.parameters);
     (checker.record.history.iter())
         .flat_map(|checkpoint| fairness.charge_entries(&checkpoint.header, &checkpoint.cut_entries))
         .collect()

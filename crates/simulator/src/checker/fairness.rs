@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quorumsync_types::{AuthorityIndex, CheckpointHeader, CutEntry, Genesis, NodeId};
+use quorumsync_types::{AuthorityIndex, CheckpointHeader, CutEntry, Genesis, NodeId, Parameters};
 
 const UNITS: [&str; 2] = ["digests", "bytes"];
 
@@ -18,9 +18,9 @@ pub struct FairnessChecker {
 }
 
 impl FairnessChecker {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Genesis, parameters: &Parameters) -> Self {
         Self {
-            rates: [genesis.parameters.stream_rate, genesis.parameters.stream_byte_rate],
+            rates: [parameters.stream_rate, parameters.stream_byte_rate],
             burst_seconds: genesis.to_committee().max_faulty() as u64 + 1,
             levels: BTreeMap::new(),
             timestamp_ms: genesis.timestamp_ms,

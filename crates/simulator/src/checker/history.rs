@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Manifest, UpdateId, VerifiedChunk, VerifiedWindow,
-    testing::TestLedger,
+    CheckpointHeader, CheckpointNumber, Manifest, Parameters, UpdateId, VerifiedChunk,
+    VerifiedWindow, testing::TestLedger,
 };
 
 use super::{fairness::FairnessChecker, validity::ValidityChecker};
@@ -26,7 +26,7 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn new(ledger: &TestLedger, quorum: usize) -> Self {
+    pub fn new(ledger: &TestLedger, parameters: &Parameters, quorum: usize) -> Self {
         let genesis = Checkpoint {
             header: ledger.genesis.to_header(),
             balances: ledger.create_accounts().balances,
@@ -35,8 +35,8 @@ impl History {
             ledger: ledger.clone(),
             quorum,
             checkpoints: vec![genesis],
-            validity: ValidityChecker::new(ledger),
-            fairness: FairnessChecker::new(&ledger.genesis),
+            validity: ValidityChecker::new(ledger, parameters.max_ttl_ms),
+            fairness: FairnessChecker::new(&ledger.genesis, parameters),
         }
     }
 

@@ -52,8 +52,9 @@ impl Checker {
             last_notarize_time: Duration::ZERO,
             votes: Some(VoteChecker::default()),
         };
+        let parameters = plan.checked_parameters.as_ref().unwrap_or(&plan.parameters);
         Self {
-            history: History::new(ledger, quorum),
+            history: History::new(ledger, parameters, quorum),
             freshness: FreshnessChecker::new(quorum.saturating_sub(faulty_authority_count)),
             hosts: plan
                 .hosts
@@ -73,6 +74,7 @@ impl Checker {
         if let Some(host) = &mut self.hosts[host] {
             host.replica.excuse_data_loss();
             host.votes.take_if(|_| may_be_undetectable);
+            host.votes.iter_mut().for_each(VoteChecker::expect_fence);
         }
     }
 
@@ -108,6 +110,9 @@ impl Checker {
                 votes
                     .as_mut()
                     .map_or(Ok(()), |votes| votes.check_checkpoint_vote(host.node, vote.body))
+            }
+            (Message::ProbeReply { height, .. }, Some(votes)) => {
+                votes.check_probe_reply(host.node, *height)
             }
             _ => Ok(()),
         }

@@ -12,15 +12,17 @@ use crate::{Property, Violation, report::ensure};
 /// A ledger that shares no admission or execution code with the product's.
 pub(super) struct ValidityChecker {
     ledger: TestLedger,
+    max_ttl_ms: u64,
     model: LedgerModel,
     keys: Vec<PublicKey>,
     saved_ids: BTreeSet<UpdateId>,
 }
 
 impl ValidityChecker {
-    pub fn new(ledger: &TestLedger) -> Self {
+    pub fn new(ledger: &TestLedger, max_ttl_ms: u64) -> Self {
         Self {
             ledger: ledger.clone(),
+            max_ttl_ms,
             model: LedgerModel::new(&ledger.genesis),
             keys: ledger.create_accounts().keys,
             saved_ids: BTreeSet::new(),
@@ -57,11 +59,11 @@ impl ValidityChecker {
     }
 
     fn check_admission(&mut self, update: &UpdateView, timestamp_ms: u64) -> Result<(), Violation> {
-        let (id, genesis) = (update.id, &self.ledger.genesis);
+        let id = update.id;
         let is_authentic = self.keys.get(id.payer.0 as usize) == Some(update.signer)
             && update.to_signature_check(self.ledger.committee.ledger_id()).verify().is_ok();
         ensure!(Validity, is_authentic, "update {id} is not signed by its payer");
-        let valid_expiries = timestamp_ms + 1..=timestamp_ms + genesis.parameters.max_ttl_ms;
+        let valid_expiries = timestamp_ms + 1..=timestamp_ms + self.max_ttl_ms;
         ensure!(
             Validity,
             valid_expiries.contains(&id.expires_at_ms),

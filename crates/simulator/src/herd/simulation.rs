@@ -69,6 +69,7 @@ fn create_plan(herd: &HerdPlan) -> Plan {
     Plan {
         seed: herd.seed,
         parameters: Parameters::default(),
+        checked_parameters: None,
         hosts: herd.hosts.iter().map(|host| host.plan.clone()).collect(),
         network: herd.network.clone(),
         load: LoadPlan::default(),

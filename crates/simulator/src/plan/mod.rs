@@ -19,6 +19,8 @@ pub struct Plan {
     /// Seeds the keys and every random choice during the run.
     pub seed: u64,
     pub parameters: Parameters,
+    /// What the checks enforce in place of `parameters`. Only tests of the checks set it.
+    pub checked_parameters: Option<Parameters>,
     pub hosts: Vec<HostPlan>,
     pub network: NetworkPlan,
     pub load: LoadPlan,
@@ -118,6 +120,8 @@ pub enum HostAction {
     /// Delays every disk operation that starts within this time until its end.
     StallDisk(Duration),
     WipeDisk,
+    /// Runs the operator's `unfence` command on a stopped authority with a working disk.
+    Unfence,
     BackUpDisk,
     RestoreDisk,
     /// Damages one random file.

@@ -45,13 +45,6 @@ enum FaultKind {
     StalledDisk,
 }
 
-impl FaultKind {
-    fn targets_one_host(self) -> bool {
-        use FaultKind::*;
-        !matches!(self, ClusterPowerLoss | Partition | SlowNetwork | LossyNetwork | StalledStreams)
-    }
-}
-
 impl Plan {
     /// Draws a cluster and its load, with no fault and no Byzantine node.
     pub fn generate_fault_free(seed: u64, authority_count: u16, mirror_count: u32) -> Self {
@@ -115,6 +108,7 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
             max_ttl_ms: choose_value(rng, &[9_000, 30_000, 180_000]),
             ..Parameters::with_stream_rate(choose_value(rng, &[20, 50, 100, 500]))
         },
+        checked_parameters: None,
         network: NetworkPlan {
             local_delay: Duration::from_micros(rng.random_range(100..2_000)),
             zone_delay: Duration::from_millis(rng.random_range(5..80)),
@@ -180,14 +174,12 @@ impl FaultGenerator {
         let kind_count = self.rng.random_range(1..=6);
         let kinds: Vec<_> =
             FaultKind::VARIANTS.sample(&mut self.rng, kind_count).copied().collect();
-        // Independent of the cluster's size, or a large one would never run between faults.
-        for _ in 0..self.rng.random_range(2..=18) {
+        for _ in 0..self.rng.random_range(2..=2 * self.plan.hosts.len()) {
             let kind = choose_value(&mut self.rng, &kinds);
             let start = self.draw_duration(self.plan.heal_time);
             let max_duration = self.plan.heal_time / choose_value(&mut self.rng, &[1, 5, 50]);
             let end = self.plan.heal_time.min(start + self.draw_duration(max_duration));
-            let is_correlated =
-                kind.targets_one_host() && self.rng.random_bool(CORRELATED_FAULT_PROBABILITY);
+            let is_correlated = self.rng.random_bool(CORRELATED_FAULT_PROBABILITY);
             for _ in 0..if is_correlated { self.plan.hosts.len() } else { 1 } {
                 self.add_fault(kind, start, end);
             }
