@@ -19,6 +19,7 @@ pub enum ActionKind {
     AlteredFrames,
     AlteredWindows,
     AlteredSketches,
+    UnsolicitedFrames,
     UnsolicitedSketches,
     InvalidCommitments,
     InvalidProposals,

@@ -15,7 +15,6 @@ pub mod workload;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
@@ -67,9 +66,11 @@ async fn run_traffic(recorder: &Arc<Recorder>) {
     }
     recorder.timeline.sleep_until(recorder.scenario.duration_s).await;
     recovery::wait_for_recovery(recorder).await;
-    let drain_timeout = Duration::from_secs_f64(recorder.scenario.drain_timeout_s);
-    // What is still in flight after the timeout stays in the record without a result.
-    let _ = tokio::time::timeout(drain_timeout, traffic.join_all()).await;
+    // What is still in flight after the limit stays in the record without a result.
+    tokio::select! {
+        _ = traffic.join_all() => {}
+        () = recovery::wait_for_drain_limit(recorder) => {}
+    }
 }
 
 /// Closes the record to further replies, then completes the history that those in it refer to.

@@ -25,6 +25,23 @@ pub async fn wait_for_recovery(recorder: &Recorder) {
     join_all(live_nodes.into_iter().map(wait_for_node)).await;
 }
 
+/// Returns when the updates in flight have had the time or the checkpoints that the scenario allows.
+pub async fn wait_for_drain_limit(recorder: &Recorder) {
+    let scenario = &recorder.scenario;
+    let Some(checkpoint_count) = scenario.drain_checkpoints else {
+        return tokio::time::sleep(Duration::from_secs_f64(scenario.drain_timeout_s)).await;
+    };
+    for number in (recorder.get_latest_checkpoint().next().0..).take(checkpoint_count as usize) {
+        let deadline_s = recorder.timeline.read_time_s() + scenario.recovery_timeout_s;
+        while recorder.get_latest_checkpoint().0 < number {
+            if recorder.timeline.read_time_s() > deadline_s {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
 /// Waits until `authority` has both signed and stored a checkpoint after `last`.
 async fn wait_until_active(recorder: &Recorder, authority: NodeId, last: CheckpointNumber) {
     let deadline_s = recorder.timeline.read_time_s() + recorder.scenario.recovery_timeout_s;

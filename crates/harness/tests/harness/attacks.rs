@@ -3,6 +3,7 @@
 //!
 //! The ignored tests run each behavior alone and all together, at 10 and at 40 authorities.
 
+use quorumsync_authority::CUT_INTERVAL;
 use quorumsync_harness::scenario::Behavior::{self, *};
 
 use crate::sandbox::Sandbox;
@@ -55,13 +56,15 @@ fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]
     text
 }
 
-/// Gives updates in flight 100 s, so that the result does not depend on the machine's speed.
+/// Every update must be saved within the checkpoints that the default drain timeout of 10 s holds at
+/// the normal pace. The limit is a count, so it does not depend on the machine's speed.
 fn assert_promises_hold(authority_count: u32, duration_s: u32, behaviors: &[Behavior]) {
     let scenario = create_scenario(authority_count, duration_s, behaviors);
-    Sandbox::new().run_harness(&format!("drain_timeout_s = 100\n{scenario}"), 0);
+    let checkpoint_count = 10_000 / CUT_INTERVAL.as_millis();
+    Sandbox::new().run_harness(&format!("drain_checkpoints = {checkpoint_count}\n{scenario}"), 0);
 }
 
-/// Also requires that every update is saved within the default drain timeout.
+/// Requires that every update is saved within the default drain timeout itself.
 fn assert_promises_hold_in_time(authority_count: u32, behaviors: &[Behavior]) {
     println!("{}", Sandbox::new().run_harness(&create_scenario(authority_count, 25, behaviors), 0));
 }
@@ -117,6 +120,7 @@ define_attack_tests! {
     false_height: FalseHeight,
     false_receipt: FalseReceipt,
     bad_sketch: BadSketch,
+    junk_feed: JunkFeed,
     replay_old: ReplayOld,
     replay_commitments: ReplayCommitments,
     flood_updates: FloodUpdates,
@@ -126,6 +130,3 @@ define_attack_tests! {
 
 // Not part of `combined`: a leader that withholds its proposals has none to delay or to censor.
 define_attack_tests!(delay_and_censor = &[DelayProposals, CensorUpdates],);
-
-// Not part of `combined`: only the root of a feed can do this, and a proven liar has no children.
-define_attack_tests!(junk_feed = &[JunkFeed],);

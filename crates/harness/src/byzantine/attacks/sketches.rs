@@ -8,10 +8,12 @@ use bytes::Bytes;
 use quorumsync_iblt::{CellCount, HashKey, Sketch};
 use quorumsync_sync::{RECENT_CHECKPOINT_COUNT, derive_sketch_key};
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, Message, NodeId, SyncMessage, Update, UpdateDigest,
+    CheckpointNumber, CommitmentDigest, FeedBatch, FeedFrame, MAX_UPDATE_BYTES, Message, NodeId,
+    SyncMessage, Update, UpdateDigest,
 };
 use rand::prelude::*;
 
+use super::forgery::create_transfer;
 use super::wrong_data::AMOUNT_OFFSET;
 use crate::byzantine::ActionKind;
 use crate::byzantine::attack::{Attack, Outgoing};
@@ -53,6 +55,21 @@ impl Attack for JunkFeed {
         frame.signature = context.identity.sign(&frame.body);
         context.count_actions(ActionKind::AlteredFrames, outgoing.recipients.len());
         Some(vec![outgoing.with_message(Message::Sync(SyncMessage::Feed(Arc::new(frame))))])
+    }
+
+    /// No mirror subscribes to a proven offender, so it pushes junk to those that did not.
+    fn inject_messages(&mut self, context: &mut Context, _: f64) {
+        let is_offender = context.counts.provable_offence_count > 0;
+        let Some(root) = context.node.as_authority().filter(|_| is_offender) else { return };
+        let updates =
+            Update::parse(create_transfer(context, MAX_UPDATE_BYTES)).into_iter().collect();
+        let batches =
+            vec![FeedBatch { commitment: CommitmentDigest(context.rng.random()), updates }];
+        let frame = Arc::new(context.ledger.sign_as_authority(root, FeedFrame { batches }));
+        let mirrors: Vec<_> =
+            context.honest_peers.iter().copied().filter(|peer| !peer.is_authority()).collect();
+        context.count_actions(ActionKind::UnsolicitedFrames, mirrors.len());
+        context.inject_message(mirrors, Message::Sync(SyncMessage::Feed(frame)));
     }
 }
 
