@@ -27,7 +27,6 @@ mod peer;
 mod pool;
 mod pull;
 mod recent;
-mod samples;
 mod stream;
 mod timings;
 
@@ -40,5 +39,5 @@ pub use durable::{
 };
 pub use intake::{SubmissionId, SubmissionResults};
 pub use leaders::compute_leader_schedule;
-pub use limits::{CUT_INTERVAL, Limits, MAX_CUT_ENTRIES};
+pub use limits::{Limits, MAX_CUT_ENTRIES};
 pub use machine::{Authority, AuthorityConfig};

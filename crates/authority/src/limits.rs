@@ -8,8 +8,6 @@ use crate::budget::Cost;
 
 /// The most entries in a cut.
 pub const MAX_CUT_ENTRIES: usize = 1024;
-/// The least time between one proposal and an honest leader's next.
-pub const CUT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The seconds of its rate that an owner may have sent and not yet seen ordered.
 pub(crate) const OWNER_BACKLOG_SECONDS: u64 = 4;

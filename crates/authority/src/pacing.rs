@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use crate::{CUT_INTERVAL, Limits, samples::Samples};
+use quorumsync_types::{CUT_INTERVAL, Samples};
+
+use crate::Limits;
 
 const MAX_SLOWDOWN: u32 = 5;
 const CHECK_INTERVAL_PER_AUTHORITY: Duration = Duration::from_micros(1250);

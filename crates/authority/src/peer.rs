@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{AuthorityProgress, CheckpointVote, ConsensusMessage, NewestVotes, Signed};
+use quorumsync_types::{
+    AuthorityProgress, CheckpointNumber, CheckpointVote, ConsensusMessage, NewestVotes, Signed,
+};
 
 use crate::{Limits, budget::Budget, limits::OWNER_BACKLOG_SECONDS, pull::PULL_RATE_MULTIPLE};
 
@@ -74,6 +76,11 @@ impl Peer {
     ) -> Option<AuthorityProgress> {
         let (arrival_time, progress) = self.last_report?;
         (now < arrival_time + timeout).then_some(progress)
+    }
+
+    /// The newest checkpoint for which the peer has sent a vote.
+    pub fn get_signed_through(&self) -> CheckpointNumber {
+        self.newest_votes.checkpoint.map(|vote| vote.body.number).unwrap_or_default()
     }
 
     pub fn record_consensus_message(&mut self, message: &ConsensusMessage) {

@@ -160,6 +160,11 @@ impl CommitmentPool {
         false
     }
 
+    /// Returns the authorities that have acknowledged a commitment which the pool lacks.
+    pub fn get_unmatched_holders(&self, digest: &CommitmentDigest) -> AuthoritySet {
+        self.unmatched_holders.get(digest).copied().unwrap_or_default()
+    }
+
     pub fn take_unpublished_updates(&mut self, digest: &CommitmentDigest) -> Vec<CheckedUpdate> {
         self.commitments
             .get_mut(digest)

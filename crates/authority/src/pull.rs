@@ -3,7 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{AuthorityIndex, CutDigest, PullTarget};
-use rand::{Rng, seq::IndexedRandom};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use crate::authority_set::AuthoritySet;
 
 /// What one peer may pull from another, as a multiple of one stream's rate.
 pub(crate) const PULL_RATE_MULTIPLE: u64 = 2;
@@ -20,6 +25,8 @@ const WINDOW_BYTES: u64 = 2 << 20;
 
 pub(crate) struct MissingItem {
     pub target: PullTarget,
+    /// The peers that claim to hold the target.
+    pub holders: AuthoritySet,
     /// The leader that proposed the target, which holds it if it is honest.
     pub leader: Option<AuthorityIndex>,
     pub byte_count: u32,
@@ -27,11 +34,17 @@ pub(crate) struct MissingItem {
 
 impl MissingItem {
     pub fn for_cut(digest: CutDigest, leader: Option<AuthorityIndex>) -> Self {
-        Self { target: PullTarget::Cut(digest), leader, byte_count: 0 }
+        Self {
+            target: PullTarget::Cut(digest),
+            holders: AuthoritySet::default(),
+            leader,
+            byte_count: 0,
+        }
     }
 }
 
 struct Pull {
+    holders: AuthoritySet,
     leader: Option<AuthorityIndex>,
     is_in_window: bool,
     attempt_count: u32,
@@ -63,14 +76,19 @@ impl Puller {
     ) {
         let mut previous = std::mem::take(&mut self.pulls);
         let mut window_byte_count = 0;
-        for MissingItem { target, leader, byte_count } in items {
+        for MissingItem { target, holders, leader, byte_count } in items {
             let is_in_window =
                 !has_arrived(target) && (byte_count == 0 || window_byte_count < WINDOW_BYTES);
             if is_in_window {
                 window_byte_count += u64::from(byte_count);
             }
-            let new_pull =
-                Pull { leader, is_in_window, attempt_count: 0, deadline: now + FIRST_PULL_DELAY };
+            let new_pull = Pull {
+                holders,
+                leader,
+                is_in_window,
+                attempt_count: 0,
+                deadline: now + FIRST_PULL_DELAY,
+            };
             let pull =
                 previous.remove(&target).map_or(new_pull, |pull| Pull { is_in_window, ..pull });
             self.pulls.entry(target).or_insert(pull);
@@ -81,8 +99,9 @@ impl Puller {
         self.pulls.values().filter(|pull| pull.is_in_window).map(|pull| pull.deadline).min()
     }
 
-    /// Returns the requests that are due. The first goes to the leader, and retries go to a growing
-    /// random sample of `peers`: `Have`s are no guide, since Byzantine peers may have sent most of them.
+    /// Returns the requests that are due. The first goes to a random holder, since the leader's
+    /// uplink could not serve every voter in time. Most holders may be Byzantine, so the second goes
+    /// to the leader, and later ones to a growing random sample of `peers`.
     pub fn collect_due_requests(
         &mut self,
         now: Duration,
@@ -95,8 +114,10 @@ impl Puller {
         {
             pull.attempt_count = pull.attempt_count.saturating_add(1);
             pull.deadline = now + (RETRY_STEP * pull.attempt_count).min(MAX_RETRY_DELAY);
-            match pull.leader.take().filter(|leader| peers.contains(leader)) {
-                Some(leader) => requests.push((leader, target)),
+            let holders = std::mem::take(&mut pull.holders);
+            let holder = peers.iter().copied().filter(|&peer| holders.contains(peer)).choose(rng);
+            match holder.or_else(|| pull.leader.take().filter(|leader| peers.contains(leader))) {
+                Some(peer) => requests.push((peer, target)),
                 None => {
                     let fan_out = pull.attempt_count.clamp(2, MAX_FAN_OUT) as usize;
                     requests.extend(peers.sample(rng, fan_out).map(|&peer| (peer, target)));

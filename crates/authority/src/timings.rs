@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumsync_types::{CommitmentDigest, Percentiles, StageLatencies};
-
-use crate::samples::Samples;
+use quorumsync_types::{CommitmentDigest, Percentiles, Samples, StageLatencies};
 
 const SAMPLE_COUNT: usize = 256;
 

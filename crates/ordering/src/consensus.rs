@@ -20,7 +20,8 @@ use crate::{
     journal::{Journal, Record},
     runtime::Runtime,
     scheme::VoteScheme,
-    timeouts::TimeoutPolicy,
+    timeouts::{NOTARIZATION_TIMEOUT, TimeoutPolicy},
+    view_deadline::ViewDeadline,
     votes::EngineDigest,
 };
 
@@ -44,6 +45,7 @@ pub struct Consensus {
     engine: Option<Engine>,
     early_messages: EarlyMessages,
     timeouts: TimeoutPolicy,
+    view_deadline: ViewDeadline,
     now: Duration,
     finalized_round: Round,
     pending_proposal: Option<(Round, oneshot::Sender<EngineDigest>)>,
@@ -69,6 +71,7 @@ impl Consensus {
         let journal = Journal::open(directory)?;
         Ok(Self {
             timeouts: TimeoutPolicy::new(committee.max_faulty()),
+            view_deadline: ViewDeadline::new(committee.max_faulty()),
             scheme: VoteScheme::new_signer(committee, &key)
                 .ok_or_else(|| OrderingError::UnknownKey(key.public_key()))?,
             rng: ChaCha20Rng::from_seed(seed),
@@ -122,6 +125,13 @@ impl Consensus {
     /// Call this once [`Self::get_deadline`] has passed.
     pub fn handle_timeout(&mut self, now: Duration) -> Result<(), OrderingError> {
         self.advance_clock(now);
+        if self.get_timeout_multiplier() == 1
+            && self.view_deadline.take_expired(self.now)
+            && let Some(engine) = self.get_running_engine()
+        {
+            // The engine has no call that ends a view, so its own timer must expire.
+            engine.runtime.advance_clock(NOTARIZATION_TIMEOUT);
+        }
         self.run_engine()
     }
 
@@ -146,7 +156,9 @@ impl Consensus {
     pub fn get_deadline(&self) -> Option<Duration> {
         self.commit_retry_time.or_else(|| {
             let remaining = self.engine.as_ref()?.runtime.get_time_until_next_timer()?;
-            Some(self.now + remaining * self.get_timeout_multiplier())
+            let multiplier = self.get_timeout_multiplier();
+            let view_deadline = self.view_deadline.get_deadline().filter(|_| multiplier == 1);
+            Some((self.now + remaining * multiplier).min(view_deadline.unwrap_or(Duration::MAX)))
         })
     }
 
@@ -188,6 +200,7 @@ impl Consensus {
         self.engine = Some(engine);
         self.finalized_round = self.finalized_round.max(floor.get_round());
         self.timeouts.reset_views(self.now);
+        self.view_deadline.reset_views(self.now);
         Ok(())
     }
 
@@ -215,16 +228,19 @@ impl Consensus {
                 Some(ConsensusEvent::Propose(context))
             }
             Output::Verify(context, digest, reply) => {
+                self.view_deadline.record_proposal(self.now, context.round.view);
                 self.pending_verdict = Some(((context.round, digest), reply));
                 Some(ConsensusEvent::Verify { context, digest })
             }
             Output::ViewEnded { view, is_notarized } => {
                 self.timeouts.record_view_end(self.now, view, is_notarized);
+                self.view_deadline.record_view_end(self.now, view, is_notarized);
                 None
             }
             Output::Finalized(finalization) if finalization.round > self.finalized_round => {
                 self.finalized_round = finalization.round;
                 self.timeouts.record_finalization();
+                self.view_deadline.record_view_end(self.now, finalization.round.view, true);
                 Some(ConsensusEvent::Finalized(finalization))
             }
             Output::Finalized(_) => None,

@@ -17,6 +17,7 @@ mod runtime;
 mod scheme;
 mod thread;
 mod timeouts;
+mod view_deadline;
 mod votes;
 
 pub use consensus::{Consensus, ConsensusConfig};

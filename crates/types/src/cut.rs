@@ -1,10 +1,15 @@
 //! The value on which consensus agrees: the commitments of one checkpoint.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AuthorityIndex, CheckpointNumber, CommitmentDigest, CutDigest, Domain, Round, Signable, Signed,
 };
+
+/// The least time between one proposal and an honest leader's next, unless a view has failed.
+pub const CUT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The input of one checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,22 +2,30 @@
 //!
 //! These judgments use local clocks. They decide no vote, and count only if a majority shares them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use quorumsync_types::{AuthorityIndex, AuthorityMessage, CheckpointNumber, Complaint, Signed};
+use quorumsync_types::{
+    AuthorityIndex, AuthorityMessage, CUT_INTERVAL, CheckpointNumber, Complaint, CutDigest,
+    Samples, Signed,
+};
 
-use super::Authority;
+use super::{Authority, proposals::MAX_UNCERTIFIED_CUTS};
 use crate::{
-    CUT_INTERVAL,
     chain::{HashedCut, MAX_UNSTORED_CUTS, collect_commitments},
     cut_rules::is_complaint_recent,
     leaders::{can_penalize, compute_leader_schedule, get_leader},
     peer::RESPONSIVE_TIMEOUT,
-    samples::Samples,
 };
 
 /// A commitment that has had a quorum of `Have`s here for this long has one at the leader too.
 const CENSORSHIP_MARGIN: Duration = Duration::from_millis(75);
+/// Cuts that take this many times as long as usual show an overload.
+const OVERLOAD_SLOWDOWN: u32 = 3;
+/// An authority whose signatures trail by more checkpoints than this is faulty or too slow to lead.
+const MAX_UNSIGNED_CHECKPOINTS: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct LeaderMonitor {
@@ -25,9 +33,19 @@ pub(super) struct LeaderMonitor {
     complaints: BTreeMap<AuthorityIndex, Signed<Complaint>>,
     /// By leader, the newest finalized cut when this authority last saw it at fault.
     faults: BTreeMap<AuthorityIndex, CheckpointNumber>,
-    last_finalization_time: Option<Duration>,
-    /// The times between the finalizations of consecutive views.
-    view_durations: Samples<32>,
+    /// When the last few valid proposals arrived, newest first.
+    proposal_times: VecDeque<(CutDigest, Duration)>,
+    /// When the pacing for the head's child began.
+    pacing_start_time: Option<Duration>,
+    /// The times between the proposals of consecutive views.
+    proposal_intervals: Samples<32>,
+}
+
+impl LeaderMonitor {
+    pub fn record_proposal(&mut self, now: Duration, digest: CutDigest) {
+        self.proposal_times.truncate(MAX_UNCERTIFIED_CUTS as usize);
+        self.proposal_times.push_front((digest, now));
+    }
 }
 
 impl Authority {
@@ -59,39 +77,48 @@ impl Authority {
         }
     }
 
-    /// Blames the leader of `cut`, the head's finalized child, if its view took half as long again
-    /// as most do. So a slow network alone causes no complaint.
-    pub(super) fn check_view_duration(&mut self, cut: &HashedCut) {
+    /// Blames the leader of `cut`, the head's finalized child, if its proposal took half as long
+    /// again as most do. So neither a slow network nor slow voters cause a complaint.
+    pub(super) fn check_proposal_delay(&mut self, cut: &HashedCut) {
         let (now, parent) = (self.now.monotonic, self.chain.get_head());
-        let start_time = self.monitor.last_finalization_time.replace(now);
+        let proposal = self.monitor.proposal_times.iter().find(|(digest, _)| *digest == cut.digest);
+        let proposal_time = proposal.map_or(now, |&(_, time)| time);
+        // The next leader cannot propose before this view has ended.
+        let next_start_time = proposal_time.max(now.saturating_sub(CUT_INTERVAL));
+        let start_time = self.monitor.pacing_start_time.replace(next_start_time);
         let is_consecutive = cut.epoch == parent.epoch && cut.view == parent.view + 1;
-        let Some(duration) = start_time.filter(|_| is_consecutive).map(|start| now - start) else {
-            return;
-        };
-        self.monitor.view_durations.add_sample(duration);
-        if duration > self.monitor.view_durations.compute_percentile(50).max(CUT_INTERVAL) * 3 / 2 {
+        let Some(start_time) = start_time.filter(|_| is_consecutive) else { return };
+        let duration = proposal_time.saturating_sub(start_time);
+        self.monitor.proposal_intervals.add_sample(duration);
+        if duration
+            > self.monitor.proposal_intervals.compute_percentile(50).max(CUT_INTERVAL) * 3 / 2
+        {
             let schedule = compute_leader_schedule(&self.committee, cut.epoch, &parent.penalties);
             self.monitor.faults.insert(get_leader(&schedule, cut.view), parent.number);
         }
     }
 
-    /// Names the leaders with recent faults, and those that will fail because they are down or lag.
+    /// Names the leaders with recent faults, and those that will fail because they are down, lag
+    /// or sign nothing.
     pub(super) fn broadcast_complaint(&mut self) {
         let head = self.chain.get_head();
         // Under overload every leader is late at times, and a new epoch would only add work.
         let slowdown = self.pacing.get_slowdown();
         self.monitor.faults.retain(|&leader, &mut number| {
-            slowdown == 1
+            slowdown < OVERLOAD_SLOWDOWN
                 && is_complaint_recent(number, head.number)
                 && can_penalize(&head.penalties, leader, number)
         });
+        let min_signed_through =
+            self.heights.get_certified_through().0.saturating_sub(MAX_UNSIGNED_CHECKPOINTS);
         let is_at_fault = |leader: &AuthorityIndex| {
             let is_absent = self.peers.get(leader).is_some_and(|peer| {
                 let progress =
                     peer.get_progress_within(self.now.monotonic, RESPONSIVE_TIMEOUT * slowdown);
-                progress.is_none_or(|last| {
-                    last.certified_through.0 < head.number.0.saturating_sub(MAX_UNSTORED_CUTS)
-                })
+                peer.get_signed_through().0 < min_signed_through
+                    || progress.is_none_or(|last| {
+                        last.certified_through.0 < head.number.0.saturating_sub(MAX_UNSTORED_CUTS)
+                    })
             });
             self.monitor.faults.contains_key(leader)
                 || (is_absent && can_penalize(&head.penalties, *leader, head.number))

@@ -101,8 +101,9 @@ impl Authority {
     /// Publishes the updates of a commitment that is likely to be ordered, each at most once.
     pub(super) fn publish_to_feed(&mut self, digest: CommitmentDigest) {
         let unpublished = self.pool.take_unpublished_updates(&digest).into_iter();
-        let new_updates = unpublished
-            .filter(|checked| self.recent_updates.insert(self.now.monotonic, checked.digest));
+        let new_updates = unpublished.filter(|checked| {
+            self.recent_updates.insert(self.now.monotonic, checked.digest, digest)
+        });
         let updates: Vec<_> = new_updates.map(|checked| checked.update).collect();
         if !updates.is_empty() {
             self.actions.push_back(Action::PublishFeed(digest, updates));

@@ -131,7 +131,7 @@ impl Authority {
                 let max_number = self.heights.get_settled_through().0 + MAX_UNSTORED_CUTS;
                 for cut in cuts.into_iter().take_while(|cut| cut.number.0 <= max_number) {
                     tracing::debug!(%cut.number, cut.epoch, cut.view, entry_count = cut.entries.len(), "finalized");
-                    self.check_view_duration(&cut);
+                    self.check_proposal_delay(&cut);
                     self.record_milestone(&cut, Milestone::Finalized);
                     self.append_finalized_cut(cut);
                 }

@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, ConsensusCommand, CutDigest, CutEntry, IncidentKind,
-    ProposalContext, Round,
+    AuthorityIndex, AuthorityMessage, CUT_INTERVAL, ConsensusCommand, CutDigest, CutEntry,
+    IncidentKind, ProposalContext, Round,
 };
 
 use super::{Authority, pulls::MissingData};
 use crate::{
-    CUT_INTERVAL, CutRules, InvalidCut, LogRecord, WriteId,
+    CutRules, InvalidCut, LogRecord, WriteId,
     chain::{Ancestry, HashedCut, collect_commitments},
     pull::MissingItem,
     timings::Milestone,
@@ -17,7 +17,7 @@ use crate::{
 
 /// Voting pauses while more finalized cuts than this lack a certificate, so that ordering cannot
 /// outrun building.
-const MAX_UNCERTIFIED_CUTS: u64 = 4;
+pub(super) const MAX_UNCERTIFIED_CUTS: u64 = 4;
 
 pub(super) struct Proposal {
     context: ProposalContext,
@@ -60,7 +60,12 @@ impl Authority {
         if digest.is_some() {
             self.next_proposal_time = self.now.monotonic + CUT_INTERVAL;
         }
-        let stage = digest.map_or(Stage::Pacing, Stage::Validating);
+        let stage = match digest {
+            Some(digest) => Stage::Validating(digest),
+            None if context.parent_view + 1 == context.round.view => Stage::Pacing,
+            // The deadline of a view that follows a failed one leaves no time for pacing.
+            None => Stage::Creating,
+        };
         self.proposal = Some(Proposal {
             context,
             is_own: digest.is_none(),
@@ -217,6 +222,7 @@ impl Authority {
 
     fn record_valid_proposal(&mut self, cut: &HashedCut) {
         self.record_milestone(cut, Milestone::Proposed);
+        self.monitor.record_proposal(self.now.monotonic, cut.digest);
         // The leader learns of a quorum of `Have`s before the others do.
         cut.entries.iter().for_each(|entry| self.publish_to_feed(entry.digest));
         self.chain.add_candidate(cut.clone());

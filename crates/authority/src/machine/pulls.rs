@@ -19,10 +19,12 @@ impl Authority {
     ) -> MissingData {
         let missing = cut.entries.iter().filter(|entry| self.pool.get(&entry.digest).is_none());
         missing
-            .map(|entry| MissingItem {
-                target: PullTarget::Commitment(entry.digest),
-                leader,
-                byte_count: entry.byte_count,
+            .map(|entry| {
+                // The owner has withheld the commitment, or its link is congested.
+                let mut holders = self.pool.get_unmatched_holders(&entry.digest);
+                holders.remove(entry.owner);
+                let target = PullTarget::Commitment(entry.digest);
+                MissingItem { target, holders, leader, byte_count: entry.byte_count }
             })
             .collect()
     }

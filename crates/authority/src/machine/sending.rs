@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{AuthorityMessage, CommitmentBatch, Now};
+use quorumsync_types::{AuthorityMessage, CommitmentBatch, Now, UpdateDigest};
 
 use super::Authority;
 use crate::{
@@ -19,6 +19,10 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const REJECTION_INTERVAL: Duration = Duration::from_millis(25);
 /// The time for a commitment to reach a quorum, apart from the peers' pacing, that stops intake.
 const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(500);
+/// With more finalized cuts than this between consensus and the store, intake stops.
+const MAX_UNSETTLED_CUTS: u64 = 2;
+/// How long intake relies on another authority's unordered commitment, at the usual pace of cuts.
+const SUPPRESSION_PERIOD: Duration = Duration::from_secs(1);
 /// A peer that has not acknowledged a commitment for this long gets it again.
 const RESEND_DELAY: Duration = Duration::from_millis(1500);
 
@@ -96,15 +100,17 @@ impl Authority {
         }
     }
 
-    /// The stream's rate may exceed what the network or the peers can take. Replication then falls
-    /// behind, and refusing updates keeps its queues short.
+    /// The stream's rate may exceed what the network, the processors or the disks can take.
+    /// Replication or checkpoints then fall behind, and refusing updates keeps their queues short.
     fn has_backlog_capacity(&self) -> bool {
         let max_delay = MAX_REPLICATION_DELAY + 2 * self.pacing.get_have_interval(false);
         let is_congested = self.pool.iter_unordered(self.index).any(|held| {
             held.available_time.is_none() && held.arrival_time + max_delay < self.now.monotonic
         });
         let cap = self.limits.compute_stream_cost().multiply(OWNER_BACKLOG_SECONDS);
-        !is_congested && self.pool.compute_unordered_cost(self.index).is_within(cap)
+        let is_lagging = self.chain.get_head().number.0
+            > self.heights.get_settled_through().0 + MAX_UNSETTLED_CUTS;
+        !is_congested && !is_lagging && self.pool.compute_unordered_cost(self.index).is_within(cap)
     }
 
     pub(super) fn handle_checked_submissions(
@@ -121,10 +127,8 @@ impl Authority {
     /// Only an update that enters the stream is charged to it.
     fn commit_update(&mut self, checked: Option<CheckedUpdate>) -> Result<(), Rejection> {
         let now = self.now.monotonic;
-        let is_pending = |digest| {
-            self.stream.contains_update(&digest)
-                || self.recent_updates.is_suppressed(now, &digest, self.pacing.get_slowdown())
-        };
+        let is_pending =
+            |digest| self.stream.contains_update(&digest) || self.is_pending_elsewhere(&digest);
         let Some(checked) = checked.filter(|checked| !is_pending(checked.digest)) else {
             self.counters.updates_duplicate += 1;
             return Ok(());
@@ -136,6 +140,26 @@ impl Authority {
         self.stream.append_update(now, checked);
         self.counters.updates_committed += 1;
         Ok(())
+    }
+
+    /// Whether another commitment to the update `digest` is ordered, or is about to be. A Byzantine
+    /// owner can delay its commitments by exhausting its allowance, and a client's resend must then count.
+    fn is_pending_elsewhere(&self, digest: &UpdateDigest) -> bool {
+        let Some((available_time, commitment)) = self.recent_updates.find_update(digest) else {
+            return false;
+        };
+        let Some(held) = self.pool.get(&commitment) else { return false };
+        let owner = held.entry.owner;
+        let is_overdrawn = || {
+            self.chain.get_head().allowances.get(owner.as_usize()).is_some_and(|allowance| {
+                let backlog = self.pool.compute_unordered_cost(owner);
+                backlog.digest_count > allowance.update_count
+                    || backlog.byte_count > allowance.byte_count
+            })
+        };
+        let end_time = available_time + SUPPRESSION_PERIOD * self.pacing.get_slowdown();
+        matches!(held.retention, Retention::Ordered(_))
+            || (self.now.monotonic < end_time && !is_overdrawn())
     }
 
     fn check_expiry(&self, expires_at_ms: u64) -> Result<(), Rejection> {

@@ -156,3 +156,44 @@ fn slow_replication_stops_intake_and_only_a_loss_causes_many_resends() {
     let id = node.submit_updates(1, &updates[4..]);
     assert_eq!(node.wait_for_results(id), [Ok(())]);
 }
+
+#[test]
+fn intake_stops_while_checkpoints_trail_consensus() {
+    let mut node = Node::new();
+    let updates = node.peers.create_updates(1);
+    (0..3).for_each(|_| node.finalize_cut(node.create_cut(&[])));
+    let id = node.submit_updates(1, &updates);
+    assert_eq!(node.wait_for_results(id), [Err(Rejection::RateLimited)]);
+
+    let vote = node.list_checkpoint_votes()[0];
+    (1..=2).for_each(|sender| node.receive_vote(sender, vote));
+    let id = node.submit_updates(1, &updates);
+    assert_eq!(node.wait_for_results(id), [Ok(())]);
+}
+
+/// Submits the first update of `batch`, and returns whether it enters the node's stream.
+fn resend_update(node: &mut Node, batch: &CommitmentBatch) -> bool {
+    let id = node.submit_updates(1, &[Update::parse(batch.bodies[0].clone()).unwrap()]);
+    assert_eq!(node.wait_for_results(id), [Ok(())]);
+    node.get_status().counters.updates_committed == 1
+}
+
+#[test]
+fn resent_update_is_not_committed_again_while_its_checkpoint_is_slow() {
+    let mut node = Node::new();
+    let batches = [1, 2].map(|owner| node.peers.create_commitment(owner, 1));
+    node.receive_commitment(&batches[0]);
+    node.finalize_cut(node.create_cut(&batches));
+    node.advance_ms(2000);
+    assert!(!resend_update(&mut node, &batches[0]));
+}
+
+#[test]
+fn owner_without_allowance_cannot_suppress_a_resend() {
+    let mut node = Node::new();
+    let batches = [(); 3].map(|()| node.peers.create_commitment(3, STREAM_RATE));
+    batches.iter().for_each(|batch| node.receive_commitment(batch));
+    node.store_checkpoint(&batches[..2]);
+    (1..=3).for_each(|sender| node.receive_have(sender, &batches[2..]));
+    assert!(resend_update(&mut node, &batches[2]));
+}

@@ -24,6 +24,11 @@ fn run_view(node: &mut Node, delay_ms: u64) -> Vec<AuthorityIndex> {
     node.advance_ms(delay_ms);
     (1..=3).for_each(|sender| node.receive_have(sender, &[]));
     node.store_checkpoint(&[]);
+    node.receive_vote(3, node.list_checkpoint_votes().pop().unwrap());
+    list_accused_leaders(node)
+}
+
+fn list_accused_leaders(node: &Node) -> Vec<AuthorityIndex> {
     collect_sent!(node, AuthorityMessage::Complaint(signed) => signed.body.leaders.clone()).concat()
 }
 
@@ -79,7 +84,7 @@ fn complaints_need_a_majority_and_count_once() {
 fn authority_complains_about_a_slow_leader_but_not_about_a_slow_network() {
     let mut node = Node::new();
     for _ in 0..8 {
-        assert_eq!(run_view(&mut node, 450), []);
+        assert_eq!(run_view(&mut node, 500), []);
     }
     let leader = node.peers.compute_leader(0);
     assert_eq!(run_view(&mut node, 800), [leader]);
@@ -99,6 +104,25 @@ fn authority_complains_about_a_leader_that_omits_its_stream() {
         assert_eq!(node.list_verdicts(), [true]);
         assert_eq!(run_view(&mut node, 0), expected);
     }
+}
+
+#[test]
+fn slow_votes_cause_no_complaint_about_a_timely_leader() {
+    let mut node = Node::new();
+    run_view(&mut node, 250);
+    node.advance_ms(250);
+    node.request_verdict(&node.create_cut(&[]));
+    assert_eq!(run_view(&mut node, 300), []);
+}
+
+#[test]
+fn authority_complains_about_a_peer_that_signs_no_checkpoint() {
+    let mut node = Node::new();
+    run_view(&mut node, 250);
+    (0..9).for_each(|_| node.store_checkpoint(&[]));
+    assert_eq!(list_accused_leaders(&node), []);
+    node.store_checkpoint(&[]);
+    assert_eq!(list_accused_leaders(&node), [AuthorityIndex(3)]);
 }
 
 #[test]

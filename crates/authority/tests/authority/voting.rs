@@ -121,3 +121,15 @@ fn voting_pauses_while_five_cuts_lack_a_certificate() {
     (1..=2).for_each(|sender| node.receive_vote(sender, vote));
     assert_eq!(node.list_verdicts(), [true]);
 }
+
+#[test]
+fn pull_goes_to_a_holder_other_than_the_owner_and_then_to_the_leader() {
+    let mut node = Node::new();
+    let batches = [node.peers.create_commitment(3, 1)];
+    node.receive_have(1, &[]);
+    (2..=3).for_each(|sender| node.receive_have(sender, &batches));
+    node.request_verdict(&node.create_cut(&batches));
+    node.advance_ms(300);
+    let asked = collect_actions!(node, Action::Send(peer, Message::Authority(AuthorityMessage::Pull(_))) => *peer);
+    assert_eq!(asked, [2, 1].map(|index| AuthorityIndex(index).into()));
+}

@@ -53,6 +53,29 @@ fn timeouts_grow_on_a_slow_network_and_shrink_again() {
 }
 
 #[test]
+fn four_failed_leaders_in_a_row_cost_less_than_two_timeouts_of_virtual_time() {
+    let mut cluster = Cluster::start_with_size(7, 13);
+    cluster.delay = Duration::from_millis(5);
+    cluster.finalize_views(13);
+    cluster.nodes[4..8].iter_mut().for_each(|node| node.consensus = None);
+    let start_time = cluster.now;
+    cluster.run_until(|cluster| cluster.get_newest_finalization().round.view >= 13 + 8);
+    assert!(cluster.now - start_time < Duration::from_millis(1200));
+}
+
+#[test]
+fn progress_resumes_when_a_fast_network_becomes_slow() {
+    let mut cluster = Cluster::start_with_size(8, 7);
+    cluster.delay = Duration::from_millis(1);
+    cluster.finalize_views(40);
+    cluster.delay = Duration::from_millis(400);
+    cluster.finalize_views(20);
+    let failed_view_count =
+        cluster.get_newest_finalization().round.view - cluster.finalizations.len() as u64;
+    assert!(failed_view_count <= 4, "{failed_view_count} views failed");
+}
+
+#[test]
 fn staggered_epoch_change_loses_no_view() {
     let mut cluster = Cluster::start(4);
     cluster.finalize_views(3);

@@ -40,7 +40,11 @@ pub struct Cluster {
 impl Cluster {
     /// Starts four authorities.
     pub fn start(seed: u64) -> Self {
-        let ledger = TestLedger::new(seed, 4, 1);
+        Self::start_with_size(seed, 4)
+    }
+
+    pub fn start_with_size(seed: u64, size: u16) -> Self {
+        let ledger = TestLedger::new(seed, size, 1);
         let create_node = |index| Node {
             disk: initialize_disk(&ledger, seed + index),
             consensus: None,
@@ -49,7 +53,7 @@ impl Cluster {
             votes: BTreeSet::new(),
         };
         let mut cluster = Self {
-            nodes: (0..4).map(create_node).collect(),
+            nodes: (0..size.into()).map(create_node).collect(),
             ledger,
             now: Duration::ZERO,
             delay: Duration::from_millis(20),
@@ -58,7 +62,7 @@ impl Cluster {
             commands: BTreeMap::new(),
             command_count: 0,
         };
-        (0..4).for_each(|index| cluster.restart_node(index));
+        (0..size.into()).for_each(|index| cluster.restart_node(index));
         cluster
     }
 

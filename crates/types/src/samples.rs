@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 /// The last `CAPACITY` samples.
 #[derive(Default)]
-pub(crate) struct Samples<const CAPACITY: usize>(VecDeque<Duration>);
+pub struct Samples<const CAPACITY: usize>(VecDeque<Duration>);
 
 impl<const CAPACITY: usize> Samples<CAPACITY> {
     pub fn add_sample(&mut self, sample: Duration) {
@@ -12,6 +12,10 @@ impl<const CAPACITY: usize> Samples<CAPACITY> {
             self.0.pop_front();
         }
         self.0.push_back(sample);
+    }
+
+    pub fn count_samples(&self) -> usize {
+        self.0.len()
     }
 
     /// Returns zero if there is no sample. `percent` must be below 100.
