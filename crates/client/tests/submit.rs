@@ -185,3 +185,18 @@ async fn an_authority_that_timed_out_is_tried_last() {
     assert_eq!(committee.submit(1).await, [Ok(0)]);
     assert_ne!(committee.received.lock().unwrap()[0], (0, 0));
 }
+
+#[tokio::test]
+async fn a_resend_goes_to_an_authority_that_has_saved_a_later_submission() {
+    let policy = RetryPolicy { resend_after: Duration::from_secs(3), ..NO_TIMED_RESEND };
+    let behaviors = [Behavior::Hang, Behavior::Hang, Behavior::Save, Behavior::Hang];
+    let MockCommittee { ledger, client, received } = MockCommittee::start(behaviors, policy).await;
+    let submit = async |first_index, nonce| {
+        client.submit_starting_at(first_index, &[create_transfer(&ledger, nonce, 1)]).await
+    };
+    tokio::join!(submit(0, 0), submit(0, 1), submit(0, 2), submit(0, 3), submit(2, 4));
+    let mut authorities: Vec<_> =
+        received.lock().unwrap().iter().map(|&(index, _)| index).collect();
+    authorities.sort();
+    assert_eq!(authorities, [0, 0, 0, 0, 2, 2, 2, 2, 2]);
+}

@@ -111,13 +111,13 @@ impl Client {
         let mut schedule = Schedule::new(
             self.authorities.len(),
             first_index,
+            self.committee.max_faulty(),
             self.policy.resend_after,
-            &self.suspects.lock().list_worst(self.committee.max_faulty()),
         );
         let send_attempt = |attempt: Attempt| async move {
             let bodies = attempt.indexes.iter().map(|&index| updates[index].bytes().clone());
             let reply = self.authorities[attempt.authority].post_updates(bodies.collect(), true);
-            (self.await_reply(attempt.authority, reply).await, attempt)
+            (Instant::now(), self.await_reply(attempt.authority, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();
         let deadline = Instant::now() + self.policy.timeout;
@@ -125,20 +125,23 @@ impl Client {
             batch.pending.values().map(|update| update.resendable_at).min()
         {
             tokio::select! {
-                Some(((reply, is_timely), attempt)) = attempts.next() => {
+                Some((sent_at, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
-                    attempts.extend(batch.handle_reply(&attempt, reply).map(send_attempt));
+                    let follow_up = batch.handle_reply(&attempt, reply);
                     if !is_follow_up {
-                        schedule.handle_reply(authority);
+                        schedule.handle_reply(authority, follow_up.is_some());
                     } else if batch.is_any_pending(&attempt) {
                         self.suspects.lock().record_timeout(authority);
                     }
-                    if is_timely && !batch.is_any_pending(&attempt) {
-                        self.suspects.lock().record_success(authority);
+                    if !batch.is_any_pending(&attempt) {
+                        let timeout = self.policy.resend_after;
+                        self.suspects.lock().record_success(authority, sent_at, timeout);
                     }
+                    attempts.extend(follow_up.map(send_attempt));
                 }
                 () = sleep_until(schedule.next_attempt_at.max(resendable_at)) => {
-                    attempts.push(send_attempt(batch.create_attempt(schedule.choose_authority())));
+                    let authority = schedule.choose_authority(&mut self.suspects.lock());
+                    attempts.push(send_attempt(batch.create_attempt(authority)));
                 }
                 () = sleep_until(deadline) => break,
             }
@@ -146,13 +149,13 @@ impl Client {
         batch.finish()
     }
 
-    /// Returns `reply` and whether it was timely. A timeout counts against `authority` at once.
-    async fn await_reply<T>(&self, authority: usize, reply: impl Future<Output = T>) -> (T, bool) {
+    /// Returns `reply`. A timeout counts against `authority` at once.
+    async fn await_reply<T>(&self, authority: usize, reply: impl Future<Output = T>) -> T {
         let mut reply = std::pin::pin!(reply);
         if let Ok(reply) = timeout(self.policy.resend_after, &mut reply).await {
-            return (reply, true);
+            return reply;
         }
         self.suspects.lock().record_timeout(authority);
-        (reply.await, false)
+        reply.await
     }
 }

@@ -5,16 +5,23 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-/// The pause between attempts once every authority has refused. It doubles with each such round.
-const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
+use super::suspects::Suspects;
+
+/// After this many consecutive refusals the committee is likely to be overloaded or stalled.
+const BACKOFF_THRESHOLD: u32 = 4;
+/// The pause between attempts from then on. It doubles with every third refusal.
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Decides which authority to try next, and when.
 pub(super) struct Schedule {
     /// Random after the first, so that the clients of a failed authority spread over the others.
     order: Vec<usize>,
+    max_faulty: usize,
     attempt_count: usize,
+    refusal_count: u32,
     resend_after: Duration,
+    started_at: Instant,
     pub next_attempt_at: Instant,
 }
 
@@ -22,38 +29,53 @@ impl Schedule {
     pub fn new(
         authority_count: usize,
         first_index: usize,
+        max_faulty: usize,
         resend_after: Duration,
-        suspects: &[usize],
     ) -> Self {
         let mut order: Vec<usize> = (0..authority_count).collect();
         order.swap(0, first_index % authority_count);
         order[1..].shuffle(&mut rand::rng());
-        order.sort_by_cached_key(|authority| suspects.contains(authority));
-        Self { order, attempt_count: 0, resend_after, next_attempt_at: Instant::now() }
+        let started_at = Instant::now();
+        Self {
+            order,
+            max_faulty,
+            attempt_count: 0,
+            refusal_count: 0,
+            resend_after,
+            started_at,
+            next_attempt_at: started_at,
+        }
     }
 
-    pub fn choose_authority(&mut self) -> usize {
+    /// Chooses among the authorities that this round has not tried, by what the client knows now:
+    /// when an attack begins, the order at the start of a submission is obsolete by its resend.
+    pub fn choose_authority(&mut self, suspects: &mut Suspects) -> usize {
+        let worst = suspects.list_worst(self.max_faulty);
+        let tried_count = self.attempt_count % self.order.len();
+        self.order[tried_count..].sort_by_cached_key(|&authority| {
+            (worst.contains(&authority), !suspects.has_saved_since(authority, self.started_at))
+        });
         // Grows slowly: several faulty authorities in a row are likelier than a stalled ledger.
         let delay = self.resend_after.mul_f64(1.25_f64.powi(self.attempt_count.min(10) as i32));
         self.next_attempt_at = Instant::now() + delay;
         self.attempt_count += 1;
-        self.latest_authority()
+        self.get_latest_authority()
     }
 
-    fn latest_authority(&self) -> usize {
+    fn get_latest_authority(&self) -> usize {
         self.order[(self.attempt_count - 1) % self.order.len()]
     }
 
-    /// Moves on once the latest attempt has ended: at once in the first round, and then after a
-    /// pause, so that the retries during a stall do not grow with the committee's size.
-    pub fn handle_reply(&mut self, authority: usize) {
-        if authority != self.latest_authority() {
+    /// Moves on once the latest attempt has ended: at once after the first refusals, and then after
+    /// a pause, so that the retries during an overload do not grow with the committee's size.
+    pub fn handle_reply(&mut self, authority: usize, has_accepted_updates: bool) {
+        if authority != self.get_latest_authority() {
             return;
         }
+        self.refusal_count = if has_accepted_updates { 0 } else { self.refusal_count + 1 };
         self.next_attempt_at = Instant::now();
-        if self.attempt_count >= self.order.len() {
-            let round_index = (self.attempt_count / self.order.len() - 1).min(10);
-            let backoff = (INITIAL_BACKOFF * (1 << round_index)).min(MAX_BACKOFF);
+        if let Some(excess_count) = self.refusal_count.checked_sub(BACKOFF_THRESHOLD) {
+            let backoff = (INITIAL_BACKOFF * (1 << (excess_count / 3).min(10))).min(MAX_BACKOFF);
             self.next_attempt_at += backoff.mul_f64(rand::random_range(0.5..1.0));
         }
     }

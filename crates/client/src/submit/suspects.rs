@@ -12,6 +12,8 @@ const SUSPICION_PERIOD: Duration = Duration::from_secs(300);
 pub(super) struct Suspects {
     /// The number of consecutive timeouts, and the time of the last.
     timeouts: BTreeMap<usize, (u64, Instant)>,
+    /// The send time of the newest request that each authority answered with receipts.
+    newest_saves: BTreeMap<usize, Instant>,
 }
 
 impl Suspects {
@@ -20,8 +22,18 @@ impl Suspects {
         self.timeouts.insert(authority, (count + 1, Instant::now()));
     }
 
-    pub fn record_success(&mut self, authority: usize) {
-        self.timeouts.remove(&authority);
+    /// A late receipt excuses no timeout: `authority` may have waited for another to save the updates.
+    pub fn record_success(&mut self, authority: usize, sent_at: Instant, timeout: Duration) {
+        let newest = self.newest_saves.entry(authority).or_insert(sent_at);
+        *newest = sent_at.max(*newest);
+        if sent_at.elapsed() < timeout {
+            self.timeouts.remove(&authority);
+        }
+    }
+
+    /// Whether `authority` has saved updates that were sent to it after `time`.
+    pub fn has_saved_since(&self, authority: usize, time: Instant) -> bool {
+        self.newest_saves.get(&authority) > Some(&time)
     }
 
     /// A stalled ledger makes every authority time out, so at most `max_faulty` are listed.
