@@ -11,9 +11,10 @@ use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    HostIndex, LoadPlan, Plan,
+    HostIndex, LoadPlan, Plan, Role,
     checker::History,
     host::to_unix_ms,
+    latencies::LatencyRecorder,
     process::Input,
     scheduler::{Event, Scheduler},
 };
@@ -43,14 +44,15 @@ pub(crate) struct Clients {
     created_updates: Vec<Update>,
     /// The creation time of the newest update that is saved.
     newest_saved_time: Option<Duration>,
-    /// See [`crate::Report::save_latencies`].
-    pub save_latencies: Vec<(Duration, Duration)>,
+    pub recorder: LatencyRecorder,
 }
 
 impl Clients {
     pub fn new(plan: &Plan, ledger: TestLedger) -> Self {
-        let (authorities, mirrors) =
+        let (mut authorities, mirrors): (Vec<_>, _) =
             (0..plan.hosts.len()).partition(|&host| plan.hosts[host].node.is_authority());
+        authorities
+            .retain(|&host| !plan.load.avoids_byzantine || plan.hosts[host].role == Role::Honest);
         Self {
             ledger,
             load: plan.load.clone(),
@@ -59,7 +61,7 @@ impl Clients {
             pending: Vec::new(),
             created_updates: Vec::new(),
             newest_saved_time: None,
-            save_latencies: Vec::new(),
+            recorder: LatencyRecorder::new(plan),
         }
     }
 
@@ -95,18 +97,21 @@ impl Clients {
                 self.authorities.choose(rng).map(|&host| (host, Input::Submission(bodies))),
             );
         }
-        requests.extend(self.mirrors.choose(rng).map(|&host| (host, Input::CurrentRead)));
+        if let Some(&host) = self.mirrors.choose(rng) {
+            self.recorder.record_read(now, host);
+            requests.push((host, Input::CurrentRead));
+        }
         requests
     }
 
     fn remove_settled_updates(&mut self, now: Duration, history: &History) {
-        let certified_time_ms = history.get_newest_header().timestamp_ms;
+        let header = history.get_newest_header();
         self.pending.retain_mut(|batch| {
             if batch.updates.extract_if(.., |update| history.is_saved(update.id())).count() > 0 {
                 self.newest_saved_time = self.newest_saved_time.max(Some(batch.created_at));
-                self.save_latencies.push((batch.created_at, now - batch.created_at));
+                self.recorder.record_save(now, batch.created_at, header.number);
             }
-            batch.updates.retain(|update| update.id().expires_at_ms > certified_time_ms);
+            batch.updates.retain(|update| update.id().expires_at_ms > header.timestamp_ms);
             !batch.updates.is_empty()
         });
     }

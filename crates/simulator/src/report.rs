@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
+use crate::Latencies;
+
 /// What a simulation checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Property {
@@ -70,6 +72,5 @@ pub struct Report {
     /// A hash of the time of every event and of the certified history, to compare replays.
     pub trace_hash: u64,
     pub statistics: Statistics,
-    /// For each submission, its time and how long it took until a checkpoint certified it.
-    pub save_latencies: Vec<(Duration, Duration)>,
+    pub latencies: Latencies,
 }

@@ -63,7 +63,7 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
         violation: result.err(),
         end_time: scheduler.now,
         trace_hash: trace.finish(),
-        save_latencies: clients.save_latencies,
+        latencies: clients.recorder.latencies,
         statistics,
     }
 }
@@ -198,7 +198,11 @@ impl<'a> Simulation<'a> {
             self.apply_effect(index, now, effect)?;
         }
         if let Some(process) = &self.hosts[index].process {
-            self.checker.observe_replica(index, &process.sync.machine, &process.sync.store)?;
+            let (machine, store) = (&process.sync.machine, &process.sync.store);
+            self.checker.observe_replica(index, machine, store)?;
+            let (fresh_time, stored_through) =
+                (machine.get_fresh_time(), store.get_stored_through());
+            self.clients.recorder.observe_replica(now.monotonic, index, fresh_time, stored_through);
         }
         result.or_else(|error| self.handle_process_failure(index, &error))
     }

@@ -1,14 +1,15 @@
-//! `bench leaders`: the time until an update is certified, in the simulator, around an attack.
+//! `bench leaders`: the latencies of updates and reads around an attack, in the simulator.
 //!
 //! Virtual time makes the figures exact for a seed. They include network and disk delays, and no
 //! CPU time.
 
-use std::time::Duration;
+use std::{iter::once, time::Duration};
 
 use anyhow::{Result, bail};
+use quorumsync_authority::compute_leader_schedule;
 use quorumsync_node::StorageSettings;
-use quorumsync_simulator::{HostPlan, LoadPlan, NetworkPlan, Plan, Role};
-use quorumsync_types::{AuthorityIndex, Parameters};
+use quorumsync_simulator::{HostPlan, Latencies, LoadPlan, NetworkPlan, Plan, Role};
+use quorumsync_types::{AuthorityIndex, MirrorId, NodeId, Parameters, testing::TestLedger};
 
 use crate::{
     metrics::compute_quantile,
@@ -16,25 +17,35 @@ use crate::{
     simulate::{enable_logging, simulate_behaviors},
 };
 
-const AUTHORITY_COUNT: u16 = 40;
 const GIGABIT_BYTES: u64 = 125_000_000;
+/// The rates of all streams together, which is eight times the load.
+const TOTAL_STREAM_RATE: u64 = 4000;
+const WARM_UP_S: u64 = 4;
 const ATTACK_START_S: u64 = 12;
-const END_S: u64 = 72;
-/// Each period is reported apart, by the time at which an update was first sent.
-const PERIODS: [(&str, u64, u64); 3] = [
-    ("before", 2, ATTACK_START_S - 1),
-    ("first 30 s", ATTACK_START_S, ATTACK_START_S + 30),
-    ("next 30 s", ATTACK_START_S + 30, END_S),
-];
+/// Requests are reported apart by the period of the attack in which they were first sent.
+const PERIOD_S: u64 = 30;
 
 #[derive(Debug, clap::Args)]
 pub struct LeadersArguments {
     /// A behavior of the attackers, by its name in scenario files. Repeat it to combine several.
     #[arg(long = "behavior")]
     behaviors: Vec<Behavior>,
-    /// The indexes of the attackers among the 40 authorities.
-    #[arg(long, default_value = "0-12", value_parser = |text: &str| Selection::try_from(text.to_owned()))]
-    attackers: Selection,
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..=100))]
+    authorities: u16,
+    #[arg(long, default_value_t = 12)]
+    mirrors: u16,
+    /// The indexes of the attacking authorities [default: the first f].
+    #[arg(long, value_parser = |text: &str| Selection::try_from(text.to_owned()))]
+    attackers: Option<Selection>,
+    /// Let the leaders of f consecutive views attack.
+    #[arg(long, conflicts_with = "attackers")]
+    consecutive: bool,
+    /// Submit and resend to random authorities, instead of only to honest ones.
+    #[arg(long)]
+    random_clients: bool,
+    /// How long the attack lasts.
+    #[arg(long, default_value_t = 60)]
+    duration_s: u32,
     /// The number of zones, between which a round trip takes 50 ms.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=40))]
     zones: u16,
@@ -55,44 +66,82 @@ pub fn run_leaders(arguments: &LeadersArguments) -> Result<()> {
         rate_multiple: 1.0,
     };
     let windows: Vec<_> = arguments.behaviors.iter().map(create_window).collect();
-    let report = simulate_behaviors(&create_plan(arguments), |_| windows.clone());
+    let plan = create_plan(arguments);
+    let report = simulate_behaviors(&plan, |_| windows.clone());
     if let Some(violation) = report.violation {
         bail!("{violation}");
     }
-    println!("{:<12}{:>8}{:>8}{:>8}", "period", "p50_ms", "p99_ms", "max_ms");
-    for (name, from_s, until_s) in PERIODS {
-        let latencies_ms = (report.save_latencies.iter())
-            .filter(|(send_time, _)| (from_s..until_s).contains(&send_time.as_secs()))
-            .map(|(_, latency)| latency.as_secs_f64() * 1000.0);
-        let [p50, p99, max] = [0.5, 0.99, 1.0]
-            .map(|quantile| compute_quantile(latencies_ms.clone(), quantile).unwrap_or(f64::NAN));
-        println!("{name:<12}{p50:>8.0}{p99:>8.0}{max:>8.0}");
-    }
-    let message_rate = report.statistics.0["messages_sent"] as f64 / report.end_time.as_secs_f64();
-    println!("messages per authority and second: {:.0}", message_rate / f64::from(AUTHORITY_COUNT));
+    print_latencies(&report.latencies, plan.heal_time.as_secs());
     Ok(())
 }
 
+fn print_latencies(Latencies { saved, visible, current }: &Latencies, end_s: u64) {
+    println!(
+        "{:<20}{:>22}{:>22}{:>22}",
+        "p50 / p99 / max, ms", "certified", "visible", "current read"
+    );
+    let attack_periods = (ATTACK_START_S..end_s).step_by(PERIOD_S as usize).map(|from_s| {
+        (format!("attack from {} s", from_s - ATTACK_START_S), from_s..end_s.min(from_s + PERIOD_S))
+    });
+    for (name, period) in
+        once(("before".into(), WARM_UP_S..ATTACK_START_S - 1)).chain(attack_periods)
+    {
+        let [saved, visible, current] = [saved, visible, current].map(|samples| {
+            let latencies_ms = (samples.iter())
+                .filter(|(send_time, _)| period.contains(&send_time.as_secs()))
+                .map(|(_, latency)| latency.as_secs_f64() * 1000.0);
+            let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| {
+                compute_quantile(latencies_ms.clone(), quantile).unwrap_or(f64::NAN)
+            });
+            format!("{p50:.0} / {p99:.0} / {max:.0}")
+        });
+        println!("{name:<20}{saved:>22}{visible:>22}{current:>22}");
+    }
+}
+
+fn list_attackers(arguments: &LeadersArguments) -> Vec<AuthorityIndex> {
+    let committee = TestLedger::new(arguments.seed, arguments.authorities, 1).committee;
+    match &arguments.attackers {
+        Some(selection) => {
+            committee.indexes().filter(|index| selection.contains(index.0.into())).collect()
+        }
+        None if arguments.consecutive => {
+            compute_leader_schedule(&committee, 0, &[]).split_off(committee.quorum())
+        }
+        None => committee.indexes().take(committee.max_faulty()).collect(),
+    }
+}
+
 fn create_plan(arguments: &LeadersArguments) -> Plan {
-    let create_host = |index: u16| HostPlan {
-        node: AuthorityIndex(index).into(),
-        role: if arguments.attackers.contains(index.into()) {
+    let LeadersArguments { authorities, mirrors, zones, .. } = *arguments;
+    let attackers = list_attackers(arguments);
+    let create_host = |node: NodeId, index: u16, node_count: u16| HostPlan {
+        node,
+        role: if attackers.iter().any(|&attacker| node == attacker.into()) {
             Role::Byzantine
         } else {
             Role::Honest
         },
-        zone: (index * arguments.zones / AUTHORITY_COUNT).into(),
+        zone: usize::from(index) * usize::from(zones) / usize::from(node_count),
         storage: StorageSettings::default(),
         link_bytes_per_second: GIGABIT_BYTES,
         disk_bytes_per_second: 500 << 20,
         max_disk_latency: Duration::from_millis(4),
     };
+    let authority_hosts =
+        (0..authorities).map(|index| create_host(AuthorityIndex(index).into(), index, authorities));
+    let mirror_hosts =
+        (0..mirrors).map(|index| create_host(MirrorId(index.into()).into(), index, mirrors));
+    let stream_rate = TOTAL_STREAM_RATE / u64::from(authorities);
     Plan {
         checked_parameters: None,
         seed: arguments.seed,
         // Clients draw expiries up to the limit, and one next to it is refused at first.
-        parameters: Parameters { max_ttl_ms: 3_600_000, ..Parameters::with_stream_rate(100) },
-        hosts: (0..AUTHORITY_COUNT).map(create_host).collect(),
+        parameters: Parameters {
+            max_ttl_ms: 3_600_000,
+            ..Parameters::with_stream_rate(stream_rate)
+        },
+        hosts: authority_hosts.chain(mirror_hosts).collect(),
         network: NetworkPlan {
             local_delay: Duration::from_micros(250),
             zone_delay: Duration::from_millis(25),
@@ -105,8 +154,9 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
             max_batch_updates: 1,
             max_memo_bytes: 0,
             burst_probability: 0.0,
+            avoids_byzantine: !arguments.random_clients,
         },
         faults: Vec::new(),
-        heal_time: Duration::from_secs(END_S),
+        heal_time: Duration::from_secs(ATTACK_START_S + u64::from(arguments.duration_s)),
     }
 }

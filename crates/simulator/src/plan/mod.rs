@@ -75,6 +75,8 @@ pub struct LoadPlan {
     pub max_memo_bytes: usize,
     /// The share of submissions that are large enough to fill more than one chunk.
     pub burst_probability: f64,
+    /// Whether clients submit only to honest authorities, as the client library learns to.
+    pub avoids_byzantine: bool,
 }
 
 /// Degradation of the whole network. The default is none.

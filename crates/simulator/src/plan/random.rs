@@ -120,6 +120,7 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
             max_batch_updates: choose_value(rng, &[1, 4, 8]),
             max_memo_bytes: choose_value(rng, &[0, 700]),
             burst_probability: choose_value(rng, &[0.0, 0.0, 0.02]),
+            avoids_byzantine: false,
         },
         faults: Vec::new(),
         heal_time: Duration::from_millis(rng.random_range(4_000..16_000)),
