@@ -12,6 +12,7 @@ use super::Recorder;
 use super::visibility::VisibilitySampler;
 use super::workload::{UpdatePlan, Workload};
 use crate::record::{Inclusion, Receipt, Submission};
+use crate::scenario::Load;
 
 /// Updates are signed, and released for sending, in slices of this length.
 const SLICE_S: f64 = 0.005;
@@ -25,6 +26,35 @@ const BATCH_INTERVAL_S: f64 = 0.1;
 /// ones do not take the CPU that the nodes need to recover.
 const CONGESTED_BATCH_COUNT: usize = 15;
 
+/// The part of the load that one host sends. All hosts draw the same workload.
+#[derive(Clone, Copy, Debug)]
+pub struct LoadShare {
+    /// The host's rank among the senders. Host 0, which keeps the record, has rank 0.
+    rank: usize,
+    sender_count: usize,
+}
+
+impl LoadShare {
+    /// Returns `None` if the host sends nothing.
+    pub fn new(load: &Load, host_index: usize, host_count: usize) -> Option<Self> {
+        let is_selected =
+            |&index: &usize| load.hosts.as_ref().is_some_and(|hosts| hosts.contains(index as u32));
+        let senders: Vec<_> =
+            std::iter::once(0).chain((1..host_count).filter(is_selected)).collect();
+        Some(Self { rank: senders.binary_search(&host_index).ok()?, sender_count: senders.len() })
+    }
+
+    /// The senders take turns at each authority's batches, which so keep their size.
+    pub fn contains_update(self, plan: &UpdatePlan) -> bool {
+        let batch_number = (plan.scheduled_s / BATCH_INTERVAL_S) as usize;
+        (batch_number + plan.authority_index) % self.sender_count == self.rank
+    }
+
+    fn is_recorded(self) -> bool {
+        self.rank == 0
+    }
+}
+
 struct SignedUpdate {
     plan: UpdatePlan,
     digest: UpdateDigest,
@@ -35,11 +65,11 @@ struct SignedUpdate {
 type Batch = Vec<(usize, Update)>;
 
 /// Returns once every update has a result and every sampled one is visible.
-pub async fn run_load(recorder: Arc<Recorder>) {
+pub async fn run_load(recorder: Arc<Recorder>, share: LoadShare) {
     let (slice_sender, mut slices) = mpsc::channel(MAX_SIGNED_SLICES);
-    let mut dispatcher = Dispatcher::new(recorder.clone());
+    let mut dispatcher = Dispatcher::new(recorder.clone(), share);
     let timeline = recorder.timeline;
-    tokio::task::spawn_blocking(move || sign_slices(&recorder, &slice_sender));
+    tokio::task::spawn_blocking(move || sign_slices(&recorder, share, &slice_sender));
     while let Some((end_s, updates)) = slices.recv().await {
         timeline.sleep_until(end_s).await;
         dispatcher.record_delay(timeline.read_time_s() - end_s);
@@ -54,7 +84,11 @@ pub async fn run_load(recorder: Arc<Recorder>) {
 }
 
 /// Signs ahead of the schedule, and sends each slice with the time at which it ends.
-fn sign_slices(recorder: &Recorder, slices: &mpsc::Sender<(f64, Vec<SignedUpdate>)>) {
+fn sign_slices(
+    recorder: &Recorder,
+    share: LoadShare,
+    slices: &mpsc::Sender<(f64, Vec<SignedUpdate>)>,
+) {
     // Below this many signatures, waking another thread costs more than it saves.
     const MIN_UPDATES_PER_THREAD: usize = 16;
     let mut workload = Workload::new(&recorder.scenario, recorder.timeline.start_unix_ms);
@@ -64,7 +98,10 @@ fn sign_slices(recorder: &Recorder, slices: &mpsc::Sender<(f64, Vec<SignedUpdate
     };
     let slice_count = (recorder.scenario.duration_s / SLICE_S).ceil() as u64;
     for end_s in (1..=slice_count).map(|number| number as f64 * SLICE_S) {
-        let plans = workload.draw_plans(end_s).into_par_iter().with_min_len(MIN_UPDATES_PER_THREAD);
+        let mut plans = workload.draw_plans(end_s);
+        // The checker needs the digest of every update.
+        plans.retain(|plan| share.is_recorded() || share.contains_update(plan));
+        let plans = plans.into_par_iter().with_min_len(MIN_UPDATES_PER_THREAD);
         if slices.blocking_send((end_s, plans.map(sign_update).collect())).is_err() {
             return;
         }
@@ -73,6 +110,7 @@ fn sign_slices(recorder: &Recorder, slices: &mpsc::Sender<(f64, Vec<SignedUpdate
 
 struct Dispatcher {
     recorder: Arc<Recorder>,
+    share: LoadShare,
     /// By the index of the authority to try first.
     batches: Vec<Batch>,
     next_flush_s: f64,
@@ -81,8 +119,9 @@ struct Dispatcher {
 }
 
 impl Dispatcher {
-    fn new(recorder: Arc<Recorder>) -> Self {
+    fn new(recorder: Arc<Recorder>, share: LoadShare) -> Self {
         Self {
+            share,
             batches: vec![Batch::new(); recorder.scenario.cluster.authorities.into()],
             next_flush_s: 0.0,
             submissions: JoinSet::new(),
@@ -103,9 +142,12 @@ impl Dispatcher {
             submissions.push(Submission { id, digest, kind, scheduled_s, receipt: None });
             submissions.len() - 1
         };
+        if !self.share.contains_update(&plan) {
+            return;
+        }
         match Update::parse(bytes.clone()) {
             // A sampled update waits for no batch, since its latency is measured.
-            Ok(update) if self.visibility.sample_update(&plan) => {
+            Ok(update) if self.share.is_recorded() && self.visibility.sample_update(&plan) => {
                 self.submit_batch(authority_index, vec![(submission_index, update)]);
             }
             Ok(update) => self.batches[authority_index].push((submission_index, update)),

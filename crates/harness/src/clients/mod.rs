@@ -9,6 +9,7 @@ mod progress;
 mod queries;
 mod recorder;
 mod recovery;
+mod status_summary;
 mod visibility;
 pub mod workload;
 
@@ -22,6 +23,7 @@ use quorumsync_types::{CheckpointHeader, NodeId};
 use tokio::task::JoinSet;
 
 use self::evidence::EvidenceCollector;
+pub use self::load::{LoadShare, run_load};
 use self::monitor::HostMonitor;
 pub use self::recorder::{Recorder, await_reply};
 use crate::host::telemetry::TelemetrySource;
@@ -33,18 +35,20 @@ pub async fn record_run(
     recorder: Arc<Recorder>,
     hosts: &[TelemetrySource],
     evidence_directory: PathBuf,
+    share: LoadShare,
 ) -> Result<Record> {
     recorder.record.lock().faults.clone_from(&recorder.scenario.schedule);
     recorder.timeline.sleep_until(0.0).await;
     let mut observers = JoinSet::new();
     monitor::spawn_status_pollers(&recorder, &mut observers);
     observers.spawn(history::follow_history(recorder.clone()));
+    observers.spawn(status_summary::record_status_summaries(recorder.clone()));
     observers.spawn(progress::print_progress(recorder.clone()));
 
     let mut monitors: Vec<_> = hosts.iter().map(|host| HostMonitor::new(&recorder, host)).collect();
     let mut evidence = EvidenceCollector::new(&recorder, evidence_directory);
     tokio::select! {
-        () = run_traffic(&recorder) => {}
+        () = run_traffic(&recorder, share) => {}
         Err(error) = evidence.poll_nodes() => return Err(error),
         Err(error) = try_join_all(monitors.iter_mut().map(HostMonitor::poll_host)) => return Err(error),
     }
@@ -58,9 +62,9 @@ pub async fn record_run(
     }
 }
 
-async fn run_traffic(recorder: &Arc<Recorder>) {
+async fn run_traffic(recorder: &Arc<Recorder>, share: LoadShare) {
     let mut traffic = JoinSet::new();
-    traffic.spawn(load::run_load(recorder.clone()));
+    traffic.spawn(run_load(recorder.clone(), share));
     for mirror in recorder.scenario.list_honest_nodes().filter(is_mirror) {
         traffic.spawn(queries::run_queries(recorder.clone(), mirror));
     }

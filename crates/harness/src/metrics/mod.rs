@@ -12,7 +12,7 @@ pub(crate) use self::catch_up::START_UP_ALLOWANCE_S;
 use self::resources::{get_cpu_s, get_egress_mbit, list_rates};
 pub use self::resources::{list_received_increments, list_rss_peaks};
 use crate::checker::Checker;
-use crate::record::{Query, StatusSample, SubmissionKind};
+use crate::record::{Query, StatusSample, Submission, SubmissionKind};
 use crate::scenario::{Expectation, Metric, Scenario, Selection, is_mirror};
 
 /// The nodes and the time window that a metric covers.
@@ -149,11 +149,13 @@ impl<'a> Metrics<'a> {
                 .reduce(f64::min),
             Metric::SavedShare => self.compute_saved_share(scope),
             Metric::SavedUpdatesPerS => {
-                let receipts = (record.submissions.iter())
+                let save_times_s = (record.submissions.iter())
                     .filter(|submission| submission.kind == SubmissionKind::Original)
-                    .filter_map(|submission| submission.receipt)
-                    .filter(|receipt| scope.contains_time(receipt.received_s));
-                compute_ratio([(receipts.count() as f64, scope.until_s - scope.from_s)].into_iter())
+                    .filter_map(|submission| self.find_save_time(submission))
+                    .filter(|&time_s| scope.contains_time(time_s));
+                compute_ratio(
+                    [(save_times_s.count() as f64, scope.until_s - scope.from_s)].into_iter(),
+                )
             }
             Metric::VisibleP99Ms => compute_quantile(self.list_visibility_ms(scope), 0.99),
             Metric::VisibleMaxMs => find_max(self.list_visibility_ms(scope)),
@@ -161,6 +163,9 @@ impl<'a> Metrics<'a> {
                 self.list_current_reads(scope).map(|read| read.get_latency_ms()),
                 0.99,
             ),
+            Metric::BehindMaxMs => {
+                find_max(mirrors.filter_map(|mirror| self.compute_max_behind_ms(mirror, scope)))
+            }
             Metric::CheckpointGapMaxMs => {
                 find_max_gap_ms(scope, self.checker.frontier.list_step_times())
             }
@@ -229,6 +234,34 @@ impl<'a> Metrics<'a> {
         self.queries.get(&mirror).into_iter().flatten().copied().filter(|checked| {
             checked.query.is_current_balance() && scope.contains_time(checked.query.scheduled_s)
         })
+    }
+
+    /// The longest time from a `current` query until a right answer to it or to a later one.
+    fn compute_max_behind_ms(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
+        let reads =
+            self.queries.get(&mirror)?.iter().filter(|read| read.query.is_current_balance());
+        let (mut answered_s, mut waits_ms) = (f64::INFINITY, Vec::new());
+        for CheckedQuery { query, is_right } in reads.rev() {
+            if *is_right {
+                answered_s = answered_s.min(query.replied_s);
+            }
+            if scope.contains_time(query.scheduled_s) {
+                waits_ms.push((answered_s - query.scheduled_s) * 1000.0);
+            }
+        }
+        find_max(waits_ms.into_iter())
+    }
+
+    /// The time of the receipt. Other hosts' receipts are not in the record, so with `load.hosts` it
+    /// is the time at which host 0 learned of the update's checkpoint.
+    fn find_save_time(&self, submission: &Submission) -> Option<f64> {
+        let Checker { scenario, replay, frontier, .. } = self.checker;
+        match scenario.load.hosts {
+            None => Some(submission.receipt?.received_s),
+            Some(_) => {
+                frontier.find_first_time(replay.saved_updates.get(&submission.id)?.1.checkpoint)
+            }
+        }
     }
 
     fn compute_saved_share(&self, scope: &Scope) -> Option<f64> {

@@ -31,6 +31,12 @@ impl Frontier {
         self.steps[..count].last().map_or(CheckpointNumber::GENESIS, |&(_, number)| number)
     }
 
+    /// The time of the first reply that named checkpoint `number` or a later one.
+    pub fn find_first_time(&self, number: CheckpointNumber) -> Option<f64> {
+        let index = self.steps.partition_point(|&(_, step)| step < number);
+        self.steps.get(index).map(|&(time_s, _)| time_s)
+    }
+
     /// The times at which the height rose.
     pub fn list_step_times(&self) -> impl Iterator<Item = f64> {
         self.steps.iter().map(|&(time_s, _)| time_s)

@@ -29,6 +29,7 @@ pub struct Record {
     pub queries: Vec<Query>,
     pub visibility_samples: Vec<VisibilitySample>,
     pub statuses: Vec<StatusSample>,
+    pub status_summaries: Vec<StatusSummary>,
     pub resources: Vec<ResourceSample>,
     /// Checkpoints 1, 2 and so on, each fetched soon after its certification.
     pub history: Vec<CertifiedCheckpoint>,
@@ -166,6 +167,14 @@ pub struct StatusSample {
     pub largest_sketches_failed: u64,
     /// Zero on a mirror.
     pub unordered_bytes: u64,
+}
+
+/// The honest nodes' latest status replies at one time.
+#[derive(Clone, Debug, Serialize)]
+pub struct StatusSummary {
+    pub time_s: f64,
+    /// By role and path, the minimum, median and maximum of each numeric field.
+    pub fields: BTreeMap<String, [f64; 3]>,
 }
 
 /// Update bytes that a node received.

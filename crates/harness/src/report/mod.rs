@@ -15,7 +15,7 @@ pub use self::summary::Summary;
 use crate::byzantine::{ActionCounts, ActionKind};
 use crate::checker::{Checker, Violation};
 use crate::metrics::{Metrics, Scope, list_rss_peaks};
-use crate::record::{Crash, SavedEvidence};
+use crate::record::{Crash, SavedEvidence, StatusSummary};
 use crate::scenario::{Behavior, Expectation, FaultEvent, Metric};
 
 /// The number of intervals in [`Report::memory`].
@@ -51,6 +51,7 @@ pub struct Report {
     pub evidence: Vec<SavedEvidence>,
     pub faults: Vec<FaultEvent>,
     pub memory: Vec<MemoryInterval>,
+    pub statuses: Vec<StatusSummary>,
     /// Byzantine nodes are part of the harness, so their crashes are failures of the set-up.
     pub byzantine_crashes: Vec<Crash>,
 }
@@ -113,6 +114,7 @@ impl Report {
             evidence,
             faults: record.faults.clone(),
             memory: list_memory_intervals(checker),
+            statuses: record.status_summaries.clone(),
             byzantine_crashes: record
                 .crashes
                 .iter()

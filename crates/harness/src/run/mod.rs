@@ -13,11 +13,11 @@ use futures::future::join_all;
 use quorumsync::testnet::Layout;
 use quorumsync_client::{NodeClient, create_http_builder};
 use quorumsync_node::raise_open_file_limit;
-use quorumsync_types::read_unix_ms;
+use quorumsync_types::{NodeId, read_unix_ms};
 
 pub use self::arguments::RunArguments;
 use crate::checker::Checker;
-use crate::clients::{Recorder, record_run};
+use crate::clients::{LoadShare, Recorder, record_run, run_load};
 use crate::host::child::find_product_binary;
 use crate::host::telemetry::{TelemetrySource, serve_telemetry};
 use crate::host::{Host, Topology, WorkDirectory};
@@ -122,6 +122,10 @@ impl<'a> Run<'a> {
 
     async fn host_nodes(&self, timeline: Timeline) -> Result<()> {
         self.host.start_faults(timeline)?;
+        if let Some(share) = self.find_load_share() {
+            let http = create_http_builder().no_proxy().build()?;
+            tokio::spawn(run_load(self.create_recorder(timeline, &http)?, share));
+        }
         let load_end = timeline.sleep_until(self.scenario.duration_s);
         serve_telemetry(self.host.clone(), self.topology.get_telemetry_listen_address(), load_end)
             .await?;
@@ -135,13 +139,7 @@ impl<'a> Run<'a> {
         // An unwritable path is reported now, not after the run.
         write_report_file(self.get_report_path(), "")?;
         let http = create_http_builder().no_proxy().build()?;
-        let mut nodes = BTreeMap::new();
-        for node in self.scenario.cluster.list_nodes() {
-            nodes.insert(
-                node,
-                NodeClient::with_http_client(self.topology.get_node_url(node)?, http.clone()),
-            );
-        }
+        let nodes = self.create_node_clients(&http)?;
         let hosts: Vec<_> = (self.topology.list_telemetry_urls()?.into_iter())
             .map(|url| TelemetrySource::Remote(http.clone(), url))
             .chain([TelemetrySource::Local(self.host.clone())])
@@ -154,17 +152,32 @@ impl<'a> Run<'a> {
         let timeline = self.fixed_timeline.unwrap_or_else(|| Timeline::new(read_unix_ms()));
         self.host.start_faults(timeline)?;
 
-        let recorder = Recorder::new(
-            self.scenario.clone(),
-            self.layout.ledger().clone(),
-            timeline,
-            nodes,
-            &http,
-        )?;
+        let recorder = self.create_recorder(timeline, &http)?;
+        let share = self.find_load_share().expect("host 0 always sends");
         let evidence_directory = self.work_directory.get_cluster_directory().join("evidence");
-        let result = record_run(Arc::new(recorder), &hosts, evidence_directory).await;
+        let result = record_run(recorder, &hosts, evidence_directory, share).await;
         join_all(hosts.iter().map(TelemetrySource::close)).await;
         result
+    }
+
+    fn create_node_clients(&self, http: &reqwest::Client) -> Result<BTreeMap<NodeId, NodeClient>> {
+        let create_client = |node| {
+            Ok((
+                node,
+                NodeClient::with_http_client(self.topology.get_node_url(node)?, http.clone()),
+            ))
+        };
+        self.scenario.cluster.list_nodes().map(create_client).collect()
+    }
+
+    fn create_recorder(&self, timeline: Timeline, http: &reqwest::Client) -> Result<Arc<Recorder>> {
+        let (ledger, nodes) = (self.layout.ledger().clone(), self.create_node_clients(http)?);
+        Ok(Arc::new(Recorder::new(self.scenario.clone(), ledger, timeline, nodes, http)?))
+    }
+
+    fn find_load_share(&self) -> Option<LoadShare> {
+        let RunArguments { host_index, hosts, .. } = self.arguments;
+        LoadShare::new(&self.scenario.load, host_index.unwrap_or(0), hosts.len())
     }
 
     fn get_report_path(&self) -> PathBuf {

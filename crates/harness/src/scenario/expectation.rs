@@ -45,6 +45,7 @@ pub enum Metric {
     MirrorCpuMeanCores,
     AuthorityCpuMeanCores,
     MirrorEgressMeanMbitS,
+    BehindMaxMs,
 }
 
 #[derive(Clone, Debug, Deserialize)]

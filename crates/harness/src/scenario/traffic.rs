@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Deserializer};
 
+use super::Selection;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Load {
@@ -19,6 +21,8 @@ pub struct Load {
     pub overdraft_share: f64,
     pub invalid_share: f64,
     pub authority_zipf: f64,
+    /// On several machines, the hosts that share the sending with host 0.
+    pub hosts: Option<Selection>,
 }
 
 fn deserialize_rate<'de, D: Deserializer<'de>>(
@@ -50,6 +54,7 @@ impl Default for Load {
             overdraft_share: 0.0,
             invalid_share: 0.0,
             authority_zipf: 0.0,
+            hosts: None,
         }
     }
 }

@@ -169,3 +169,10 @@ fn html_report_escapes_the_name_and_marks_faults() {
     assert!(!page.contains("<script") && page.contains("&lt;script&gt;"));
     assert!(page.contains("<polyline") && page.contains("restart\n</text>"));
 }
+
+#[test]
+fn time_behind_runs_from_the_first_unanswered_query_to_the_next_right_answer() {
+    let mut fixture = create_outage("");
+    assert_eq!(compute_metric(&mut fixture, "behind_max_ms", ""), Some(14_250.0));
+    assert_eq!(compute_metric(&mut fixture, "behind_max_ms", "mirrors = '1'"), Some(250.0));
+}

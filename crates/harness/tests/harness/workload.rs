@@ -1,5 +1,6 @@
 //! The generated load matches its scenario.
 
+use quorumsync_harness::clients::LoadShare;
 use quorumsync_harness::clients::workload::{UpdatePlan, Workload};
 use quorumsync_harness::record::{Defect, SubmissionKind};
 use quorumsync_types::UpdateView;
@@ -54,5 +55,16 @@ fn duplicates_repeat_the_bytes_and_conflicts_only_the_id() {
         assert_eq!(original.kind, SubmissionKind::Original);
         let has_same_bytes = original.sign_update(&ledger) == second.sign_update(&ledger);
         assert_eq!(has_same_bytes, kind == SubmissionKind::Duplicate);
+    }
+}
+
+#[test]
+fn each_update_is_sent_by_exactly_one_host() {
+    let scenario = Fixture::new(&format!("{LOAD}\nhosts = '2-3'")).scenario;
+    let shares: Vec<_> =
+        (0..5).filter_map(|host_index| LoadShare::new(&scenario.load, host_index, 5)).collect();
+    assert_eq!(shares.len(), 3);
+    for plan in Workload::new(&scenario, START_UNIX_MS).draw_plans(2.0) {
+        assert_eq!(shares.iter().filter(|share| share.contains_update(&plan)).count(), 1);
     }
 }
