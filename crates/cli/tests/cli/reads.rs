@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use quorumsync_client::{ClientError, SubmitError, api::*};
+use quorumsync_node::raise_open_file_limit;
 use quorumsync_types::{testing::INITIAL_BALANCE, *};
+use tokio::{sync::watch, task::JoinSet, time::timeout};
 
 use crate::fixture::{
     AUTHORITY, Cluster, MIRROR, create_transfer, create_update_id, retry_while_behind,
@@ -101,4 +103,49 @@ async fn update_id_is_saved_once_and_keeps_its_receipt_after_expiry() {
         mirror.get_balance(AccountId(2), Consistency::AtLeast(expired_at)).await.unwrap().balance.0,
         INITIAL_BALANCE + 1
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_overload_is_shed_with_429_while_the_watermark_follows_the_ledger() {
+    // One client may queue 1,024 disk reads.
+    const READER_COUNT: usize = 1500;
+    raise_open_file_limit();
+    let cluster = Cluster::start();
+    let (authority, mirror) = (cluster.connect_to(AUTHORITY), cluster.connect_to(MIRROR));
+    let (refusal_sender, mut refusals) = watch::channel(());
+    let mut readers = JoinSet::new();
+    for _ in 0..READER_COUNT {
+        let (mirror, refusal_sender) = (mirror.clone(), refusal_sender.clone());
+        readers.spawn(async move {
+            let (accounts, mut number) =
+                (Vec::from_iter((0..100).map(AccountId)), CheckpointNumber(1));
+            loop {
+                // All readers wait for the same checkpoint, and so reach the disk queue at once.
+                match mirror
+                    .get_balances(&accounts, Consistency::AtLeast(number).with_proof())
+                    .await
+                {
+                    Ok(reply) => number.0 = (reply.context.checkpoint.0 + 1).next_multiple_of(8),
+                    Err(error) if error.code() == Some(ErrorCode::RateLimited) => {
+                        refusal_sender.send_replace(())
+                    }
+                    Err(error) => assert_eq!(error.code(), Some(ErrorCode::Behind), "{error}"),
+                }
+            }
+        });
+    }
+    for _ in 0..3 {
+        refusals.mark_unchanged();
+        timeout(Duration::from_secs(60), refusals.changed())
+            .await
+            .expect("no read got 429")
+            .unwrap();
+        let certified = authority.get_status().await.unwrap().stored_through;
+        let reply = retry_while_behind(|| {
+            mirror.get_balance(AccountId(1), Consistency::AtLeast(certified.next()))
+        })
+        .await;
+        assert!(reply.context.checkpoint > certified);
+    }
+    assert!(readers.try_join_next().is_none(), "a read failed with another error");
 }
