@@ -3,8 +3,8 @@
 //!
 //! The ignored tests run each behavior alone and all together, at 10 and at 40 authorities.
 
-use quorumsync_authority::CUT_INTERVAL;
 use quorumsync_harness::scenario::Behavior::{self, *};
+use quorumsync_types::CUT_INTERVAL;
 
 use crate::sandbox::Sandbox;
 
