@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashSet;
 use parking_lot::RwLock;
-use quorumsync_types::{AccountId, PublicKey, Update, UpdateId};
+use quorumsync_types::{AccountId, PublicKey, Update, UpdateId, UpdateView};
 
 /// The range of expiry times that the duplicate filter discards at once.
 const BUCKET_MS: u64 = 1024;
@@ -30,8 +30,9 @@ impl Admission {
         timestamp_ms: u64,
         candidates: impl IntoIterator<Item = Update>,
     ) -> Vec<Update> {
-        let admissible =
-            candidates.into_iter().filter(|update| self.is_admissible(timestamp_ms, update));
+        let admissible = candidates
+            .into_iter()
+            .filter(|update| self.is_admissible(timestamp_ms, &update.view()));
         let mut updates: Vec<_> = admissible.map(|update| (update.id(), update)).collect();
         updates.sort_unstable_by_key(|(id, _)| *id);
         updates
@@ -41,8 +42,7 @@ impl Admission {
             .collect()
     }
 
-    fn is_admissible(&self, timestamp_ms: u64, update: &Update) -> bool {
-        let update = update.view();
+    pub(crate) fn is_admissible(&self, timestamp_ms: u64, update: &UpdateView) -> bool {
         let ttl_ms = update.id.expires_at_ms.saturating_sub(timestamp_ms);
         (1..=self.max_ttl_ms).contains(&ttl_ms)
             && self.get_key(update.id.payer) == Some(update.signer)

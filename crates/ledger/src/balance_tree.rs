@@ -5,10 +5,13 @@ use std::ops::Range;
 
 use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use quorumsync_types::{Digest, Domain, compute_balances_root, hash_subtree};
+use rayon::prelude::*;
 
 /// The smallest subtree that fills all 16 lanes of BLAKE3's widest SIMD implementation.
 const PAGE_BYTES: usize = 16 * blake3::CHUNK_LEN;
 const ACCOUNTS_PER_PAGE: usize = PAGE_BYTES / size_of::<u64>();
+/// Fewer pages take less time to hash than another thread takes to wake.
+const MIN_PAGES_PER_TASK: usize = 32;
 const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
 
 #[derive(Clone)]
@@ -18,12 +21,18 @@ pub(crate) struct BalanceTree {
     levels: Vec<Vec<ChainingValue>>,
     is_page_dirty: Vec<bool>,
     root: Digest,
+    pub(crate) is_parallel: bool,
 }
 
 impl BalanceTree {
     pub(crate) fn new(account_count: usize) -> Self {
         let is_page_dirty = vec![true; account_count.div_ceil(ACCOUNTS_PER_PAGE)];
-        Self { levels: vec![Vec::new()], is_page_dirty, root: compute_balances_root(&[]) }
+        Self {
+            levels: vec![Vec::new()],
+            is_page_dirty,
+            root: compute_balances_root(&[]),
+            is_parallel: false,
+        }
     }
 
     #[inline]
@@ -67,10 +76,20 @@ impl BalanceTree {
     fn hash_dirty_pages(&mut self, column: &[u8]) {
         let hashes = &mut self.levels[0];
         hashes.resize(self.is_page_dirty.len(), ChainingValue::default());
-        for page in (0..hashes.len()).filter(|&page| self.is_page_dirty[page]) {
+        let is_dirty = |(page, _): &(usize, _)| self.is_page_dirty[*page];
+        let dirty_pages = hashes.iter_mut().enumerate().filter(is_dirty);
+        let hash_page = |(page, hash): (usize, &mut ChainingValue)| {
             let start = page * PAGE_BYTES;
-            let range = start..column.len().min(start + PAGE_BYTES);
-            hashes[page] = hash_subtree(Domain::BALANCES, column, range);
+            *hash =
+                hash_subtree(Domain::BALANCES, column, start..column.len().min(start + PAGE_BYTES));
+        };
+        if self.is_parallel {
+            Vec::from_iter(dirty_pages)
+                .into_par_iter()
+                .with_min_len(MIN_PAGES_PER_TASK)
+                .for_each(hash_page);
+        } else {
+            dirty_pages.for_each(hash_page);
         }
     }
 

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use quorumsync_types::{
-    CheckpointHeader, Chunk, Cut, Genesis, GenesisAccounts, Manifest, Outcome, PublicKey, Update,
-    UpdateId, compute_chunk_list_root, compute_outcomes_root, describe_chunks, pack_chunks,
+    CheckpointHeader, Chunk, ChunkDescriptor, Cut, Genesis, GenesisAccounts, Manifest, Outcome,
+    PublicKey, Update, UpdateId, compute_chunk_list_root, compute_outcomes_root, describe_chunks,
+    pack_chunks,
 };
+use rayon::prelude::*;
 
 use crate::{AdmissionView, Effects, LedgerError, LedgerState, admission::Admission};
 
@@ -71,6 +73,11 @@ impl CheckpointBuilder {
         &self.state
     }
 
+    /// Computes state roots on all cores, for a process that has no other use for them.
+    pub fn enable_parallel_hashing(&mut self) {
+        self.state.tree.is_parallel = true;
+    }
+
     pub fn get_admission_view(&self) -> AdmissionView {
         AdmissionView(self.admission.clone())
     }
@@ -85,6 +92,25 @@ impl CheckpointBuilder {
         let updates = self.admission.read().select_updates(cut.timestamp_ms, candidates);
         let chunks = pack_chunks(&updates);
         let descriptors = describe_chunks(&chunks);
+        self.build_from_chunks(cut, chunks, descriptors)
+    }
+
+    /// Returns how many updates of `chunks` the next checkpoint could admit at `timestamp_ms`.
+    /// Updates that share an ID all count. It uses all cores.
+    pub fn count_admissible(&self, timestamp_ms: u64, chunks: &[Chunk]) -> usize {
+        let admission = &*self.admission.read();
+        let updates = chunks.par_iter().flat_map_iter(|chunk| chunk.updates().flatten());
+        updates.filter(|update| admission.is_admissible(timestamp_ms, update)).count()
+    }
+
+    /// The last step of [`Self::build`], for a caller that has done the others. The updates of
+    /// `chunks` must be admissible and have ascending IDs.
+    pub fn build_from_chunks(
+        &mut self,
+        cut: Cut,
+        chunks: Vec<Chunk>,
+        descriptors: Vec<ChunkDescriptor>,
+    ) -> BuiltCheckpoint {
         let byte_count: u64 = descriptors.iter().map(|chunk| u64::from(chunk.byte_count)).sum();
         let effects = self
             .state
@@ -98,8 +124,8 @@ impl CheckpointBuilder {
             parent_digest: parent.compute_digest(),
             cut_digest: cut.compute_digest(),
             timestamp_ms: cut.timestamp_ms,
-            update_count: updates.len() as u32,
-            cumulative_update_count: parent.cumulative_update_count + updates.len() as u64,
+            update_count: effects.ids.len() as u32,
+            cumulative_update_count: parent.cumulative_update_count + effects.ids.len() as u64,
             cumulative_byte_count: parent.cumulative_byte_count + byte_count,
             cumulative_chunk_count: parent.cumulative_chunk_count + chunks.len() as u64,
             chunk_list_root: compute_chunk_list_root(&descriptors),

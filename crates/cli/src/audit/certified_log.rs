@@ -1,22 +1,15 @@
 //! Reads checkpoints from a data directory, and checks them against their certificates.
 
-use std::{
-    path::Path,
-    sync::{Arc, mpsc},
-    thread,
-};
+use std::{path::Path, sync::Arc, thread::Scope};
 
 use anyhow::{Context, Result, anyhow, bail};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{ProgressBar, ProgressFinish, ProgressIterator, ProgressStyle};
+use pariter::IteratorExt;
 use quorumsync_node::files::{create_balance_loader, read_genesis};
 use quorumsync_storage::{Archive, Payload, file_system::ReadOnlyFileSystem};
 use quorumsync_types::{
-    CheckpointNumber, Chunk, Committee, Genesis, Manifest, ManifestWindow, VerifiedWindow,
+    CheckpointHeader, CheckpointNumber, Chunk, Committee, Genesis, Manifest, ManifestWindow,
 };
-use rayon::prelude::*;
-
-/// Checkpoints are read in parallel, in batches of about this many chunks and manifests.
-const BATCH_ITEM_COUNT: usize = 512;
 
 /// A checkpoint whose manifest and chunks match a valid certificate.
 pub struct Checkpoint {
@@ -47,70 +40,74 @@ impl CertifiedLog {
         Ok(Self { committee: genesis.to_committee(), genesis, archive })
     }
 
-    /// Passes the checkpoints `first` through `last` to `prepare`, on all cores, and its results
-    /// to `consume`, in order. It stops at the first error in that order.
-    pub fn scan_checkpoints<T: Send>(
-        &self,
-        first: CheckpointNumber,
-        last: CheckpointNumber,
-        prepare: impl Fn(Checkpoint) -> Result<T> + Sync,
-        mut consume: impl FnMut(T) -> Result<()>,
-    ) -> Result<()> {
-        let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} checkpoints, {eta} left")?;
+    /// Yields the results of `prepare` for the checkpoints `first` through `last`, in order.
+    /// Threads of `scope` read, check and prepare them, a few per core ahead of the caller.
+    pub fn scan_checkpoints<'scope, 'env, T: Send + 'env>(
+        &'env self,
+        scope: &'scope Scope<'scope, 'env>,
+        [first, last]: [CheckpointNumber; 2],
+        prepare: impl Fn(Checkpoint) -> Result<T> + Clone + Send + 'env,
+    ) -> impl Iterator<Item = Result<T>> {
+        let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} checkpoints, {eta} left");
         let checkpoint_count = last.next().0.saturating_sub(first.0);
         let progress = ProgressBar::new(checkpoint_count)
-            .with_style(style)
+            .with_style(style.expect("the template is valid"))
             .with_finish(ProgressFinish::AndClear);
-        let load_checkpoint = &|manifest: Result<Manifest>| {
+        let load_checkpoint = move |manifest: Result<Manifest>| {
             let manifest = manifest?;
             let number = manifest.header.number;
             self.read_checkpoint(manifest)
                 .and_then(&prepare)
                 .with_context(|| describe_damage(number))
         };
-        thread::scope(|scope| {
-            let (sender, batches) = mpsc::sync_channel::<Vec<_>>(0);
-            scope.spawn(move || {
-                let manifests = self.read_manifests(first).take(checkpoint_count as usize);
-                group_into_batches(manifests).try_for_each(|batch| {
-                    sender.send(batch.into_par_iter().map(load_checkpoint).collect())
-                })
-            });
-            progress.wrap_iter(batches.into_iter().flatten()).try_for_each(|item| consume(item?))
+        self.read_windows(first)
+            .parallel_map_scoped(scope, |window| self.verify_window(window?))
+            .flat_map(|manifests| match manifests {
+                Ok(manifests) => manifests.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            })
+            .take(checkpoint_count as usize)
+            .parallel_map_scoped(scope, load_checkpoint)
+            .progress_with(progress)
+    }
+
+    pub fn read_header(&self, number: CheckpointNumber) -> Result<CheckpointHeader> {
+        Ok(self.verify_window(self.read_window(number)?)?[0].header)
+    }
+
+    /// Ends after the first error.
+    fn read_windows(
+        &self,
+        first: CheckpointNumber,
+    ) -> impl Iterator<Item = Result<ManifestWindow>> {
+        let mut next_number = Some(first.0);
+        std::iter::from_fn(move || {
+            let number = next_number?;
+            let window = self.read_window(CheckpointNumber(number));
+            next_number = window.as_ref().ok().map(|window| number + window.manifests.len() as u64);
+            Some(window)
         })
     }
 
-    /// Yields the certified manifests from `first` on, and ends after the first error.
-    pub fn read_manifests(
-        &self,
-        first: CheckpointNumber,
-    ) -> impl Iterator<Item = Result<Manifest>> {
-        let mut next_number = Some(first);
-        let windows = std::iter::from_fn(move || {
-            let window = self.read_window(next_number?);
-            next_number = window.as_ref().ok().map(|window| window.last_number().next());
-            Some(window)
-        });
-        windows.flat_map(|window| match window {
-            Ok(window) => window.manifests().iter().cloned().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
-        })
+    fn verify_window(&self, window: ManifestWindow) -> Result<Vec<Manifest>> {
+        let first = window.manifests[0].header.number;
+        let window = window.verify(&self.committee).with_context(|| describe_damage(first))?;
+        Ok(window.manifests().to_vec())
     }
 
     /// Reads from `first` through the next checkpoint that has a certificate.
-    fn read_window(&self, first: CheckpointNumber) -> Result<VerifiedWindow> {
+    fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow> {
         let (mut manifests, mut number) = (Vec::new(), first);
         loop {
             let record = self
                 .archive
                 .read_manifest(number)?
+                .filter(|(manifest, _)| manifest.header.number == number)
                 .ok_or_else(|| anyhow!("its manifest is missing or fails its checksum"));
             let (manifest, certificate) = record.with_context(|| describe_damage(number))?;
             manifests.push(Arc::unwrap_or_clone(manifest));
             if let Some(certificate) = certificate {
-                return ManifestWindow { manifests, certificate }
-                    .verify(&self.committee)
-                    .with_context(|| describe_damage(first));
+                return Ok(ManifestWindow { manifests, certificate });
             }
             number = number.next();
         }
@@ -124,19 +121,4 @@ impl CertifiedLog {
             }
         }
     }
-}
-
-fn group_into_batches(
-    mut manifests: impl Iterator<Item = Result<Manifest>>,
-) -> impl Iterator<Item = Vec<Result<Manifest>>> {
-    std::iter::from_fn(move || {
-        let (mut batch, mut item_count) = (Vec::new(), 0);
-        while item_count < BATCH_ITEM_COUNT
-            && let Some(manifest) = manifests.next()
-        {
-            item_count += 1 + manifest.as_ref().map_or(0, |manifest| manifest.chunks.len());
-            batch.push(manifest);
-        }
-        (!batch.is_empty()).then_some(batch)
-    })
 }

@@ -4,6 +4,6 @@ mod certified_log;
 mod replay;
 mod verification;
 
-pub use certified_log::CertifiedLog;
+pub use certified_log::{CertifiedLog, Checkpoint};
 pub use replay::Replay;
 pub use verification::verify_log;

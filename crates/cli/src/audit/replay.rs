@@ -1,6 +1,9 @@
 //! Recomputes balances and outcomes from the nearest snapshot.
 
+use std::thread;
+
 use anyhow::{Context, Result, ensure};
+use pariter::IteratorExt;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Outcome};
 
@@ -20,40 +23,48 @@ impl<'a> Replay<'a> {
         if header != log.genesis.to_header() {
             // A pruned store lacks the manifest of its base, so the child's vouches for it.
             let witness = header.number.next().min(log.archive.get_manifests_through());
-            let certified = log.read_manifests(witness).next().transpose()?;
-            let is_linked = |other: CheckpointHeader| {
-                other == header || other.parent_digest == header.compute_digest()
-            };
+            let certified = log.read_header(witness)?;
             ensure!(
-                certified.is_some_and(|manifest| is_linked(manifest.header)),
+                certified == header || certified.parent_digest == header.compute_digest(),
                 "the snapshot of checkpoint {} is not the certified state",
                 header.number
             );
         }
         let mut replay = Self { log, header, state };
-        replay.advance_through(number, |_, _| Ok(()))?;
+        replay.advance_through(number, |_, _| Ok(()), Ok)?;
         Ok(replay)
     }
 
-    /// Executes the checkpoints through `last`, and passes each with its outcomes to `visit`.
-    pub fn advance_through(
+    /// Executes the checkpoints through `last`. It passes each with its outcomes to `convert`, on
+    /// all cores, and the results to `consume`, in order.
+    pub fn advance_through<T: Send>(
         &mut self,
         last: CheckpointNumber,
-        mut visit: impl FnMut(&Checkpoint, &[Outcome]) -> Result<()>,
+        convert: impl Fn(&Checkpoint, &[Outcome]) -> Result<T> + Sync,
+        mut consume: impl FnMut(T) -> Result<()>,
     ) -> Result<()> {
-        self.log.scan_checkpoints(self.header.number.next(), last, Ok, |checkpoint| {
-            let header = checkpoint.manifest.header;
-            let effects = self
-                .state
-                .execute_checkpoint(&self.header, &header, &checkpoint.chunks)
-                .with_context(|| describe_damage(header.number))?;
-            self.header = header;
-            visit(&checkpoint, &effects.outcomes)
+        let (log, first) = (self.log, self.header.number.next());
+        thread::scope(|scope| {
+            log.scan_checkpoints(scope, [first, last], Ok)
+                .map(|checkpoint| self.execute_checkpoint(checkpoint?))
+                .parallel_map_scoped(scope, |executed| {
+                    executed.and_then(|(checkpoint, outcomes)| convert(&checkpoint, &outcomes))
+                })
+                .try_for_each(|result| consume(result?))
         })?;
         Ok(self.state.check_state_root(&self.header)?)
     }
 
     pub fn get_balances(&self) -> &[u64] {
         self.state.get_balances()
+    }
+
+    /// After one error every later call fails too, because its parent is missing.
+    fn execute_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(Checkpoint, Vec<Outcome>)> {
+        let header = checkpoint.manifest.header;
+        let effects = self.state.execute_checkpoint(&self.header, &header, &checkpoint.chunks);
+        let outcomes = effects.with_context(|| describe_damage(header.number))?.outcomes;
+        self.header = header;
+        Ok((checkpoint, outcomes))
     }
 }

@@ -1,12 +1,13 @@
 //! Repeats the authorities' work from genesis.
 
+use std::thread;
+
 use anyhow::{Context, Result, bail, ensure};
 use quorumsync_ledger::CheckpointBuilder;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, GenesisAccounts, LedgerId, Manifest, Update,
-    find_invalid_signatures,
+    CheckpointHeader, CheckpointNumber, Chunk, GenesisAccounts, LedgerId, Update, describe_chunks,
+    find_invalid_signatures, pack_chunks,
 };
-use rayon::prelude::*;
 
 use super::certified_log::{CertifiedLog, Checkpoint, describe_damage};
 
@@ -21,13 +22,16 @@ pub fn verify_log(
 ) -> Result<CheckpointHeader> {
     log.archive.require_all_history().context("verification starts at genesis")?;
     let mut builder = CheckpointBuilder::from_genesis(&log.genesis, accounts)?;
-    let verify_checkpoint = |Checkpoint { manifest, chunks }| {
-        let verify_chunk = |chunk| verify_signatures(chunk, log.committee.ledger_id());
-        Ok((manifest, chunks.par_iter().map(verify_chunk).collect::<Result<Vec<_>>>()?))
-    };
-    log.scan_checkpoints(CheckpointNumber(1), last, verify_checkpoint, |(manifest, updates)| {
-        rebuild_checkpoint(&mut builder, &manifest, updates.into_iter().flatten())
-            .with_context(|| describe_damage(manifest.header.number))
+    builder.enable_parallel_hashing();
+    let prepare = |checkpoint| verify_payload(checkpoint, log.committee.ledger_id());
+    thread::scope(|scope| {
+        log.scan_checkpoints(scope, [CheckpointNumber(1), last], prepare).try_for_each(
+            |checkpoint| {
+                let number = builder.get_header().number.next();
+                rebuild_checkpoint(&mut builder, checkpoint?)
+                    .with_context(|| describe_damage(number))
+            },
+        )
     })?;
     let supply: u128 = builder.get_state().get_balances().iter().copied().map(u128::from).sum();
     ensure!(
@@ -38,24 +42,29 @@ pub fn verify_log(
     Ok(*builder.get_header())
 }
 
-fn verify_signatures(chunk: &Chunk, ledger_id: LedgerId) -> Result<Vec<Update>> {
-    let updates = chunk
-        .bodies()
-        .map(|body| Update::parse(chunk.bytes().slice_ref(body)))
+/// Checks all that does not depend on earlier checkpoints.
+fn verify_payload(checkpoint: Checkpoint, ledger_id: LedgerId) -> Result<Checkpoint> {
+    let updates = (checkpoint.chunks.iter())
+        .flat_map(|chunk| chunk.bodies().map(|body| Update::parse(chunk.bytes().slice_ref(body))))
         .collect::<Result<Vec<_>, _>>()?;
     let checks: Vec<_> =
         updates.iter().map(|update| update.view().to_signature_check(ledger_id)).collect();
     if let Some(&index) = find_invalid_signatures(&checks).first() {
         bail!("update {} has an invalid signature", updates[index].id());
     }
-    Ok(updates)
+    ensure!(
+        updates.is_sorted_by(|left, right| left.id() < right.id()),
+        "its update IDs repeat or are not ascending"
+    );
+    ensure!(
+        describe_chunks(&pack_chunks(&updates)) == checkpoint.manifest.chunks,
+        "its chunks are not the canonical packing of its updates"
+    );
+    Ok(checkpoint)
 }
 
-fn rebuild_checkpoint(
-    builder: &mut CheckpointBuilder,
-    certified: &Manifest,
-    updates: impl Iterator<Item = Update>,
-) -> Result<()> {
+fn rebuild_checkpoint(builder: &mut CheckpointBuilder, checkpoint: Checkpoint) -> Result<()> {
+    let Checkpoint { manifest: certified, chunks } = checkpoint;
     let (expected, parent_timestamp_ms) = (certified.header, builder.get_header().timestamp_ms);
     // The duplicate filter forgets expired IDs, which is sound only while timestamps rise.
     ensure!(
@@ -63,13 +72,14 @@ fn rebuild_checkpoint(
         "timestamp_ms {} is not after its parent's {parent_timestamp_ms}",
         expected.timestamp_ms
     );
-    let actual = builder.build(certified.cut.clone(), updates).manifest.header;
+    let admissible_count = builder.count_admissible(certified.cut.timestamp_ms, &chunks);
+    let update_count: usize = chunks.iter().map(Chunk::update_count).sum();
     ensure!(
-        actual.update_count == expected.update_count,
-        "only {} of its {} updates are unique, unexpired and signed with the payer's key",
-        actual.update_count,
-        expected.update_count
+        admissible_count == update_count,
+        "only {admissible_count} of its {update_count} updates are unique, unexpired and signed \
+         with the payer's key"
     );
+    let actual = builder.build_from_chunks(certified.cut, chunks, certified.chunks).manifest.header;
     ensure!(
         actual == expected,
         "executing its updates gives {actual:?}, not the certified {expected:?}"

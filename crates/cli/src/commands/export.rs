@@ -1,23 +1,24 @@
 //! `export`.
 
-use std::io::{Write, stdout};
+use std::{
+    io::{Write, stdout},
+    thread,
+};
 
 use anyhow::{Result, ensure};
+use pariter::IteratorExt;
 use quorumsync_client::api::Amount;
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointNumber, Operation, Outcome, PublicKey, UpdateDigest,
-    UpdateId, UpdateView,
+    AccountId, CheckpointHeader, CheckpointNumber, Chunk, Operation, Outcome, PublicKey,
+    UpdateDigest, UpdateId, UpdateView,
 };
-use rayon::prelude::*;
 use serde::Serialize;
 
 use super::source::Source;
-use crate::audit::Replay;
+use crate::audit::{Checkpoint, Replay};
 
-/// Rows are encoded on all cores, this many per task.
-const ROWS_PER_TASK: usize = 256;
-/// Bounds the encoded balances in memory.
-const BALANCES_PER_WRITE: usize = 1 << 16;
+/// Balances are encoded on all cores, this many at a time.
+const BALANCES_PER_BLOCK: usize = 1 << 14;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -61,16 +62,17 @@ fn export_balances(source: &Source, as_of: Option<CheckpointNumber>, format: For
     let (log, checkpoint) = source.open_log(as_of)?;
     let replay = Replay::load(&log, checkpoint)?;
     format.print_header(BalanceRow::COLUMNS)?;
-    for (balances, first_account) in
-        replay.get_balances().chunks(BALANCES_PER_WRITE).zip((0..).step_by(BALANCES_PER_WRITE))
-    {
-        format.print_rows(balances.par_iter().enumerate().map(|(index, &balance)| BalanceRow {
-            checkpoint,
-            account: AccountId(first_account + index as u64),
-            balance: Amount(balance),
-        }))?;
-    }
-    Ok(())
+    let encode_block =
+        |(balances, first_account): (&[u64], u64)| {
+            format.encode_rows((first_account..).zip(balances).map(|(account, &balance)| {
+                BalanceRow { checkpoint, account: AccountId(account), balance: Amount(balance) }
+            }))
+        };
+    let blocks =
+        replay.get_balances().chunks(BALANCES_PER_BLOCK).zip((0..).step_by(BALANCES_PER_BLOCK));
+    thread::scope(|scope| {
+        blocks.parallel_map_scoped(scope, encode_block).try_for_each(|block| print_block(block?))
+    })
 }
 
 fn export_updates(
@@ -83,18 +85,16 @@ fn export_updates(
     ensure!((1..=last.0).contains(&first.0), "--from {first} is outside 1 to {last}");
     let mut replay = Replay::load(&log, first.previous())?;
     format.print_header(UpdateRow::COLUMNS)?;
-    replay.advance_through(last, |checkpoint, outcomes| {
-        let updates = checkpoint
-            .chunks
-            .iter()
-            .flat_map(|chunk| chunk.updates())
-            .collect::<Result<Vec<_>, _>>()?;
-        format.print_rows(
-            updates.into_par_iter().zip(outcomes).map(|(update, &outcome)| {
-                UpdateRow::new(&checkpoint.manifest.header, update, outcome)
-            }),
-        )
-    })
+    let encode_checkpoint = |Checkpoint { manifest, chunks }: &Checkpoint, outcomes: &[Outcome]| {
+        let updates = chunks.iter().flat_map(Chunk::updates).collect::<Result<Vec<_>, _>>()?;
+        let create_row = |(update, &outcome)| UpdateRow::new(&manifest.header, update, outcome);
+        format.encode_rows(updates.into_iter().zip(outcomes).map(create_row))
+    };
+    replay.advance_through(last, encode_checkpoint, print_block)
+}
+
+fn print_block(block: Vec<u8>) -> Result<()> {
+    Ok(stdout().write_all(&block)?)
 }
 
 #[derive(Serialize)]
@@ -168,29 +168,21 @@ impl Format {
         Ok(())
     }
 
-    fn print_rows(
-        self,
-        rows: impl IndexedParallelIterator<Item = impl Serialize + Send>,
-    ) -> Result<()> {
-        let blocks = rows
-            .chunks(ROWS_PER_TASK)
-            .map(|rows| self.encode_rows(&rows))
-            .collect::<Result<Vec<_>>>()?;
-        Ok(blocks.iter().try_for_each(|block| stdout().write_all(block))?)
-    }
-
-    fn encode_rows(self, rows: &[impl Serialize]) -> Result<Vec<u8>> {
+    fn encode_rows(self, mut rows: impl Iterator<Item = impl Serialize>) -> Result<Vec<u8>> {
         let mut block = Vec::new();
         match self {
             Self::Csv => {
-                let mut writer =
-                    csv::WriterBuilder::new().has_headers(false).from_writer(&mut block);
-                rows.iter().try_for_each(|row| writer.serialize(row))?;
+                // Every field is a number, hexadecimal or a fixed word, so none needs quotes.
+                let mut writer = csv::WriterBuilder::new()
+                    .has_headers(false)
+                    .quote_style(csv::QuoteStyle::Never)
+                    .from_writer(&mut block);
+                rows.try_for_each(|row| writer.serialize(row))?;
                 writer.flush()?;
             }
             Self::Jsonl => {
                 for row in rows {
-                    serde_json::to_writer(&mut block, row)?;
+                    serde_json::to_writer(&mut block, &row)?;
                     block.push(b'\n');
                 }
             }

@@ -16,14 +16,18 @@ fn sign_transfer(ledger: &TestLedger, nonce: u64) -> Update {
     ledger.sign_update(id, create_transfer(1, 10), b"=1")
 }
 
-/// Stores one checkpoint per update, as a quorum would certify it that checks neither client
-/// signatures nor uniqueness.
+/// Stores one checkpoint per update.
 fn store_history(ledger: &TestLedger, updates: &[Update]) -> TempDir {
+    store_payloads(ledger, updates.chunks(1).map(pack_chunks).collect())
+}
+
+/// Certifies and stores one checkpoint per payload, whether or not its updates are admissible.
+fn store_payloads(ledger: &TestLedger, payloads: Vec<Vec<Chunk>>) -> TempDir {
     let root = TempDir::new().unwrap();
     Layout::create(root.path(), ledger.clone()).unwrap();
     let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
     let directory = DataDirectory::create(file_system, ledger.committee.ledger_id()).unwrap();
-    let GenesisAccounts { balances, keys } = ledger.create_accounts();
+    let balances = ledger.create_accounts().balances;
     let (mut writer, _) = open_store(
         &directory,
         &ledger.genesis,
@@ -33,18 +37,9 @@ fn store_history(ledger: &TestLedger, updates: &[Update]) -> TempDir {
     .unwrap();
     let mut builder =
         CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
-    for update in updates {
-        let parent = *builder.get_header();
-        builder = CheckpointBuilder::from_state(
-            &ledger.genesis,
-            keys.clone(),
-            parent,
-            builder.get_state().clone(),
-        );
-        let built = builder.build(
-            Cut { timestamp_ms: parent.timestamp_ms + 1, ..Cut::default() },
-            [update.clone()],
-        );
+    for chunks in payloads {
+        let cut = Cut { timestamp_ms: builder.get_header().timestamp_ms + 1, ..Cut::default() };
+        let built = builder.build_from_chunks(cut, chunks.clone(), describe_chunks(&chunks));
         writer.append_window(&ledger.certify_window(vec![built.manifest.clone()])).unwrap();
         for chunk in built.manifest.verify_chunks(built.chunks).unwrap() {
             writer.write_chunk(chunk).unwrap();
@@ -85,13 +80,18 @@ fn verify_names_the_first_damaged_checkpoint() {
 #[test]
 fn verify_rejects_a_history_that_a_faulty_quorum_certified() {
     let ledger = TestLedger::new(1, 4, 2);
-    let valid = sign_transfer(&ledger, 0);
+    let [saved, second, third] = [0, 1, 2].map(|nonce| sign_transfer(&ledger, nonce));
+    let ascending = [second.clone(), third.clone()];
+    let first_payload = pack_chunks(&[saved]);
     for (invalid, expected) in [
-        (valid.clone(), "only 0 of its 1 updates are unique"),
-        (sign_transfer(&TestLedger::new(1, 4, 3), 1), "invalid signature"),
+        (first_payload.clone(), "only 0 of its 1 updates are unique"),
+        (pack_chunks(&[sign_transfer(&TestLedger::new(1, 4, 3), 1)]), "invalid signature"),
+        (pack_chunks(&[second.clone(), second.clone()]), "IDs repeat or are not ascending"),
+        (pack_chunks(&[third, second]), "IDs repeat or are not ascending"),
+        (ascending.chunks(1).flat_map(pack_chunks).collect(), "not the canonical packing"),
     ] {
-        let error =
-            run_audit(&store_history(&ledger, &[valid.clone(), invalid]), "verify").unwrap_err();
+        let root = store_payloads(&ledger, vec![first_payload.clone(), invalid]);
+        let error = run_audit(&root, "verify").unwrap_err();
         assert!(error.contains("checkpoint 2 is damaged") && error.contains(expected), "{error}");
     }
 }
