@@ -23,7 +23,7 @@ pub fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Leaves `directory` existing and empty.
-pub fn empty_directory(directory: &Path) -> io::Result<()> {
+pub fn clear_directory(directory: &Path) -> io::Result<()> {
     if directory.exists() {
         fs::remove_dir_all(directory)?;
     }
@@ -32,7 +32,7 @@ pub fn empty_directory(directory: &Path) -> io::Result<()> {
 
 /// Replaces the content of `target` with a copy of `source`.
 pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
-    empty_directory(target)?;
+    clear_directory(target)?;
     for entry in fs::read_dir(source)? {
         let entry = entry?;
         let target_path = target.join(entry.file_name());

@@ -107,12 +107,12 @@ pub(crate) fn create_adversary<'a>(
 ) -> Box<dyn Interceptor> {
     let InterceptorContext { node, ledger, now, seed } = context;
     tracing::info!("{node} has {windows:?}");
-    let accomplices = hosts.filter(|host| host.role != Role::Honest && host.node != node);
+    let colluders = hosts.filter(|host| host.role != Role::Honest && host.node != node);
     let mut adversary = Adversary::new(AdversaryConfig {
         node,
         ledger: ledger.clone(),
         windows,
-        accomplices: accomplices.map(|host| host.node).collect(),
+        colluders: colluders.map(|host| host.node).collect(),
         flood_accounts: ADVERSARY_ACCOUNTS,
         seed,
     });

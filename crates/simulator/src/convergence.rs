@@ -21,18 +21,18 @@ pub(crate) struct Convergence {
 
 impl Convergence {
     pub fn has_converged(&mut self, simulation: &Simulation) -> Result<bool, Violation> {
-        let Some(obstacle) = self.find_obstacle(simulation) else { return Ok(true) };
-        tracing::debug!("not converged: {obstacle}");
+        let Some(reason) = self.find_unmet_condition(simulation) else { return Ok(true) };
+        tracing::debug!("not converged: {reason}");
         ensure!(
             Liveness,
             simulation.scheduler.now < simulation.plan.heal_time + CONVERGENCE_TIMEOUT,
-            "{CONVERGENCE_TIMEOUT:?} after healing, {obstacle}{}",
+            "{CONVERGENCE_TIMEOUT:?} after healing, {reason}{}",
             describe_hosts(simulation)
         );
         Ok(false)
     }
 
-    fn find_obstacle(&mut self, simulation: &Simulation) -> Option<String> {
+    fn find_unmet_condition(&mut self, simulation: &Simulation) -> Option<String> {
         let Simulation { plan, hosts, clients, checker, scheduler, .. } = simulation;
         if !clients.are_settled_through(plan.heal_time) {
             return Some("the clients' updates are not saved".into());
@@ -42,12 +42,16 @@ impl Convergence {
         let mut honest_hosts =
             plan.hosts.iter().zip(hosts).filter(|(plan, _)| plan.role == Role::Honest);
         honest_hosts.find_map(|(plan, host)| {
-            Some(format!("{} {}", plan.node, find_host_obstacle(host, checker, number, time)?))
+            Some(format!(
+                "{} {}",
+                plan.node,
+                find_unmet_host_condition(host, checker, number, time)?
+            ))
         })
     }
 }
 
-fn find_host_obstacle(
+fn find_unmet_host_condition(
     host: &Host,
     checker: &Checker,
     target: CheckpointNumber,

@@ -38,7 +38,7 @@ impl Simulation<'_> {
         {
             self.kill_process(index);
             // An empty disk is always detected, so its authority must still never vote twice.
-            self.checker.excuse_data_loss(index, !matches!(action, HostAction::WipeDisk));
+            self.checker.allow_data_loss(index, !matches!(action, HostAction::WipeDisk));
             self.statistics.add_count("disks_damaged", 1);
         }
         let (host, rng) = (&mut self.hosts[index], &mut self.scheduler.rng);

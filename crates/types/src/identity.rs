@@ -88,7 +88,7 @@ impl Credential {
         }
     }
 
-    /// Returns the node's key if genesis or the operator vouches for it.
+    /// Returns the node's key if genesis lists it or the operator has certified it.
     pub fn verify(&self, committee: &Committee) -> Result<PublicKey, InvalidData> {
         match *self {
             Self::Authority(index) => committee.get_key(index),

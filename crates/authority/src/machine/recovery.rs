@@ -141,9 +141,9 @@ impl Authority {
         }
     }
 
-    fn confirm_signing_state(&mut self, witness: AuthorityIndex) {
+    fn confirm_signing_state(&mut self, peer: AuthorityIndex) {
         let Phase::Checking(check) = &mut self.phase else { return };
-        check.confirmations.insert(witness);
+        check.confirmations.insert(peer);
         if check.confirmations.len() >= self.committee.quorum() {
             self.activate(false);
         }

@@ -21,9 +21,9 @@ impl<'a> Replay<'a> {
     pub fn load(log: &'a CertifiedLog, number: CheckpointNumber) -> Result<Self> {
         let (header, state) = log.archive.load_snapshot(number)?;
         if header != log.genesis.to_header() {
-            // A pruned store lacks the manifest of its base, so the child's vouches for it.
-            let witness = header.number.next().min(log.archive.get_manifests_through());
-            let certified = log.read_header(witness)?;
+            // A pruned store lacks the manifest of its base, so the child's authenticates it.
+            let certified_number = header.number.next().min(log.archive.get_manifests_through());
+            let certified = log.read_header(certified_number)?;
             ensure!(
                 certified == header || certified.parent_digest == header.compute_digest(),
                 "the snapshot of checkpoint {} is not the certified state",

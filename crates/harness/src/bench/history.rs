@@ -19,7 +19,7 @@ use rand_distr::Zipf;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::empty_directory;
+use crate::disk::clear_directory;
 use crate::random::create_rng;
 
 pub(super) const UPDATE_BYTES: usize = 512;
@@ -79,7 +79,7 @@ impl History {
             ["replica", "source", "expected.json"].map(|name| directory.join(name));
         if !expected_path.exists() {
             eprintln!("generating {} updates", shared_count + backlog_count);
-            empty_directory(&directory)?;
+            clear_directory(&directory)?;
             let replica = create_store(workload.ledger, &replica_directory)?;
             let source = create_store(workload.ledger, &source_directory)?;
             let stores = [(replica, shared_count), (source, shared_count + backlog_count)];

@@ -30,7 +30,7 @@ pub struct AdversaryConfig {
     pub ledger: TestLedger,
     pub windows: Vec<BehaviorWindow>,
     /// The other Byzantine nodes.
-    pub accomplices: Vec<NodeId>,
+    pub colluders: Vec<NodeId>,
     /// Accounts that only this node uses. Must not be empty on an authority.
     pub flood_accounts: Range<u64>,
     /// Must differ at each restart, or floods would sign one position twice.
@@ -116,7 +116,7 @@ impl Adversary {
         (attack.as_mut(), &mut self.context)
     }
 
-    /// Accomplices get the true message.
+    /// Colluders get the true message.
     fn forge_message(&mut self, outgoing: Outgoing) -> Vec<Outgoing> {
         let [honest, byzantine] = outgoing.split_recipients(|node| self.context.is_honest(node));
         if honest.recipients.is_empty() {

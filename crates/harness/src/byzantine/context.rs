@@ -18,7 +18,7 @@ use crate::scenario::Behavior;
 pub(super) struct Context {
     pub node: NodeId,
     pub identity: Identity,
-    /// Attacks sign only for this node, its accomplices and its flood accounts.
+    /// Attacks sign only for this node, its colluders and its flood accounts.
     pub ledger: TestLedger,
     pub flood_accounts: Range<u64>,
     pub byzantine_nodes: BTreeSet<NodeId>,
@@ -42,8 +42,8 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(config: AdversaryConfig) -> Self {
-        let AdversaryConfig { node, ledger, accomplices, flood_accounts, seed, .. } = config;
-        let byzantine_nodes: BTreeSet<_> = accomplices.into_iter().chain([node]).collect();
+        let AdversaryConfig { node, ledger, colluders, flood_accounts, seed, .. } = config;
+        let byzantine_nodes: BTreeSet<_> = colluders.into_iter().chain([node]).collect();
         let honest_authorities: Vec<_> = (ledger.committee.indexes().map(NodeId::from))
             .filter(|authority| !byzantine_nodes.contains(authority))
             .collect();
@@ -74,8 +74,8 @@ impl Context {
         self.byzantine_nodes.iter().filter_map(|node| node.as_authority())
     }
 
-    /// Splits the honest nodes in two, identically on all accomplices for one `position`. With f
-    /// accomplices, the victims are f authorities, and the others form a bare quorum with them.
+    /// Splits the honest nodes in two, identically on all colluders for one `position`. With f
+    /// colluders, the victims are f authorities, and the others form a bare quorum with them.
     pub fn is_victim(&self, node: NodeId, position: u64) -> bool {
         let honest_count = self.honest_authorities.len() as u64;
         match node {
@@ -88,7 +88,7 @@ impl Context {
         }
     }
 
-    /// A number that changes every `period_s`, at the same time on all accomplices.
+    /// A number that changes every `period_s`, at the same time on all colluders.
     pub fn get_period_index(&self, period_s: f64) -> u64 {
         (self.time_s / period_s) as u64
     }

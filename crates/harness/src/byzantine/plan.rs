@@ -19,7 +19,7 @@ pub struct ByzantinePlan {
     pub ledger: LedgerSpec,
     pub windows: Vec<BehaviorWindow>,
     /// The other Byzantine nodes.
-    pub accomplices: Vec<NodeId>,
+    pub colluders: Vec<NodeId>,
     /// Appears once the load's start is known, and holds that time in Unix milliseconds.
     pub load_start_file: PathBuf,
     /// Where the node keeps its [`ActionCounts`], across restarts too.

@@ -49,7 +49,7 @@ pub fn run_byzantine_node(arguments: &ByzantineNodeArguments) -> Result<()> {
         node: plan.node,
         ledger: TestLedger::from_genesis(plan.ledger.seed, node.genesis.clone()),
         windows: plan.windows.clone(),
-        accomplices: plan.accomplices.clone(),
+        colluders: plan.colluders.clone(),
         flood_accounts: plan.ledger.get_flood_accounts(plan.node),
         seed: rand::random(),
     });

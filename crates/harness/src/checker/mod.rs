@@ -19,7 +19,7 @@ use self::replay::Replay;
 use crate::record::{Frontier, Record};
 use crate::scenario::{ClusterState, Scenario};
 
-/// One bug usually spoils thousands of answers; the report lists this many for each promise.
+/// One bug usually affects thousands of answers; the report lists this many for each promise.
 const MAX_VIOLATIONS_PER_PROMISE: usize = 20;
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize, strum::Display)]

@@ -96,7 +96,7 @@ impl<'a> HostMonitor<'a> {
         let started_ms =
             telemetry.started_unix_ms.saturating_sub(self.recorder.timeline.start_unix_ms);
         let restart_s = (started_ms as f64 / 1000.0).clamp(last_seen_s, now_s);
-        let state = ClusterState::at(&self.recorder.scenario.schedule, restart_s);
+        let state = ClusterState::compute_at(&self.recorder.scenario.schedule, restart_s);
         let nodes: Vec<_> = telemetry
             .nodes
             .iter()

@@ -84,7 +84,7 @@ impl Host {
     /// Puts each node into the state that the schedule gives it at `resumed_at_s`.
     pub async fn start_nodes(self: &Arc<Self>, topology: &Topology) -> Result<()> {
         self.start_proxy(topology).await?;
-        let cluster_state = ClusterState::at(&self.scenario.schedule, self.resumed_at_s);
+        let cluster_state = ClusterState::compute_at(&self.scenario.schedule, self.resumed_at_s);
         for supervisor in &self.supervisors {
             let state = cluster_state.get_process_state(supervisor.files.node);
             if state != ProcessState::Stopped {

@@ -68,7 +68,7 @@ impl NodeFiles {
         ByzantinePlan {
             node,
             windows: scenario.list_behavior_windows(node),
-            accomplices: scenario
+            colluders: scenario
                 .byzantine_nodes
                 .iter()
                 .copied()
@@ -111,7 +111,7 @@ impl NodeFiles {
         let (data, backup) = (&self.data_directory, &self.directory.join("backup"));
         let mut rng = create_rng(self.seed, &format!("{} {event:?}", self.node));
         match event.action {
-            Action::WipeDisk => disk::empty_directory(data)?,
+            Action::WipeDisk => disk::clear_directory(data)?,
             Action::BackupDisk => disk::copy_directory(data, backup)?,
             Action::RestoreDisk => disk::copy_directory(backup, data)?,
             Action::CorruptDisk => {

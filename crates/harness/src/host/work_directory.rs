@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::disk::empty_directory;
+use crate::disk::clear_directory;
 
 /// The harness owns, and replaces, only the subdirectory `cluster` and its own reports.
 pub struct WorkDirectory {
@@ -33,7 +33,7 @@ impl WorkDirectory {
         let is_resumed = Some(fs::read_to_string(&lock_path)?.as_str()) == run_identity;
         if !is_resumed {
             lock_file.set_len(0)?;
-            empty_directory(&cluster_path)?;
+            clear_directory(&cluster_path)?;
         }
         Ok(Self { path: path.canonicalize()?, lock_file, is_resumed })
     }

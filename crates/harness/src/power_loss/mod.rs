@@ -16,7 +16,7 @@ use std::process::Command;
 use rand::Rng;
 
 use self::undo_log::{Kind, read_undo_log};
-use crate::disk::{empty_directory, list_files};
+use crate::disk::{clear_directory, list_files};
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/power_loss.so"));
 
@@ -32,7 +32,7 @@ impl PowerLoss {
     /// Starts tracking `data_directory`, whose present content counts as durable.
     /// `state_directory` must be outside it, on the same file system.
     pub fn create(data_directory: &Path, state_directory: &Path) -> io::Result<Self> {
-        empty_directory(&state_directory.join("undo"))?;
+        clear_directory(&state_directory.join("undo"))?;
         let state_directory = state_directory.canonicalize()?;
         let library_path = state_directory.join("power_loss.so");
         fs::write(&library_path, LIBRARY)?;
@@ -74,7 +74,7 @@ impl PowerLoss {
 
     /// Declares the present content of the data directory durable.
     pub fn clear_log(&self) -> io::Result<()> {
-        empty_directory(&self.undo_directory)
+        clear_directory(&self.undo_directory)
     }
 
     fn open_log(&self) -> io::Result<File> {

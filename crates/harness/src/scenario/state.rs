@@ -60,7 +60,7 @@ pub struct ClusterState {
 
 impl ClusterState {
     /// The state after the events of `schedule` up to and including `time_s`.
-    pub fn at(schedule: &[FaultEvent], time_s: f64) -> Self {
+    pub fn compute_at(schedule: &[FaultEvent], time_s: f64) -> Self {
         let mut state = Self::default();
         for event in schedule.iter().take_while(|event| event.at_s <= time_s) {
             state.apply_event(event);
@@ -70,7 +70,7 @@ impl ClusterState {
 
     /// The honest nodes that reach an honest quorum after the last fault of `scenario`.
     pub fn list_finally_live_nodes(scenario: &Scenario) -> Vec<NodeId> {
-        let state = Self::at(&scenario.schedule, f64::INFINITY);
+        let state = Self::compute_at(&scenario.schedule, f64::INFINITY);
         scenario
             .list_honest_nodes()
             .filter(|&node| state.reaches_honest_quorum(scenario, node))

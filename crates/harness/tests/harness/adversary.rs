@@ -12,7 +12,7 @@ use quorumsync_types::*;
 
 use crate::fixture::{AUTHORITY_0, AUTHORITY_3, MIRROR_0, MIRROR_1};
 
-/// Authority 3 of 4, with mirror 1 as its accomplice. Its behavior lasts from 1 s to 10 s.
+/// Authority 3 of 4, with mirror 1 as its colluder. Its behavior lasts from 1 s to 10 s.
 struct Attacker {
     ledger: TestLedger,
     adversary: Adversary,
@@ -32,7 +32,7 @@ impl Attacker {
                 share,
                 rate_multiple,
             }],
-            accomplices: vec![MIRROR_1],
+            colluders: vec![MIRROR_1],
             flood_accounts: 8..16,
             seed: 1,
         });

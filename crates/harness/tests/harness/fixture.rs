@@ -1,4 +1,4 @@
-//! The record of a correct run, which tests then spoil.
+//! The record of a correct run, which tests then alter.
 
 use quorumsync_harness::checker::Checker;
 use quorumsync_harness::ledger_spec::LedgerSpec;

@@ -70,9 +70,9 @@ impl Checker {
         self.hosts[host].as_ref().is_some_and(|host| host.last_notarize_time > time)
     }
 
-    pub fn excuse_data_loss(&mut self, host: HostIndex, may_be_undetectable: bool) {
+    pub fn allow_data_loss(&mut self, host: HostIndex, may_be_undetectable: bool) {
         if let Some(host) = &mut self.hosts[host] {
-            host.replica.excuse_data_loss();
+            host.replica.allow_data_loss();
             host.votes.take_if(|_| may_be_undetectable);
             host.votes.iter_mut().for_each(VoteChecker::expect_fence);
         }

@@ -17,7 +17,7 @@ pub(super) struct ReplicaChecker {
 
 impl ReplicaChecker {
     /// Lets the store fall back. The watermark still must not.
-    pub fn excuse_data_loss(&mut self) {
+    pub fn allow_data_loss(&mut self) {
         self.stored_through = CheckpointNumber::GENESIS;
     }
 

@@ -117,7 +117,7 @@ pub enum HostAction {
         after_mutation_count: u64,
         fault: Fault,
     },
-    /// Frees space, and cancels a `FailDisk` that has not struck.
+    /// Frees space, and cancels a `FailDisk` that has not occurred yet.
     RepairDisk,
     /// Delays every disk operation that starts within this time until its end.
     StallDisk(Duration),

@@ -23,7 +23,7 @@ use super::{
 const BYTES_PER_MBIT: u64 = 125_000;
 /// The share of plans that are six times as long, and the share with five times the mirrors.
 const LARGE_PLAN_PROBABILITY: f64 = 0.02;
-/// The share of faults that strike many hosts at the same instant.
+/// The share of faults that affect many hosts at the same instant.
 const CORRELATED_FAULT_PROBABILITY: f64 = 0.15;
 
 #[derive(Clone, Copy, VariantArray)]

@@ -1,7 +1,7 @@
 //! `equivocate`: two signed versions of each commitment, proposal, vote and checkpoint.
 //!
-//! All accomplices give the same second version to the same half of the honest authorities. That
-//! half and the accomplices are one vote short of a quorum.
+//! All colluders give the same second version to the same half of the honest authorities. That
+//! half and the colluders are one vote short of a quorum.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -52,7 +52,7 @@ impl Equivocation {
         Some(Fork { kind: ActionKind::ForkedProposals, position: cut.view, message })
     }
 
-    /// Supports an accomplice's second cut, and opposes an honest leader's only one.
+    /// Supports a colluder's second cut, and opposes an honest leader's only one.
     fn fork_vote(&self, context: &Context, mut vote: VoteBody) -> Option<Fork> {
         let (VoteBody::Notarize(proposal) | VoteBody::Finalize(proposal)) = &mut vote else {
             return None;

@@ -10,7 +10,7 @@ use crate::byzantine::ActionKind;
 use crate::byzantine::attack::{Attack, Outgoing};
 use crate::byzantine::context::Context;
 
-/// All accomplices report the same false value at the same time, to reach any threshold that they can.
+/// All colluders report the same false value at the same time, to reach any threshold that they can.
 const FALSIFIERS: [fn(u64) -> u64; 5] =
     [|_| 1 << 60, |_| 0, |value| value.saturating_add(1000), |_| u64::MAX, |value| value / 2];
 const FALSIFIER_PERIOD_S: f64 = 2.0;

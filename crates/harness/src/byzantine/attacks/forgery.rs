@@ -49,7 +49,7 @@ pub fn create_vote(context: &Context, body: VoteBody) -> Option<Message> {
     sign_vote(&context.ledger.committee, context.identity.key(), body).map(Message::Consensus)
 }
 
-/// The accomplices' signatures on `header`: alone, repeated up to the quorum, or padded to it with
+/// The colluders' signatures on `header`: alone, repeated up to the quorum, or padded to it with
 /// signatures that are attributed to honest authorities.
 pub fn forge_certificate(context: &mut Context, header: CheckpointHeader) -> Certificate {
     let (ledger, quorum) = (&context.ledger, context.ledger.committee.quorum());

@@ -18,7 +18,7 @@ use crate::byzantine::context::Context;
 /// The fair rate is what a busy honest mirror sends: this many requests per authority and second.
 const REQUEST_RATE_PER_AUTHORITY: f64 = 25.0;
 
-/// Half of the requests of all accomplices go to one authority, which changes this often.
+/// Half of the requests of all colluders go to one authority, which changes this often.
 const VICTIM_PERIOD_S: f64 = 5.0;
 
 const PROBE_NONCE: u64 = 0;

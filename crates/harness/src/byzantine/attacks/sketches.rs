@@ -22,7 +22,7 @@ use crate::byzantine::context::Context;
 /// Bounds the updates that are remembered from frames whose commitments are not ordered yet.
 const MAX_TAGGED_UPDATES: usize = 1024;
 
-/// Spoils most of a child's guesses, yet delivers enough that the child keeps its parent.
+/// Invalidates most of a child's guesses, yet delivers enough that the child keeps its parent.
 pub fn withhold_frame(context: &mut Context) -> Option<Vec<Outgoing>> {
     context.rng.random_ratio(1, 5).then(|| {
         context.count_actions(ActionKind::DroppedMessages, 1);
