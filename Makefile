@@ -20,6 +20,7 @@ dist: build
 lint:
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- --deny warnings
+	for bug in planted-bugs/*.patch; do patch --dry-run --force --silent -p1 <$$bug || exit; done
 
 # Property tests repeat exactly; pass another seed to explore.
 test: export PROPTEST_RNG_SEED ?= 1

@@ -19,12 +19,23 @@ because the machines rely on order within a lane, on reconnect events and on bac
 
 ## Cost
 
-A seed at 4 to 7 authorities takes about 0.35 CPU-seconds, and one at 40 about 10, on a loaded 8-core
+A seed at 4 to 7 authorities first took about 0.35 CPU-seconds, and one at 40 about 10, on a loaded 8-core
 EPYC with debug assertions on. Every signature is made once and verified by every node, so the thread
 remembers its own signatures. On eight seeds, run alternately, that took 3.0, 4.2 and 2.4 CPU-seconds
-against 7.1, 7.8 and 7.5, with equal trace hashes. Curve arithmetic is still 15 to 35% of the profile.
-Fake signatures would remove it, but would put a mode that changes results into the product's
-cryptography.
+against 7.1, 7.8 and 7.5, with equal trace hashes.
+Fake signatures would remove the curve arithmetic, but would put a mode that changes results into the
+product's cryptography.
+
+Three more changes took 40 seeds from 14.6 to 9.9 CPU-seconds (one run each; the generator changed in
+between, and the runs sent 723,000 and 698,000 messages). The first two were timed only together.
+
+| change | gain by itself |
+|---|---|
+| signing with AWS-LC instead of curve25519-dalek | curve arithmetic fell from at least 16% of the profile to about 5% |
+| mimalloc instead of glibc's allocator | unclear: the allocator fell from 8% of the profile to 6%, but system time rose from 0.2 s to between 1.7 and 2.6 s |
+| no transparent huge pages | system time fell from 1.7 to 0.3 s; it was the clearing of huge pages |
+
+The profile is now flat: after `memmove`, the allocator, signing and BLAKE3, no function has more than 2%.
 
 ## What it detects
 
@@ -41,8 +52,10 @@ Each bug was planted alone, and run on 60 seeds of the first, milder generator.
 | allowances never charged | 3 | `Fairness` |
 | no start check and no fence | **0** | |
 
-The last row is a weakness. A wiped authority contradicts itself only if it returns within the view
-that it voted in, which random timing rarely arranges. The fence rests on the authority's own tests.
+A wiped authority contradicts itself only if it returns within the view that it voted in, which random
+timing rarely arranges. Instead of aiming faults at that moment, the checker now enforces what the fence
+guarantees: no vote in a round that the lost disk covered, and no probe reply below a signed checkpoint.
+Without the fence, 9 of 200 seeds then fail (`planted-bugs/no-fence.patch`).
 
 ## What it found
 
@@ -50,6 +63,9 @@ that it voted in, which random timing rarely arranges. The fence rests on the au
   A mirror collected offers for a full timeout, and doubled the timeout after a failed round. Peers
   meanwhile replaced the offered snapshot, so each failure made the next more likely. A retry now ends
   its collection once a quorum has answered, and prefers sources that have not failed.
+- **A stall of 5 s under dripping peers**, once the sync tests moved from their own simple network to
+  this one. After a full manifest window the next request was a long one even if little was missing, and
+  it went to each dripping mirror in turn. It recurred on 7 of 12 seeds; the test's one seed had missed it.
 - **A bug of its own.** `Fairness` failed on 17 of 600 seeds, because it counted thousandths of an
   update where allowances are whole updates. The check now rounds as the rule does.
 
@@ -59,5 +75,6 @@ that it voted in, which random timing rarely arranges. The fence rests on the au
   the totals. No cut had ever been rejected: no behavior proposed an invalid one. We added that,
   one-way stalls of single lanes, faults on many hosts at once, liars that leave for good, opened
   accounts and pruning. Only the last found a bug.
-- The number of faults first grew with the cluster. Five runs at 40 authorities then had 9,398 power
-  losses and 99 checkpoints: a cluster that is always down tests little.
+- The number of faults grows with the cluster. Five runs at 40 authorities had 9,398 power losses and 99
+  checkpoints, so we capped it at 18, believing that the cluster was always down. The counter had included
+  hosts that were off already. The cap is gone: 16 runs have 3,509 power losses and 401 checkpoints.
