@@ -5,9 +5,6 @@ use quorumsync_types::{
     CheckpointHeader, Domain, InvalidData, Manifest, Update, UpdateDigest, VerifiedChunk,
     pack_chunks,
 };
-use rayon::prelude::*;
-
-const MIN_UPDATES_PER_THREAD: usize = 1000;
 
 pub(super) type HashedUpdate = (UpdateDigest, Update);
 
@@ -23,17 +20,14 @@ pub fn derive_sketch_key(header: &CheckpointHeader) -> HashKey {
 pub struct UpdateSet(Vec<HashedUpdate>);
 
 impl UpdateSet {
-    /// Hashes the updates of `chunks` without copying them. A node's feed children wait for this,
-    /// so it uses all cores.
+    /// Hashes the updates of `chunks` without copying them.
     pub fn from_chunks(chunks: &[VerifiedChunk]) -> Self {
-        let bodies = chunks.iter().flat_map(|chunk| chunk.bodies().map(move |body| (chunk, body)));
-        let updates: Vec<_> = (Vec::from_iter(bodies).into_par_iter())
-            .with_min_len(MIN_UPDATES_PER_THREAD)
-            .filter_map(|(chunk, body)| Update::parse(chunk.bytes().slice_ref(body)).ok())
-            .map(|update| (update.compute_digest(), update))
-            .collect();
+        let bodies = chunks
+            .iter()
+            .flat_map(|chunk| chunk.bodies().map(|body| chunk.bytes().slice_ref(body)));
+        let updates = bodies.filter_map(|body| Update::parse(body).ok());
         let mut set = Self::default();
-        set.add_updates(updates);
+        set.add_updates(updates.map(|update| (update.compute_digest(), update)));
         set
     }
 
