@@ -20,6 +20,7 @@ pub enum ActionKind {
     AlteredWindows,
     AlteredSketches,
     UnsolicitedFrames,
+    UnsolicitedReplies,
     UnsolicitedSketches,
     InvalidCommitments,
     InvalidProposals,

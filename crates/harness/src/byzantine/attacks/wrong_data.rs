@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quorumsync_types::{
     AuthorityMessage, Chunk, ChunkDigest, ChunkReply, Credential, DataClaim, DataRequest,
     FeedFrame, MIN_UPDATE_BYTES, ManifestWindow, Message, NodeId, Signed, SignedClaim, SyncMessage,
-    Update, UpdateDigest, pack_chunks,
+    Update, UpdateDigest, UpdatesReply, pack_chunks,
 };
 use rand::prelude::*;
 
@@ -100,6 +100,20 @@ impl WrongData {
         Some(ActionKind::AlteredBodies)
     }
 
+    /// Nobody asks a proven offender for data, so it replies without a request.
+    fn push_incomplete_reply(&self, context: &mut Context) {
+        let digests = [UpdateDigest(context.rng.random())];
+        let claim = SignedClaim::new(
+            DataClaim::for_received_updates(&digests, &[] as &[Bytes]),
+            &context.identity,
+        );
+        let reply = UpdatesReply { checkpoint: context.stored_through, claim, bodies: Vec::new() };
+        let recipients =
+            Vec::from_iter(context.honest_peers.iter().copied().choose(&mut context.rng));
+        context.count_actions(ActionKind::UnsolicitedReplies, recipients.len());
+        context.inject_message(recipients, Message::Sync(SyncMessage::Updates(Box::new(reply))));
+    }
+
     /// A relay cannot sign a frame, so in the signed variants it withholds frames instead.
     fn alter_frame(
         &self,
@@ -183,6 +197,9 @@ impl Attack for WrongData {
     }
 
     fn inject_messages(&mut self, context: &mut Context, _: f64) {
+        if self.alteration == Alteration::SignedOmission && self.is_proven {
+            self.push_incomplete_reply(context);
+        }
         if self.alteration != Alteration::SignedChange
             || !context.node.is_authority()
             || context.time_s < self.invalid_commitment_s
