@@ -8,7 +8,7 @@ use crate::byzantine::ActionKind;
 use crate::byzantine::attack::{Attack, Outgoing};
 use crate::byzantine::context::Context;
 
-/// With the leader's own pacing, this is just within the leader timeout.
+/// With the leader's own pacing, this is about the deadline of a view across zones.
 const PROPOSAL_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
