@@ -1,14 +1,8 @@
 //! The effect of admitted updates on the state.
 
-use quorumsync_types::{
-    AccountId, CheckpointHeader, Chunk, MIN_UPDATE_BYTES, Operation, Outcome, Signature, UpdateId,
-    compute_outcomes_root,
-};
+use quorumsync_types::{AccountId, CheckpointHeader, Outcome, UpdateId, compute_outcomes_root};
 
-use crate::{LedgerError, LedgerState};
-
-/// The size of a transfer up to its memo.
-const TRANSFER_FIELD_BYTES: usize = MIN_UPDATE_BYTES - size_of::<Signature>();
+use crate::{DecodedChunk, LedgerError, LedgerState, decoded_chunk::CompactOperation};
 
 /// One update's part in one account's history. Every update has a posting for its payer, and an
 /// applied transfer to another account has a second one for its payee.
@@ -39,13 +33,6 @@ impl Effects {
     }
 }
 
-/// Loads `values` into the cache. The loop is so short that the CPU overlaps many more misses than
-/// it can in the loop that uses them.
-#[inline]
-fn prefetch<'a, T: Copy + Into<u64> + 'a>(values: impl Iterator<Item = Option<&'a T>>) {
-    std::hint::black_box(values.flatten().fold(0, |bits, &value| bits ^ value.into()));
-}
-
 impl LedgerState {
     /// Executes the verified `chunks` of `header` on the state at `parent`, and checks the
     /// outcomes root. The costlier [`Self::check_state_root`] is left to the caller. After an
@@ -54,7 +41,7 @@ impl LedgerState {
         &mut self,
         parent: &CheckpointHeader,
         header: &CheckpointHeader,
-        chunks: &[Chunk],
+        chunks: &[DecodedChunk],
     ) -> Result<Effects, LedgerError> {
         LedgerError::check_match(
             parent.compute_digest() == header.parent_digest,
@@ -71,33 +58,20 @@ impl LedgerState {
         Ok(effects)
     }
 
-    pub(crate) fn execute_chunks(&mut self, chunks: &[Chunk]) -> Result<Effects, LedgerError> {
-        let update_count = chunks.iter().map(Chunk::update_count).sum();
+    pub(crate) fn execute_chunks(
+        &mut self,
+        chunks: &[DecodedChunk],
+    ) -> Result<Effects, LedgerError> {
+        let update_count = chunks.iter().map(|chunk| chunk.updates.len()).sum();
         let mut effects = Effects {
             ids: Vec::with_capacity(update_count),
             outcomes: Vec::with_capacity(update_count),
             postings: Vec::with_capacity(2 * update_count),
         };
-        let mut operations = Vec::new();
         for chunk in chunks {
-            // The fields that execution reads span up to two cache lines.
-            prefetch(
-                chunk.bodies().flat_map(|body| [body.first(), body.get(TRANSFER_FIELD_BYTES)]),
-            );
-            for update in chunk.updates() {
-                let update = update?;
-                effects.ids.push(update.id);
-                operations.push((update.id, update.operation));
-            }
-            prefetch(operations.iter().flat_map(|&(id, operation)| {
-                let payee = if let Operation::Transfer { payee, .. } = operation {
-                    payee
-                } else {
-                    id.payer
-                };
-                [id.payer, payee].map(|account| self.balances.get(account.0 as usize))
-            }));
-            for (id, operation) in operations.drain(..) {
+            self.prefetch_balances(chunk);
+            effects.ids.extend(chunk.updates.iter().map(|(id, _)| id));
+            for (id, operation) in &chunk.updates {
                 let outcome = self.execute_operation(id, operation, &mut effects)?;
                 effects.outcomes.push(outcome);
             }
@@ -105,23 +79,35 @@ impl LedgerState {
         Ok(effects)
     }
 
+    /// This loop is so short that the CPU overlaps many more cache misses than during execution.
+    fn prefetch_balances(&self, chunk: &DecodedChunk) {
+        let mut bits = 0;
+        for (id, operation) in &chunk.updates {
+            if let CompactOperation::Transfer { payee, .. } = *operation {
+                bits ^=
+                    self.get_balance(id.payer).unwrap_or(0) ^ self.get_balance(payee).unwrap_or(0);
+            }
+        }
+        std::hint::black_box(bits);
+    }
+
     #[inline]
     fn execute_operation(
         &mut self,
-        id: UpdateId,
-        operation: Operation,
+        id: &UpdateId,
+        operation: &CompactOperation,
         effects: &mut Effects,
     ) -> Result<Outcome, LedgerError> {
         let Some(payer_balance) = self.get_balance(id.payer) else {
-            return Err(LedgerError::UnknownPayer(id));
+            return Err(LedgerError::UnknownPayer(*id));
         };
         effects.add_posting(id.payer, payer_balance);
-        match operation {
-            Operation::OpenAccount { .. } if id.payer != self.registrar => {
+        match *operation {
+            CompactOperation::OpenAccount { .. } if id.payer != self.registrar => {
                 return Ok(Outcome::NotRegistrar);
             }
-            Operation::OpenAccount { key } => self.append_account(key),
-            Operation::Transfer { payee, amount } => {
+            CompactOperation::OpenAccount { ref key } => self.append_account(**key),
+            CompactOperation::Transfer { payee, amount } => {
                 let Some(payee_balance) = self.get_balance(payee) else {
                     return Ok(Outcome::UnknownPayee);
                 };

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use quorumsync_ledger::DecodedChunk;
 use quorumsync_types::CheckpointNumber;
 
 use super::{
@@ -73,7 +74,8 @@ fn advance_rebuild(
             return Ok(());
         }
         let manifest = reader.read_entry(replay.header.number.next())?.manifest;
-        replay.execute_checkpoint(manifest.header, &reader.read_payload(&manifest)?)?;
+        let chunks = DecodedChunk::decode_all(&reader.read_payload(&manifest)?)?;
+        replay.execute_checkpoint(manifest.header, &chunks)?;
         if replay.header.number < damaged.span.first {
             replay.clear_batch();
         }

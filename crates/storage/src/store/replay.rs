@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use quorumsync_ledger::LedgerState;
-use quorumsync_types::{CheckpointHeader, Chunk};
+use quorumsync_ledger::{DecodedChunk, LedgerState};
+use quorumsync_types::CheckpointHeader;
 
 use super::{
     StoreOptions,
@@ -38,7 +38,7 @@ impl Replay {
     pub(super) fn execute_checkpoint(
         &mut self,
         header: CheckpointHeader,
-        chunks: &[Chunk],
+        chunks: &[DecodedChunk],
     ) -> Result<()> {
         let effects = self.state.execute_checkpoint(&self.header, &header, chunks)?;
         let CheckpointHeader { number, timestamp_ms, .. } = header;

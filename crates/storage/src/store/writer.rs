@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use quorumsync_ledger::LedgerState;
+use quorumsync_ledger::{DecodedChunk, LedgerState};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, ChunkPosition, Manifest, Snapshot, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, ChunkPosition, Manifest, Snapshot, VerifiedChunk,
     VerifiedWindow,
 };
 
@@ -22,8 +22,9 @@ use crate::{
     error::{Result, skip_unavailable},
 };
 
-/// The most chunks (64 MiB) that await execution in memory. Later ones are read back from the log.
-const MAX_UNEXECUTED_CHUNKS: usize = 256;
+/// The most chunks that await execution in memory: 24 MiB for 512-byte updates, and 85 MiB for
+/// the smallest. Later ones are read back from the log.
+const MAX_UNEXECUTED_CHUNKS: usize = 1024;
 /// With at most this many checkpoints left to execute, latency matters more than throughput.
 const LIVE_CHECKPOINT_COUNT: u64 = 8;
 
@@ -35,7 +36,7 @@ pub struct StoreWriter {
     options: StoreOptions,
     /// Runs ahead of the published state by at most one run.
     replay: Replay,
-    unexecuted: BTreeMap<ChunkPosition, Chunk>,
+    unexecuted: BTreeMap<ChunkPosition, DecodedChunk>,
     has_unsynced: bool,
     last_snapshot: CheckpointHeader,
     scrubber: Scrubber,
@@ -168,7 +169,7 @@ impl StoreWriter {
         self.has_unsynced = true;
         self.reader.shared.chunks.stage_chunk(slot, chunk.clone())?;
         self.reader.shared.damage.remove(Damage::Chunk(position));
-        self.keep_for_execution(chunk);
+        self.keep_for_execution(&chunk)?;
         self.execute_complete_checkpoints()
     }
 
@@ -271,7 +272,7 @@ impl StoreWriter {
         for slot in ChunkSlot::list_slots(manifest) {
             if !self.reader.has_chunk(slot.position) {
                 match self.reader.shared.chunks.recover_chunk(&slot)? {
-                    Some(chunk) => self.keep_for_execution(chunk),
+                    Some(chunk) => self.keep_for_execution(&chunk)?,
                     None => missing.push(slot.position),
                 }
             }
@@ -279,13 +280,14 @@ impl StoreWriter {
         Ok(missing)
     }
 
-    fn keep_for_execution(&mut self, chunk: VerifiedChunk) {
+    fn keep_for_execution(&mut self, chunk: &VerifiedChunk) -> Result<()> {
         if chunk.position().checkpoint > self.replay.header.number {
-            self.unexecuted.insert(chunk.position(), chunk.into_chunk());
+            self.unexecuted.insert(chunk.position(), DecodedChunk::decode(chunk)?);
         }
         if self.unexecuted.len() > MAX_UNEXECUTED_CHUNKS {
             self.unexecuted.pop_last();
         }
+        Ok(())
     }
 
     /// Executes until a checkpoint is incomplete or damaged, or the batch is full.
@@ -305,7 +307,7 @@ impl StoreWriter {
         let chunks = ChunkSlot::list_slots(&manifest).map(|slot| {
             match self.unexecuted.remove(&slot.position) {
                 Some(chunk) => Ok(chunk),
-                None => self.reader.read_slot(&slot).map(VerifiedChunk::into_chunk),
+                None => Ok(DecodedChunk::decode(&*self.reader.read_slot(&slot)?)?),
             }
         });
         let chunks = chunks.collect::<Result<Vec<_>>>()?;
