@@ -1,7 +1,7 @@
 //! Builds the replies to data requests.
 //!
-//! A claim is signed only over bytes that were checked, in memory, against their certified
-//! digest, so a damaged disk yields a refusal and never evidence against this node.
+//! A claim is signed only for a digest that this node verified against a certificate,
+//! so a damaged disk yields a refusal and never evidence against this node.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
@@ -11,8 +11,8 @@ use quorumsync_iblt::{CellCount, HashKey};
 use quorumsync_storage::{EvidenceStore, StorageError, StoreReader};
 use quorumsync_sync::{Payload, RECENT_CHECKPOINT_COUNT, UpdateSet, derive_sketch_key};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, ChunkReply, DataClaim, DataRequest, Evidence, Identity,
-    NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, ChunkDigest, ChunkPosition, ChunkReply, DataClaim,
+    DataRequest, Evidence, Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
 };
 
 use super::skip_recoverable;
@@ -71,9 +71,10 @@ impl Responder {
                 .store
                 .read_window_prefix(first, DataRequest::get_window_length(is_short))?
                 .map(|window| SyncMessage::Window(Box::new(window))),
-            DataRequest::Chunk(position) => {
-                self.store.read_chunk(position)?.map(|chunk| self.sign_chunk(chunk))
-            }
+            DataRequest::Chunk(position) => self
+                .store
+                .read_chunk_for_peer(position)?
+                .map(|(digest, bytes)| self.sign_chunk(position, digest, bytes)),
             DataRequest::Sketch { checkpoint, cell_count } => {
                 let cell_count = CellCount::new(cell_count as usize).ok();
                 self.load_checkpoint(checkpoint)?.zip(cell_count).map(|(hashed, cell_count)| {
@@ -102,11 +103,14 @@ impl Responder {
         })
     }
 
-    fn sign_chunk(&self, chunk: VerifiedChunk) -> SyncMessage {
-        let position = chunk.position();
-        let claim =
-            SignedClaim::new(DataClaim::Chunk { position, digest: chunk.digest() }, &self.identity);
-        SyncMessage::Chunk(Box::new(ChunkReply { position, claim, bytes: chunk.bytes().clone() }))
+    fn sign_chunk(
+        &self,
+        position: ChunkPosition,
+        digest: ChunkDigest,
+        bytes: Bytes,
+    ) -> SyncMessage {
+        let claim = SignedClaim::new(DataClaim::Chunk { position, digest }, &self.identity);
+        SyncMessage::Chunk(Box::new(ChunkReply { position, claim, bytes }))
     }
 
     /// Returns `None` unless `updates` holds all of `digests`.

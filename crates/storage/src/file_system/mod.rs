@@ -7,7 +7,7 @@ mod read_only;
 
 use std::{any::Any, fmt, io, sync::Arc};
 
-pub(crate) use aligned::BounceBuffer;
+pub(crate) use aligned::{BounceBuffer, PaddedPart};
 pub use disk::DiskFileSystem;
 pub use memory::{Corruption, Fault, MemoryFileSystem};
 pub use quorumsync_types::BLOCK_SIZE;

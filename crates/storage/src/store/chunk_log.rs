@@ -1,15 +1,19 @@
 //! Chunks in their wire format, at offsets that follow from certified headers.
 //!
 //! A chunk can therefore be written before its predecessors, which puts the reorder window on
-//! disk, and a repair overwrites it in place. Its certified digest is its checksum. Every chunk
-//! starts a block, so a direct write never touches a block of another chunk.
+//! disk, and a repair overwrites it in place. Every chunk starts a block, so a direct write never
+//! touches a block of another chunk.
+//!
+//! This node relies only on chunks that match their certified digest. The checksum that follows a
+//! chunk serves peers, which compare the digest themselves.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, Manifest,
-    VerifiedChunk,
+    VerifiedChunk, encode,
 };
 
 use super::cache::Cache;
@@ -20,7 +24,7 @@ use crate::{
     },
     envelope::FileKind,
     error::Result,
-    file_system::{BLOCK_SIZE, BounceBuffer, OpenMode},
+    file_system::{BLOCK_SIZE, BounceBuffer, OpenMode, PaddedPart},
 };
 
 pub(super) const DIRECTORY: &str = "chunks";
@@ -75,21 +79,40 @@ impl ChunkSlot {
     fn get_padded_length(&self) -> usize {
         (self.end_block - self.start_block) as usize * BLOCK_SIZE
     }
+
+    /// Also covers the position and the digest, which are what a server signs.
+    fn compute_checksum(&self, bytes: &[u8]) -> Checksum {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&encode(&(self.position, self.descriptor.digest)));
+        hasher.update(bytes);
+        hasher.finalize().to_le_bytes()
+    }
+}
+
+type Checksum = [u8; 4];
+
+#[derive(Clone)]
+struct StagedChunk {
+    slot: ChunkSlot,
+    chunk: VerifiedChunk,
+    checksum: Checksum,
 }
 
 /// Accepted chunks that are not yet written.
 #[derive(Default)]
 struct Staging {
-    chunks: BTreeMap<ChunkPosition, (ChunkSlot, VerifiedChunk)>,
+    chunks: BTreeMap<ChunkPosition, StagedChunk>,
     byte_count: usize,
 }
 
 impl Staging {
-    fn get_oldest_batch(&self) -> Vec<(ChunkSlot, VerifiedChunk)> {
-        let Some((first, _)) = self.chunks.values().next() else { return Vec::new() };
+    fn get_oldest_batch(&self) -> Vec<StagedChunk> {
+        let Some(StagedChunk { slot: first, .. }) = self.chunks.values().next() else {
+            return Vec::new();
+        };
         let limit = (first.start_block + 1).next_multiple_of((WRITE_BYTES / BLOCK_SIZE) as u64);
         let mut next_block = first.start_block;
-        let batch = self.chunks.values().take_while(|(slot, _)| {
+        let batch = self.chunks.values().take_while(|StagedChunk { slot, .. }| {
             slot.start_block == std::mem::replace(&mut next_block, slot.end_block)
                 && slot.start_block < limit
         });
@@ -152,8 +175,9 @@ impl ChunkLog {
     pub(super) fn stage_chunk(&self, slot: ChunkSlot, chunk: VerifiedChunk) -> Result<()> {
         self.flush_if_at_least(MAX_STAGED_BYTES)?;
         self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length());
+        let checksum = slot.compute_checksum(chunk.bytes());
         let mut staging = self.staging.lock();
-        if staging.chunks.insert(slot.position, (slot, chunk)).is_none() {
+        if staging.chunks.insert(slot.position, StagedChunk { slot, chunk, checksum }).is_none() {
             staging.byte_count += slot.get_padded_length();
         }
         self.pending.lock().insert(slot.position);
@@ -197,16 +221,32 @@ impl ChunkLog {
     }
 
     pub(super) fn read_uncached(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
-        if let Some((_, chunk)) = self.staging.lock().chunks.get(&slot.position) {
+        if let Some(StagedChunk { chunk, .. }) = self.staging.lock().chunks.get(&slot.position) {
             return Ok(Some(chunk.clone()));
         }
         self.read_from_disk(slot)
     }
 
+    /// Returns the bytes of `slot` without hashing them; `None` if they are neither cached nor on
+    /// disk with their checksum. Rarely, a slot has no room for one.
+    pub(super) fn read_checksummed(&self, slot: &ChunkSlot) -> Result<Option<Bytes>> {
+        if let Some(chunk) = self.cache.get(slot.position) {
+            return Ok(Some(chunk.bytes().clone()));
+        }
+        let Some(mut bytes) = self.read_bytes(slot, size_of::<Checksum>())? else {
+            return Ok(None);
+        };
+        let checksum = bytes.split_off(slot.descriptor.byte_count as usize);
+        Ok((checksum == slot.compute_checksum(&bytes)).then(|| bytes.into()))
+    }
+
+    fn read_bytes(&self, slot: &ChunkSlot, trailer_length: usize) -> Result<Option<Vec<u8>>> {
+        let length = slot.descriptor.byte_count as usize + trailer_length;
+        self.directory.read_range(&format_path(slot.get_segment()), slot.get_file_offset(), length)
+    }
+
     fn read_from_disk(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
-        let (path, length) = (format_path(slot.get_segment()), slot.descriptor.byte_count as usize);
-        let bytes = self.directory.read_range(&path, slot.get_file_offset(), length)?;
-        let chunk = bytes.and_then(|bytes| Chunk::parse(bytes.into()).ok());
+        let chunk = self.read_bytes(slot, 0)?.and_then(|bytes| Chunk::parse(bytes.into()).ok());
         Ok(chunk.and_then(|chunk| VerifiedChunk::new(slot.position, &slot.descriptor, chunk).ok()))
     }
 
@@ -244,16 +284,20 @@ impl ChunkLog {
     /// were any. A chunk leaves the staging area only after its write succeeded.
     fn write_oldest_batch(&self, output: &mut Output) -> Result<bool> {
         let batch = self.staging.lock().get_oldest_batch();
-        let Some((first_slot, _)) = batch.first() else { return Ok(false) };
+        let Some(StagedChunk { slot: first_slot, .. }) = batch.first() else { return Ok(false) };
         let file = self.open_for_writing(output, first_slot.get_segment())?;
         let parts: Vec<_> = batch
             .iter()
-            .map(|(slot, chunk)| (&chunk.bytes()[..], slot.get_padded_length()))
+            .map(|StagedChunk { slot, chunk, checksum }| PaddedPart {
+                bytes: chunk.bytes(),
+                trailer: checksum,
+                padded_length: slot.get_padded_length(),
+            })
             .collect();
         file.write_blocks_at(first_slot.get_file_offset(), &output.buffer.align_parts(&parts))?;
         output.unsynced.add_file(file);
         let mut staging = self.staging.lock();
-        for (slot, _) in &batch {
+        for StagedChunk { slot, .. } in &batch {
             staging.chunks.remove(&slot.position);
             staging.byte_count -= slot.get_padded_length();
         }
@@ -268,7 +312,8 @@ impl ChunkLog {
         let stored_header = file.read_range(0, header.len())?.unwrap_or_default();
         if self.directory.decode_envelope(KIND, &path, &stored_header)? != Some(segment) {
             output.unsynced.mark_directory_changed();
-            file.write_blocks_at(0, &output.buffer.align_parts(&[(&header, BLOCK_SIZE)]))?;
+            let part = PaddedPart { bytes: &header, trailer: &[], padded_length: BLOCK_SIZE };
+            file.write_blocks_at(0, &output.buffer.align_parts(&[part]))?;
         }
         Ok(file)
     }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorumsync_types::{
-    AccountId, Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkPosition,
+    AccountId, Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkDigest, ChunkPosition,
     MAX_WINDOW_BYTES, MAX_WINDOW_MANIFESTS, Manifest, ManifestWindow, VerifiedChunk, encoded_len,
 };
 
@@ -121,11 +122,29 @@ impl StoreReader {
 
     /// Returns a held chunk, also one beyond `stored_through`; `None` if it was never written.
     pub fn read_chunk(&self, position: ChunkPosition) -> Result<Option<VerifiedChunk>> {
+        self.find_written_slot(position)?.map(|slot| self.read_slot(&slot)).transpose()
+    }
+
+    /// Like [`Self::read_chunk`] at a fraction of the cost, for a peer that verifies the digest. The
+    /// chunk is compared with the checksum that this node computed after it had verified the chunk.
+    pub fn read_chunk_for_peer(
+        &self,
+        position: ChunkPosition,
+    ) -> Result<Option<(ChunkDigest, Bytes)>> {
+        let Some(slot) = self.find_written_slot(position)? else { return Ok(None) };
+        let bytes = match self.shared.chunks.read_checksummed(&slot)? {
+            Some(bytes) => bytes,
+            None => self.read_slot(&slot)?.bytes().clone(),
+        };
+        Ok(Some((slot.descriptor.digest, bytes)))
+    }
+
+    fn find_written_slot(&self, position: ChunkPosition) -> Result<Option<ChunkSlot>> {
         self.get_index().check_retained(position.checkpoint)?;
         if !self.has_chunk(position) && !self.shared.damage.contains(Damage::Chunk(position)) {
             return Ok(None);
         }
-        self.find_slot(position)?.map(|slot| self.read_slot(&slot)).transpose()
+        self.find_slot(position)
     }
 
     /// Returns all chunks of `manifest`, which this store holds. It reports every damaged one

@@ -151,7 +151,10 @@ impl Oracle<'_> {
             .map(|window| window.unwrap().verify(committee).unwrap());
         self.compare(window.map(|window| window.manifests()[0].clone()), manifest.clone());
         for (position, _) in manifest.positions() {
-            self.compare(self.reader.read_chunk(position), Some(history.get_chunk(position)));
+            let chunk = history.get_chunk(position);
+            let expected = (chunk.digest(), chunk.bytes().clone());
+            self.compare(self.reader.read_chunk_for_peer(position), Some(expected));
+            self.compare(self.reader.read_chunk(position), Some(chunk));
         }
         let sample = history.updates.iter().filter(|saved| saved.checkpoint == number).step_by(5);
         let (indexes, expected): (Vec<_>, _) = sample
