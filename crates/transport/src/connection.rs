@@ -67,7 +67,7 @@ async fn receive_messages(
         let byte_count = read_length(&mut reader, limits.max_message_bytes).await?;
         let cost = limits.compute_receive_cost(byte_count) as u32;
         let lease = Lease::new(link.receive_budget.clone().acquire_many_owned(cost).await);
-        let message: Message = read_body(&mut reader, byte_count).await?;
+        let message = Message::decode_shared(&read_body(&mut reader, byte_count).await?)?;
         if message.lane() != link.lane {
             return Err(ConnectionError::WrongLane { expected: link.lane, actual: message.lane() });
         }

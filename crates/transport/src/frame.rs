@@ -2,14 +2,16 @@
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use bytes::Bytes;
-use quorumsync_types::{Message, decode, encoded_len};
+use quorumsync_types::{BLOCK_SIZE, Message, encoded_len, get_block_padding};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::ConnectionError;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
+/// More than any message has before its payload.
+const MAX_HEAD_BYTES: usize = 256;
 
 /// An encoded frame. Clones share the bytes.
 #[derive(Clone)]
@@ -59,17 +61,24 @@ pub(crate) async fn read_length(
     Ok(byte_count)
 }
 
-/// Reads and decodes a body. Its buffer lives for one frame, so an idle connection holds none.
-pub(crate) async fn read_body<T: BorshDeserialize>(
+/// Reads a body, and aligns its payload so that a direct write needs no copy of it. The buffer
+/// belongs to one frame, so an idle connection holds none.
+pub(crate) async fn read_body(
     reader: &mut (impl AsyncRead + Unpin),
     byte_count: usize,
-) -> Result<T, ConnectionError> {
-    let mut body = Vec::with_capacity(byte_count);
-    let mut reader = reader.take(byte_count as u64);
-    while body.len() < byte_count {
-        if reader.read_buf(&mut body).await? == 0 {
-            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+) -> io::Result<Bytes> {
+    let head = &mut [0; MAX_HEAD_BYTES][..byte_count.min(MAX_HEAD_BYTES)];
+    reader.read_exact(head).await?;
+    let payload_offset = Message::find_payload_offset(head);
+    let mut buffer = Vec::with_capacity(byte_count + payload_offset.map_or(0, |_| BLOCK_SIZE));
+    let start = payload_offset.map_or(0, |offset| get_block_padding(&buffer, offset));
+    buffer.resize(start, 0);
+    buffer.extend_from_slice(head);
+    let mut reader = reader.take((byte_count - head.len()) as u64);
+    while reader.limit() > 0 {
+        if reader.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok(decode(&body)?)
+    Ok(Bytes::from(buffer).slice(start..))
 }

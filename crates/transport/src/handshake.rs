@@ -96,7 +96,8 @@ impl Authenticator {
 
     async fn read_hello(&self, stream: &mut Stream) -> Result<(NodeId, Lane), ConnectionError> {
         let byte_count = read_length(stream, MAX_HELLO_BYTES).await?;
-        let Hello { format_version, ledger_id, body } = read_body(stream, byte_count).await?;
+        let Hello { format_version, ledger_id, body } =
+            decode(&read_body(stream, byte_count).await?)?;
         if format_version != FORMAT_VERSION {
             return Err(ConnectionError::WrongVersion {
                 local: FORMAT_VERSION,

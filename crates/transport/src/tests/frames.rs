@@ -1,9 +1,13 @@
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
-use quorumsync_types::{Lane, SyncMessage, encode};
+use quorumsync_types::{
+    BLOCK_SIZE, CheckpointNumber, ChunkDigest, ChunkPosition, ChunkReply, DataClaim, Lane,
+    SignedClaim, SyncMessage, encode,
+};
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
 use super::*;
 use crate::{
+    ConnectionError,
     frame::{Frame, read_body, read_length},
     handshake::Authenticator,
 };
@@ -34,6 +38,26 @@ async fn bad_frame_closes_its_connection_and_delivers_nothing() {
     }
 }
 
+#[tokio::test]
+async fn chunk_arrives_aligned_and_only_with_its_stated_length() {
+    let ledger = create_ledger();
+    let position = ChunkPosition { checkpoint: CheckpointNumber(3), index: 1 };
+    for (server, byte_count) in [(SERVER, 1), (MIRROR, 1), (SERVER, 9_000), (MIRROR, 9_000)] {
+        let bytes: Vec<_> = (0..byte_count).map(|index| index as u8).collect();
+        let claim = DataClaim::Chunk { position, digest: ChunkDigest::compute(&bytes) };
+        let claim = SignedClaim::new(claim, &ledger.derive_identity(server));
+        let reply = ChunkReply { position, claim, bytes: bytes.into() };
+        let expected = Message::Sync(SyncMessage::Chunk(Box::new(reply)));
+        let encoded = encode(&expected);
+        let body = read_body(&mut &encoded[..], encoded.len()).await.unwrap();
+        let actual = Message::decode_shared(&body).unwrap();
+        assert_eq!(actual, expected);
+        assert!(actual.get_payload().unwrap().as_ptr().addr().is_multiple_of(BLOCK_SIZE));
+        assert!(Message::decode_shared(&body.slice(..body.len() - 1)).is_err());
+        assert!(Message::decode_shared(&[&body[..], &[0]].concat().into()).is_err());
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 5_000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
@@ -46,7 +70,8 @@ proptest! {
         let read_message = async {
             let mut reader = frame.as_slice();
             let byte_count = read_length(&mut reader, 20).await?;
-            read_body::<Message>(&mut reader, byte_count).await
+            let body = read_body(&mut reader, byte_count).await?;
+Ok::<_, ConnectionError>(Message::decode_shared(&body)?)
         };
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         if let Ok(message) = runtime.block_on(read_message) {

@@ -3,14 +3,14 @@
 mod authority;
 mod sync;
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 pub use authority::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use sync::*;
 
-use crate::{CheckpointNumber, ConsensusMessage, NodeId};
+use crate::{CheckpointNumber, ConsensusMessage, InvalidData, NodeId, decode};
 
 /// The content of one frame.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +37,22 @@ impl Message {
         }
     }
 
+    /// Returns where the payload starts in the encoded message that begins with `prefix`.
+    pub fn find_payload_offset(prefix: &[u8]) -> Option<usize> {
+        decode_chunk_head(prefix).map(|(_, payload)| payload.start)
+    }
+
+    /// Like [`decode`], but the payload shares `bytes`.
+    pub fn decode_shared(bytes: &Bytes) -> Result<Self, InvalidData> {
+        match decode_chunk_head(bytes) {
+            Some((head, payload)) if payload.end == bytes.len() => {
+                let reply = ChunkReply { bytes: bytes.slice(payload), ..head };
+                Ok(Self::Sync(SyncMessage::Chunk(Box::new(reply))))
+            }
+            _ => decode(bytes),
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Consensus(_) | Self::Probe { .. } | Self::ProbeReply { .. } => Lane::Control,
@@ -44,6 +60,16 @@ impl Message {
             Self::Sync(message) => message.lane(),
         }
     }
+}
+
+/// Decodes a chunk message up to its payload, and returns the payload's range in the encoding.
+fn decode_chunk_head(prefix: &[u8]) -> Option<(ChunkReply, Range<usize>)> {
+    const CHUNK_MESSAGE_TAGS: [u8; 2] = [4, 9];
+    let mut rest = prefix.strip_prefix(&CHUNK_MESSAGE_TAGS)?;
+    let (position, claim, length): (_, _, u32) = BorshDeserialize::deserialize(&mut rest).ok()?;
+    let start = prefix.len() - rest.len();
+    let head = ChunkReply { position, claim, bytes: Bytes::new() };
+    Some((head, start..start.checked_add(length as usize)?))
 }
 
 /// A class of traffic with its own connection, so that it never waits behind another class.

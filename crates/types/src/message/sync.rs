@@ -190,7 +190,6 @@ impl DataRequest {
 pub struct ChunkReply {
     pub position: ChunkPosition,
     pub claim: SignedClaim,
-    #[borsh(deserialize_with = "crate::deserialize_aligned")]
     pub bytes: Bytes,
 }
 
