@@ -55,7 +55,7 @@ impl Replay {
     /// Checks the state root, and durably writes the batch, which is not empty, as a run.
     pub(super) fn write_run(&mut self, run_files: &RunFiles) -> Result<Arc<Run>> {
         self.state.check_state_root(&self.header)?;
-        run_files.write_run(&self.batch, self.header.compute_digest())
+        run_files.write_run(&self.batch, &self.header)
     }
 
     pub(super) fn clear_batch(&mut self) {

@@ -7,17 +7,21 @@
 //! | array    | row                                         | order       |
 //! |----------|---------------------------------------------|-------------|
 //! | postings | key with the account, balance before        | by key      |
-//! | IDs      | key with a hash of the update ID            | by key      |
+//! | IDs      | key with a hash of the update ID            | by the top 24 bits |
 //! | outcomes | one byte                                    | by sequence |
 
 use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumsync_types::{AccountId, CheckpointDigest, CheckpointNumber, Domain, Outcome, UpdateId};
+use quorumsync_types::{
+    AccountId, CheckpointDigest, CheckpointHeader, CheckpointNumber, Domain, Outcome, UpdateId,
+};
 
 use super::{
-    AccountPosting, ExecutedCheckpoint, Run, UpdateLocation, run_files::RunSpan, section::Section,
-    sort::sort_rows,
+    AccountPosting, ExecutedCheckpoint, Run, UpdateLocation,
+    run_files::RunSpan,
+    section::Section,
+    sort::{ROUND_BITS, sort_rows},
 };
 use crate::{DataDirectory, directory::DataFile, envelope::FileKind, error::Result};
 
@@ -25,6 +29,8 @@ const KIND: FileKind = *b"QSIX";
 const SEQUENCE_BITS: u32 = 24;
 const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 const PREFIX_BITS: u32 = u64::BITS - SEQUENCE_BITS;
+/// A run has fewer updates than the sorted bits of an ID row have values, so few rows share them.
+const UNSORTED_ID_BITS: u32 = u64::BITS - ROUND_BITS;
 const LENGTH_BYTES: u64 = size_of::<u32>() as u64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -73,7 +79,7 @@ pub(super) fn write_run_file(
     directory: &DataDirectory,
     span: RunSpan,
     checkpoints: &[Arc<ExecutedCheckpoint>],
-    last_digest: CheckpointDigest,
+    last_header: &CheckpointHeader,
 ) -> Result<()> {
     let update_count: usize =
         checkpoints.iter().map(|checkpoint| checkpoint.effects.ids.len()).sum();
@@ -81,7 +87,7 @@ pub(super) fn write_run_file(
         update_count as u64 <= MAX_SEQUENCE,
         "{update_count} updates exceed the capacity of a run"
     );
-    let id_hasher = IdHasher::new(last_digest);
+    let id_hasher = IdHasher::new(last_header.compute_digest());
     let mut posting_rows = Vec::with_capacity(2 * update_count);
     let (mut id_rows, mut outcome_bytes) =
         (Vec::with_capacity(update_count), Vec::with_capacity(update_count));
@@ -105,8 +111,9 @@ pub(super) fn write_run_file(
         first_sequences.push(id_rows.len() as u32);
     }
     // The rows are already in the order of their sequences.
-    sort_rows(&mut posting_rows, SEQUENCE_BITS);
-    sort_rows(&mut id_rows, SEQUENCE_BITS);
+    let account_bits = last_header.account_count.next_power_of_two().ilog2();
+    sort_rows(&mut posting_rows, SEQUENCE_BITS..SEQUENCE_BITS + account_bits);
+    sort_rows(&mut id_rows, UNSORTED_ID_BITS..u64::BITS);
 
     let postings = Section::from_rows(None, &posting_rows);
     let ids = Section::from_rows(Some(&postings), &id_rows);
@@ -178,12 +185,11 @@ impl OpenRun<'_> {
     /// Returns the locations of the updates whose IDs have the same hash as `id`.
     pub(super) fn find_candidates(&self, id: &UpdateId) -> Result<Vec<UpdateLocation>> {
         let hash = self.metadata.id_hasher.hash_id(id);
-        let rows = self.read_rows(
-            &self.metadata.ids,
-            make_key(hash, 0)..make_key(hash, MAX_SEQUENCE),
-            usize::MAX,
-        )?;
-        Ok(rows.into_iter().map(|[key]| self.locate_key(key)).collect())
+        let start = make_key(hash, 0) >> UNSORTED_ID_BITS << UNSORTED_ID_BITS;
+        let keys = start..start | ((1 << UNSORTED_ID_BITS) - 1);
+        let rows = self.read_rows(&self.metadata.ids, keys, usize::MAX)?;
+        let matching = rows.into_iter().filter(|[key]| key >> SEQUENCE_BITS == hash);
+        Ok(matching.map(|[key]| self.locate_key(key)).collect())
     }
 
     pub(super) fn read_outcomes(&self, number: CheckpointNumber) -> Result<Vec<Outcome>> {

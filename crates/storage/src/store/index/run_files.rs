@@ -7,7 +7,7 @@ use std::sync::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use quorumsync_types::{CheckpointDigest, CheckpointHeader, CheckpointNumber};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{
     ExecutedCheckpoint,
@@ -135,7 +135,7 @@ impl RunFiles {
     pub(crate) fn write_run(
         &self,
         checkpoints: &[Arc<ExecutedCheckpoint>],
-        last_digest: CheckpointDigest,
+        last_header: &CheckpointHeader,
     ) -> Result<Arc<Run>> {
         let (first, last) = (&checkpoints[0], &checkpoints[checkpoints.len() - 1]);
         let span = RunSpan {
@@ -154,7 +154,7 @@ impl RunFiles {
             }
         }
         if !is_on_disk {
-            write_run_file(&self.directory, span, checkpoints, last_digest)?;
+            write_run_file(&self.directory, span, checkpoints, last_header)?;
         }
         Ok(Run::new(span, false))
     }

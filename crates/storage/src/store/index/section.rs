@@ -28,7 +28,7 @@ impl Section {
         }
     }
 
-    /// Describes `rows`, which are sorted by their first word.
+    /// Describes `rows`, which every searched key partitions by their first word.
     pub(super) fn from_rows<const WIDTH: usize>(
         previous: Option<&Self>,
         rows: &[[u64; WIDTH]],
@@ -49,7 +49,7 @@ impl Section {
 
     /// Returns the blocks that can hold rows with one of `keys`.
     pub(super) fn find_key_blocks(&self, keys: &Range<u64>) -> Range<usize> {
-        let first = self.block_keys.partition_point(|&key| key <= keys.start).saturating_sub(1);
+        let first = self.block_keys.partition_point(|&key| key < keys.start).saturating_sub(1);
         first..self.block_keys.partition_point(|&key| key < keys.end)
     }
 
