@@ -110,6 +110,12 @@ impl LedgerState {
         self.tree = newer.tree.clone();
     }
 
+    /// Like [`Self::copy_changes`], but copies every balance, sequentially.
+    pub fn copy_all(&mut self, newer: &Self) {
+        self.balances.clone_from(&newer.balances);
+        self.copy_changes(newer, []);
+    }
+
     pub(crate) fn append_account(&mut self, key: PublicKey) {
         self.tree.mark_appended(self.balances.len());
         self.balances.push(0);

@@ -24,7 +24,7 @@ pub use evidence::{EvidenceStore, MAX_PROOFS_PER_OFFENDER, StoredEvidence};
 pub use file_system::{Corruption, DiskFileSystem, Fault, FileSystem, MemoryFileSystem};
 pub use state_file::{StateFile, Stored};
 pub use store::{
-    Archive, Balances, Damage, HistoryEntry, HistoryPage, Payload, SavedUpdate, StoreFlusher,
-    StoreOptions, StoreReader, StoreWriter, UpdateLocation, UpdateSearch, open_store,
+    Archive, Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, Payload, SavedUpdate,
+    StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation, UpdateSearch, open_store,
 };
 pub use wal::{Wal, WalPosition, WalRecord, WalRecovery};

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumsync_storage::{StorageError, StoreFlusher, StoreWriter};
+use quorumsync_storage::{FlushTarget, StorageError, StoreFlusher, StoreWriter};
 use quorumsync_sync::{Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine};
 use quorumsync_transport::Outbound;
 use quorumsync_types::{Contact, DataRequest, Lease, NetworkEvent};
@@ -54,6 +54,7 @@ pub fn start(
         sent_tickets,
         jobs: JoinSet::new(),
         flushes: JoinSet::new(),
+        is_flushing: Default::default(),
         status_due_at: Duration::ZERO,
     };
     (handle, driver.run())
@@ -93,8 +94,9 @@ struct Driver {
     ticket_sender: UnboundedSender<ReplyTicket>,
     sent_tickets: UnboundedReceiver<ReplyTicket>,
     jobs: JoinSet<Result<Vec<Completion>, StorageError>>,
-    /// At most one. It overlaps disk writes with the execution in a store job.
-    flushes: JoinSet<Result<(), StorageError>>,
+    /// At most one per target. They overlap disk writes with the execution in a store job.
+    flushes: JoinSet<Result<FlushTarget, StorageError>>,
+    is_flushing: [bool; FlushTarget::ALL.len()],
     status_due_at: Duration,
 }
 
@@ -111,7 +113,7 @@ impl Driver {
                     }
                     let now = read_clock();
                     events.drain(..).for_each(|event| machine.handle_event(now, event));
-                    self.start_flush();
+                    self.start_flushes();
                 }
                 Some((command, _lease)) = self.commands.recv() => {
                     machine.handle_command(read_clock(), command);
@@ -127,9 +129,11 @@ impl Driver {
                     for completion in propagate_panic(result).await? {
                         machine.handle_completion(read_clock(), completion);
                     }
-                    self.start_flush();
+                    self.start_flushes();
                 }
-                Some(result) = self.flushes.join_next() => propagate_panic(result).await?,
+                Some(result) = self.flushes.join_next() => {
+                    self.is_flushing[propagate_panic(result).await? as usize] = false;
+                }
                 () = sleep_until(machine.get_deadline()) => {}
             }
         }
@@ -166,10 +170,15 @@ impl Driver {
     }
 
     /// The end of a flush starts no other, so one that fails on a full disk is not retried in a loop.
-    fn start_flush(&mut self) {
-        if self.flushes.is_empty() && self.flusher.is_flush_due() {
-            let flusher = self.flusher.clone();
-            self.flushes.spawn_blocking(move || skip_recoverable(flusher.flush()).map(drop));
+    fn start_flushes(&mut self) {
+        for target in FlushTarget::ALL {
+            if !self.is_flushing[target as usize] && self.flusher.is_flush_due(target) {
+                self.is_flushing[target as usize] = true;
+                let flusher = self.flusher.clone();
+                self.flushes.spawn_blocking(move || {
+                    skip_recoverable(flusher.flush(target)).map(|_| target)
+                });
+            }
         }
     }
 

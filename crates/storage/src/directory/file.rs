@@ -14,6 +14,7 @@ use crate::{
 pub(crate) const DIRECT_WRITE_BYTES: usize = 1024 * BLOCK_SIZE;
 
 /// An open file of a [`DataDirectory`].
+#[derive(Clone)]
 pub(crate) struct DataFile {
     pub(super) directory: DataDirectory,
     pub(super) path: String,
@@ -45,7 +46,15 @@ impl DataFile {
         self.directory.check_io(&self.path, self.file.write_blocks_at(offset, blocks))
     }
 
-    /// Writes the concatenation of `parts` from offset 0. All but its end bypasses the page cache.
+    /// Writes the concatenation of `parts` from offset 0.
+    pub(crate) fn write_parts(&self, parts: &[&[u8]]) -> Result<()> {
+        let mut offset = 0;
+        parts
+            .iter()
+            .try_for_each(|part| self.write_at(offset, part).map(|()| offset += part.len() as u64))
+    }
+
+    /// Like [`Self::write_parts`], but all except the end bypasses the page cache.
     pub(crate) fn write_uncached(&self, parts: &[&[u8]]) -> Result<()> {
         let (mut buffer, mut offset) = (Vec::new(), 0);
         let start = align_end(&mut buffer, DIRECT_WRITE_BYTES);
@@ -67,6 +76,21 @@ impl DataFile {
 
     pub(crate) fn sync(&self) -> Result<()> {
         self.directory.check_sync(&self.path, self.file.sync())
+    }
+}
+
+/// A complete file under a temporary name. The next start removes it unless it is installed.
+#[derive(Clone)]
+pub(crate) struct Replacement {
+    pub(crate) file: DataFile,
+    pub(super) target_path: String,
+}
+
+impl Replacement {
+    /// Durably and atomically gives the file its name.
+    pub(crate) fn install(&self) -> Result<()> {
+        self.file.sync()?;
+        self.file.directory.rename_file(&self.file.path, &self.target_path)
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-pub(crate) use file::{DIRECT_WRITE_BYTES, DataFile, UnsyncedFiles};
+pub(crate) use file::{DIRECT_WRITE_BYTES, DataFile, Replacement, UnsyncedFiles};
 use quorumsync_types::LedgerId;
 
 use crate::{
@@ -138,29 +138,22 @@ impl DataDirectory {
 
     /// Durably and atomically replaces `path` with the concatenation of `parts`.
     pub(crate) fn replace_file(&self, path: &str, parts: &[&[u8]]) -> Result<()> {
-        self.replace_file_with(path, |file| {
-            let mut offset = 0;
-            parts.iter().try_for_each(|part| {
-                file.write_at(offset, part).map(|()| offset += part.len() as u64)
-            })
-        })
+        self.write_replacement(path, |file| file.write_parts(parts))?.install()
     }
 
-    /// Durably and atomically replaces `path` with what `write` puts in an empty file.
-    pub(crate) fn replace_file_with(
+    /// Lets `write` fill an empty file that is to replace `path`.
+    pub(crate) fn write_replacement(
         &self,
         path: &str,
         write: impl FnOnce(&DataFile) -> Result<()>,
-    ) -> Result<()> {
-        let temporary_path = format!("{path}{TEMPORARY_SUFFIX}");
-        let file = self.open_writable(&temporary_path, OpenMode::Truncate)?;
+    ) -> Result<Replacement> {
+        let file = self.open_writable(&format!("{path}{TEMPORARY_SUFFIX}"), OpenMode::Truncate)?;
         if let Err(error) = write(&file) {
             // A partial file would occupy the last free space.
-            self.remove_file(&temporary_path)?;
+            self.remove_file(&file.path)?;
             return Err(error);
         }
-        file.sync()?;
-        self.rename_file(&temporary_path, path)
+        Ok(Replacement { file, target_path: path.into() })
     }
 
     /// Durably renames a file within one subdirectory.

@@ -8,6 +8,7 @@ mod archive;
 mod cache;
 mod chunk_log;
 mod damage;
+mod flusher;
 mod history;
 mod index;
 mod manifest_log;
@@ -25,13 +26,14 @@ use std::{io, sync::Arc};
 
 pub use archive::{Archive, Payload};
 pub use damage::Damage;
+pub use flusher::{FlushTarget, StoreFlusher};
 pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
 pub use index::UpdateLocation;
 use parking_lot::RwLock;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::Genesis;
 pub use reader::{Balances, StoreReader};
-pub use writer::{StoreFlusher, StoreWriter};
+pub use writer::StoreWriter;
 
 use self::{
     chunk_log::ChunkLog,
@@ -46,7 +48,7 @@ use crate::{DataDirectory, error::Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreOptions {
     /// The log bytes that one index run covers, where each checkpoint counts as 32 KiB more than
-    /// its chunks; at most 1 GiB. It also bounds the work of a commit and the index in memory.
+    /// its chunks; at most 1 GiB. It also bounds the index in memory.
     pub run_byte_count: u64,
     /// Prunes history that is this much older than the last stored checkpoint. `None` keeps all.
     pub retention_ms: Option<u64>,
@@ -67,6 +69,13 @@ struct Shared {
     snapshots: Snapshots,
     damage: DamageReports,
     published: RwLock<Published>,
+}
+
+impl Shared {
+    /// Call it before changing `published` or the set of snapshots.
+    fn write_scheduled_snapshot(&self, options: StoreOptions) -> Result<()> {
+        self.snapshots.write_scheduled(&self.published, options)
+    }
 }
 
 /// The ledger at `stored_through`. The writer executes on its own copy of the state, so it holds

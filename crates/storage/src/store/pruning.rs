@@ -13,6 +13,7 @@ pub(super) fn prune_expired(reader: &StoreReader, options: StoreOptions) -> Resu
     // A read that raced with the previous pruning may have taken a removed file for damage.
     reader.shared.damage.remove_through(reader.get_pruned_through());
     let Some(retention_ms) = options.retention_ms else { return Ok(()) };
+    reader.shared.write_scheduled_snapshot(options)?;
     let latest = reader.get_stored_header();
     let mut files = reader.shared.snapshots.list_files(reader.get_pruned_through().next()..);
     // The newest snapshot stays apart from the base, so that either may be damaged.

@@ -33,6 +33,7 @@ impl IndexRebuilder {
             self.progress = None;
             return Ok(false);
         };
+        reader.shared.write_scheduled_snapshot(options)?;
         let (first, last) = (damaged.span.first, damaged.span.last);
         let base = reader.get_pruned_through();
         let replay = match self.progress.take().filter(|(_, replay)| replay.header.number >= base) {
@@ -82,6 +83,7 @@ fn advance_rebuild(
     }
     reader.shared.run_files.remove_run(damaged)?;
     let rebuilt = replay.write_run(&reader.shared.run_files)?;
+    replay.install_runs(&reader.shared.run_files)?;
     replay.clear_batch();
 
     let mut runs = reader.get_index().runs.to_vec();

@@ -52,10 +52,15 @@ impl Replay {
             >= options.run_byte_count.clamp(1, MAX_RUN_BYTES)
     }
 
-    /// Checks the state root, and durably writes the batch, which is not empty, as a run.
-    pub(super) fn write_run(&mut self, run_files: &RunFiles) -> Result<Arc<Run>> {
-        self.state.check_state_root(&self.header)?;
+    /// Writes the batch, which is not empty, as a run.
+    pub(super) fn write_run(&self, run_files: &RunFiles) -> Result<Arc<Run>> {
         run_files.write_run(&self.batch, &self.header)
+    }
+
+    /// Checks the state root, which confirms the runs written so far, and makes them durable.
+    pub(super) fn install_runs(&mut self, run_files: &RunFiles) -> Result<()> {
+        self.state.check_state_root(&self.header)?;
+        run_files.install_runs()
     }
 
     pub(super) fn clear_batch(&mut self) {

@@ -4,12 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use quorumsync_ledger::{DecodedChunk, LedgerState};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, ChunkPosition, Manifest, Snapshot, VerifiedChunk,
-    VerifiedWindow,
+    CheckpointNumber, ChunkPosition, Manifest, Snapshot, VerifiedChunk, VerifiedWindow,
 };
 
 use super::{
-    Damage, Published, Shared, StoreOptions, StoreReader,
+    Damage, Published, StoreFlusher, StoreOptions, StoreReader,
     chunk_log::ChunkSlot,
     index::{IndexView, Run},
     pruning,
@@ -19,7 +18,7 @@ use super::{
 };
 use crate::{
     StorageError,
-    error::{Result, skip_unavailable},
+    error::{Result, ignore_disk_full, skip_unavailable},
 };
 
 /// The most chunks that await execution in memory: 24 MiB for 512-byte updates, and 85 MiB for
@@ -27,6 +26,8 @@ use crate::{
 const MAX_UNEXECUTED_CHUNKS: usize = 1024;
 /// With at most this many checkpoints left to execute, latency matters more than throughput.
 const LIVE_CHECKPOINT_COUNT: u64 = 8;
+/// Bounds the work of a commit, and keeps execution within the sync protocol's reorder window.
+const MAX_UNPUBLISHED_RUNS: usize = 5;
 
 /// Adds verified manifests and chunks to a store, and publishes complete checkpoints.
 ///
@@ -34,30 +35,13 @@ const LIVE_CHECKPOINT_COUNT: u64 = 8;
 pub struct StoreWriter {
     reader: StoreReader,
     options: StoreOptions,
-    /// Runs ahead of the published state by at most one run.
+    /// Runs ahead of the published state by at most `unpublished_runs` and its batch.
     replay: Replay,
+    unpublished_runs: Vec<Arc<Run>>,
     unexecuted: BTreeMap<ChunkPosition, DecodedChunk>,
     has_unsynced: bool,
-    last_snapshot: CheckpointHeader,
     scrubber: Scrubber,
     rebuilder: IndexRebuilder,
-}
-
-/// Writes a store's staged chunks from a second thread, so that disk writes overlap with
-/// execution. Using it is optional: the writer does the same when its staging area is full.
-#[derive(Clone)]
-pub struct StoreFlusher(Arc<Shared>);
-
-impl StoreFlusher {
-    /// Tells whether [`Self::flush`] would write anything.
-    pub fn is_flush_due(&self) -> bool {
-        self.0.chunks.is_flush_due()
-    }
-
-    /// Writes the staged chunks if they fill a large write. It does not sync them.
-    pub fn flush(&self) -> Result<()> {
-        self.0.chunks.flush_if_due()
-    }
 }
 
 impl StoreWriter {
@@ -67,25 +51,25 @@ impl StoreWriter {
         replay: Replay,
         options: StoreOptions,
     ) -> Result<Self> {
-        let last_snapshot = replay.header;
+        let first = replay.header.number.next();
         let mut writer = Self {
             reader,
             options,
             replay,
+            unpublished_runs: Vec::new(),
             unexecuted: BTreeMap::new(),
             has_unsynced: false,
-            last_snapshot,
             scrubber: Scrubber::default(),
             rebuilder: IndexRebuilder::default(),
         };
-        for number in last_snapshot.number.next().0..=writer.reader.get_manifests_through().0 {
+        for number in first.0..=writer.reader.get_manifests_through().0 {
             if let Some(entry) =
                 skip_unavailable(writer.reader.read_entry(CheckpointNumber(number)))?
             {
                 writer.recover_chunks(&entry.manifest)?;
             }
             writer.execute_complete_checkpoints()?;
-            writer.commit_while(Self::is_batch_full)?;
+            writer.commit_while(Self::is_waiting_for_commit)?;
         }
         writer.commit_while(Self::has_uncommitted)?;
         Ok(writer)
@@ -103,7 +87,7 @@ impl StoreWriter {
     }
 
     pub fn get_flusher(&self) -> StoreFlusher {
-        StoreFlusher(self.reader.shared.clone())
+        StoreFlusher { shared: self.reader.shared.clone(), options: self.options }
     }
 
     /// Durably makes `snapshot` the state of this store, which then lacks all history through that
@@ -175,38 +159,40 @@ impl StoreWriter {
 
     /// Tells whether [`Self::commit`] has anything to sync or to publish.
     pub fn has_uncommitted(&self) -> bool {
-        self.has_unsynced || self.has_unpublished() || self.is_batch_full()
+        self.has_unsynced
+            || self.has_unpublished()
+            || self.is_batch_full()
+            || !self.unpublished_runs.is_empty()
+            || self.reader.shared.snapshots.is_scheduled()
     }
 
     /// Tells whether to commit now rather than on a timer. A commit has a fixed cost (a state root
     /// and two fsyncs), so far behind the newest manifest it is due only when execution has to
     /// wait for it.
     pub fn is_commit_due(&self) -> bool {
-        let unexecuted_count = self.reader.get_manifests_through().0 - self.replay.header.number.0;
-        self.has_unpublished()
-            && (unexecuted_count <= LIVE_CHECKPOINT_COUNT || self.is_batch_full())
+        self.is_waiting_for_commit() || (self.has_unpublished() && !self.is_far_behind())
     }
 
     /// Makes everything written so far durable, publishes the executed checkpoints, and returns
-    /// `stored_through`. One call publishes at most one run; see [`Self::has_uncommitted`].
-    /// If the disk fills while the index is written, the call fails after it has published.
+    /// `stored_through`. It can leave work for the next call; see [`Self::has_uncommitted`].
     pub fn commit(&mut self) -> Result<CheckpointNumber> {
-        // Hashing and sorting come first, while a flusher drains the staged chunks. The run is not
-        // used, by this process or a later one, unless its checkpoints are durable.
-        self.replay.state.check_state_root(&self.replay.header)?;
-        let run =
-            self.is_batch_full().then(|| self.replay.write_run(&self.reader.shared.run_files));
+        // Readers wait for the checkpoints, so their run is left to the commit that follows.
+        if self.is_batch_full() && !self.has_unpublished() {
+            self.write_run()?;
+        }
+        // Hashing comes first, while a flusher drains the staged chunks. A run is not used, by this
+        // process or a later one, unless its checkpoints are durable.
+        let shared = &self.reader.shared;
+        self.replay.install_runs(&shared.run_files)?;
         // The logs are durable before anything that derives from them is shown.
-        self.reader.shared.chunks.sync()?;
-        self.reader.shared.manifests.sync()?;
+        shared.chunks.sync()?;
+        shared.manifests.sync()?;
         self.has_unsynced = false;
-        if self.has_unpublished() {
+        shared.write_scheduled_snapshot(self.options)?;
+        if self.has_unpublished() || !self.unpublished_runs.is_empty() {
             self.publish_executed();
         }
-        if let Some(run) = run {
-            self.replace_batch(run?)?;
-            self.execute_complete_checkpoints()?;
-        }
+        self.execute_complete_checkpoints()?;
         Ok(self.reader.get_stored_through())
     }
 
@@ -231,39 +217,54 @@ impl StoreWriter {
         self.replay.is_batch_full(self.options)
     }
 
-    /// Replaces the index in memory, all of which is published, with a run on disk.
-    fn replace_batch(&mut self, run: Arc<Run>) -> Result<()> {
-        let previous = self.reader.get_index();
-        let runs = previous.runs.iter().cloned().chain([run]).collect();
-        let index = Arc::new(IndexView { runs, recent: Vec::new(), ..*previous });
-        self.reader.shared.published.write().index = index;
+    fn is_far_behind(&self) -> bool {
+        self.reader.get_manifests_through().0 - self.replay.header.number.0 > LIVE_CHECKPOINT_COUNT
+    }
+
+    /// Only at the end of a run does the index in memory hold nothing that a restart has to replay.
+    fn is_snapshot_due(&self) -> bool {
+        !self.unpublished_runs.is_empty()
+            && self.replay.batch.is_empty()
+            && self.reader.shared.snapshots.is_due(&self.replay)
+    }
+
+    fn is_waiting_for_commit(&self) -> bool {
+        self.is_batch_full()
+            || self.is_snapshot_due()
+            || self.unpublished_runs.len() >= MAX_UNPUBLISHED_RUNS
+    }
+
+    fn write_run(&mut self) -> Result<()> {
+        self.unpublished_runs.push(self.replay.write_run(&self.reader.shared.run_files)?);
         self.replay.clear_batch();
-        // Only here does the index in memory hold nothing that a restart would have to replay.
-        if self.reader.shared.snapshots.write_if_due(
-            &self.replay,
-            &self.last_snapshot,
-            self.options,
-        )? {
-            self.last_snapshot = self.replay.header;
-        }
         Ok(())
     }
 
     /// Shows readers the executed checkpoints, which are durable and match their state root.
-    fn publish_executed(&self) {
-        let Replay { header, state, batch, .. } = &self.replay;
+    fn publish_executed(&mut self) {
+        let is_snapshot_due = self.is_snapshot_due();
+        let (shared, Replay { header, state, batch, .. }) = (&self.reader.shared, &self.replay);
         let previous = self.reader.get_index();
-        let (runs, recent) = (previous.runs.clone(), batch.clone());
-        let unpublished = &batch
-            [batch.partition_point(|checkpoint| checkpoint.number <= previous.header.number)..];
-        let mut published = self.reader.shared.published.write();
-        published
-            .state
-            .copy_changes(state, unpublished.iter().map(|checkpoint| &checkpoint.effects));
-        published.index =
-            Arc::new(IndexView { base: previous.base, header: *header, runs, recent });
+        let runs = match &self.unpublished_runs[..] {
+            [] => previous.runs.clone(),
+            new_runs => [&previous.runs, new_runs].concat().into(),
+        };
+        let index = IndexView { base: previous.base, header: *header, runs, recent: batch.clone() };
+        let unpublished_count = (header.number.0 - previous.header.number.0) as usize;
+        let mut published = shared.published.write();
+        match batch.len().checked_sub(unpublished_count) {
+            Some(first) => published
+                .state
+                .copy_changes(state, batch[first..].iter().map(|checkpoint| &checkpoint.effects)),
+            None => published.state.copy_all(state),
+        }
+        published.index = Arc::new(index);
         drop(published);
-        self.reader.shared.chunks.mark_published(header.number);
+        self.unpublished_runs.clear();
+        shared.chunks.mark_published(header.number);
+        if is_snapshot_due {
+            shared.snapshots.schedule_snapshot(*header);
+        }
     }
 
     /// Adopts the chunks of `manifest` that an earlier process wrote, and returns the others.
@@ -290,11 +291,16 @@ impl StoreWriter {
         Ok(())
     }
 
-    /// Executes until a checkpoint is incomplete or damaged, or the batch is full.
+    /// Executes until a checkpoint is incomplete or damaged, or a commit is needed.
     fn execute_complete_checkpoints(&mut self) -> Result<()> {
-        while !self.is_batch_full()
+        while !self.is_waiting_for_commit()
             && skip_unavailable(self.execute_next_checkpoint())? == Some(true)
-        {}
+        {
+            if self.is_batch_full() && self.is_far_behind() {
+                // The batch then stays full, and the commit reports the full disk.
+                ignore_disk_full(self.write_run())?;
+            }
+        }
         Ok(())
     }
 

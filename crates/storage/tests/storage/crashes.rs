@@ -44,6 +44,42 @@ fn watermark_survives_power_loss_at_any_write() {
     }
 }
 
+/// Far behind its manifests, and with a state so large that no snapshot is due.
+#[test]
+fn runs_written_between_commits_survive_a_fault_at_any_write() {
+    let shape = Shape {
+        account_count: 14_000,
+        checkpoint_count: 40,
+        window_length: 40,
+        max_update_count: 2,
+        ..Shape::SMALL
+    };
+    let history = History::generate(6, shape);
+    let disk = MemoryFileSystem::new(6);
+    let mut node = Node::open(&disk, &history).unwrap();
+    node.append_all_windows();
+    for position in history.list_positions() {
+        node.writer.write_chunk(history.get_chunk(position)).unwrap();
+    }
+    assert!(disk.list_files().iter().filter(|path| path.ends_with(".run.tmp")).count() >= 2);
+    assert_eq!(node.reader.get_stored_through(), CheckpointNumber::GENESIS);
+
+    for mutation_index in 0..count_mutations(&history) {
+        for fault in [Fault::Crash, Fault::DiskFull] {
+            println!("mutation {mutation_index}, {fault:?}");
+            let disk = MemoryFileSystem::new(mutation_index);
+            let mut node = Node::open(&disk, &history).unwrap();
+            disk.fail_after(mutation_index, fault);
+            if node.sync_all().is_err_and(|error| error.is_disk_full()) {
+                disk.clear_faults();
+                node.sync_all().unwrap();
+            }
+            disk.lose_power();
+            assert_recovers(&disk, &history, node.reader.get_stored_through());
+        }
+    }
+}
+
 #[test]
 fn a_start_syncs_what_a_killed_process_wrote_before_publishing_it() {
     let history = History::generate(3, Shape::SMALL);

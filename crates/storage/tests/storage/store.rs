@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorumsync_ledger::{CheckpointBuilder, LedgerError};
 use quorumsync_storage::{
-    DataDirectory, DiskFileSystem, MemoryFileSystem, StorageError, UpdateLocation,
+    DataDirectory, DiskFileSystem, FlushTarget, MemoryFileSystem, StorageError, UpdateLocation,
 };
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, ChunkPosition, Digest, ManifestWindow, UpdateId,
@@ -87,7 +87,7 @@ fn concurrent_readers_see_only_whole_checkpoints() {
     std::thread::scope(|scope| {
         let writer_thread = scope.spawn(|| node.sync_all().unwrap());
         while !writer_thread.is_finished() {
-            flusher.flush().unwrap();
+            FlushTarget::ALL.into_iter().try_for_each(|target| flusher.flush(target)).unwrap();
             let latest = reader.get_balances(&accounts);
             let earlier =
                 reader.read_balances_as_of(latest.header.number.previous(), &accounts).unwrap();

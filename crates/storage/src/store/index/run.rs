@@ -23,7 +23,12 @@ use super::{
     section::Section,
     sort::{ROUND_BITS, sort_rows},
 };
-use crate::{DataDirectory, directory::DataFile, envelope::FileKind, error::Result};
+use crate::{
+    DataDirectory,
+    directory::{DataFile, Replacement},
+    envelope::FileKind,
+    error::Result,
+};
 
 const KIND: FileKind = *b"QSIX";
 const SEQUENCE_BITS: u32 = 24;
@@ -74,13 +79,13 @@ fn make_key(prefix: u64, sequence: u64) -> u64 {
     prefix << SEQUENCE_BITS | sequence
 }
 
-/// Durably writes the run of the consecutive `checkpoints`.
+/// Writes the run of the consecutive `checkpoints`.
 pub(super) fn write_run_file(
     directory: &DataDirectory,
     span: RunSpan,
     checkpoints: &[Arc<ExecutedCheckpoint>],
     last_header: &CheckpointHeader,
-) -> Result<()> {
+) -> Result<Replacement> {
     let update_count: usize =
         checkpoints.iter().map(|checkpoint| checkpoint.effects.ids.len()).sum();
     assert!(
@@ -124,10 +129,8 @@ pub(super) fn write_run_file(
     let envelope_length = (envelope.len() as u32).to_le_bytes();
     let (posting_bytes, id_bytes) =
         (bytemuck::cast_slice(&posting_rows), bytemuck::cast_slice(&id_rows));
-    directory.replace_file(
-        &span.format_path(),
-        &[&envelope_length, &envelope, posting_bytes, id_bytes, &outcome_bytes],
-    )
+    let parts = [&envelope_length[..], &envelope, posting_bytes, id_bytes, &outcome_bytes];
+    directory.write_replacement(&span.format_path(), |file| file.write_parts(&parts))
 }
 
 /// Returns `None` if the metadata is damaged or is not that of `span`.

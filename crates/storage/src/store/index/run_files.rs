@@ -1,8 +1,11 @@
 //! The set of run files. A file's name states what it covers, so a start opens none of them.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +18,7 @@ use super::{
 };
 use crate::{
     DataDirectory, StorageError,
+    directory::{DataFile, Replacement},
     error::{Result, skip_unavailable},
     store::cache::Cache,
 };
@@ -98,6 +102,10 @@ pub(crate) struct RunFiles {
     metadata: Cache<RunSpan, Arc<RunMetadata>>,
     /// Files that extend beyond the snapshot, until the replay reaches them.
     unreplayed: Mutex<Vec<RunSpan>>,
+    /// Files whose balances no state root has confirmed yet.
+    uninstalled: Mutex<BTreeMap<RunSpan, Replacement>>,
+    /// The newest of those, unless its sync has begun.
+    unsynced: Mutex<Option<DataFile>>,
 }
 
 impl RunFiles {
@@ -126,12 +134,15 @@ impl RunFiles {
             directory: directory.clone(),
             metadata: Cache::new(METADATA_CACHE_BYTES),
             unreplayed: Mutex::new(unreplayed),
+            uninstalled: Mutex::default(),
+            unsynced: Mutex::default(),
         };
         Ok((files, runs))
     }
 
-    /// Makes the run of `checkpoints` durable. It reuses an intact file of an earlier process, so
-    /// that a restart reaches its former watermark without sorting, and on a full disk too.
+    /// Writes the run of `checkpoints`, which is readable after [`Self::install_runs`]. It reuses an
+    /// intact file of an earlier process, so that a restart reaches its former watermark without
+    /// sorting, and on a full disk too.
     pub(crate) fn write_run(
         &self,
         checkpoints: &[Arc<ExecutedCheckpoint>],
@@ -154,9 +165,33 @@ impl RunFiles {
             }
         }
         if !is_on_disk {
-            write_run_file(&self.directory, span, checkpoints, last_header)?;
+            self.uninstalled.lock().remove(&span);
+            let replacement = write_run_file(&self.directory, span, checkpoints, last_header)?;
+            *self.unsynced.lock() = Some(replacement.file.clone());
+            self.uninstalled.lock().insert(span, replacement);
         }
         Ok(Run::new(span, false))
+    }
+
+    pub(crate) fn has_unsynced(&self) -> bool {
+        self.unsynced.lock().is_some()
+    }
+
+    /// Shortens the next [`Self::install_runs`].
+    pub(crate) fn sync_newest(&self) -> Result<()> {
+        let file = self.unsynced.lock().take();
+        file.map_or(Ok(()), |file| file.sync())
+    }
+
+    /// Makes the written runs durable. A later process trusts them, so check a state root first.
+    pub(crate) fn install_runs(&self) -> Result<()> {
+        self.unsynced.lock().take();
+        let mut uninstalled = self.uninstalled.lock();
+        while let Some(entry) = uninstalled.first_entry() {
+            entry.get().install()?;
+            entry.remove();
+        }
+        Ok(())
     }
 
     pub(crate) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {

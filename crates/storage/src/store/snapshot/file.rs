@@ -67,7 +67,10 @@ impl SnapshotFile {
         let balances = bytemuck::cast_slice(state.get_balances());
         let keys = bytemuck::cast_slice(state.get_opened_keys());
         self.directory
-            .replace_file_with(&self.path, |file| file.write_uncached(&[&envelope, balances, keys]))
+            .write_replacement(&self.path, |file| {
+                file.write_uncached(&[&envelope, balances, keys])
+            })?
+            .install()
     }
 
     /// Returns `None` if the columns are damaged.

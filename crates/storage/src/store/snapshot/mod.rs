@@ -8,19 +8,19 @@ mod file;
 use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc};
 
 pub(super) use file::SnapshotFile;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis};
 
 use super::{
-    StoreOptions,
+    Published, StoreOptions,
     pruning::remove_all_history,
     replay::{Replay, get_replay_cost},
 };
 use crate::{
     DataDirectory, StorageError,
     directory::{format_numbered_path, parse_numbered_names},
-    error::Result,
+    error::{Result, ignore_disk_full},
 };
 
 const DIRECTORY: &str = "snapshots";
@@ -33,12 +33,23 @@ const SNAPSHOTS_PER_RETENTION: u64 = 8;
 
 type BalanceLoader = Box<dyn Fn() -> io::Result<Vec<u64>> + Send + Sync>;
 
-/// Only the store's writer changes the set.
+#[derive(Clone, Copy)]
+struct Schedule {
+    /// The state from which a start would replay.
+    previous: CheckpointHeader,
+    /// The published state, while its snapshot is still to be written.
+    next: Option<CheckpointHeader>,
+}
+
+/// Only the store's writer changes the set, and any thread while a snapshot is scheduled.
 pub(super) struct Snapshots {
     directory: DataDirectory,
     genesis: Genesis,
     load_genesis_balances: BalanceLoader,
     files: Mutex<BTreeMap<CheckpointNumber, Arc<SnapshotFile>>>,
+    schedule: Mutex<Schedule>,
+    /// Held while the scheduled snapshot is written.
+    write_lock: Mutex<()>,
 }
 
 impl Snapshots {
@@ -65,7 +76,15 @@ impl Snapshots {
             }
         }
         let (directory, files) = (directory.clone(), Mutex::new(files));
-        let snapshots = Self { directory, genesis: genesis.clone(), load_genesis_balances, files };
+        let schedule = Mutex::new(Schedule { previous: genesis.to_header(), next: None });
+        let snapshots = Self {
+            directory,
+            genesis: genesis.clone(),
+            load_genesis_balances,
+            files,
+            schedule,
+            write_lock: Mutex::default(),
+        };
         Ok((snapshots, pruned_through.map(CheckpointNumber)))
     }
 
@@ -92,6 +111,7 @@ impl Snapshots {
                 (genesis.to_header(), snapshots.load_genesis()?)
             }
         };
+        snapshots.schedule.lock().previous = replay.header;
         Ok((snapshots, base, replay))
     }
 
@@ -126,35 +146,47 @@ impl Snapshots {
         ))
     }
 
-    /// Writes a snapshot of `replay` if enough log has followed the one at `previous`, and tells
-    /// whether it did. `previous` is kept as a fallback. On a full disk the snapshot is skipped,
-    /// which only lengthens the next start.
-    pub(super) fn write_if_due(
-        &self,
-        replay: &Replay,
-        previous: &CheckpointHeader,
-        options: StoreOptions,
-    ) -> Result<bool> {
+    /// Tells whether enough log precedes `replay` since the last snapshot.
+    pub(super) fn is_due(&self, replay: &Replay) -> bool {
+        let Schedule { previous, next } = *self.schedule.lock();
         let byte_count =
             size_of_val(replay.state.get_balances()) + size_of_val(replay.state.get_opened_keys());
-        if get_replay_cost(&replay.header) - get_replay_cost(previous)
-            < LOG_TO_SNAPSHOT_RATIO * byte_count as u64
-        {
-            return Ok(false);
-        }
-        match self.write_file(replay, EXTENSION) {
-            Err(error) if error.is_disk_full() => return Ok(false),
-            result => result?,
-        }
-        let mut retained = self.list_pruning_points(options);
-        retained.extend([previous.number, replay.header.number]);
-        self.remove_files(|number| !retained.contains(&number))?;
-        Ok(true)
+        get_replay_cost(&replay.header) - get_replay_cost(&next.unwrap_or(previous))
+            >= LOG_TO_SNAPSHOT_RATIO * byte_count as u64
+    }
+
+    /// The published state is at `header`, and stays there until [`Self::write_scheduled`] returns.
+    pub(super) fn schedule_snapshot(&self, header: CheckpointHeader) {
+        self.schedule.lock().next = Some(header);
+    }
+
+    pub(super) fn is_scheduled(&self) -> bool {
+        self.schedule.lock().next.is_some()
+    }
+
+    /// Writes the scheduled snapshot, or waits for the thread that does. The previous one is kept as
+    /// a fallback. On a full disk the snapshot is skipped, which only lengthens the next start.
+    pub(super) fn write_scheduled(
+        &self,
+        published: &RwLock<Published>,
+        options: StoreOptions,
+    ) -> Result<()> {
+        let _write_guard = self.write_lock.lock();
+        let Schedule { previous, next: Some(header) } = *self.schedule.lock() else {
+            return Ok(());
+        };
+        let written = self.write_file(header, &published.read().state, EXTENSION);
+        self.schedule.lock().next = None;
+        ignore_disk_full(written.and_then(|()| {
+            let mut retained = self.list_pruning_points(options);
+            retained.extend([previous.number, header.number]);
+            self.remove_files(|number| !retained.contains(&number))
+        }))
     }
 
     /// Durably makes the state of `replay` the base of an empty store.
     pub(super) fn write_base(&self, replay: &Replay) -> Result<()> {
-        self.write_file(replay, BASE_EXTENSION)
+        self.write_file(replay.header, &replay.state, BASE_EXTENSION)
     }
 
     /// Durably makes `file` the base, and returns its header.
@@ -181,10 +213,16 @@ impl Snapshots {
         files.iter().map(|file| file.header.number).collect()
     }
 
-    fn write_file(&self, replay: &Replay, extension: &str) -> Result<()> {
-        let file = self.describe_file(replay.header, extension);
-        file.write_state(&replay.state)?;
-        self.files.lock().insert(replay.header.number, file);
+    fn write_file(
+        &self,
+        header: CheckpointHeader,
+        state: &LedgerState,
+        extension: &str,
+    ) -> Result<()> {
+        let file = self.describe_file(header, extension);
+        file.write_state(state)?;
+        self.files.lock().insert(header.number, file);
+        self.schedule.lock().previous = header;
         Ok(())
     }
 

@@ -1,0 +1,49 @@
+//! The disk writes that can overlap with execution.
+
+use std::sync::Arc;
+
+use super::{Shared, StoreOptions};
+use crate::error::Result;
+
+/// Flushes of different targets can run at the same time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlushTarget {
+    /// The staged chunks, once they fill a large write. They are not synced.
+    Chunks,
+    /// A new index run or snapshot.
+    DerivedFiles,
+}
+
+impl FlushTarget {
+    pub const ALL: [Self; 2] = [Self::Chunks, Self::DerivedFiles];
+}
+
+/// Writes a store's files from other threads. Using it is optional: the writer does what is left
+/// when its staging area is full, or at its next commit.
+#[derive(Clone)]
+pub struct StoreFlusher {
+    pub(super) shared: Arc<Shared>,
+    pub(super) options: StoreOptions,
+}
+
+impl StoreFlusher {
+    /// Tells whether [`Self::flush`] would write anything.
+    pub fn is_flush_due(&self, target: FlushTarget) -> bool {
+        match target {
+            FlushTarget::Chunks => self.shared.chunks.is_flush_due(),
+            FlushTarget::DerivedFiles => {
+                self.shared.snapshots.is_scheduled() || self.shared.run_files.has_unsynced()
+            }
+        }
+    }
+
+    pub fn flush(&self, target: FlushTarget) -> Result<()> {
+        match target {
+            FlushTarget::Chunks => self.shared.chunks.flush_if_due(),
+            FlushTarget::DerivedFiles => {
+                self.shared.write_scheduled_snapshot(self.options)?;
+                self.shared.run_files.sync_newest()
+            }
+        }
+    }
+}
