@@ -107,6 +107,10 @@ impl UnsyncedFiles {
         self.files.entry(file.path.clone()).or_insert(file);
     }
 
+    pub(crate) fn get_file(&self, path: &str) -> Option<&DataFile> {
+        self.files.get(path)
+    }
+
     pub(crate) fn mark_directory_changed(&mut self) {
         self.is_directory_changed = true;
     }

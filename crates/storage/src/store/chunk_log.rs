@@ -32,8 +32,11 @@ const EXTENSION: &str = "chunks";
 const KIND: FileKind = *b"QSCH";
 /// A chunk belongs to the 64 MiB segment in which it starts, and may extend past its end.
 const BLOCKS_PER_SEGMENT: u64 = 16_384;
-/// The size up to which adjacent chunks are coalesced into one write.
+/// The staged bytes at which a flush is due.
 const WRITE_BYTES: usize = DIRECT_WRITE_BYTES;
+/// A flusher that shares a CPU waits for it after each write, so with a backlog it writes more at
+/// once. This divides a segment.
+const MAX_WRITE_BLOCKS: u64 = 4096;
 /// Enough to keep the disk busy while a commit hashes the state and sorts a run.
 const MAX_STAGED_BYTES: usize = 12 * WRITE_BYTES;
 const CACHE_BYTES: usize = 8 << 20;
@@ -110,7 +113,7 @@ impl Staging {
         let Some(StagedChunk { slot: first, .. }) = self.chunks.values().next() else {
             return Vec::new();
         };
-        let limit = (first.start_block + 1).next_multiple_of((WRITE_BYTES / BLOCK_SIZE) as u64);
+        let limit = (first.start_block + 1).next_multiple_of(MAX_WRITE_BLOCKS);
         let mut next_block = first.start_block;
         let batch = self.chunks.values().take_while(|StagedChunk { slot, .. }| {
             slot.start_block == std::mem::replace(&mut next_block, slot.end_block)
@@ -307,6 +310,9 @@ impl ChunkLog {
     /// Opens a segment, and writes its header if that is missing or damaged.
     fn open_for_writing(&self, output: &mut Output, segment: u64) -> Result<DataFile> {
         let path = format_path(segment);
+        if let Some(file) = output.unsynced.get_file(&path) {
+            return Ok(file.clone());
+        }
         let file = self.directory.open_writable(&path, OpenMode::Write)?;
         let header = self.directory.encode_envelope(KIND, &segment);
         let stored_header = file.read_range(0, header.len())?.unwrap_or_default();
