@@ -87,6 +87,10 @@ pub(crate) struct Replacement {
 }
 
 impl Replacement {
+    pub(crate) fn exists(&self) -> Result<bool> {
+        Ok(self.file.directory.open_readable(&self.file.path)?.is_some())
+    }
+
     /// Durably and atomically gives the file its name.
     pub(crate) fn install(&self) -> Result<()> {
         self.file.sync()?;

@@ -60,7 +60,7 @@ impl Replay {
     /// Checks the state root, which confirms the runs written so far, and makes them durable.
     pub(super) fn install_runs(&mut self, run_files: &RunFiles) -> Result<()> {
         self.state.check_state_root(&self.header)?;
-        run_files.install_runs()
+        run_files.install_runs(self.header.number)
     }
 
     pub(super) fn clear_batch(&mut self) {

@@ -183,12 +183,16 @@ impl RunFiles {
         file.map_or(Ok(()), |file| file.sync())
     }
 
-    /// Makes the written runs durable. A later process trusts them, so check a state root first.
-    pub(crate) fn install_runs(&self) -> Result<()> {
+    /// Makes the written runs through checkpoint `last` durable. A later process trusts them, so
+    /// check the state root of `last` first.
+    pub(crate) fn install_runs(&self, last: CheckpointNumber) -> Result<()> {
         self.unsynced.lock().take();
         let mut uninstalled = self.uninstalled.lock();
-        while let Some(entry) = uninstalled.first_entry() {
-            entry.get().install()?;
+        while let Some(entry) = uninstalled.first_entry().filter(|entry| entry.key().last <= last) {
+            // A lost file is damage, which the first read of its run reports.
+            if entry.get().exists()? {
+                entry.get().install()?;
+            }
             entry.remove();
         }
         Ok(())
