@@ -10,7 +10,7 @@ use quorumsync_types::{
 };
 use rayon::prelude::*;
 
-use crate::{AdmissionView, DecodedChunk, Effects, LedgerError, LedgerState, admission::Admission};
+use crate::{AdmissionView, Effects, LedgerError, LedgerState, admission::Admission, list_decoded};
 
 /// A checkpoint that awaits its certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -112,8 +112,8 @@ impl CheckpointBuilder {
         descriptors: Vec<ChunkDescriptor>,
     ) -> BuiltCheckpoint {
         let byte_count: u64 = descriptors.iter().map(|chunk| u64::from(chunk.byte_count)).sum();
-        let effects = DecodedChunk::decode_all(&chunks)
-            .and_then(|chunks| self.state.execute_chunks(&chunks))
+        let effects = list_decoded(&chunks)
+            .and_then(|decoded| self.state.execute_chunks(&decoded))
             .expect("admitted updates parse and their payers exist");
         let parent = self.header;
         let header = CheckpointHeader {
@@ -142,8 +142,7 @@ impl CheckpointBuilder {
 
     /// Executes the next checkpoint, which others built and certified. `chunks` are verified.
     pub fn advance(&mut self, manifest: &Manifest, chunks: &[Chunk]) -> Result<(), LedgerError> {
-        let chunks = DecodedChunk::decode_all(chunks)?;
-        let effects = self.state.execute_checkpoint(&self.header, &manifest.header, &chunks)?;
+        let effects = self.state.execute_checkpoint(&self.header, &manifest.header, chunks)?;
         self.state.check_state_root(&manifest.header)?;
         self.record_checkpoint(manifest.header, &effects);
         Ok(())

@@ -1,8 +1,17 @@
 //! The effect of admitted updates on the state.
 
-use quorumsync_types::{AccountId, CheckpointHeader, Outcome, UpdateId, compute_outcomes_root};
+use std::sync::Arc;
 
-use crate::{DecodedChunk, LedgerError, LedgerState, decoded_chunk::CompactOperation};
+use prefetch_index::prefetch_index;
+use quorumsync_types::{
+    AccountId, CheckpointHeader, Chunk, CompactOperation, DecodedUpdates, Outcome, UpdateId,
+    compute_outcomes_root,
+};
+
+use crate::{LedgerError, LedgerState};
+
+/// The updates that execute while a balance is loaded from memory.
+const PREFETCH_DISTANCE: usize = 24;
 
 /// One update's part in one account's history. Every update has a posting for its payer, and an
 /// applied transfer to another account has a second one for its payee.
@@ -33,6 +42,11 @@ impl Effects {
     }
 }
 
+/// Returns the input of execution. Succeeds for certified `chunks`.
+pub fn list_decoded(chunks: &[Chunk]) -> Result<Vec<Arc<DecodedUpdates>>, LedgerError> {
+    chunks.iter().map(|chunk| Ok(chunk.get_decoded()?)).collect()
+}
+
 impl LedgerState {
     /// Executes the verified `chunks` of `header` on the state at `parent`, and checks the
     /// outcomes root. The costlier [`Self::check_state_root`] is left to the caller. After an
@@ -41,7 +55,17 @@ impl LedgerState {
         &mut self,
         parent: &CheckpointHeader,
         header: &CheckpointHeader,
-        chunks: &[DecodedChunk],
+        chunks: &[Chunk],
+    ) -> Result<Effects, LedgerError> {
+        self.execute_decoded(parent, header, &list_decoded(chunks)?)
+    }
+
+    /// Like [`Self::execute_checkpoint`], for a caller that has not kept the chunks' bytes.
+    pub fn execute_decoded(
+        &mut self,
+        parent: &CheckpointHeader,
+        header: &CheckpointHeader,
+        chunks: &[Arc<DecodedUpdates>],
     ) -> Result<Effects, LedgerError> {
         LedgerError::check_match(
             parent.compute_digest() == header.parent_digest,
@@ -60,18 +84,18 @@ impl LedgerState {
 
     pub(crate) fn execute_chunks(
         &mut self,
-        chunks: &[DecodedChunk],
+        chunks: &[Arc<DecodedUpdates>],
     ) -> Result<Effects, LedgerError> {
-        let update_count = chunks.iter().map(|chunk| chunk.updates.len()).sum();
+        let update_count = chunks.iter().map(|chunk| chunk.ids.len()).sum();
         let mut effects = Effects {
             ids: Vec::with_capacity(update_count),
             outcomes: Vec::with_capacity(update_count),
             postings: Vec::with_capacity(2 * update_count),
         };
         for chunk in chunks {
-            self.prefetch_balances(chunk);
-            effects.ids.extend(chunk.updates.iter().map(|(id, _)| id));
-            for (id, operation) in &chunk.updates {
+            effects.ids.extend_from_slice(&chunk.ids);
+            for (index, (id, operation)) in chunk.ids.iter().zip(&chunk.operations).enumerate() {
+                self.prefetch_balances(chunk, index + PREFETCH_DISTANCE);
                 let outcome = self.execute_operation(id, operation, &mut effects)?;
                 effects.outcomes.push(outcome);
             }
@@ -79,16 +103,12 @@ impl LedgerState {
         Ok(effects)
     }
 
-    /// This loop is so short that the CPU overlaps many more cache misses than during execution.
-    fn prefetch_balances(&self, chunk: &DecodedChunk) {
-        let mut bits = 0;
-        for (id, operation) in &chunk.updates {
-            if let CompactOperation::Transfer { payee, .. } = *operation {
-                bits ^=
-                    self.get_balance(id.payer).unwrap_or(0) ^ self.get_balance(payee).unwrap_or(0);
-            }
+    #[inline]
+    fn prefetch_balances(&self, chunk: &DecodedUpdates, index: usize) {
+        if let Some(CompactOperation::Transfer { payee, .. }) = chunk.operations.get(index) {
+            prefetch_index(&self.balances, chunk.ids[index].payer.0 as usize);
+            prefetch_index(&self.balances, payee.0 as usize);
         }
-        std::hint::black_box(bits);
     }
 
     #[inline]

@@ -6,15 +6,13 @@
 mod admission;
 mod balance_tree;
 mod builder;
-mod decoded_chunk;
 mod execution;
 mod state;
 pub mod testing;
 
 pub use admission::AdmissionView;
 pub use builder::{BuiltCheckpoint, CheckpointBuilder};
-pub use decoded_chunk::DecodedChunk;
-pub use execution::{Effects, Posting};
+pub use execution::{Effects, Posting, list_decoded};
 use quorumsync_types::{CheckpointNumber, InvalidData, UpdateId};
 pub use state::{BalanceOpening, LedgerState};
 

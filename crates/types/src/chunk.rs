@@ -3,13 +3,14 @@
 //! A chunk of n updates is a table of n + 1 little-endian `u32` offsets, then the updates. Update i
 //! spans `offset[i]..offset[i + 1]` from the start of the chunk, so the first offset implies n.
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointNumber, ChunkDigest, Digest, Domain, InvalidData, UpdateView, require_match,
+    CheckpointNumber, ChunkDigest, DecodedUpdates, Digest, Domain, InvalidData, UpdateView,
+    require_match,
 };
 
 /// The largest chunk, offset table included.
@@ -74,11 +75,15 @@ impl ChunkDigest {
     }
 }
 
-/// Bytes with a valid offset table, and their digest. Cloning is cheap.
+/// Bytes with a valid offset table. Cloning is cheap.
+///
+/// Everything that derives from the bytes is computed at once, while they are in the CPU's cache.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Chunk {
     bytes: Bytes,
     digest: ChunkDigest,
+    checksum: u32,
+    decoded: Result<Arc<DecodedUpdates>, Arc<InvalidData>>,
 }
 
 impl Chunk {
@@ -96,7 +101,16 @@ impl Chunk {
                 format!("the offset table does not partition {} bytes", bytes.len()),
             ));
         }
-        Ok(Self { digest: ChunkDigest::compute(&bytes), bytes })
+        Ok(Self::from_valid_bytes(bytes))
+    }
+
+    fn from_valid_bytes(bytes: Bytes) -> Self {
+        Self {
+            checksum: crc32fast::hash(&bytes),
+            decoded: DecodedUpdates::decode(list_bodies(&bytes)).map(Arc::new).map_err(Arc::new),
+            digest: ChunkDigest::compute(&bytes),
+            bytes,
+        }
     }
 
     fn pack(updates: &[impl AsRef<[u8]>], byte_count: usize) -> Self {
@@ -110,7 +124,7 @@ impl Chunk {
         for update in updates {
             bytes.extend_from_slice(update.as_ref());
         }
-        Self { digest: ChunkDigest::compute(&bytes), bytes: bytes.into() }
+        Self::from_valid_bytes(bytes.into())
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -121,23 +135,31 @@ impl Chunk {
         self.digest
     }
 
+    /// The CRC-32 of the bytes.
+    pub fn checksum(&self) -> u32 {
+        self.checksum
+    }
+
+    /// Succeeds for every certified chunk.
+    pub fn get_decoded(&self) -> Result<Arc<DecodedUpdates>, InvalidData> {
+        self.decoded.clone().map_err(Arc::unwrap_or_clone)
+    }
+
     pub fn update_count(&self) -> usize {
-        self.offset_table().len() - 1
+        get_offset_table(&self.bytes).len() - 1
     }
 
     /// Returns the byte range of update `index`. Panics if `index` is out of bounds.
     #[inline]
     pub fn get_update_range(&self, index: usize) -> Range<usize> {
-        let table = self.offset_table();
+        let table = get_offset_table(&self.bytes);
         decode_offset(&table[index])..decode_offset(&table[index + 1])
     }
 
     /// Iterates over the encoded updates.
     #[inline]
     pub fn bodies(&self) -> impl ExactSizeIterator<Item = &[u8]> + DoubleEndedIterator + Clone {
-        self.offset_table()
-            .windows(2)
-            .map(|pair| &self.bytes[decode_offset(&pair[0])..decode_offset(&pair[1])])
+        list_bodies(&self.bytes)
     }
 
     /// Iterates over the parsed updates. No item of a certified chunk is an error.
@@ -147,11 +169,6 @@ impl Chunk {
     ) -> impl ExactSizeIterator<Item = Result<UpdateView<'_>, InvalidData>> + DoubleEndedIterator
     {
         self.bodies().map(UpdateView::parse)
-    }
-
-    #[inline]
-    fn offset_table(&self) -> &[[u8; OFFSET_BYTES]] {
-        read_offset_table(&self.bytes).expect("the constructor validated the offset table")
     }
 }
 
@@ -170,6 +187,18 @@ fn decode_offset(offset: &[u8; OFFSET_BYTES]) -> usize {
 fn read_offset_table(bytes: &[u8]) -> Option<&[[u8; OFFSET_BYTES]]> {
     let (table, remainder) = bytes.get(..decode_offset(bytes.first_chunk()?))?.as_chunks();
     remainder.is_empty().then_some(table)
+}
+
+#[inline]
+fn get_offset_table(bytes: &[u8]) -> &[[u8; OFFSET_BYTES]] {
+    read_offset_table(bytes).expect("the offset table was validated")
+}
+
+#[inline]
+fn list_bodies(bytes: &[u8]) -> impl ExactSizeIterator<Item = &[u8]> + DoubleEndedIterator + Clone {
+    get_offset_table(bytes)
+        .windows(2)
+        .map(|pair| &bytes[decode_offset(&pair[0])..decode_offset(&pair[1])])
 }
 
 /// Packs encoded updates, in the given order, into the fewest chunks by filling each in turn.

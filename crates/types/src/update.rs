@@ -83,7 +83,7 @@ impl<'a> UpdateView<'a> {
     }
 
     #[inline]
-    fn parse_fields(bytes: &'a [u8]) -> Option<Self> {
+    pub(crate) fn parse_fields(bytes: &'a [u8]) -> Option<Self> {
         let input = &mut { bytes };
         let id = UpdateId {
             expires_at_ms: take_u64(input)?,
@@ -145,7 +145,7 @@ fn take_u64(input: &mut &[u8]) -> Option<u64> {
 }
 
 #[cold]
-fn describe_malformed_update(length: usize) -> InvalidData {
+pub(crate) fn describe_malformed_update(length: usize) -> InvalidData {
     let detail = if (MIN_UPDATE_BYTES..=MAX_UPDATE_BYTES).contains(&length) {
         format!(
             "the operation tag is unknown, or the memo length does not match the size of {length} bytes"

@@ -83,11 +83,10 @@ impl ChunkSlot {
         (self.end_block - self.start_block) as usize * BLOCK_SIZE
     }
 
-    /// Also covers the position and the digest, which are what a server signs.
-    fn compute_checksum(&self, bytes: &[u8]) -> Checksum {
-        let mut hasher = crc32fast::Hasher::new();
+    /// Extends the CRC-32 of the chunk over the position and the digest, which are what a server signs.
+    fn compute_checksum(&self, chunk_checksum: u32) -> Checksum {
+        let mut hasher = crc32fast::Hasher::new_with_initial(chunk_checksum);
         hasher.update(&encode(&(self.position, self.descriptor.digest)));
-        hasher.update(bytes);
         hasher.finalize().to_le_bytes()
     }
 }
@@ -178,7 +177,7 @@ impl ChunkLog {
     pub(super) fn stage_chunk(&self, slot: ChunkSlot, chunk: VerifiedChunk) -> Result<()> {
         self.flush_if_at_least(MAX_STAGED_BYTES)?;
         self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length());
-        let checksum = slot.compute_checksum(chunk.bytes());
+        let checksum = slot.compute_checksum(chunk.checksum());
         let mut staging = self.staging.lock();
         if staging.chunks.insert(slot.position, StagedChunk { slot, chunk, checksum }).is_none() {
             staging.byte_count += slot.get_padded_length();
@@ -240,7 +239,7 @@ impl ChunkLog {
             return Ok(None);
         };
         let checksum = bytes.split_off(slot.descriptor.byte_count as usize);
-        Ok((checksum == slot.compute_checksum(&bytes)).then(|| bytes.into()))
+        Ok((checksum == slot.compute_checksum(crc32fast::hash(&bytes))).then(|| bytes.into()))
     }
 
     fn read_bytes(&self, slot: &ChunkSlot, trailer_length: usize) -> Result<Option<Vec<u8>>> {

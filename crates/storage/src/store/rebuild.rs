@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use quorumsync_ledger::DecodedChunk;
+use quorumsync_ledger::list_decoded;
 use quorumsync_types::CheckpointNumber;
 
 use super::{
@@ -75,7 +75,7 @@ fn advance_rebuild(
             return Ok(());
         }
         let manifest = reader.read_entry(replay.header.number.next())?.manifest;
-        let chunks = DecodedChunk::decode_all(&reader.read_payload(&manifest)?)?;
+        let chunks = list_decoded(&reader.read_payload(&manifest)?)?;
         replay.execute_checkpoint(manifest.header, &chunks)?;
         if replay.header.number < damaged.span.first {
             replay.clear_batch();

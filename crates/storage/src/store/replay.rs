@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use quorumsync_ledger::{DecodedChunk, LedgerState};
-use quorumsync_types::CheckpointHeader;
+use quorumsync_ledger::LedgerState;
+use quorumsync_types::{CheckpointHeader, DecodedUpdates};
 
 use super::{
     StoreOptions,
@@ -38,9 +38,9 @@ impl Replay {
     pub(super) fn execute_checkpoint(
         &mut self,
         header: CheckpointHeader,
-        chunks: &[DecodedChunk],
+        chunks: &[Arc<DecodedUpdates>],
     ) -> Result<()> {
-        let effects = self.state.execute_checkpoint(&self.header, &header, chunks)?;
+        let effects = self.state.execute_decoded(&self.header, &header, chunks)?;
         let CheckpointHeader { number, timestamp_ms, .. } = header;
         self.batch.push(Arc::new(ExecutedCheckpoint { number, timestamp_ms, effects }));
         self.header = header;

@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use quorumsync_ledger::{DecodedChunk, LedgerState};
+use quorumsync_ledger::{LedgerError, LedgerState};
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, Manifest, Snapshot, VerifiedChunk, VerifiedWindow,
+    CheckpointNumber, ChunkPosition, DecodedUpdates, Manifest, Snapshot, VerifiedChunk,
+    VerifiedWindow,
 };
 
 use super::{
@@ -38,7 +39,7 @@ pub struct StoreWriter {
     /// Runs ahead of the published state by at most `unpublished_runs` and its batch.
     replay: Replay,
     unpublished_runs: Vec<Arc<Run>>,
-    unexecuted: BTreeMap<ChunkPosition, DecodedChunk>,
+    unexecuted: BTreeMap<ChunkPosition, Arc<DecodedUpdates>>,
     has_unsynced: bool,
     scrubber: Scrubber,
     rebuilder: IndexRebuilder,
@@ -283,7 +284,8 @@ impl StoreWriter {
 
     fn keep_for_execution(&mut self, chunk: &VerifiedChunk) -> Result<()> {
         if chunk.position().checkpoint > self.replay.header.number {
-            self.unexecuted.insert(chunk.position(), DecodedChunk::decode(chunk)?);
+            self.unexecuted
+                .insert(chunk.position(), chunk.get_decoded().map_err(LedgerError::from)?);
         }
         if self.unexecuted.len() > MAX_UNEXECUTED_CHUNKS {
             self.unexecuted.pop_last();
@@ -313,7 +315,9 @@ impl StoreWriter {
         let chunks = ChunkSlot::list_slots(&manifest).map(|slot| {
             match self.unexecuted.remove(&slot.position) {
                 Some(chunk) => Ok(chunk),
-                None => Ok(DecodedChunk::decode(&*self.reader.read_slot(&slot)?)?),
+                None => {
+                    Ok(self.reader.read_slot(&slot)?.get_decoded().map_err(LedgerError::from)?)
+                }
             }
         });
         let chunks = chunks.collect::<Result<Vec<_>>>()?;

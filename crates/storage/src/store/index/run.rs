@@ -7,7 +7,7 @@
 //! | array    | row                                         | order       |
 //! |----------|---------------------------------------------|-------------|
 //! | postings | key with the account, balance before        | by key      |
-//! | IDs      | key with a hash of the update ID            | by the top 24 bits |
+//! | IDs      | key with a hash of the update ID            | by bucket   |
 //! | outcomes | one byte                                    | by sequence |
 
 use std::{ops::Range, sync::Arc};
@@ -21,7 +21,7 @@ use super::{
     AccountPosting, ExecutedCheckpoint, Run, UpdateLocation,
     run_files::RunSpan,
     section::Section,
-    sort::{ROUND_BITS, sort_rows},
+    sort::{DIGIT_BITS, sort_rows},
 };
 use crate::{
     DataDirectory,
@@ -34,8 +34,8 @@ const KIND: FileKind = *b"QSIX";
 const SEQUENCE_BITS: u32 = 24;
 const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 const PREFIX_BITS: u32 = u64::BITS - SEQUENCE_BITS;
-/// A run has fewer updates than the sorted bits of an ID row have values, so few rows share them.
-const UNSORTED_ID_BITS: u32 = u64::BITS - ROUND_BITS;
+/// The bits above these are an ID row's bucket, which holds about 64 rows of a default run.
+const UNSORTED_ID_BITS: u32 = u64::BITS - DIGIT_BITS;
 const LENGTH_BYTES: u64 = size_of::<u32>() as u64;
 
 #[derive(BorshSerialize, BorshDeserialize)]

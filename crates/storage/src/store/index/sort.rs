@@ -1,47 +1,33 @@
 //! A least-significant-digit radix sort for the rows of a run.
 
-use std::{array, mem, ops::Range};
+use std::{mem, ops::Range};
 
-const DIGIT_BITS: u32 = 12;
+use prefetch_index::prefetch_index;
+
+const WORDS_PER_CACHE_LINE: usize = 8;
+/// Two passes sort 16 million account numbers.
+pub(super) const DIGIT_BITS: u32 = 12;
 const BUCKET_COUNT: usize = 1 << DIGIT_BITS;
-/// One round sorts by two digits, which is enough for 16 million account numbers.
-pub(super) const ROUND_BITS: u32 = 2 * DIGIT_BITS;
 
-/// Stably sorts fewer than 2^32 `rows` by `bits` of their first word, rounded up to whole rounds.
-pub(super) fn sort_rows<const WIDTH: usize>(rows: &mut [[u64; WIDTH]], bits: Range<u32>) {
+/// Stably sorts fewer than 2^32 `rows` by `bits` of their first word, rounded up to whole digits.
+pub(super) fn sort_rows<const WIDTH: usize>(rows: &mut Vec<[u64; WIDTH]>, bits: Range<u32>) {
     let mut sorted = vec![[0; WIDTH]; rows.len()];
-    for low_bit in bits.step_by(ROUND_BITS as usize) {
-        let get_digits = |row: &[u64; WIDTH]| -> [usize; 2] {
-            array::from_fn(|pass| {
-                (row[0] >> low_bit >> (pass as u32 * DIGIT_BITS)) as usize % BUCKET_COUNT
-            })
-        };
-        let mut counts = [[0_u32; BUCKET_COUNT]; 2];
-        for [low_digit, high_digit] in rows.iter().map(get_digits) {
-            counts[0][low_digit] += 1;
-            counts[1][high_digit] += 1;
+    for shift in bits.step_by(DIGIT_BITS as usize) {
+        let get_digit = |row: &[u64; WIDTH]| (row[0] >> shift) as usize % BUCKET_COUNT;
+        let mut offsets = [0_u32; BUCKET_COUNT];
+        rows.iter().for_each(|row| offsets[get_digit(row)] += 1);
+        let mut start = 0;
+        for offset in &mut offsets {
+            start += mem::replace(offset, start);
         }
-        let [low_counts, high_counts] = &mut counts;
-        scatter_rows(rows, &mut sorted, low_counts, |row| get_digits(row)[0]);
-        scatter_rows(&sorted, rows, high_counts, |row| get_digits(row)[1]);
-    }
-}
-
-/// Copies `rows` to `sorted` in the order of their digits, which occur as often as `counts` says.
-fn scatter_rows<Row: Copy>(
-    rows: &[Row],
-    sorted: &mut [Row],
-    counts: &mut [u32; BUCKET_COUNT],
-    get_digit: impl Fn(&Row) -> usize,
-) {
-    let (offsets, mut start) = (counts, 0);
-    for offset in offsets.iter_mut() {
-        start += mem::replace(offset, start);
-    }
-    for row in rows {
-        let offset = &mut offsets[get_digit(row)];
-        sorted[*offset as usize] = *row;
-        *offset += 1;
+        for row in rows.iter() {
+            let offset = &mut offsets[get_digit(row)];
+            sorted[*offset as usize] = *row;
+            *offset += 1;
+            // No hardware prefetcher follows this many buckets.
+            prefetch_index(&sorted, *offset as usize + WORDS_PER_CACHE_LINE / WIDTH);
+        }
+        mem::swap(rows, &mut sorted);
     }
 }
 
