@@ -6,12 +6,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{
     Committee, Credential, FORMAT_VERSION, Identity, Lane, LedgerId, NodeId, decode, encode,
 };
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     ConnectionError,
-    frame::{Frame, read_body, read_length},
+    frame::{Frame, LENGTH_BYTES, decode_length},
+    record::TrafficKey,
     socket::Socket,
     tls,
 };
@@ -95,9 +100,11 @@ impl Authenticator {
     }
 
     async fn read_hello(&self, stream: &mut Stream) -> Result<(NodeId, Lane), ConnectionError> {
-        let byte_count = read_length(stream, MAX_HELLO_BYTES).await?;
-        let Hello { format_version, ledger_id, body } =
-            decode(&read_body(stream, byte_count).await?)?;
+        let mut length = [0; LENGTH_BYTES];
+        stream.read_exact(&mut length).await?;
+        let mut hello = vec![0; decode_length(&length, MAX_HELLO_BYTES)?];
+        stream.read_exact(&mut hello).await?;
+        let Hello { format_version, ledger_id, body } = decode(&hello)?;
         if format_version != FORMAT_VERSION {
             return Err(ConnectionError::WrongVersion {
                 local: FORMAT_VERSION,
@@ -114,4 +121,24 @@ impl Authenticator {
         }
         Ok((credential.node_id(), lane))
     }
+}
+
+/// Takes an authenticated stream from rustls. Returns it with its receiving and its sending key.
+pub(crate) fn extract_keys(stream: Stream) -> io::Result<(TcpStream, TrafficKey, TrafficKey)> {
+    let (socket, session): (_, rustls::Connection) = match stream {
+        Stream::Client(stream) => {
+            let (socket, session) = stream.into_inner();
+            (socket, session.into())
+        }
+        Stream::Server(stream) => {
+            let (socket, session) = stream.into_inner();
+            (socket, session.into())
+        }
+    };
+    let secrets = session.dangerous_extract_secrets().map_err(io::Error::other)?;
+    Ok((
+        socket.into_stream(),
+        TrafficKey::from_secrets(secrets.rx)?,
+        TrafficKey::from_secrets(secrets.tx)?,
+    ))
 }

@@ -15,6 +15,7 @@ mod handshake;
 mod limits;
 mod link;
 mod listener;
+mod record;
 mod socket;
 #[cfg(test)]
 mod tests;

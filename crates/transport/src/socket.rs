@@ -14,24 +14,27 @@ use tokio::{
     net::TcpStream,
 };
 
-/// Below glibc's 128 KiB threshold, from which an allocation may cost an `mmap` call.
-const READ_AHEAD_BYTES: usize = 120 * 1024;
+use crate::record::{HEADER_BYTES, get_record_length};
+
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A TCP stream with a read buffer that exists only while data keeps arriving.
-///
-/// rustls reads 4 KiB at a time, which would take 64 system calls for a 256 KiB frame, and a
-/// permanent buffer for each of an authority's 1,900 connections would take 230 MB.
+/// A TCP stream whose reads end at each TLS record, so that rustls buffers nothing beyond the hello.
 pub(crate) struct Socket {
     stream: TcpStream,
-    read_ahead: Vec<u8>,
-    read_offset: usize,
+    /// The part of a record's header that was read.
+    header: Vec<u8>,
+    /// The unread bytes of a record whose header was read.
+    remaining_count: usize,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, read_ahead: Vec::new(), read_offset: 0 })
+        Ok(Self { stream, header: Vec::new(), remaining_count: 0 })
+    }
+
+    pub fn into_stream(self) -> TcpStream {
+        self.stream
     }
 
     /// Has the kernel close the connection when the peer stops acknowledging, idle or not.
@@ -54,16 +57,6 @@ impl Socket {
         }
         Ok(())
     }
-
-    fn poll_refill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        self.read_ahead.clear();
-        self.read_offset = 0;
-        let result = pin!(self.stream.read_buf(&mut self.read_ahead)).poll(context);
-        if result.is_pending() {
-            self.read_ahead = Vec::new();
-        }
-        result
-    }
 }
 
 impl AsyncRead for Socket {
@@ -72,19 +65,21 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.read_ahead.capacity() == 0 {
-            ready!(Pin::new(&mut self.stream).poll_read(context, output))?;
-            if output.remaining() == 0 {
-                self.read_ahead.reserve_exact(READ_AHEAD_BYTES);
-            }
-            return Poll::Ready(Ok(()));
+        let Self { stream, header, remaining_count } = &mut *self;
+        let limit =
+            if *remaining_count > 0 { *remaining_count } else { HEADER_BYTES - header.len() };
+        let start = output.filled().len();
+        ready!(pin!(stream.take(limit as u64)).poll_read(context, output))?;
+        let bytes = &output.filled()[start..];
+        if *remaining_count > 0 {
+            *remaining_count -= bytes.len();
+        } else {
+            header.extend_from_slice(bytes);
         }
-        if self.read_offset == self.read_ahead.len() {
-            ready!(self.poll_refill(context))?;
+        if let Some(record_length) = get_record_length(header) {
+            *remaining_count = record_length - HEADER_BYTES;
+            header.clear();
         }
-        let end = self.read_ahead.len().min(self.read_offset + output.remaining());
-        output.put_slice(&self.read_ahead[self.read_offset..end]);
-        self.read_offset = end;
         Poll::Ready(Ok(()))
     }
 }

@@ -5,11 +5,14 @@ use quorumsync_types::{
 };
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
-use super::*;
+use super::{
+    records::{create_key, seal_slices},
+    *,
+};
 use crate::{
-    ConnectionError,
     frame::{Frame, read_body, read_length},
     handshake::Authenticator,
+    record::RecordReader,
 };
 
 #[tokio::test]
@@ -42,19 +45,22 @@ async fn bad_frame_closes_its_connection_and_delivers_nothing() {
 async fn chunk_arrives_aligned_and_only_with_its_stated_length() {
     let ledger = create_ledger();
     let position = ChunkPosition { checkpoint: CheckpointNumber(3), index: 1 };
-    for (server, byte_count) in [(SERVER, 1), (MIRROR, 1), (SERVER, 9_000), (MIRROR, 9_000)] {
+    for (server, byte_count) in [(SERVER, 1), (MIRROR, 1), (SERVER, 9_000), (MIRROR, 200_000)] {
         let bytes: Vec<_> = (0..byte_count).map(|index| index as u8).collect();
         let claim = DataClaim::Chunk { position, digest: ChunkDigest::compute(&bytes) };
         let claim = SignedClaim::new(claim, &ledger.derive_identity(server));
         let reply = ChunkReply { position, claim, bytes: bytes.into() };
         let expected = Message::Sync(SyncMessage::Chunk(Box::new(reply)));
-        let encoded = encode(&expected);
-        let body = read_body(&mut &encoded[..], encoded.len()).await.unwrap();
-        let actual = Message::decode_shared(&body).unwrap();
+        let read_message = async |body: &[u8]| {
+            let records = seal_slices(&[body]).await;
+            read_body(&mut RecordReader::new(&records[..], create_key()), body.len()).await
+        };
+        let body = encode(&expected);
+        let actual = read_message(&body).await.unwrap();
         assert_eq!(actual, expected);
         assert!(actual.get_payload().unwrap().as_ptr().addr().is_multiple_of(BLOCK_SIZE));
-        assert!(Message::decode_shared(&body.slice(..body.len() - 1)).is_err());
-        assert!(Message::decode_shared(&[&body[..], &[0]].concat().into()).is_err());
+        assert!(read_message(&body[..body.len() - 1]).await.is_err());
+        assert!(read_message(&[&body[..], &[0]].concat()).await.is_err());
     }
 }
 
@@ -68,10 +74,10 @@ proptest! {
     ) {
         let frame = encode(&body);
         let read_message = async {
-            let mut reader = frame.as_slice();
+            let records = seal_slices(&[&frame]).await;
+let mut reader = RecordReader::new(&records[..], create_key());
             let byte_count = read_length(&mut reader, 20).await?;
-            let body = read_body(&mut reader, byte_count).await?;
-Ok::<_, ConnectionError>(Message::decode_shared(&body)?)
+read_body(&mut reader, byte_count).await
         };
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         if let Ok(message) = runtime.block_on(read_message) {

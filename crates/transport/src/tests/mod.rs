@@ -4,6 +4,7 @@
 mod authentication;
 mod delivery;
 mod frames;
+mod records;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
