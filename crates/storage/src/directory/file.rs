@@ -24,8 +24,7 @@ pub(crate) struct DataFile {
 impl DataFile {
     /// Returns `None` if the file is too short or the device cannot read the range.
     pub(crate) fn read_range(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>> {
-        let mut bytes = vec![0; length];
-        Ok(self.read_into(offset, &mut bytes)?.then_some(bytes))
+        self.directory.check_read(&self.path, self.file.read_range(offset, length))
     }
 
     /// Fills `buffer`, and tells whether the whole range was readable.

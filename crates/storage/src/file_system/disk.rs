@@ -10,6 +10,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rustix::{
+    buffer::spare_capacity,
+    io::{pread, retry_on_intr},
+};
 
 use super::{File, FileSystem, LockGuard, OpenMode};
 
@@ -103,6 +107,19 @@ struct DiskFile {
 impl File for DiskFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.buffered.read_exact_at(buffer, offset)
+    }
+
+    /// Does not zero the buffer first.
+    fn read_range(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let offset = offset + bytes.len() as u64;
+            if retry_on_intr(|| pread(&self.buffered, spare_capacity(&mut bytes), offset))? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        bytes.truncate(length);
+        Ok(bytes)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
