@@ -4,18 +4,18 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use quorumsync_types::{Snapshot, VerifiedChunk, VerifiedWindow, encoded_len};
 
-use crate::{
-    Job, StoreBatch, StoreReport, StoreWrites,
-    context::{Context, Timer},
-};
+use crate::{Job, StoreBatch, StoreReport, StoreWrites, context::Context};
 
 /// No chunk is requested while this many bytes await the disk, so a slow disk bounds memory.
 const MAX_QUEUED_BYTES: usize = 48 << 20;
 /// Bounds the time until written chunks are announced to followers.
 const MAX_BATCH_CHUNKS: usize = 64;
-/// The longest time for which written data stays uncommitted.
-const COMMIT_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest time for which written data stays uncommitted. At full speed the store commits for
+/// each snapshot before this ends, so the timer costs no further state root.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(700);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Maintenance runs up to this much early to follow a commit, when no checkpoint has to wait for it.
+const MAINTENANCE_SLACK: Duration = Duration::from_millis(350);
 /// The delay after a batch that the store could not complete.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -29,8 +29,7 @@ pub(crate) struct StoreQueue {
     is_disk_full: bool,
     retry_at: Duration,
     commit_at: Option<Duration>,
-    maintenance_timer: Timer,
-    has_more_maintenance: bool,
+    maintenance_at: Duration,
 }
 
 impl StoreQueue {
@@ -71,9 +70,14 @@ impl StoreQueue {
         self.windows.splice(..0, windows);
         chunks.into_iter().for_each(|chunk| self.push_chunk(chunk));
         (self.is_job_running, self.is_disk_full) = (false, report.is_disk_full);
-        self.has_more_maintenance |= report.has_more_maintenance;
+        let has_advanced = report.stored.number > context.progress.stored.number;
+        if report.has_more_maintenance
+            || (has_advanced && self.maintenance_at <= now + MAINTENANCE_SLACK)
+        {
+            self.maintenance_at = now;
+        }
 
-        if !report.has_uncommitted || report.stored.number > context.progress.stored.number {
+        if !report.has_uncommitted || has_advanced {
             self.commit_at = None;
         }
         if report.is_commit_due {
@@ -89,8 +93,10 @@ impl StoreQueue {
             return;
         }
         let force_commit = self.commit_at.is_some_and(|time| clock.is_due(time));
-        let run_maintenance = mem::take(&mut self.has_more_maintenance)
-            || self.maintenance_timer.try_fire(clock, MAINTENANCE_INTERVAL);
+        let run_maintenance = clock.is_due(self.maintenance_at);
+        if run_maintenance {
+            self.maintenance_at = clock.schedule_after(MAINTENANCE_INTERVAL);
+        }
         let is_empty = self.snapshot.is_none() && self.windows.is_empty() && self.chunks.is_empty();
         if is_empty && !force_commit && !run_maintenance {
             return;
