@@ -12,7 +12,7 @@ const MAX_QUEUED_BYTES: usize = 48 << 20;
 const MAX_BATCH_CHUNKS: usize = 64;
 /// The longest time for which written data stays uncommitted. At full speed the store commits for
 /// each snapshot before this ends, so the timer costs no further state root.
-const COMMIT_INTERVAL: Duration = Duration::from_millis(700);
+const COMMIT_INTERVAL: Duration = Duration::from_millis(600);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Maintenance runs up to this much early to follow a commit, when no checkpoint has to wait for it.
 const MAINTENANCE_SLACK: Duration = Duration::from_millis(350);

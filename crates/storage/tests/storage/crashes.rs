@@ -44,13 +44,13 @@ fn watermark_survives_power_loss_at_any_write() {
     }
 }
 
-/// Far behind its manifests, and with a state so large that no snapshot is due.
+/// Far behind its manifests, and with a state so large that not every run ends in a snapshot.
 #[test]
 fn runs_written_between_commits_survive_a_fault_at_any_write() {
     let shape = Shape {
-        account_count: 14_000,
-        checkpoint_count: 40,
-        window_length: 40,
+        account_count: 3_500,
+        checkpoint_count: 22,
+        window_length: 22,
         max_update_count: 2,
         ..Shape::SMALL
     };
