@@ -55,9 +55,13 @@ fn create_frames() -> Vec<Vec<u8>> {
     messages.iter().map(encode).collect()
 }
 
-/// A message has one encoding, and only certified manifests verify.
+/// A message has one encoding, both decoders agree on it, and only certified manifests verify.
 pub fn check_frame(input: &[u8]) -> Option<()> {
-    let message: Message = decode(input).ok()?;
+    let message = decode::<Message>(input).ok();
+    assert_eq!(Message::decode_shared(&input.to_vec().into()).ok(), message);
+    let message = message?;
+    let payload_offset = message.get_payload().map(|payload| input.len() - payload.len());
+    assert_eq!(Message::find_payload_offset(input), payload_offset);
     assert_eq!(encode(&message), input);
     if let Message::Sync(SyncMessage::Window(window)) = message {
         let window = window.verify(&SAMPLE.ledger.committee).ok()?;
