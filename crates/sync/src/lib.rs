@@ -35,6 +35,6 @@ mod verification;
 
 pub use config::SyncConfig;
 pub use interface::*;
-pub use live::{UpdateSet, derive_sketch_key};
+pub use live::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
 pub use machine::SyncMachine;
 pub use progress::RECENT_CHECKPOINT_COUNT;

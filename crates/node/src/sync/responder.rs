@@ -9,7 +9,9 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_iblt::{CellCount, HashKey};
 use quorumsync_storage::{EvidenceStore, StorageError, StoreReader};
-use quorumsync_sync::{Payload, RECENT_CHECKPOINT_COUNT, UpdateSet, derive_sketch_key};
+use quorumsync_sync::{
+    Payload, RECENT_CHECKPOINT_COUNT, UpdateSet, derive_sketch_key, is_sketch_size_allowed,
+};
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkDigest, ChunkPosition, ChunkReply, DataClaim,
     DataRequest, Evidence, Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
@@ -29,9 +31,10 @@ impl HashedCheckpoint {
         Self { updates, sketch_key: derive_sketch_key(header), sketches: Mutex::default() }
     }
 
-    fn get_sketch(&self, cell_count: CellCount) -> Bytes {
+    fn get_sketch(&self, cell_count: CellCount) -> Option<Bytes> {
         let encode_sketch = || self.updates.encode_sketch(self.sketch_key, cell_count).into();
-        self.sketches.lock().entry(cell_count).or_insert_with(encode_sketch).clone()
+        is_sketch_size_allowed(cell_count, self.updates.update_count())
+            .then(|| self.sketches.lock().entry(cell_count).or_insert_with(encode_sketch).clone())
     }
 }
 
@@ -77,9 +80,14 @@ impl Responder {
                 .map(|(digest, bytes)| self.sign_chunk(position, digest, bytes)),
             DataRequest::Sketch { checkpoint, cell_count } => {
                 let cell_count = CellCount::new(cell_count as usize).ok();
-                self.load_checkpoint(checkpoint)?.zip(cell_count).map(|(hashed, cell_count)| {
-                    SyncMessage::Sketch { checkpoint, cells: hashed.get_sketch(cell_count) }
-                })
+                self.load_checkpoint(checkpoint)?.zip(cell_count).and_then(
+                    |(hashed, cell_count)| {
+                        Some(SyncMessage::Sketch {
+                            checkpoint,
+                            cells: hashed.get_sketch(cell_count)?,
+                        })
+                    },
+                )
             }
             DataRequest::DigestList { checkpoint } => self
                 .load_checkpoint(checkpoint)?

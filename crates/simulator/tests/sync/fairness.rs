@@ -87,3 +87,17 @@ fn oversized_pull_is_not_served() {
         assert_eq!(cluster.get_counters(SERVER).bytes_served > 0, is_served);
     }
 }
+
+#[test]
+fn sketch_larger_than_its_checkpoint_is_not_served() {
+    let mut cluster = Cluster::start(5, 1, 2);
+    cluster.stop_node(HONEST);
+    cluster.impersonate_node(FLOODER);
+    cluster.run_load(1, 1);
+    for (cell_count, is_served) in [(128, false), (64, true)] {
+        let request = DataRequest::Sketch { checkpoint: CheckpointNumber(1), cell_count };
+        send_flood(&mut cluster, 1, SyncMessage::Request(request));
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_counters(SERVER).bytes_served > 1000, is_served);
+    }
+}

@@ -13,7 +13,7 @@ pub(crate) use pool::FeedPool;
 pub(crate) use reconciler::{Reconciler, Resolution};
 pub(crate) use relay::FeedRelay;
 pub(crate) use subscription::Subscription;
-pub use update_set::{UpdateSet, derive_sketch_key};
+pub use update_set::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
 
 /// The most relay hops between a root authority and a mirror.
 const MAX_FEED_DEPTH: usize = 5;

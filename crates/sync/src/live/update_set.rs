@@ -2,8 +2,8 @@
 
 use quorumsync_iblt::{CellCount, Difference, HashKey, Sketch, SketchError};
 use quorumsync_types::{
-    CheckpointHeader, Domain, InvalidData, Manifest, Update, UpdateDigest, VerifiedChunk,
-    pack_chunks,
+    CheckpointHeader, Domain, InvalidData, MAX_UPDATE_BYTES, Manifest, Update, UpdateDigest,
+    VerifiedChunk, pack_chunks,
 };
 
 pub(super) type HashedUpdate = (UpdateDigest, Update);
@@ -111,4 +111,10 @@ impl UpdateSet {
         chunks.extend(pack_chunks(remaining));
         manifest.verify_chunks(chunks)
     }
+}
+
+/// Tells whether a server builds this sketch of a checkpoint with `update_count` updates. No honest
+/// replica requests one that is larger than the checkpoint can be.
+pub fn is_sketch_size_allowed(cell_count: CellCount, update_count: usize) -> bool {
+    cell_count.byte_count() <= update_count * MAX_UPDATE_BYTES
 }

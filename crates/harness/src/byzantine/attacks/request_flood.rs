@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use quorumsync_iblt::CellCount;
-use quorumsync_sync::RECENT_CHECKPOINT_COUNT;
+use quorumsync_sync::{RECENT_CHECKPOINT_COUNT, is_sketch_size_allowed};
 use quorumsync_types::{
-    AuthorityMessage, CheckpointNumber, ChunkPosition, CommitmentDigest, DataRequest, Message,
-    NodeId, PullTarget, SyncMessage,
+    AuthorityMessage, CheckpointNumber, ChunkPosition, CommitmentDigest, DataRequest,
+    MAX_UPDATE_BYTES, Message, NodeId, PullTarget, SyncMessage,
 };
 use rand::prelude::*;
 
@@ -32,12 +32,14 @@ pub struct RequestFlood {
 
 impl RequestFlood {
     fn draw_request(&self, context: &mut Context, target: NodeId) -> Message {
+        let max_cell_count = estimate_max_cell_count(context);
         let (rng, height) = (&mut context.rng, context.stored_through.0.max(1));
         // Random checkpoints and sizes defeat the server's caches.
         let any = CheckpointNumber(rng.random_range(1..=height));
         let recent =
             CheckpointNumber(height - rng.random_range(0..RECENT_CHECKPOINT_COUNT.min(height)));
-        let cell_count = (CellCount::MAX.get() >> rng.random_range(0..3)) as u32;
+        let cell_count =
+            (max_cell_count.get() >> rng.random_range(0..3)).max(CellCount::MIN.get()) as u32;
         let request = match (rng.random_range(0..10), target.is_authority(), self.latest_commitment)
         {
             (0..3, true, _) => return Message::Probe { nonce: PROBE_NONCE },
@@ -51,6 +53,18 @@ impl RequestFlood {
         };
         Message::Sync(SyncMessage::Request(request))
     }
+}
+
+/// Returns the largest sketch that a server builds of a checkpoint like the latest one.
+fn estimate_max_cell_count(context: &Context) -> CellCount {
+    let manifest = context.latest_window.as_ref().and_then(|window| window.manifests.last());
+    let Some(manifest) = manifest else { return CellCount::MAX };
+    // In a herd simulation, a few updates stand for many more bytes than they can hold.
+    let min_update_count = manifest.count_chunk_bytes() / MAX_UPDATE_BYTES;
+    let update_count = min_update_count.max(manifest.header.update_count as usize);
+    std::iter::successors(Some(CellCount::MAX), |count| CellCount::new(count.get() / 2).ok())
+        .find(|&count| is_sketch_size_allowed(count, update_count))
+        .unwrap_or(CellCount::MIN)
 }
 
 /// The node's own requests are for checkpoints that it lacks.
