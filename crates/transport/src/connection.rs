@@ -65,13 +65,8 @@ async fn receive_messages(
         if message.lane() != link.lane {
             return Err(ConnectionError::WrongLane { expected: link.lane, actual: message.lane() });
         }
-        let has_payload = message.get_payload().is_some();
         let envelope = Envelope { sender: link.peer, message, byte_count, lease };
         inbound.deliver(NetworkEvent::Received(envelope));
-        if has_payload {
-            // The receiver then hashes the payload before the next one displaces it from the cache.
-            tokio::task::yield_now().await;
-        }
     }
 }
 
