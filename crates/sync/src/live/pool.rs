@@ -8,9 +8,10 @@ use std::{
 use quorumsync_types::{CommitmentDigest, Cut, FeedBatch, UpdateDigest};
 
 use super::{UpdateSet, update_set::HashedUpdate};
+use crate::SyncConfig;
 
-/// Beyond this the oldest batches are dropped. It holds about five seconds of the design load.
-pub(super) const MAX_POOL_BYTES: usize = 64 << 20;
+/// About five seconds of the design load, and two seconds of the fastest load that has been tried.
+const CAPACITY_LIMITS: (u64, u64) = (64 << 20, 256 << 20);
 /// Outlasts a run of failed leaders.
 const RETENTION: Duration = Duration::from_secs(20);
 /// The bookkeeping that each batch and each update counts toward the limit.
@@ -23,14 +24,26 @@ struct PooledBatch {
     received_at: Duration,
 }
 
+/// Returns the bytes that the pool holds: two of the largest cuts, within [`CAPACITY_LIMITS`].
+pub(super) fn compute_pool_capacity(config: &SyncConfig) -> usize {
+    let cut_bytes = config.parameters.stream_byte_rate * config.committee.size() as u64;
+    (2 * cut_bytes).clamp(CAPACITY_LIMITS.0, CAPACITY_LIMITS.1) as usize
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct FeedPool {
+    /// Beyond this many bytes the oldest batches are dropped.
+    capacity: usize,
     batches: BTreeMap<CommitmentDigest, PooledBatch>,
     arrival_order: BTreeSet<(Duration, CommitmentDigest)>,
     byte_count: usize,
 }
 
 impl FeedPool {
+    pub fn new(config: &SyncConfig) -> Self {
+        Self { capacity: compute_pool_capacity(config), ..Self::default() }
+    }
+
     pub fn add_batch(&mut self, batch: &FeedBatch, now: Duration) {
         if self.batches.contains_key(&batch.commitment) {
             return;
@@ -72,7 +85,7 @@ impl FeedPool {
 
     fn evict_batches(&mut self, now: Duration) {
         while let Some(&(received_at, commitment)) = self.arrival_order.first()
-            && (self.byte_count > MAX_POOL_BYTES || received_at + RETENTION <= now)
+            && (self.byte_count > self.capacity || received_at + RETENTION <= now)
         {
             self.take_batch(commitment);
         }

@@ -7,7 +7,7 @@ use quorumsync_types::{
 };
 use rand::{Rng, RngExt};
 
-use super::{MAX_FEED_DEPTH, pool::MAX_POOL_BYTES};
+use super::{MAX_FEED_DEPTH, pool::compute_pool_capacity};
 use crate::{
     context::{Context, Timer},
     peers::Peer,
@@ -145,7 +145,7 @@ impl Subscription {
     pub fn accept_frame(&mut self, context: &mut Context, frame: &Signed<FeedFrame>) -> bool {
         let State::Attached(parent) = &mut self.state else { return false };
         parent.surplus_bytes += encoded_len(frame).max(MIN_FRAME_COST);
-        if parent.surplus_bytes > MAX_POOL_BYTES {
+        if parent.surplus_bytes > compute_pool_capacity(&context.config) {
             self.replace_parent(context, IncidentKind::PoorFeed, "the feed overflows the pool");
         } else if let Err(error) = frame.verify(&context.config.committee) {
             self.replace_parent(

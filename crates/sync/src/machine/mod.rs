@@ -78,7 +78,7 @@ impl SyncMachine {
             poller: Poller::default(),
             subscription: Subscription::default(),
             relay: FeedRelay::default(),
-            pool: FeedPool::default(),
+            pool: FeedPool::new(&context.config),
             reconciler: Reconciler::default(),
             bootstrap: None,
             windows: WindowFetcher::default(),
