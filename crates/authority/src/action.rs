@@ -9,8 +9,8 @@ use quorumsync_types::{
 };
 
 use crate::{
-    CheckedCommitments, CheckedSubmissions, CommitmentCheck, SubmissionCheck, SubmissionId,
-    SubmissionResults, WriteBatch, chain::HashedCut,
+    CheckedCommitments, CheckedSubmissions, CommitmentCheck, LogRecord, SubmissionCheck,
+    SubmissionId, SubmissionResults, WriteBatch, chain::HashedCut,
 };
 
 /// An output of [`crate::Authority::poll_action`].
@@ -34,7 +34,7 @@ pub enum Action {
 }
 
 /// Blocking work. Jobs may run concurrently and finish in any order: the state machine keeps at most
-/// one `Write`, and at most one `Build` or `Replay`, in flight.
+/// one `Write`, one `Compact`, and one `Build` or `Replay`, in flight.
 #[derive(Debug)]
 pub enum Job {
     /// Issued only after the first `Replay` has loaded the builder, like the next two.
@@ -44,6 +44,8 @@ pub enum Job {
     /// Loads the builder from the store or, once loaded, advances it over some stored checkpoints.
     Replay,
     Write(Arc<WriteBatch>),
+    /// Makes these records durable, then deletes those from before the log's newest generation.
+    Compact(Vec<LogRecord>),
 }
 
 /// The result of a [`Job`].
@@ -64,6 +66,8 @@ pub enum Completion {
     Written,
     /// The `Write` is retried.
     DiskFull,
+    /// Also after a full disk, which leaves the old records to the next compaction.
+    Compacted,
 }
 
 /// The next finalized cut with its verified commitments.

@@ -8,7 +8,7 @@ use quorumsync_types::{
     Finalization, NewestVotes, encoded_len,
 };
 
-/// The log is rewritten when it has grown to this multiple of its last snapshot.
+/// The log is compacted when it has grown to this multiple of its last snapshot.
 const COMPACTION_FACTOR: usize = 5;
 const MIN_COMPACTION_BYTES: usize = 4 << 20;
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -91,8 +91,8 @@ pub struct WriteId(u64);
 pub struct WriteBatch {
     pub id: WriteId,
     pub records: Vec<LogRecord>,
-    /// Whether `records`, once durable, replace all earlier records.
-    pub is_snapshot: bool,
+    /// Whether the next [`crate::Job::Compact`] replaces the records of all earlier batches.
+    pub starts_generation: bool,
     /// Must become durable after `records`, which hold the payload that it allows signing.
     pub signing_state: Option<SigningState>,
 }
@@ -107,6 +107,15 @@ pub(crate) struct WriteQueue {
     durable_through: WriteId,
     /// Zero at start-up, so that the first snapshot discards any damaged part of the log.
     bytes_until_compaction: usize,
+    compaction: Compaction,
+}
+
+/// A snapshot may hold seconds of every stream, so it is written beside the batches that votes wait for.
+enum Compaction {
+    Idle,
+    /// The snapshot waits for the batch that starts its generation.
+    Prepared(Vec<LogRecord>),
+    Running,
 }
 
 impl WriteQueue {
@@ -118,6 +127,7 @@ impl WriteQueue {
             is_disk_full: false,
             durable_through: WriteId::default(),
             bytes_until_compaction: 0,
+            compaction: Compaction::Idle,
         }
     }
 
@@ -143,15 +153,27 @@ impl WriteQueue {
     }
 
     pub fn is_compaction_due(&self) -> bool {
-        self.bytes_until_compaction == 0
+        self.bytes_until_compaction == 0 && matches!(self.compaction, Compaction::Idle)
     }
 
-    /// Replaces the log, and the queued records, by the `records` that are still needed.
-    pub fn replace_log(&mut self, records: Vec<LogRecord>) {
+    /// Prepares to replace the earlier batches by the `records` that are still needed.
+    pub fn prepare_compaction(&mut self, records: Vec<LogRecord>) {
         self.bytes_until_compaction =
             (COMPACTION_FACTOR * encoded_len(&records)).max(MIN_COMPACTION_BYTES);
-        self.open_batch.records = records;
-        self.open_batch.is_snapshot = true;
+        self.open_batch.starts_generation = true;
+        self.compaction = Compaction::Prepared(records);
+    }
+
+    /// Returns the snapshot to write, if the durable batch `written` started its generation.
+    pub fn start_compaction(&mut self, written: &WriteBatch) -> Option<Vec<LogRecord>> {
+        let Compaction::Prepared(records) = &mut self.compaction else { return None };
+        let records = written.starts_generation.then(|| mem::take(records))?;
+        self.compaction = Compaction::Running;
+        Some(records)
+    }
+
+    pub fn finish_compaction(&mut self) {
+        self.compaction = Compaction::Idle;
     }
 
     /// Returns the batch to write now, if there is one and no other is being written.
@@ -161,7 +183,7 @@ impl WriteQueue {
             return self.batch_in_flight.clone();
         }
         let batch = &self.open_batch;
-        if !batch.records.is_empty() || batch.is_snapshot || batch.signing_state.is_some() {
+        if !batch.records.is_empty() || batch.starts_generation || batch.signing_state.is_some() {
             let next_batch = create_empty_batch(WriteId(batch.id.0 + 1));
             self.batch_in_flight = Some(Arc::new(mem::replace(&mut self.open_batch, next_batch)));
         }
@@ -187,5 +209,5 @@ impl WriteQueue {
 }
 
 fn create_empty_batch(id: WriteId) -> WriteBatch {
-    WriteBatch { id, records: Vec::new(), is_snapshot: false, signing_state: None }
+    WriteBatch { id, records: Vec::new(), starts_generation: false, signing_state: None }
 }

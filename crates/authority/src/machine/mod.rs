@@ -178,6 +178,7 @@ impl Authority {
             Completion::Replayed { cuts, certificate } => self.handle_replayed(cuts, certificate),
             Completion::ReplayUnavailable => self.heights.defer_replay(),
             Completion::Written => self.handle_written(),
+            Completion::Compacted => self.writes.finish_compaction(),
             Completion::DiskFull => self.writes.schedule_retry(now.monotonic),
         }
         self.advance_chain();
@@ -259,7 +260,7 @@ impl Authority {
         self.start_submission_check();
         self.start_commitment_checks();
         if self.writes.is_compaction_due() && self.heights.is_builder_loaded() {
-            self.writes.replace_log(self.collect_needed_records());
+            self.writes.prepare_compaction(self.collect_needed_records());
         }
         if let Some(batch) = self.writes.start_write(self.now.monotonic) {
             self.actions.push_back(Action::Execute(Job::Write(batch)));
@@ -267,10 +268,12 @@ impl Authority {
     }
 
     fn handle_written(&mut self) {
-        if let Some(batch) = self.writes.finish_write()
-            && let Some(state) = &batch.signing_state
-        {
+        let Some(batch) = self.writes.finish_write() else { return };
+        if let Some(state) = &batch.signing_state {
             self.heights.signable_through = state.signed_through;
+        }
+        if let Some(records) = self.writes.start_compaction(&batch) {
+            self.actions.push_back(Action::Execute(Job::Compact(records)));
         }
         self.acknowledge_commitments();
     }

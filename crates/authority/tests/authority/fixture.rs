@@ -51,6 +51,8 @@ pub enum DiskMode {
 pub struct Disk {
     pub state: RecoveredState,
     pub store: Vec<(Manifest, Vec<Chunk>)>,
+    /// The index of the first record of the newest generation.
+    pub generation_start: usize,
 }
 
 pub struct Node {
@@ -74,7 +76,8 @@ impl Node {
             ..RecoveredState::default()
         };
         let now = Now { monotonic: Duration::from_secs(100), unix_ms: START_MS };
-        let mut node = Self::start(Peers::new(4), Disk { state, store: Vec::new() }, now);
+        let mut node =
+            Self::start(Peers::new(4), Disk { state, store: Vec::new(), generation_start: 0 }, now);
         node.pass_start_check();
         node.store_checkpoint(&[]);
         node.actions.clear();
@@ -322,11 +325,15 @@ impl Node {
                 self.stalled_write = Some(batch);
                 return;
             }
+            (Job::Compact(records), _) => {
+                self.disk.state.records.splice(..self.disk.generation_start, records);
+                Completion::Compacted
+            }
             (Job::Write(_), DiskMode::Full) => Completion::DiskFull,
             (Job::Write(batch), DiskMode::Working) => {
                 let state = &mut self.disk.state;
-                if batch.is_snapshot {
-                    state.records.clear();
+                if batch.starts_generation {
+                    self.disk.generation_start = state.records.len();
                 }
                 state.records.extend_from_slice(&batch.records);
                 state.signing_state = batch.signing_state.clone().or(state.signing_state.take());

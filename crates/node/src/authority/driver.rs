@@ -3,7 +3,7 @@
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use quorumsync_authority::{
-    Action, Authority, AuthorityConfig, Completion, SubmissionId, SubmissionResults,
+    Action, Authority, AuthorityConfig, Completion, Job, SubmissionId, SubmissionResults,
 };
 use quorumsync_ordering::{
     Consensus, ConsensusConfig, ConsensusHandle, SimplexVerifier, spawn_consensus_thread,
@@ -27,6 +27,8 @@ use crate::{
 
 /// Further callers of [`AuthorityHandle::submit`] wait. The machine takes each submission at once.
 const MAX_QUEUED_SUBMISSIONS: usize = 256;
+/// A job that takes this long delays a view, which is worth a line in the log.
+const SLOW_JOB_DURATION: Duration = Duration::from_millis(250);
 
 /// Creates the authority task. The future runs until storage or consensus fails, or `events` closes.
 pub fn start(
@@ -79,6 +81,22 @@ fn create_executor_and_machine(
         move || Ok(read_accounts(&path, &genesis).map_err(io::Error::other)?.keys),
         read_clock(),
     )
+}
+
+fn run_job(executor: &AuthorityExecutor, job: Job) -> Result<Completion, StorageError> {
+    let kind = match job {
+        Job::CheckSubmissions(_) | Job::CheckCommitments(_) => "signature check",
+        Job::Build(_) => "checkpoint build",
+        Job::Write(_) => "log write",
+        Job::Replay | Job::Compact(_) => return executor.execute(job),
+    };
+    let start_time = read_clock().monotonic;
+    let result = executor.execute(job);
+    let duration = read_clock().monotonic - start_time;
+    if duration >= SLOW_JOB_DURATION {
+        tracing::warn!(duration_ms = duration.as_millis(), "slow {kind}");
+    }
+    result
 }
 
 struct Driver {
@@ -161,7 +179,7 @@ impl Driver {
             Action::Consensus(command) => self.consensus.send_command(command),
             Action::Execute(job) => {
                 let executor = self.executor.clone();
-                self.jobs.spawn_blocking(move || executor.execute(job));
+                self.jobs.spawn_blocking(move || run_job(&executor, job));
             }
             Action::AnswerSubmission(id, results) => {
                 if let Some(reply) = self.replies.remove(&id) {

@@ -27,7 +27,7 @@ pub struct AuthorityExecutor {
     committee: Committee,
     store: StoreReader,
     load_genesis_keys: Box<dyn Fn() -> io::Result<Vec<PublicKey>> + Send + Sync>,
-    pending_log: Mutex<PendingLog>,
+    pending_log: PendingLog,
     signing_log: Mutex<SigningLog>,
     id_cache: Mutex<IdCache>,
     /// Set, like `admission`, by the first replay that succeeds.
@@ -53,7 +53,7 @@ impl AuthorityExecutor {
             committee: config.genesis.to_committee(),
             store,
             load_genesis_keys: Box::new(load_genesis_keys),
-            pending_log: Mutex::new(pending_log),
+            pending_log,
             signing_log: Mutex::new(signing_log),
             id_cache: Mutex::new(IdCache::open(directory, config.genesis.parameters.max_ttl_ms)?),
             builder: Mutex::new(None),
@@ -72,6 +72,10 @@ impl AuthorityExecutor {
             Job::Replay => match self.replay_store() {
                 Err(error) if !error.is_fatal() => Ok(Completion::ReplayUnavailable),
                 result => result,
+            },
+            Job::Compact(records) => match self.pending_log.compact(&records) {
+                Err(error) if !error.is_disk_full() => Err(error),
+                _ => Ok(Completion::Compacted),
             },
             Job::Write(batch) => match self.write_batch(&batch) {
                 Err(error) if error.is_disk_full() => Ok(Completion::DiskFull),
@@ -110,7 +114,7 @@ impl AuthorityExecutor {
 
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {
         // The records hold the payload that the signing state allows this authority to sign.
-        self.pending_log.lock().write_records(batch)?;
+        self.pending_log.write_records(batch)?;
         batch.signing_state.iter().try_for_each(|state| self.signing_log.lock().store_state(state))
     }
 }

@@ -1,12 +1,17 @@
 //! An authority's own durable state. It has two logs, because damage to the first needs a fence and
 //! damage to the second does not.
 
+use std::ops::Range;
+
+use parking_lot::{Mutex, MutexGuard};
 use quorumsync_authority::{LogRecord, SigningState, WriteBatch, WriteId};
 use quorumsync_storage::{DataDirectory, StorageError, Wal};
 use quorumsync_types::{decode, encode};
 
 const SIGNING_LOG_NAME: &str = "signing";
 const PENDING_LOG_NAME: &str = "pending";
+const SNAPSHOT_LOG_NAME: &str = "retained";
+const SNAPSHOT_STEP_BYTES: usize = 2 << 20;
 /// The signing log discards its older values after it has grown by this much.
 const SIGNING_SEGMENT_BYTES: usize = 1 << 20;
 
@@ -48,37 +53,77 @@ impl SigningLog {
 
 /// The commitments and cuts that no stored checkpoint holds yet, and the peers' newest votes.
 pub(super) struct PendingLog {
+    tail: Mutex<Tail>,
+    /// The records from before the newest generation that are still needed.
+    snapshot: Mutex<Wal>,
+}
+
+struct Tail {
     wal: Wal,
     /// A batch that met a full disk stays in the buffer of `wal`, so its retry appends nothing.
     appended_through: WriteId,
-    /// The segment in which the newest snapshot begins.
-    snapshot_segment: u64,
+    /// This process's segments from before the newest generation.
+    obsolete_segments: Range<u64>,
 }
 
 impl PendingLog {
     /// Returns the intact records. Peers supply whatever the damaged ones held.
     pub fn open(directory: &DataDirectory) -> Result<(Self, Vec<LogRecord>), StorageError> {
-        let (wal, recovery) = Wal::open(directory, PENDING_LOG_NAME)?;
-        if recovery.is_damaged {
-            let path = directory.describe_path(PENDING_LOG_NAME);
-            tracing::warn!("{path} is damaged; the lost records are fetched from peers");
-        }
-        let records = recovery.records.into_iter();
-        let records = records.filter_map(|record| decode(&record.payload).ok()).collect();
-        Ok((Self { wal, appended_through: WriteId::default(), snapshot_segment: 0 }, records))
+        let mut records = Vec::new();
+        let mut open_wal = |name| -> Result<_, StorageError> {
+            let (wal, recovery) = Wal::open(directory, name)?;
+            if recovery.is_damaged {
+                let path = directory.describe_path(name);
+                tracing::warn!("{path} is damaged; the lost records are fetched from peers");
+            }
+            records.extend(
+                recovery.records.iter().flat_map(|record| decode::<LogRecord>(&record.payload)),
+            );
+            Ok(wal)
+        };
+        let (snapshot, wal) = (open_wal(SNAPSHOT_LOG_NAME)?, open_wal(PENDING_LOG_NAME)?);
+        let segment = wal.get_active_segment();
+        let tail =
+            Tail { wal, appended_through: WriteId::default(), obsolete_segments: segment..segment };
+        Ok((Self { tail: tail.into(), snapshot: snapshot.into() }, records))
     }
 
-    pub fn write_records(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
-        if batch.id > self.appended_through {
-            self.appended_through = batch.id;
-            if batch.is_snapshot {
-                self.snapshot_segment = self.wal.start_segment();
+    pub fn write_records(&self, batch: &WriteBatch) -> Result<(), StorageError> {
+        let mut tail = self.tail.lock();
+        if batch.id > tail.appended_through {
+            tail.appended_through = batch.id;
+            if batch.starts_generation {
+                tail.obsolete_segments.end = tail.wal.start_segment();
             }
             for record in &batch.records {
-                self.wal.append(&encode(record));
+                tail.wal.append(&encode(record));
             }
         }
-        self.wal.sync()?;
-        self.wal.prune_before(self.snapshot_segment)
+        tail.wal.sync()
+    }
+
+    /// Replaces the snapshot and the earlier generations by `records`. It works in small steps, so
+    /// that a concurrent [`Self::write_records`] waits little for the disk or the lock.
+    pub fn compact(&self, records: &[LogRecord]) -> Result<(), StorageError> {
+        let mut snapshot = self.snapshot.lock();
+        // A full disk may have left an earlier step in the buffer, which must not grow.
+        snapshot.sync()?;
+        let (first_segment, mut unsynced_byte_count) = (snapshot.start_segment(), 0);
+        for payload in records.iter().map(encode) {
+            snapshot.append(&payload);
+            unsynced_byte_count += payload.len();
+            if unsynced_byte_count >= SNAPSHOT_STEP_BYTES {
+                snapshot.sync()?;
+                unsynced_byte_count = 0;
+            }
+        }
+        snapshot.sync()?;
+        snapshot.prune_before(first_segment)?;
+        let mut tail = self.tail.lock();
+        while let Some(segment) = tail.obsolete_segments.next() {
+            tail.wal.prune_before(segment + 1)?;
+            MutexGuard::bump(&mut tail);
+        }
+        Ok(())
     }
 }
