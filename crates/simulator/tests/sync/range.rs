@@ -137,3 +137,21 @@ fn herd_takes_few_copies_from_the_authorities() {
         "{authority_bytes} bytes for a ledger of {ledger_bytes}"
     );
 }
+
+#[test]
+fn authorities_of_the_zone_cannot_hold_a_mirror_back_with_short_windows() {
+    let mut cluster = Cluster::start(9, 40, 1);
+    cluster.stop_node(LAGGING);
+    for id in (0..13).map(authority) {
+        cluster.stop_node(id);
+        cluster.get_replica(id).zone = "east";
+        cluster.start_node(id);
+    }
+    cluster.create_history(20, 20);
+    cluster.set_fault((0..13).map(authority), Fault::TrickleManifests);
+    cluster.get_replica(LAGGING).zone = "east";
+    cluster.start_node(LAGGING);
+    cluster.run_load(12, 20);
+    let (status, latest) = (cluster.get_status(LAGGING), cluster.chain.get_header().number);
+    assert!(latest.0 - status.stored_through.0 <= 3, "at {latest}: {status:?}");
+}

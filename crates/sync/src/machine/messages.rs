@@ -235,10 +235,10 @@ impl SyncMachine {
         let Some(first) = window.manifests.first().map(|manifest| manifest.header.number) else {
             return false;
         };
-        let (now, last) = (self.context.clock.now, window.certificate.header.number);
+        let (context, last) = (&mut self.context, window.certificate.header.number);
         let length = window.manifests.len();
-        let is_repair = self.repairer.windows.handle_reply(peer, first, length, now);
-        let is_requested = is_repair || self.windows.handle_reply(peer, first, length, now);
+        let is_repair = self.repairer.windows.handle_reply(context, peer, first, length);
+        let is_requested = is_repair || self.windows.handle_reply(context, peer, first, length);
         let is_from_parent = self.subscription.parent() == Some(peer);
         let is_new = (first..=last).contains(&self.context.progress.verified.number.next());
         if is_from_parent && !is_requested {

@@ -92,7 +92,8 @@ impl Peer {
     pub fn compute_rank(&self, now: Duration) -> impl Ord + use<> {
         // One failure, which an honest mirror has now and then, does not shift load to authorities.
         let penalty = self.count_failures(now).saturating_add(self.id.is_authority().into());
-        (penalty, self.id.is_authority(), !self.is_in_zone)
+        // All Byzantine authorities may be in this zone, so only mirrors are preferred for being near.
+        (penalty, self.id.is_authority(), !self.is_local_mirror())
     }
 
     pub fn record_supplied_chunk(&mut self) {

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumsync_types::{CheckpointNumber, DataRequest, IncidentKind, NodeId, SyncMessage};
+use quorumsync_types::{
+    CUT_INTERVAL, CheckpointNumber, DataRequest, IncidentKind, NodeId, SyncMessage,
+};
 
 use super::flow_control::{ABANDON_DELAY, TimeoutEstimator};
 use crate::{context::Context, peers::Peer, progress::is_recent};
@@ -16,6 +18,8 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(300);
 #[derive(Debug)]
 struct Request {
     first: CheckpointNumber,
+    /// The newest checkpoint that was known to exist.
+    target: CheckpointNumber,
     sent_at: Duration,
     deadline: Duration,
     is_long: bool,
@@ -60,9 +64,9 @@ impl WindowFetcher {
             SHORT_TIMEOUT
         };
         let deadline = context.clock.schedule_after(timeout);
-        let sent_at = context.clock.now;
+        let (sent_at, target) = (context.clock.now, context.progress.target());
         self.requests
-            .insert(peer, Request { first, sent_at, deadline, is_long, is_overdue: false });
+            .insert(peer, Request { first, target, sent_at, deadline, is_long, is_overdue: false });
         context.send_message(
             peer,
             SyncMessage::Request(DataRequest::Window { first, is_short: !is_long }),
@@ -77,17 +81,25 @@ impl WindowFetcher {
     /// Returns whether a window from `first` was requested from `peer`.
     pub fn handle_reply(
         &mut self,
+        context: &mut Context,
         peer: NodeId,
         first: CheckpointNumber,
         manifest_count: usize,
-        now: Duration,
     ) -> bool {
         let Some(request) = self.take_request(peer, first) else { return false };
         self.is_backlog_long = manifest_count >= DataRequest::get_window_length(true);
         self.truncated_at =
             (!self.is_backlog_long).then(|| CheckpointNumber(first.0 + manifest_count as u64));
+        let latency = context.clock.measure_since(request.sent_at);
         if request.is_long {
-            self.long_timeout.record_latency(now.saturating_sub(request.sent_at));
+            self.long_timeout.record_latency(latency);
+        }
+        // Replies that are short and just in time would keep the gap open without any timeout.
+        if self.truncated_at.is_some_and(|next| next < request.target)
+            && latency * 2 > CUT_INTERVAL * manifest_count as u32
+            && let Some(peer) = context.peers.get_mut(peer)
+        {
+            peer.record_failure(context.clock.now);
         }
         true
     }
