@@ -3,10 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{AuthorityIndex, CutDigest, PullTarget};
-use rand::{
-    Rng,
-    seq::{IndexedRandom, IteratorRandom},
-};
+use rand::{Rng, seq::IndexedRandom};
 
 use crate::authority_set::AuthoritySet;
 
@@ -17,6 +14,8 @@ pub(crate) const PULL_RATE_MULTIPLE: u64 = 2;
 const FIRST_PULL_DELAY: Duration = Duration::from_millis(40);
 const RETRY_STEP: Duration = Duration::from_millis(150);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// For this long, a holder that did not reply in time is asked only if there is no other.
+const FAILURE_RETENTION: Duration = Duration::from_secs(60);
 /// At least a third of the committee is honest and holds any notarized cut and its commitments.
 const MAX_FAN_OUT: u32 = 4;
 /// The most bytes that are being requested at once. An authority that lacks much is usually behind
@@ -44,6 +43,8 @@ impl MissingItem {
 }
 
 struct Pull {
+    /// The holder whose reply is awaited.
+    asked_holder: Option<AuthorityIndex>,
     holders: AuthoritySet,
     leader: Option<AuthorityIndex>,
     is_in_window: bool,
@@ -55,6 +56,8 @@ struct Pull {
 #[derive(Default)]
 pub(crate) struct Puller {
     pulls: BTreeMap<PullTarget, Pull>,
+    /// When each peer last failed to supply in time what it claimed to hold.
+    failure_times: BTreeMap<AuthorityIndex, Duration>,
 }
 
 impl Puller {
@@ -83,6 +86,7 @@ impl Puller {
                 window_byte_count += u64::from(byte_count);
             }
             let new_pull = Pull {
+                asked_holder: None,
                 holders,
                 leader,
                 is_in_window,
@@ -115,7 +119,16 @@ impl Puller {
             pull.attempt_count = pull.attempt_count.saturating_add(1);
             pull.deadline = now + (RETRY_STEP * pull.attempt_count).min(MAX_RETRY_DELAY);
             let holders = std::mem::take(&mut pull.holders);
-            let holder = peers.iter().copied().filter(|&peer| holders.contains(peer)).choose(rng);
+            self.failure_times.extend(pull.asked_holder.map(|holder| (holder, now)));
+            let holder =
+                peers.iter().copied().filter(|&peer| holders.contains(peer)).min_by_key(|peer| {
+                    let failure_time = self.failure_times.get(peer);
+                    (
+                        failure_time.is_some_and(|&time| now < time + FAILURE_RETENTION),
+                        rng.next_u32(),
+                    )
+                });
+            pull.asked_holder = holder;
             match holder.or_else(|| pull.leader.take().filter(|leader| peers.contains(leader))) {
                 Some(peer) => requests.push((peer, target)),
                 None => {

@@ -133,3 +133,19 @@ fn pull_goes_to_a_holder_other_than_the_owner_and_then_to_the_leader() {
     let asked = collect_actions!(node, Action::Send(peer, Message::Authority(AuthorityMessage::Pull(_))) => *peer);
     assert_eq!(asked, [2, 1].map(|index| AuthorityIndex(index).into()));
 }
+
+#[test]
+fn holder_that_ignored_a_pull_is_not_asked_first_again() {
+    let mut node = Node::new();
+    let mut list_asked = |commitment_count, wait_ms| {
+        let batches: Vec<_> =
+            (0..commitment_count).map(|_| node.peers.create_commitment(1, 1)).collect();
+        node.actions.clear();
+        (2..=3).for_each(|sender| node.receive_have(sender, &batches));
+        node.request_verdict(&node.create_cut(&batches));
+        node.advance_ms(wait_ms);
+        collect_actions!(node, Action::Send(peer, Message::Authority(AuthorityMessage::Pull(_))) => *peer)
+    };
+    let (first, later) = (list_asked(1, 300), list_asked(16, 100));
+    assert_eq!((later.len(), later.contains(&first[0])), (16, false));
+}
