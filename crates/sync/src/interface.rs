@@ -47,6 +47,8 @@ pub struct ReplyTicket {
     pub peer: NodeId,
     pub(crate) lane: Lane,
     pub(crate) cost: u64,
+    /// Whether the reply counts against the congestion window.
+    pub(crate) is_paced: bool,
 }
 
 /// Work that needs the disk. Each job yields exactly one [`Completion`].

@@ -18,6 +18,7 @@
 
 mod audit;
 mod bootstrap;
+mod chunk_set;
 mod config;
 mod context;
 mod evidence;

@@ -42,6 +42,10 @@ pub(crate) struct Progress {
     pub bytes_per_second: u64,
     /// A lower bound on the capacity of the link.
     pub peak_bytes_per_second: u64,
+    /// The rate at which the ledger grew before `stored`, in certified time.
+    pub live_bytes_per_second: u64,
+    /// The checkpoint from which the next `live_bytes_per_second` is measured.
+    live_rate_origin: CheckpointHeader,
     /// Extrapolates the rate at which the gap shrank in the last interval, if it did.
     pub time_left_s: Option<u64>,
     /// The missing checkpoints and the pending bytes at the start of the interval.
@@ -60,14 +64,19 @@ pub(crate) struct Progress {
 struct RateInterval {
     started_at: Duration,
     first_stored: CheckpointHeader,
-    was_lagging: bool,
+    /// `None` in the first interval, which opens the connections and is not judged.
+    was_lagging: Option<bool>,
     byte_count: u64,
     /// The time spent awaiting data from peers.
     wait_time: Duration,
 }
 
 impl RateInterval {
-    fn new(started_at: Duration, first_stored: CheckpointHeader, was_lagging: bool) -> Self {
+    fn new(
+        started_at: Duration,
+        first_stored: CheckpointHeader,
+        was_lagging: Option<bool>,
+    ) -> Self {
         Self { started_at, first_stored, was_lagging, byte_count: 0, wait_time: Duration::ZERO }
     }
 }
@@ -82,12 +91,14 @@ impl Progress {
             lacked_chunks_at: None,
             bytes_per_second: 0,
             peak_bytes_per_second: 0,
+            live_bytes_per_second: 0,
+            live_rate_origin: stored,
             time_left_s: None,
             initial_gap: (0, 0),
             target: stored.number,
             stored_at: now,
             waiting_since: now,
-            interval: RateInterval::new(now, stored, true),
+            interval: RateInterval::new(now, stored, None),
             starved_until: Duration::ZERO,
             awaited_peers_at: None,
         }
@@ -117,6 +128,17 @@ impl Progress {
             // After a restart the store may complete checkpoints from data that it already held.
             self.record_verified(header, now);
             (self.stored, self.stored_at, self.waiting_since) = (header, now, now);
+            self.update_live_rate();
+        }
+    }
+
+    fn update_live_rate(&mut self) {
+        let (origin, stored) = (&self.live_rate_origin, self.stored);
+        let span_ms = stored.timestamp_ms.saturating_sub(origin.timestamp_ms);
+        if u128::from(span_ms) >= RATE_INTERVAL.as_millis() {
+            let byte_count = stored.cumulative_byte_count - origin.cumulative_byte_count;
+            self.live_bytes_per_second = byte_count.saturating_mul(1000) / span_ms;
+            self.live_rate_origin = stored;
         }
     }
 
@@ -165,7 +187,7 @@ impl Progress {
         if clock.is_due(self.interval.started_at + RATE_INTERVAL) {
             self.set_waiting_for_peers(self.awaited_peers_at.is_some(), clock.now);
             self.evaluate_interval(clock);
-            self.interval = RateInterval::new(clock.now, self.stored, self.is_lagging());
+            self.interval = RateInterval::new(clock.now, self.stored, Some(self.is_lagging()));
         }
         self.is_starved |= clock.now < self.starved_until;
     }
@@ -182,6 +204,7 @@ impl Progress {
         self.bytes_per_second = byte_count * 1000 / elapsed_ms;
         self.update_time_left(elapsed_ms);
         self.peak_bytes_per_second = self.peak_bytes_per_second.max(self.bytes_per_second);
+        let Some(was_lagging) = was_lagging else { return };
         if was_lagging && self.is_lagging() {
             // A peer that trickles manifests leaves too few pending to estimate the live rate.
             let has_byte_margin = byte_count > 0

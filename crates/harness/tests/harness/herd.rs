@@ -24,6 +24,15 @@ fn herd_trades_chunks_and_leaves_survivors_current() {
 }
 
 #[test]
+fn herd_catches_up_while_mirrors_flood_the_zone_links() {
+    let size = HerdSize { zone_link_multiple: 1, ..SIZE };
+    let figures = simulate_herd(HerdCase::Flood, &size, 1);
+    let target_ratio = HerdCase::Flood.get_target_ratio();
+    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < target_ratio), "{figures:?}");
+    assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
+}
+
+#[test]
 fn herd_simulation_replays_exactly() {
     // Here the authorities are the only sources, so their budgets set the duration.
     let size = HerdSize { authorities: 10, ..SIZE };

@@ -132,7 +132,9 @@ impl<'a> ModelStore<'a> {
                 let bytes = chain.get_chunk(position)?.bytes().clone();
                 SyncMessage::Chunk(Box::new(ChunkReply { position, claim, bytes }))
             }
-            DataRequest::Sketch { checkpoint, cell_count } => {
+            DataRequest::Sketch { checkpoint, cell_count }
+                if checkpoint.0 + RECENT_CHECKPOINT_COUNT >= self.stored_through.0 =>
+            {
                 let key = derive_sketch_key(chain.get_header(checkpoint));
                 let cell_count = quorumsync_iblt::CellCount::new(cell_count as usize).ok()?;
                 let cells = hash_updates(checkpoint)?.encode_sketch(key, cell_count).into();

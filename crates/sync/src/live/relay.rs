@@ -24,6 +24,10 @@ pub(crate) struct FeedRelay {
 }
 
 impl FeedRelay {
+    pub fn children(&self) -> &BTreeSet<NodeId> {
+        &self.children
+    }
+
     pub fn child_count(&self) -> usize {
         self.children.len()
     }

@@ -203,7 +203,9 @@ impl Subscription {
             return;
         };
         parent.poor_score += 2;
-        if parent.poor_score >= MAX_POOR_SCORE {
+        // A whole subtree sees a relay's fault. Its top reacts first, before honest relays are blamed.
+        let depth_allowance = 2 * parent.path.len().saturating_sub(2) as u32;
+        if parent.poor_score >= MAX_POOR_SCORE + depth_allowance {
             self.replace_parent(context, IncidentKind::PoorFeed, fault);
         }
     }
@@ -239,10 +241,11 @@ impl Subscription {
 }
 
 /// Prefers the shallowest mirror in the zone, then an authority there, then any other peer. After
-/// a poor feed all authorities are equal, because the Byzantine ones may all be in this zone.
+/// an authority's poor feed all are equal, because the Byzantine ones may all be in this zone.
 fn choose_parent(context: &mut Context, root_allowed_at: Duration) -> Option<NodeId> {
     let now = context.clock.now;
-    let prefers_zone = context.counters.feed_parents_replaced == 0;
+    let prefers_zone =
+        !context.peers.iter().any(|peer| peer.id.is_authority() && peer.had_poor_feed(now));
     let allows_any = root_allowed_at <= now;
     let is_eligible = |peer: &&Peer| {
         peer.feed_depth.is_some()

@@ -76,7 +76,6 @@ impl SyncMachine {
         if chunk.position().checkpoint <= context.progress.stored.number {
             context.counters.chunks_repaired += 1;
         }
-        context.peers.take_holders(chunk.position());
         self.store_queue.push_chunk(chunk);
     }
 

@@ -12,6 +12,7 @@ use crate::{
     context::DeliveryPath,
     live::Summary,
     peers::{Discovery, Peer, poll_peer},
+    serving::FlowId,
 };
 
 impl SyncMachine {
@@ -23,7 +24,7 @@ impl SyncMachine {
     }
 
     pub(super) fn handle_disconnect(&mut self, peer: NodeId, lane: Lane) {
-        self.server.cancel_requests(peer, lane);
+        self.server.cancel_requests(FlowId { peer, lane });
         match lane {
             Lane::Control => {
                 self.advertiser.remove_follower(peer);
@@ -81,7 +82,13 @@ impl SyncMachine {
             SyncMessage::SketchOffer(_) => return false,
 
             SyncMessage::Request(request) => {
-                return self.server.enqueue_request(context, peer, request);
+                return self.server.enqueue_request(context, self.relay.children(), peer, request);
+            }
+            SyncMessage::AckRequest { lane, nonce } => {
+                context.send_message(peer, SyncMessage::Ack { lane, nonce });
+            }
+            SyncMessage::Ack { lane, nonce } => {
+                return self.server.handle_ack(FlowId { peer, lane }, nonce, context.clock.now);
             }
             SyncMessage::Refusal(request) => return self.handle_refusal(peer, request),
             SyncMessage::Peers(mirrors) => return self.handle_peers(peer, mirrors),
@@ -144,19 +151,20 @@ impl SyncMachine {
             if let Some(offender) =
                 self.evidence.choose_proof_to_push(context, id, &reply.offenders)
             {
-                self.server.enqueue_request(context, id, DataRequest::Evidence { offender });
+                let request = DataRequest::Evidence { offender };
+                self.server.enqueue_request(context, self.relay.children(), id, request);
             }
             self.handle_holdings(id, reply.holdings);
         }
     }
 
-    fn handle_holdings(&mut self, id: NodeId, mut holdings: Holdings) {
-        let (context, missing) = (&mut self.context, &mut self.downloader.missing);
+    fn handle_holdings(&mut self, id: NodeId, holdings: Holdings) {
+        let context = &mut self.context;
         let Some(peer) = context.peers.get_mut(id) else {
             return context.send_message(id, SyncMessage::Poll { follow: false });
         };
-        holdings.new_chunks.retain(|&position| missing.record_advertisement(id, position));
         peer.record_holdings(holdings, context.progress.stored.number);
+        peer.available_count = self.downloader.missing.count_available(peer);
     }
 
     fn handle_peers(&mut self, authority: NodeId, mirrors: Vec<(MirrorId, Contact)>) -> bool {

@@ -15,4 +15,4 @@ pub(crate) use table::{Peer, PeerTable};
 /// The number of mirrors that a mirror chooses as peers.
 const MIRROR_PEER_COUNT: usize = 32;
 /// With the inbound peers of a lagging mirror.
-pub(crate) const MAX_MIRROR_PEERS: usize = 2 * MIRROR_PEER_COUNT;
+const MAX_MIRROR_PEERS: usize = 2 * MIRROR_PEER_COUNT;

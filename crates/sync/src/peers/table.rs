@@ -9,7 +9,7 @@ use quorumsync_types::{
     CheckpointNumber, ChunkPosition, Holdings, IncidentKind, NodeId, VerifiedEvidence,
 };
 
-use crate::range::REORDER_WINDOW_CHUNKS;
+use crate::{chunk_set::ChunkSet, range::REORDER_WINDOW_CHUNKS};
 
 /// A peer that leaves a poll unanswered for this long is not asked for data.
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,11 +22,8 @@ const MAX_BACK_OFF: Duration = Duration::from_secs(60);
 /// Failures are forgotten after this long without one. Successes do not reset the count, or a peer
 /// could alternate good and bad replies at no cost.
 const FAILURE_RETENTION: Duration = Duration::from_secs(90);
-/// Lets two new peers start trading.
-const INITIAL_CREDIT: u32 = 4;
-const MAX_CREDIT: u32 = 256;
-/// The credit for one supplied chunk. Trade between honest peers is often uneven.
-const CREDIT_PER_CHUNK: u32 = 4;
+/// How long a peer that withheld a chunk is served with the lower weight.
+const WITHHOLDING_RETENTION: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -34,17 +31,18 @@ pub(crate) struct Peer {
     pub is_in_zone: bool,
     /// Whether the peer chose this replica, instead of the reverse.
     pub is_inbound: bool,
-    /// How many requests for history the peer may make with priority.
-    pub credit: u32,
+    /// The unrequested chunks that the peer had at its last report.
+    pub available_count: usize,
+    /// The chunk requests to the peer that are past their deadlines.
+    pub overdue_count: u32,
     /// Whether this replica has asked the peer to push its holdings.
     pub is_followed: bool,
     pub pruned_through: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
     pub feed_depth: Option<u8>,
-    /// Advertised chunks beyond `stored_through` that this replica has yet to request; at most
-    /// [`REORDER_WINDOW_CHUNKS`], the newest.
-    pub extra_chunks: BTreeSet<ChunkPosition>,
+    /// Advertised chunks beyond `stored_through`.
+    pub extra_chunks: ChunkSet,
     /// This replica's `stored_through` when the peer last reported its holdings.
     pub local_height_at_report: CheckpointNumber,
     /// The send time of the oldest unanswered poll.
@@ -53,7 +51,11 @@ pub(crate) struct Peer {
     is_banned: bool,
     failure_count: u32,
     failed_at: Duration,
+    /// Chunks beyond `stored_through` that the peer has requested from this replica.
+    requested_chunks: ChunkSet,
+    poor_feed_until: Duration,
     back_off_until: Duration,
+    withholding_until: Duration,
 }
 
 impl Peer {
@@ -67,7 +69,7 @@ impl Peer {
     }
 
     pub fn has_chunk(&self, position: ChunkPosition) -> bool {
-        self.has_checkpoint(position.checkpoint) || self.extra_chunks.contains(&position)
+        self.has_checkpoint(position.checkpoint) || self.extra_chunks.contains(position)
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
@@ -96,8 +98,25 @@ impl Peer {
         (penalty, self.id.is_authority(), !self.is_local_mirror())
     }
 
-    pub fn record_supplied_chunk(&mut self) {
-        self.credit = (self.credit + CREDIT_PER_CHUNK).min(MAX_CREDIT);
+    /// Tells whether the peer has recently withheld or falsified a chunk.
+    pub fn is_withholding(&self, now: Duration) -> bool {
+        now < self.withholding_until
+    }
+
+    pub fn had_poor_feed(&self, now: Duration) -> bool {
+        now < self.poor_feed_until
+    }
+
+    /// Returns whether this is the peer's first request for the chunk.
+    pub fn record_request(&mut self, position: ChunkPosition) -> bool {
+        let is_new = !self.requested_chunks.contains(position);
+        self.requested_chunks.trim_tiles(self.stored_through, REORDER_WINDOW_CHUNKS);
+        self.requested_chunks.insert(position);
+        is_new
+    }
+
+    pub fn record_withholding(&mut self, now: Duration) {
+        self.withholding_until = now + WITHHOLDING_RETENTION;
     }
 
     pub fn record_failure(&mut self, now: Duration) {
@@ -111,19 +130,16 @@ impl Peer {
         self.manifests_through = holdings.manifests_through;
         self.feed_depth = holdings.feed_depth;
         self.local_height_at_report = local_height;
-        self.extra_chunks.extend(holdings.new_chunks.into_iter().take(REORDER_WINDOW_CHUNKS));
-        let floor = self.stored_through.max(local_height);
-        while self.extra_chunks.len() > REORDER_WINDOW_CHUNKS
-            || self.extra_chunks.first().is_some_and(|first| first.checkpoint <= floor)
-        {
-            self.extra_chunks.pop_first();
+        for position in holdings.new_chunks.into_iter().take(REORDER_WINDOW_CHUNKS) {
+            self.extra_chunks.insert(position);
         }
+        self.extra_chunks.trim_tiles(self.stored_through.max(local_height), REORDER_WINDOW_CHUNKS);
     }
 
     /// Forgets the peer's holdings, since it may return with another disk.
     pub fn record_disconnect(&mut self) {
         self.is_connected = false;
-        self.extra_chunks.clear();
+        self.extra_chunks = ChunkSet::default();
     }
 }
 
@@ -146,20 +162,24 @@ impl PeerTable {
                 id,
                 is_in_zone: false,
                 is_inbound: false,
-                credit: INITIAL_CREDIT,
+                available_count: 0,
+                overdue_count: 0,
                 is_followed: false,
                 pruned_through: CheckpointNumber::GENESIS,
                 stored_through: CheckpointNumber::GENESIS,
                 manifests_through: CheckpointNumber::GENESIS,
                 feed_depth: None,
-                extra_chunks: BTreeSet::new(),
+                extra_chunks: ChunkSet::default(),
                 local_height_at_report: CheckpointNumber::GENESIS,
                 polled_at: None,
                 is_connected: false,
                 is_banned,
                 failure_count: 0,
                 failed_at: Duration::ZERO,
+                requested_chunks: ChunkSet::default(),
+                poor_feed_until: Duration::ZERO,
                 back_off_until: Duration::ZERO,
+                withholding_until: Duration::ZERO,
             },
         );
     }
@@ -188,12 +208,6 @@ impl PeerTable {
         self.get(id).is_some_and(|peer| peer.is_usable(now))
     }
 
-    /// Drops every advertisement of a chunk, and returns the peers that had made one.
-    pub fn take_holders(&mut self, position: ChunkPosition) -> Vec<NodeId> {
-        let take_holder = |peer: &mut Peer| peer.extra_chunks.remove(&position).then_some(peer.id);
-        self.peers.iter_mut().filter_map(take_holder).collect()
-    }
-
     /// Starts a back-off that doubles with each recent failure. Returns `false`, and does nothing,
     /// if `id` is not a peer or is already in back-off.
     pub fn start_back_off(&mut self, id: NodeId, kind: IncidentKind, now: Duration) -> bool {
@@ -201,8 +215,12 @@ impl PeerTable {
         let Some(peer) = self.get_mut(id).filter(|peer| peer.back_off_until <= now) else {
             return false;
         };
+        if kind == IncidentKind::PoorFeed {
+            peer.poor_feed_until = now + FAILURE_RETENTION;
+        }
         let (initial, limit) = match kind {
             IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage if has_other_source => {
+                peer.record_withholding(now);
                 (MIN_HOSTILE_BACK_OFF, MAX_BACK_OFF)
             }
             // The cause may be this replica's own guess, and the peer may be the only source of

@@ -21,7 +21,7 @@ use super::{
     MissingChunks,
     flow_control::{ABANDON_DELAY, ByteLimit},
     latency::{RequestKind, Source, TARGET_QUEUE_DELAY, Timeouts},
-    source_selection::{SourcePolicy, Turn},
+    source_selection::{SourcePolicy, Tier, Turn},
 };
 use crate::{
     ExpectedChunk,
@@ -37,8 +37,10 @@ const MIN_REQUEST_COST: u64 = 32 << 10;
 /// wastes the link. So timeouts are at least [`MIN_BULK_TIMEOUT`], which outlasts a retransmission.
 const BULK_CHUNK_COUNT: usize = 256;
 const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
-/// The attempts to draw a random chunk that no peer in the zone advertises.
-const RANDOM_DRAW_COUNT: usize = 3;
+/// A peer whose reply is this long overdue counts as withholding it.
+const WITHHOLDING_DELAY: Duration = Duration::from_millis(1500);
+/// The attempts to draw a random chunk that no cheaper source advertises.
+const RANDOM_DRAW_COUNT: usize = 6;
 
 #[derive(Debug)]
 struct Request {
@@ -56,7 +58,8 @@ pub(crate) struct Downloader {
     requests: BTreeMap<(NodeId, ChunkPosition), Request>,
     sources: BTreeMap<NodeId, Source>,
     limit: ByteLimit,
-    remote_bytes: u64,
+    /// The bytes in flight, by [`Distance`].
+    in_flight_bytes: [u64; 3],
     requests_since_remote: u32,
     timeouts: Timeouts,
 }
@@ -68,7 +71,7 @@ impl Default for Downloader {
             requests: BTreeMap::new(),
             sources: BTreeMap::new(),
             limit: ByteLimit::new(TOTAL_LIMIT),
-            remote_bytes: 0,
+            in_flight_bytes: [0; 3],
             requests_since_remote: 0,
             timeouts: Timeouts::default(),
         }
@@ -82,11 +85,7 @@ impl Downloader {
 
     /// Tells whether `peer` has requests that are not overdue.
     pub fn is_using(&self, peer: NodeId) -> bool {
-        self.sources.get(&peer).is_some_and(|source| source.request_count > source.overdue_count)
-    }
-
-    fn is_overdue(&self, peer: NodeId) -> bool {
-        self.sources.get(&peer).is_some_and(|source| source.overdue_count > 0)
+        self.sources.get(&peer).is_some_and(|source| source.limit.is_in_use())
     }
 
     /// Returns the chunk if it was requested from `peer`, is right and is still missing.
@@ -121,9 +120,6 @@ impl Downloader {
         let is_needed = self.missing.remove_chunk(position);
         if is_needed {
             context.progress.record_chunk_bytes(byte_count);
-            if let Some(peer) = context.peers.get_mut(peer) {
-                peer.record_supplied_chunk();
-            }
         }
         self.cancel_request(context, peer, position);
         is_needed.then_some(chunk)
@@ -140,7 +136,9 @@ impl Downloader {
         let was_outstanding = self.requests.remove(&(peer, position)).is_some();
         if was_outstanding && let Some(source) = self.sources.get_mut(&peer) {
             source.request_count -= 1;
-            source.overdue_count -= 1;
+        }
+        if was_outstanding && let Some(peer) = context.peers.get_mut(peer) {
+            peer.overdue_count = peer.overdue_count.saturating_sub(1);
         }
         was_outstanding
     }
@@ -159,6 +157,14 @@ impl Downloader {
     }
 
     pub fn expire_requests(&mut self, context: &mut Context) {
+        for (&(peer, _), request) in &self.requests {
+            if request.is_overdue
+                && request.deadline + WITHHOLDING_DELAY <= context.clock.now + ABANDON_DELAY
+                && let Some(peer) = context.peers.get_mut(peer)
+            {
+                peer.record_withholding(context.clock.now);
+            }
+        }
         let expired: Vec<_> = self
             .requests
             .iter()
@@ -184,7 +190,11 @@ impl Downloader {
     pub fn send_requests(&mut self, context: &mut Context, feed_parent: Option<NodeId>) {
         let oldest = self.missing.get_oldest_unrequested().filter(|_| self.limit.has_capacity());
         let Some(oldest) = oldest else { return };
-        let (now, policy) = (context.clock.now, SourcePolicy::new(context, oldest, feed_parent));
+        let (now, policy) = (
+            context.clock.now,
+            SourcePolicy::new(context, oldest, feed_parent, self.limit.limit()),
+        );
+        self.limit.raise_limit(policy.compute_min_total_limit(&context.progress));
         let candidates = context.peers.list_usable(now).filter_map(|peer| {
             let cost = self.estimate_cost(&policy, &context.progress, peer, now)?;
             Some(Reverse((cost, context.rng.random::<u32>(), peer.id)))
@@ -198,8 +208,7 @@ impl Downloader {
             // An earlier request of this round may have ended the turn of remote peers.
             if policy.compute_turn(peer, self.requests_since_remote) <= turn {
                 let position = self.choose_chunk(context, &policy, id);
-                let expected = position
-                    .and_then(|position| self.missing.mark_requested(position, &mut context.peers));
+                let expected = position.and_then(|position| self.missing.mark_requested(position));
                 let Some(expected) = expected else { continue };
                 self.send_request(context, id, kind, expected);
             }
@@ -217,29 +226,42 @@ impl Downloader {
         policy: &SourcePolicy,
         id: NodeId,
     ) -> Option<ChunkPosition> {
-        let allows_remote = self.remote_bytes < policy.compute_remote_limit(self.limit.limit());
-        let peer = context.peers.get(id).filter(|peer| allows_remote || peer.is_local_mirror())?;
+        let peer = context.peers.get(id)?;
+        let distance = RequestKind::new(peer, &context.progress).distance;
+        let remote_limit = policy.compute_remote_limit(self.limit.limit());
+        if !peer.is_local_mirror() && self.in_flight_bytes[distance as usize] >= remote_limit {
+            return None;
+        }
         if policy.prefers_random_chunk(peer, &context.progress) {
-            self.draw_chunk(context, id)
+            self.draw_chunk(context, policy, id)
         } else {
-            self.missing.list_available(peer).next()
+            self.missing.view_available(peer).find_oldest()
         }
     }
 
-    /// Draws a chunk that `id` advertises, preferably one that the zone lacks. Old chunks are more
-    /// likely: a uniform draw leaves gaps at the head of the window until the window is exhausted.
-    fn draw_chunk(&self, context: &mut Context, id: NodeId) -> Option<ChunkPosition> {
+    /// Draws a chunk that `id` advertises, preferably one that cheaper sources lack. Old chunks are
+    /// more likely: a uniform draw leaves gaps at the head of the window until the window is exhausted.
+    fn draw_chunk(
+        &self,
+        context: &mut Context,
+        policy: &SourcePolicy,
+        id: NodeId,
+    ) -> Option<ChunkPosition> {
         let Context { peers, clock, rng, .. } = context;
-        let available = self.missing.list_available(peers.get(id)?);
-        let local_sources = (peers.list_usable(clock.now))
-            .filter(|peer| peer.is_local_mirror() && peer.id != id && !self.is_overdue(peer.id));
-        let available_count = available.clone().count() as f64;
+        let source = peers.get(id)?;
+        let (available, tier) = (self.missing.view_available(source), policy.get_tier(source));
+        let cheaper_sources = (peers.list_usable(clock.now)).filter(|peer| {
+            peer.overdue_count == 0
+                && peer.id != id
+                && policy.get_tier(peer) < tier.max(Tier::Leader)
+        });
+        let available_count = available.count_positions() as f64;
         let mut draws = std::iter::from_fn(|| {
-            available.clone().nth((rng.random::<f64>().powi(2) * available_count) as usize)
+            available.select_position((rng.random::<f64>().powi(2) * available_count) as usize)
         });
         let mut first_draws = draws.by_ref().take(RANDOM_DRAW_COUNT - 1);
         let new_chunk = first_draws
-            .find(|&position| !local_sources.clone().any(|peer| peer.has_chunk(position)));
+            .find(|&position| !cheaper_sources.clone().any(|peer| peer.has_chunk(position)));
         new_chunk.or_else(|| draws.next())
     }
 
@@ -267,7 +289,7 @@ impl Downloader {
         let unmeasured = self.timeouts.estimate_unmeasured_latency(kind);
         let latency = match self.sources.get(&peer.id) {
             None => unmeasured,
-            Some(source) if source.overdue_count > 0 || !source.limit.has_capacity() => {
+            Some(source) if peer.overdue_count > 0 || !source.limit.has_capacity() => {
                 return None;
             }
             Some(source) => source.service_time.unwrap_or(unmeasured) * (source.request_count + 1),
@@ -288,8 +310,8 @@ impl Downloader {
         source.request_count += 1;
         source.limit.acquire_bytes(cost);
         self.limit.acquire_bytes(cost);
+        self.in_flight_bytes[kind.distance as usize] += cost;
         if kind.is_remote() {
-            self.remote_bytes += cost;
             self.requests_since_remote = 0;
         } else if context.progress.is_lagging() {
             self.requests_since_remote = self.requests_since_remote.saturating_add(1);
@@ -312,12 +334,12 @@ impl Downloader {
         request.is_overdue = true;
         request.deadline += ABANDON_DELAY;
         let source = self.sources.entry(peer).or_default();
-        source.overdue_count += 1;
+        if let Some(peer) = context.peers.get_mut(peer) {
+            peer.overdue_count += 1;
+        }
         source.limit.release_bytes(request.cost);
         self.limit.release_bytes(request.cost);
-        if request.kind.is_remote() {
-            self.remote_bytes -= request.cost;
-        }
-        self.missing.mark_unrequested(position, &mut context.peers);
+        self.in_flight_bytes[request.kind.distance as usize] -= request.cost;
+        self.missing.mark_failed(position);
     }
 }

@@ -17,7 +17,7 @@ pub(super) const ABANDON_DELAY: Duration = Duration::from_secs(8);
 /// It uses their median: slow peers deliver few replies, so they cannot stretch the timeout by
 /// answering just in time, as they could with a mean and a variance.
 #[derive(Debug)]
-pub(super) struct TimeoutEstimator {
+pub(crate) struct TimeoutEstimator {
     samples: VecDeque<Duration>,
     median: Duration,
     doubling_count: u32,
@@ -105,6 +105,10 @@ impl ByteLimit {
 
     pub fn has_capacity(&self) -> bool {
         self.in_flight < self.limit
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.in_flight > 0
     }
 
     pub fn acquire_bytes(&mut self, byte_count: u64) {

@@ -19,7 +19,6 @@ const MAX_UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
 pub(super) struct Source {
     pub limit: ByteLimit,
     pub request_count: u32,
-    pub overdue_count: u32,
     /// A moving average of the latency per request in flight.
     pub service_time: Option<Duration>,
     base_latency: Duration,
@@ -30,7 +29,6 @@ impl Default for Source {
         Self {
             limit: ByteLimit::new(PEER_LIMIT),
             request_count: 0,
-            overdue_count: 0,
             service_time: None,
             base_latency: MAX_BASE_LATENCY,
         }
@@ -48,7 +46,7 @@ impl Source {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Distance {
+pub(super) enum Distance {
     LocalMirror,
     OtherZone,
     Authority,
@@ -58,7 +56,7 @@ enum Distance {
 /// long download must not stretch those of other requests.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RequestKind {
-    distance: Distance,
+    pub distance: Distance,
     is_lagging: bool,
 }
 

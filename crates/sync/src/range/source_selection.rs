@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::NodeId;
+use quorumsync_types::{CheckpointNumber, NodeId};
 
 use super::missing::MissingChunk;
 use crate::{
@@ -17,15 +17,39 @@ use crate::{
 /// How long a mirror waits for another mirror to obtain new data before it asks an authority.
 pub(crate) const AUTHORITY_DELAY: Duration = Duration::from_millis(150);
 
-/// A source outside the zone is chosen only if it is expected to be this many times faster.
-const OTHER_ZONE_COST_FACTOR: u32 = 4;
-const AUTHORITY_COST_FACTOR: u32 = 8;
+/// A lagging peer is a leader if it has this many chunks to offer, plus twice those in flight.
+const MIN_LEAD_CHUNK_COUNT: u64 = 16;
+/// All uplinks of a herd are busy, so fewer requests than this cannot fill a downlink.
+const MIN_HERD_REQUEST_COUNT: u64 = 8;
 
 /// While lagging, one request in this many goes outside the zone whatever the zone advertises, so
 /// that local peers cannot keep the replica from learning of faster sources.
 const MAX_REMOTE_PERIOD: u32 = 32;
 /// In a large herd at most one in this many does, while any peer in the zone can take a request.
 const MIN_REMOTE_PERIOD: u64 = 16;
+
+/// How scarce a source's bandwidth is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Tier {
+    /// A mirror in the zone that is current, or about as far behind as this replica.
+    Local,
+    /// A lagging mirror in the zone that is well ahead. Its equals have no other source than it.
+    Leader,
+    OtherZone,
+    Authority,
+}
+
+impl Tier {
+    /// A source is chosen over a local one only if it is expected to be this many times faster.
+    fn get_cost_factor(self) -> u32 {
+        match self {
+            Self::Local => 1,
+            Self::Leader => 3,
+            Self::OtherZone => 4,
+            Self::Authority => 8,
+        }
+    }
+}
 
 /// Orders peers before their expected latency does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,10 +73,17 @@ pub(super) struct SourcePolicy {
     is_urgent: bool,
     is_starved: bool,
     feed_parent: Option<NodeId>,
+    target: CheckpointNumber,
+    lead_chunk_count: u64,
 }
 
 impl SourcePolicy {
-    pub fn new(context: &mut Context, oldest: &MissingChunk, feed_parent: Option<NodeId>) -> Self {
+    pub fn new(
+        context: &mut Context,
+        oldest: &MissingChunk,
+        feed_parent: Option<NodeId>,
+        total_limit: u64,
+    ) -> Self {
         let progress = &context.progress;
         let mirrors =
             context.peers.list_usable(context.clock.now).filter(|peer| !peer.id.is_authority());
@@ -66,10 +97,11 @@ impl SourcePolicy {
             }
         };
         let herd_size = local_mirrors.clone().filter(is_in_herd).count() as u64;
+        let is_urgent = !progress.is_lagging() && oldest.has_failed;
         let allows_authorities = progress.is_starved
+            || is_urgent
             || mirrors.clone().next().is_none()
-            || oldest.has_failed
-            || (!mirrors.clone().any(has_oldest)
+            || (!mirrors.clone().any(|peer| peer.overdue_count == 0 && has_oldest(peer))
                 && context.clock.is_due(oldest.added_at + AUTHORITY_DELAY));
         Self {
             herd_size,
@@ -78,26 +110,44 @@ impl SourcePolicy {
                 && !oldest.has_failed
                 && local_mirrors.clone().any(has_oldest),
             allows_authorities,
-            is_urgent: !progress.is_lagging() && oldest.has_failed,
+            is_urgent,
             is_starved: progress.is_starved,
             feed_parent,
+            target: progress.target(),
+            lead_chunk_count: MIN_LEAD_CHUNK_COUNT
+                + 2 * total_limit / progress.compute_mean_chunk_bytes().max(1),
         }
     }
 
     /// Returns how much `peer`'s expected latency weighs, or `None` if it must not be asked.
     pub fn get_cost_factor(&self, peer: &Peer) -> Option<u32> {
-        if peer.is_local_mirror() || self.is_urgent {
-            Some(1)
-        } else if self.is_zone_sufficient {
-            None
-        } else if self.is_starved {
-            Some(1)
-        } else if !peer.id.is_authority() {
-            Some(OTHER_ZONE_COST_FACTOR)
-        } else {
-            (self.allows_authorities || Some(peer.id) == self.feed_parent)
-                .then_some(AUTHORITY_COST_FACTOR)
+        match self.get_tier(peer) {
+            _ if self.is_urgent => Some(1),
+            Tier::OtherZone | Tier::Authority if self.is_zone_sufficient => None,
+            _ if self.is_starved => Some(1),
+            Tier::Authority if !self.allows_authorities && Some(peer.id) != self.feed_parent => {
+                None
+            }
+            tier => Some(tier.get_cost_factor()),
         }
+    }
+
+    pub fn get_tier(&self, peer: &Peer) -> Tier {
+        if peer.id.is_authority() {
+            Tier::Authority
+        } else if !peer.is_in_zone {
+            Tier::OtherZone
+        } else if peer.available_count as u64 > self.lead_chunk_count
+            && !is_recent(peer.stored_through, self.target)
+        {
+            Tier::Leader
+        } else {
+            Tier::Local
+        }
+    }
+
+    pub fn compute_min_total_limit(&self, progress: &Progress) -> u64 {
+        self.herd_size.min(MIN_HERD_REQUEST_COUNT) * progress.compute_mean_chunk_bytes()
     }
 
     pub fn compute_turn(&self, peer: &Peer, requests_since_remote: u32) -> Turn {
@@ -119,7 +169,7 @@ impl SourcePolicy {
     /// Tells whether to ask `peer` for a random chunk instead of the oldest: it is a scarce source
     /// that the whole herd shares.
     pub fn prefers_random_chunk(&self, peer: &Peer, progress: &Progress) -> bool {
-        if peer.is_local_mirror() {
+        if self.get_tier(peer) == Tier::Local {
             self.herd_size > 2 * self.complete_count
                 && is_recent(peer.stored_through, progress.verified.number)
         } else {

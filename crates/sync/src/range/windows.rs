@@ -131,7 +131,14 @@ impl WindowFetcher {
         };
         let is_retry = (!self.is_backlog_long && self.is_waiting_for(first))
             || (self.truncated_at == Some(first) && !is_recent(first, context.progress.target()));
-        let peer = context.choose_source(is_retry, is_eligible)?;
+        // Retries alternate between authorities and mirrors, or a herd would pile up on busy authorities.
+        let waiting = self.requests.iter().filter(|(_, request)| request.first == first);
+        let is_mirror_next =
+            2 * waiting.clone().filter(|(id, _)| id.is_authority()).count() > waiting.count();
+        let mirror = is_mirror_next.then(|| {
+            context.choose_source(false, |peer| !peer.id.is_authority() && is_eligible(peer))
+        });
+        let peer = mirror.flatten().or_else(|| context.choose_source(is_retry, is_eligible))?;
         self.advertised.take_if(|(number, _)| *number != first);
         let (_, advertised_at) = *self.advertised.get_or_insert((first, now));
         context.clock.is_due(advertised_at + delay).then_some(peer)

@@ -1,10 +1,20 @@
 //! What a replica does for other replicas, within limits that are kept per authenticated identity.
 
 mod advertiser;
+mod congestion;
 mod ingress;
+mod request_queue;
 mod server;
-mod surplus;
 
 pub(crate) use advertiser::Advertiser;
 pub(crate) use ingress::IngressLimiter;
+use quorumsync_types::{Lane, NodeId};
 pub(crate) use server::Server;
+
+/// One peer's replies on one lane. Lanes are separate flows, so that chunks never delay the same
+/// peer's manifests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FlowId {
+    pub peer: NodeId,
+    pub lane: Lane,
+}

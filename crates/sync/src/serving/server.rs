@@ -1,20 +1,27 @@
 //! Decides which data request is read from disk and answered next.
 //!
-//! Classes take weighted turns, and peers share a class by deficit round robin. A peer is skipped
-//! while too many of its replies are unsent, so one that reads slowly delays only itself.
+//! Peers share the congestion window by fair queueing. A peer is skipped while too many of its
+//! replies are unsent, so one that reads slowly holds a bounded amount of memory.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
-    DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, Message,
-    NodeId, TokenBucket,
+    DataRequest, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, Message, NodeId, SyncMessage, TokenBucket,
 };
 
-use super::surplus::UplinkSurplus;
+use super::{
+    FlowId,
+    congestion::CongestionWindow,
+    request_queue::{QueuedRequest, RequestQueue},
+};
 use crate::{
     Action, Job, ReplyTicket, SyncConfig,
     context::{Context, Timer},
+    peers::Peer,
     progress::{Progress, is_recent},
 };
 
@@ -24,30 +31,15 @@ const MAX_UNSENT_BYTES: u64 = 3 << 20;
 const MIN_COST: u64 = 4 << 10;
 const MAX_COST: u64 = 4 << 20;
 const ESTIMATED_MANIFEST_BYTES: u64 = 16 << 10;
-/// Twice what an honest peer has outstanding. Further requests are dropped.
-const QUEUE_LIMITS: FairQueueLimits =
-    FairQueueLimits { max_items: 1024, max_cost: 256 << 20, quantum: MAX_CHUNK_BYTES as u64 };
+
+/// A node whose holdings are unknown has full weight for this many queued requests. An honest one
+/// turns to other servers instead of queueing more at a busy one.
+const MAX_PREFERRED_BACKLOG: usize = 2;
 
 /// A peer needs the ledger once. Within each period it is served this many copies at full speed,
 /// and after that one stream's rate, so endless requests cannot use up the idle capacity.
 const FULL_SPEED_COPIES: u64 = 3;
 const QUOTA_PERIOD: Duration = Duration::from_secs(600);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Class {
-    /// Manifests and reconciliation of recent checkpoints: small replies that reads wait for.
-    Live,
-    /// Chunks of recent checkpoints.
-    Recent,
-    /// History, for this replica's own peers. While it lags they also need credit.
-    Preferred,
-    Other,
-}
-
-const TURNS: [Class; 8] = {
-    use Class::{Live, Other, Preferred, Recent};
-    [Live, Recent, Preferred, Live, Preferred, Recent, Preferred, Other]
-};
 
 #[derive(Debug)]
 struct Quota {
@@ -57,23 +49,27 @@ struct Quota {
 
 #[derive(Debug)]
 pub(crate) struct Server {
-    /// By class. Lanes queue apart, so that chunks never delay the same peer's manifests.
-    queues: [FairQueue<(NodeId, Lane), (u64, DataRequest)>; 4],
-    turn_index: usize,
+    /// Requests of authorities, and the reconciliation of feed children. They get half of the bytes,
+    /// however many mirrors ask.
+    priority_queue: RequestQueue,
+    shared_queue: RequestQueue,
+    /// The cost served from `priority_queue` less that from `shared_queue`, within [`MAX_COST`].
+    priority_excess: i64,
     running_job_count: usize,
-    unsent_bytes: BTreeMap<(NodeId, Lane), u64>,
+    unsent_bytes: BTreeMap<FlowId, u64>,
     quotas: BTreeMap<NodeId, Quota>,
     quota_timer: Timer,
     budget: Option<TokenBucket>,
-    surplus: UplinkSurplus,
+    window: CongestionWindow,
 }
 
 impl Server {
     pub fn new(config: &SyncConfig) -> Self {
         Self {
-            queues: std::array::from_fn(|_| FairQueue::new(QUEUE_LIMITS)),
-            turn_index: 0,
-            surplus: UplinkSurplus::default(),
+            priority_queue: RequestQueue::default(),
+            shared_queue: RequestQueue::default(),
+            priority_excess: 0,
+            window: CongestionWindow::default(),
             running_job_count: 0,
             unsent_bytes: BTreeMap::new(),
             quotas: BTreeMap::new(),
@@ -88,6 +84,7 @@ impl Server {
     pub fn enqueue_request(
         &mut self,
         context: &mut Context,
+        feed_children: &BTreeSet<NodeId>,
         peer: NodeId,
         request: DataRequest,
     ) -> bool {
@@ -97,30 +94,60 @@ impl Server {
             return false;
         }
         let cost = estimate_reply_bytes(&request, &context.progress).clamp(MIN_COST, MAX_COST);
-        let queue = &mut self.queues[classify_request(context, peer, &request) as usize];
-        queue.push((peer, request.lane()), cost, (cost, request)).is_ok()
+        let flow = FlowId { peer, lane: request.lane() };
+        let Context { peers, progress, clock, .. } = context;
+        // Corrections of a child's feed are live traffic themselves.
+        let is_feed = flow.lane == Lane::Live && feed_children.contains(&peer);
+        let has_priority = (peer.is_authority() || is_feed) && !peers.is_banned(peer);
+        let queue = if has_priority { &mut self.priority_queue } else { &mut self.shared_queue };
+        let is_preferred = !peers.is_banned(peer)
+            && match peers.get_mut(peer) {
+                Some(peer) => {
+                    check_need(peer, &request, progress) && !peer.is_withholding(clock.now)
+                }
+                None => queue.count_requests(flow) < MAX_PREFERRED_BACKLOG,
+            };
+        // A lagging mirror has no live traffic to protect, and its herd needs all of its uplink.
+        let is_trade = is_preferred
+            && progress.is_lagging()
+            && peers.get(peer).is_some_and(Peer::is_local_mirror)
+            && !context.is_authority();
+        queue.push_request(
+            flow,
+            QueuedRequest { request, cost, is_preferred, is_paced: !is_feed && !is_trade },
+        )
     }
 
-    pub fn cancel_requests(&mut self, peer: NodeId, lane: Lane) {
-        for queue in &mut self.queues {
-            queue.retain(&(peer, lane), |_| false);
-        }
+    pub fn cancel_requests(&mut self, flow: FlowId) {
+        self.priority_queue.remove_requests(flow);
+        self.shared_queue.remove_requests(flow);
+    }
+
+    /// Returns whether the acknowledgement was expected.
+    pub fn handle_ack(&mut self, flow: FlowId, nonce: u64, now: Duration) -> bool {
+        self.window.handle_ack(flow, nonce, now)
     }
 
     pub fn advance(&mut self, context: &mut Context) {
+        self.window.advance(context);
         if self.quota_timer.try_fire(&mut context.clock, QUOTA_PERIOD) {
             self.quotas.clear();
         }
         while self.running_job_count < MAX_RUNNING_JOBS
-            && !self.queues.iter().all(FairQueue::is_empty)
+            && !(self.priority_queue.is_empty() && self.shared_queue.is_empty())
             && self.budget.as_ref().is_none_or(|budget| context.clock.is_due(budget.ready_at()))
-            && let Some((ticket, request)) = self.dequeue_request(context)
+            && let Some((flow, QueuedRequest { request, cost, is_paced, .. })) =
+                self.dequeue_request(context)
         {
             self.running_job_count += 1;
             if let Some(budget) = &mut self.budget {
-                budget.charge(context.clock.now, ticket.cost);
+                budget.charge(context.clock.now, cost);
             }
-            *self.unsent_bytes.entry((ticket.peer, ticket.lane)).or_default() += ticket.cost;
+            *self.unsent_bytes.entry(flow).or_default() += cost;
+            if is_paced {
+                self.window.reserve_reply(context, flow, cost);
+            }
+            let ticket = ReplyTicket { peer: flow.peer, lane: flow.lane, cost, is_paced };
             context.start_job(Job::Serve(ticket, request));
         }
     }
@@ -141,6 +168,13 @@ impl Server {
             budget.refund(ticket.cost);
             budget.charge(now, cost);
         }
+        if ticket.is_paced {
+            self.window.release_bytes(get_flow(&ticket), ticket.cost);
+            // A refusal is no larger than its request.
+            if !matches!(reply, Message::Sync(SyncMessage::Refusal(_))) {
+                self.window.record_reply(get_flow(&ticket), cost);
+            }
+        }
         let quota = self.quotas.entry(ticket.peer).or_insert_with(|| Quota {
             served_bytes: 0,
             excess: TokenBucket::new(context.config.parameters.stream_byte_rate, MAX_COST),
@@ -153,58 +187,53 @@ impl Server {
     }
 
     pub fn handle_sent(&mut self, ticket: ReplyTicket) {
-        self.unsent_bytes
-            .entry((ticket.peer, ticket.lane))
-            .and_modify(|bytes| *bytes -= ticket.cost);
+        self.unsent_bytes.entry(get_flow(&ticket)).and_modify(|bytes| *bytes -= ticket.cost);
     }
 
-    fn dequeue_request(&mut self, context: &mut Context) -> Option<(ReplyTicket, DataRequest)> {
-        (0..TURNS.len()).find_map(|_| {
-            self.turn_index = (self.turn_index + 1) % TURNS.len();
-            let class = TURNS[self.turn_index];
-            let queue = &mut self.queues[class as usize];
-            let ((peer, lane), (cost, request)) = queue.pop_if(|key, _| {
-                let needs_surplus = class == Class::Other && key.1 == Lane::Bulk;
-                let quota = self.quotas.get(&key.0);
-                self.unsent_bytes.get(key).is_none_or(|&bytes| bytes < MAX_UNSENT_BYTES)
-                    && quota.is_none_or(|quota| context.clock.is_due(quota.excess.ready_at()))
-                    && (!needs_surplus || self.surplus.is_available(&mut context.clock))
+    fn dequeue_request(&mut self, context: &mut Context) -> Option<(FlowId, QueuedRequest)> {
+        let mut queues = [(&mut self.priority_queue, 1), (&mut self.shared_queue, -1)];
+        if self.priority_excess > 0 {
+            queues.reverse();
+        }
+        queues.into_iter().find_map(|(queue, sign)| {
+            // An authority's guaranteed rate must not depend on any delay.
+            let competitor_count =
+                if context.is_authority() { 0 } else { queue.count_flows().saturating_sub(1) };
+            let (flow, request) = queue.pop_request(|flow, request| {
+                let resume_time = || self.window.compute_resume_time(flow, competitor_count);
+                (!request.is_paced
+                    || self.window.admits_flow(context, flow)
+                        && (request.is_preferred || context.clock.is_due(resume_time())))
+                    && self.unsent_bytes.get(&flow).is_none_or(|&bytes| bytes < MAX_UNSENT_BYTES)
+                    && (self.quotas.get(&flow.peer))
+                        .is_none_or(|quota| context.clock.is_due(quota.excess.ready_at()))
             })?;
-            if let DataRequest::Chunk(_) = request {
-                self.surplus.record_reply(
-                    context,
-                    context.progress.compute_mean_chunk_bytes(),
-                    class != Class::Other,
-                );
-            }
-            Some((ReplyTicket { peer, lane, cost }, request))
+            self.priority_excess = (self.priority_excess + sign * request.cost as i64)
+                .clamp(-(MAX_COST as i64), MAX_COST as i64);
+            Some((flow, request))
         })
     }
 }
 
-/// Spends one credit of `peer` if that earns the request its class.
-fn classify_request(context: &mut Context, peer: NodeId, request: &DataRequest) -> Class {
-    let number = match *request {
-        _ if context.peers.is_banned(peer) => return Class::Other,
+/// Tells whether `peer` can need what it requests: it does not advertise it, and has not requested it
+/// before. An honest peer does otherwise only to audit or repair.
+fn check_need(peer: &mut Peer, request: &DataRequest, progress: &Progress) -> bool {
+    match *request {
+        DataRequest::Chunk(position) => !peer.has_chunk(position) && peer.record_request(position),
+        DataRequest::Window { first, .. } => first > peer.manifests_through,
+        DataRequest::Sketch { checkpoint, .. }
+        | DataRequest::DigestList { checkpoint }
+        | DataRequest::Updates { checkpoint, .. } => {
+            !peer.has_checkpoint(checkpoint) && is_recent(checkpoint, progress.target())
+        }
         DataRequest::Evidence { .. }
         | DataRequest::SnapshotOffer
-        | DataRequest::SnapshotPart { .. } => return Class::Other,
-        DataRequest::Chunk(position) => position.checkpoint,
-        DataRequest::Window { first: checkpoint, .. }
-        | DataRequest::Sketch { checkpoint, .. }
-        | DataRequest::DigestList { checkpoint }
-        | DataRequest::Updates { checkpoint, .. } => checkpoint,
-    };
-    if is_recent(number, context.progress.target()) {
-        if request.lane() == Lane::Live { Class::Live } else { Class::Recent }
-    } else if let Some(peer) = context.peers.get_mut(peer)
-        && (peer.credit > 0 || !context.progress.is_lagging())
-    {
-        peer.credit = peer.credit.saturating_sub(1);
-        Class::Preferred
-    } else {
-        Class::Other
+        | DataRequest::SnapshotPart { .. } => false,
     }
+}
+
+fn get_flow(ticket: &ReplyTicket) -> FlowId {
+    FlowId { peer: ticket.peer, lane: ticket.lane }
 }
 
 /// Estimates a reply's size without reading the disk, erring on the high side.

@@ -62,6 +62,16 @@ pub enum SyncMessage {
     Feed(Arc<Signed<FeedFrame>>),
     /// A feed parent has corrected its own guess, and can serve sketches before it has stored.
     SketchOffer(CheckpointNumber),
+
+    /// Follows replies on `lane`. The nonce keeps the recipient from acknowledging them unread.
+    AckRequest {
+        lane: Lane,
+        nonce: u64,
+    },
+    Ack {
+        lane: Lane,
+        nonce: u64,
+    },
 }
 
 impl SyncMessage {
@@ -73,7 +83,9 @@ impl SyncMessage {
             | Self::Peers(_)
             | Self::Poll { .. }
             | Self::PollReply(_)
-            | Self::Holdings(_) => Lane::Control,
+            | Self::Holdings(_)
+            | Self::Ack { .. } => Lane::Control,
+            Self::AckRequest { lane, .. } => *lane,
             Self::Request(request) | Self::Refusal(request) => request.lane(),
             Self::Window(_)
             | Self::Sketch { .. }

@@ -61,7 +61,7 @@ pub enum HerdCase {
     /// The zone returns one mirror at a time, over a twentieth of the outage.
     Staggered,
     /// A fifth of the mirrors serve wrong bytes, half of them without signing those.
-    Lie,
+    WrongData,
     /// A fifth of the mirrors drip.
     Drip,
     /// A fifth of the mirrors flood requests.
@@ -79,7 +79,7 @@ pub enum HerdCase {
     /// The only mirror returns, and the f are silent.
     SilentSources,
     /// The only mirror returns, and the f serve wrong bytes, half of them without signing those.
-    LyingSources,
+    WrongDataSources,
 }
 
 impl HerdCase {
@@ -112,11 +112,13 @@ impl HerdCase {
 
     pub(super) fn list_behavior_windows(self, node: NodeId) -> Vec<BehaviorWindow> {
         use Behavior::{Drip, FloodRequests, Silent, UnsignedGarbage, WrongBytes};
-        let choose_lie =
+        let choose_forgery =
             |index: u32| if index.is_multiple_of(2) { WrongBytes } else { UnsignedGarbage };
         let behaviors = match (self, node) {
-            (Self::Lie, NodeId::Mirror(id)) => vec![choose_lie(id.0)],
-            (Self::LyingSources, NodeId::Authority(index)) => vec![choose_lie(index.0.into())],
+            (Self::WrongData, NodeId::Mirror(id)) => vec![choose_forgery(id.0)],
+            (Self::WrongDataSources, NodeId::Authority(index)) => {
+                vec![choose_forgery(index.0.into())]
+            }
             (Self::Flood, NodeId::Mirror(_)) => vec![FloodRequests],
             (Self::SilentSources, _) => vec![Silent],
             (Self::DrippingSources, _) | (_, NodeId::Mirror(_)) => vec![Drip],
@@ -124,7 +126,7 @@ impl HerdCase {
         };
         let create_window = |behavior| BehaviorWindow {
             behavior,
-            // An earlier lie would get its node banned before the mirrors return.
+            // Earlier wrong data would get its node banned before the mirrors return.
             from_s: if behavior == Drip { 0.0 } else { HERD_WARM_UP.as_secs_f64() },
             until_s: f64::INFINITY,
             share: 1.0,
@@ -134,8 +136,8 @@ impl HerdCase {
     }
 
     fn has_one_mirror(self) -> bool {
-        use HerdCase::{DrippingSources, HonestSources, LyingSources, SilentSources};
-        matches!(self, HonestSources | DrippingSources | SilentSources | LyingSources)
+        use HerdCase::{DrippingSources, HonestSources, SilentSources, WrongDataSources};
+        matches!(self, HonestSources | DrippingSources | SilentSources | WrongDataSources)
     }
 
     fn create_authority(self, size: &HerdSize, index: u16) -> HerdHost {
@@ -154,7 +156,8 @@ impl HerdCase {
         let herd_size = size.mirrors / 2;
         let zone =
             if index < herd_size { HERD_ZONE } else { usize::from(index < herd_size * 3 / 2) };
-        let is_faulty = matches!(self, Self::Lie | Self::Drip | Self::Flood) && index % 5 == 4;
+        let is_faulty =
+            matches!(self, Self::WrongData | Self::Drip | Self::Flood) && index % 5 == 4;
         let link_rate = match self {
             Self::MixedLinks => (size.get_link_bytes_per_second() / 2) << (index % 3),
             _ => size.get_link_bytes_per_second(),

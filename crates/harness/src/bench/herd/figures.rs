@@ -119,7 +119,7 @@ fn list_until<T: Copy>(samples: &[(Duration, T)], end: Duration) -> impl Iterato
 impl Display for HerdFigures {
     fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
         let to_percent = |share: Option<f64>| Some(share? * 100.0);
-        write!(output, "{:<17}{:>4}", self.case, self.seed)?;
+        write!(output, "{:<18}{:>3}", self.case, self.seed)?;
         for (value, width, precision) in [
             (self.time_to_current_max_s, 9, 1),
             (self.floor_ratio_max, 7, 2),
