@@ -171,7 +171,12 @@ impl StoreWriter {
     /// and two fsyncs), so far behind the newest manifest it is due only when execution has to
     /// wait for it.
     pub fn is_commit_due(&self) -> bool {
-        self.is_waiting_for_commit() || (self.has_unpublished() && !self.is_far_behind())
+        let executed = self.replay.header.number;
+        // The end of a catch-up takes one commit, not one for each of its last checkpoints.
+        let is_live = executed.0 - self.reader.get_stored_through().0 <= LIVE_CHECKPOINT_COUNT
+            && !self.is_far_behind();
+        let is_at_head = executed == self.reader.get_manifests_through();
+        self.is_waiting_for_commit() || (self.has_unpublished() && (is_live || is_at_head))
     }
 
     /// Makes everything written so far durable, publishes the executed checkpoints, and returns
