@@ -10,9 +10,12 @@ use crate::{Job, StoreBatch, StoreReport, StoreWrites, context::Context};
 const MAX_QUEUED_BYTES: usize = 48 << 20;
 /// Bounds the time until written chunks are announced to followers.
 const MAX_BATCH_CHUNKS: usize = 64;
-/// The longest time for which written data stays uncommitted. At full speed the store commits for
-/// each snapshot before this ends, so the timer costs no further state root.
-const COMMIT_INTERVAL: Duration = Duration::from_millis(600);
+/// The longest time for which written data stays uncommitted.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(500);
+/// Once this many bytes are uncommitted, the store will soon commit for a snapshot. Waiting
+/// [`BULK_COMMIT_DELAY`] longer for that saves a state root.
+const BULK_COMMIT_BYTES: usize = 256 << 20;
+const BULK_COMMIT_DELAY: Duration = Duration::from_millis(350);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Maintenance runs up to this much early to follow a commit, when no checkpoint has to wait for it.
 const MAINTENANCE_SLACK: Duration = Duration::from_millis(350);
@@ -29,6 +32,7 @@ pub(crate) struct StoreQueue {
     is_disk_full: bool,
     retry_at: Duration,
     commit_at: Option<Duration>,
+    uncommitted_bytes: usize,
     maintenance_at: Duration,
 }
 
@@ -78,10 +82,10 @@ impl StoreQueue {
         }
 
         if !report.has_uncommitted || has_advanced {
-            self.commit_at = None;
+            (self.commit_at, self.uncommitted_bytes) = (None, 0);
         }
         if report.is_commit_due {
-            self.commit_at = Some(now);
+            (self.commit_at, self.uncommitted_bytes) = (Some(now), 0);
         } else if report.has_uncommitted {
             self.commit_at.get_or_insert(now + COMMIT_INTERVAL);
         }
@@ -92,7 +96,8 @@ impl StoreQueue {
         if self.is_job_running || !clock.is_due(self.retry_at) {
             return;
         }
-        let force_commit = self.commit_at.is_some_and(|time| clock.is_due(time));
+        let delay = BULK_COMMIT_DELAY * u32::from(self.uncommitted_bytes >= BULK_COMMIT_BYTES);
+        let force_commit = self.commit_at.is_some_and(|time| clock.is_due(time + delay));
         let run_maintenance = clock.is_due(self.maintenance_at);
         if run_maintenance {
             self.maintenance_at = clock.schedule_after(MAINTENANCE_INTERVAL);
@@ -102,7 +107,9 @@ impl StoreQueue {
             return;
         }
         let chunks: Vec<_> = self.chunks.drain(..self.chunks.len().min(MAX_BATCH_CHUNKS)).collect();
-        self.queued_bytes -= chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>();
+        let chunk_bytes: usize = chunks.iter().map(|chunk| chunk.bytes().len()).sum();
+        self.uncommitted_bytes += chunk_bytes;
+        self.queued_bytes -= chunk_bytes;
         self.queued_bytes -= count_window_bytes(&self.windows);
         self.is_job_running = true;
         let writes = StoreWrites {
