@@ -16,6 +16,9 @@ use crate::{
 /// Frames of about this total size are encrypted together and written in one system call.
 const WRITE_BATCH_BYTES: usize = 192 * 1024;
 
+/// Waking a thread costs about a tenth of the work on this many bytes.
+const HANDOFF_BYTES: usize = 1 << 20;
+
 /// Serves `link` over `stream` until either side closes the connection.
 pub(crate) async fn run_connection(
     link: &Link,
@@ -56,7 +59,7 @@ async fn receive_messages(
     mut reader: RecordReader<ReadHalf<'_>>,
     inbound: &dyn Inbound,
 ) -> Result<Infallible, ConnectionError> {
-    let limits = link.receive_limits;
+    let (limits, mut handoff) = (link.receive_limits, Handoff::default());
     loop {
         let byte_count = read_length(&mut reader, limits.max_message_bytes).await?;
         let cost = limits.compute_receive_cost(byte_count) as u32;
@@ -67,6 +70,7 @@ async fn receive_messages(
         }
         let envelope = Envelope { sender: link.peer, message, byte_count, lease };
         inbound.deliver(NetworkEvent::Received(envelope));
+        handoff.record_bytes(byte_count);
     }
 }
 
@@ -75,6 +79,7 @@ async fn send_frames(
     connection: &Arc<ConnectionHandle>,
     mut writer: RecordWriter<WriteHalf<'_>>,
 ) -> io::Result<Infallible> {
+    let mut handoff = Handoff::default();
     loop {
         let frames = link.take_frames(connection, WRITE_BATCH_BYTES);
         if frames.is_empty() {
@@ -83,6 +88,26 @@ async fn send_frames(
             let slices: Vec<_> =
                 frames.iter().flat_map(|queued| queued.frame.as_slices()).collect();
             writer.write_slices(&slices).await?;
+            handoff.record_bytes(frames.into_iter().map(|queued| queued.frame.body_len()).sum());
+        }
+    }
+}
+
+/// Lets a busy connection run in parallel with the task that consumes or produces its messages.
+///
+/// tokio keeps the task that was woken last in a slot from which no other worker steals, until the
+/// waker is idle. Spawning a task displaces it from there.
+#[derive(Default)]
+struct Handoff {
+    byte_count: usize,
+}
+
+impl Handoff {
+    fn record_bytes(&mut self, byte_count: usize) {
+        self.byte_count += byte_count;
+        if self.byte_count >= HANDOFF_BYTES {
+            self.byte_count = 0;
+            tokio::spawn(async {});
         }
     }
 }
