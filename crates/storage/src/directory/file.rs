@@ -1,7 +1,12 @@
 //! Open files of a data directory.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::Arc,
+};
 
+use parking_lot::Mutex;
 use quorumsync_types::align_end;
 
 use super::DataDirectory;
@@ -79,21 +84,53 @@ impl DataFile {
 }
 
 /// A complete file under a temporary name. The next start removes it unless it is installed.
-#[derive(Clone)]
 pub(crate) struct Replacement {
     pub(crate) file: DataFile,
     pub(super) target_path: String,
 }
 
 impl Replacement {
-    pub(crate) fn exists(&self) -> Result<bool> {
-        Ok(self.file.directory.open_readable(&self.file.path)?.is_some())
-    }
-
     /// Durably and atomically gives the file its name.
     pub(crate) fn install(&self) -> Result<()> {
         self.file.sync()?;
         self.file.directory.rename_file(&self.file.path, &self.target_path)
+    }
+
+    /// Gives a synced file its name, unless the file is lost. The rename is not yet durable.
+    pub(crate) fn rename_if_present(&self) -> Result<()> {
+        let DataFile { directory, path, .. } = &self.file;
+        match directory.shared.file_system.rename_file(path, &self.target_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => directory.check_io(&self.target_path, result),
+        }
+    }
+}
+
+/// Complete files that any thread may sync before the writer has to.
+#[derive(Default)]
+pub(crate) struct SyncQueue {
+    files: Mutex<VecDeque<DataFile>>,
+    /// Held by the thread that syncs.
+    sync_lock: Mutex<()>,
+}
+
+impl SyncQueue {
+    pub(crate) fn push_file(&self, file: DataFile) {
+        self.files.lock().push_back(file);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.files.lock().is_empty()
+    }
+
+    /// A file leaves the queue only after its sync, so every caller sees a failure.
+    pub(crate) fn sync_files(&self) -> Result<()> {
+        let _sync_guard = self.sync_lock.lock();
+        loop {
+            let Some(file) = self.files.lock().front().cloned() else { return Ok(()) };
+            file.sync()?;
+            self.files.lock().pop_front();
+        }
     }
 }
 
@@ -112,6 +149,11 @@ impl UnsyncedFiles {
 
     pub(crate) fn get_file(&self, path: &str) -> Option<&DataFile> {
         self.files.get(path)
+    }
+
+    /// The caller syncs the returned file. One file stays, through which the directory is synced.
+    pub(crate) fn take_file(&mut self, path: &str) -> Option<DataFile> {
+        if self.files.len() > 1 { self.files.remove(path) } else { None }
     }
 
     pub(crate) fn mark_directory_changed(&mut self) {

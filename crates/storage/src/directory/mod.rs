@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-pub(crate) use file::{DIRECT_WRITE_BYTES, DataFile, Replacement, UnsyncedFiles};
+pub(crate) use file::{DIRECT_WRITE_BYTES, DataFile, Replacement, SyncQueue, UnsyncedFiles};
 use quorumsync_types::LedgerId;
 
 use crate::{

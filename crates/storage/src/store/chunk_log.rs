@@ -12,15 +12,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, Manifest,
-    VerifiedChunk, encode,
+    CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, MAX_CHUNK_BYTES,
+    Manifest, VerifiedChunk, encode,
 };
 
 use super::cache::Cache;
 use crate::{
     DataDirectory,
     directory::{
-        DIRECT_WRITE_BYTES, DataFile, UnsyncedFiles, format_numbered_path, parse_numbered_names,
+        DIRECT_WRITE_BYTES, DataFile, SyncQueue, UnsyncedFiles, format_numbered_path,
+        parse_numbered_names,
     },
     envelope::FileKind,
     error::Result,
@@ -72,6 +73,11 @@ impl ChunkSlot {
 
     fn get_segment(&self) -> u64 {
         self.start_block / BLOCKS_PER_SEGMENT
+    }
+
+    /// Tells whether the slot is within one chunk of the start of its segment.
+    fn starts_segment(&self) -> bool {
+        self.start_block % BLOCKS_PER_SEGMENT <= (MAX_CHUNK_BYTES / BLOCK_SIZE) as u64
     }
 
     /// The first block of a file holds its header.
@@ -137,6 +143,8 @@ pub(super) struct ChunkLog {
     staging: Mutex<Staging>,
     /// Held during writes, so that a sync covers a flush that runs on another thread.
     output: Mutex<Output>,
+    /// Segments that are probably complete.
+    pub(super) sync_queue: SyncQueue,
     cache: Cache<ChunkPosition, VerifiedChunk>,
 }
 
@@ -151,6 +159,7 @@ impl ChunkLog {
             pending: Mutex::default(),
             staging: Mutex::default(),
             output: Mutex::default(),
+            sync_queue: SyncQueue::default(),
             cache: Cache::new(CACHE_BYTES),
         })
     }
@@ -265,7 +274,8 @@ impl ChunkLog {
     pub(super) fn sync(&self) -> Result<()> {
         let mut output = self.output.lock();
         while self.write_oldest_batch(&mut output)? {}
-        output.unsynced.sync()
+        output.unsynced.sync()?;
+        self.sync_queue.sync_files()
     }
 
     fn flush_if_at_least(&self, byte_count: usize) -> Result<()> {
@@ -298,6 +308,12 @@ impl ChunkLog {
             .collect();
         file.write_blocks_at(first_slot.get_file_offset(), &output.buffer.align_parts(&parts))?;
         output.unsynced.add_file(file);
+        if let Some(previous) = first_slot.get_segment().checked_sub(1)
+            && first_slot.starts_segment()
+            && let Some(file) = output.unsynced.take_file(&format_path(previous))
+        {
+            self.sync_queue.push_file(file);
+        }
         let mut staging = self.staging.lock();
         for StagedChunk { slot, .. } in &batch {
             staging.chunks.remove(&slot.position);

@@ -3,19 +3,19 @@
 use std::sync::Arc;
 
 use super::{Shared, StoreOptions};
-use crate::error::Result;
+use crate::{directory::SyncQueue, error::Result};
 
 /// Flushes of different targets can run at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlushTarget {
     /// The staged chunks, once they fill a large write. They are not synced.
     Chunks,
-    /// A new index run or snapshot.
-    DerivedFiles,
+    /// A new snapshot, and the syncs of complete index runs and chunk segments.
+    CompleteFiles,
 }
 
 impl FlushTarget {
-    pub const ALL: [Self; 2] = [Self::Chunks, Self::DerivedFiles];
+    pub const ALL: [Self; 2] = [Self::Chunks, Self::CompleteFiles];
 }
 
 /// Writes a store's files from other threads. Using it is optional: the writer does what is left
@@ -31,8 +31,9 @@ impl StoreFlusher {
     pub fn is_flush_due(&self, target: FlushTarget) -> bool {
         match target {
             FlushTarget::Chunks => self.shared.chunks.is_flush_due(),
-            FlushTarget::DerivedFiles => {
-                self.shared.snapshots.is_scheduled() || self.shared.run_files.has_unsynced()
+            FlushTarget::CompleteFiles => {
+                self.shared.snapshots.is_scheduled()
+                    || !self.list_sync_queues().into_iter().all(SyncQueue::is_empty)
             }
         }
     }
@@ -40,10 +41,14 @@ impl StoreFlusher {
     pub fn flush(&self, target: FlushTarget) -> Result<()> {
         match target {
             FlushTarget::Chunks => self.shared.chunks.flush_if_due(),
-            FlushTarget::DerivedFiles => {
+            FlushTarget::CompleteFiles => {
                 self.shared.write_scheduled_snapshot(self.options)?;
-                self.shared.run_files.sync_newest()
+                self.list_sync_queues().into_iter().try_for_each(SyncQueue::sync_files)
             }
         }
+    }
+
+    fn list_sync_queues(&self) -> [&SyncQueue; 2] {
+        [&self.shared.chunks.sync_queue, &self.shared.run_files.sync_queue]
     }
 }

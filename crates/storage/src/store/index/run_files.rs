@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     DataDirectory, StorageError,
-    directory::{DataFile, Replacement},
+    directory::{Replacement, SyncQueue},
     error::{Result, skip_unavailable},
     store::cache::Cache,
 };
@@ -104,8 +104,7 @@ pub(crate) struct RunFiles {
     unreplayed: Mutex<Vec<RunSpan>>,
     /// Files whose balances no state root has confirmed yet.
     uninstalled: Mutex<BTreeMap<RunSpan, Replacement>>,
-    /// The newest of those, unless its sync has begun.
-    unsynced: Mutex<Option<DataFile>>,
+    pub(crate) sync_queue: SyncQueue,
 }
 
 impl RunFiles {
@@ -135,7 +134,7 @@ impl RunFiles {
             metadata: Cache::new(METADATA_CACHE_BYTES),
             unreplayed: Mutex::new(unreplayed),
             uninstalled: Mutex::default(),
-            unsynced: Mutex::default(),
+            sync_queue: SyncQueue::default(),
         };
         Ok((files, runs))
     }
@@ -167,34 +166,26 @@ impl RunFiles {
         if !is_on_disk {
             self.uninstalled.lock().remove(&span);
             let replacement = write_run_file(&self.directory, span, checkpoints, last_header)?;
-            *self.unsynced.lock() = Some(replacement.file.clone());
+            self.sync_queue.push_file(replacement.file.clone());
             self.uninstalled.lock().insert(span, replacement);
         }
         Ok(Run::new(span, false))
     }
 
-    pub(crate) fn has_unsynced(&self) -> bool {
-        self.unsynced.lock().is_some()
-    }
-
-    /// Shortens the next [`Self::install_runs`].
-    pub(crate) fn sync_newest(&self) -> Result<()> {
-        let file = self.unsynced.lock().take();
-        file.map_or(Ok(()), |file| file.sync())
-    }
-
     /// Makes the written runs through checkpoint `last` durable. A later process trusts them, so
     /// check the state root of `last` first.
     pub(crate) fn install_runs(&self, last: CheckpointNumber) -> Result<()> {
-        self.unsynced.lock().take();
         let mut uninstalled = self.uninstalled.lock();
-        while let Some(entry) = uninstalled.first_entry().filter(|entry| entry.key().last <= last) {
-            // A lost file is damage, which the first read of its run reports.
-            if entry.get().exists()? {
-                entry.get().install()?;
-            }
-            entry.remove();
+        if uninstalled.is_empty() {
+            return Ok(());
         }
+        self.sync_queue.sync_files()?;
+        // A lost file is damage, which the first read of its run reports.
+        for (_, replacement) in uninstalled.iter().filter(|(span, _)| span.last <= last) {
+            replacement.rename_if_present()?;
+        }
+        self.directory.sync_directory(DIRECTORY)?;
+        uninstalled.retain(|span, _| span.last > last);
         Ok(())
     }
 
