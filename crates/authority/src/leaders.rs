@@ -24,8 +24,10 @@ const MAX_VIEW_MS: u64 = 2000;
 /// Returns the leaders of `epoch`, given the `penalties` of the cut that precedes any of its cuts.
 /// The leader of view `v` is at index `v % len`.
 ///
-/// Authorities that fail together, such as those of one zone, usually have adjacent indexes, so
-/// the order takes strides of f. Leaders that have failed before are spread evenly among the rest.
+/// Authorities that fail together are usually one range of indexes, or one range in each zone. A
+/// stride near the golden section of the committee separates both, where a stride of f would line up
+/// the first third of each of three zones.
+/// Leaders that have failed before are spread evenly among the rest.
 pub fn compute_leader_schedule(
     committee: &Committee,
     epoch: u64,
@@ -34,7 +36,7 @@ pub fn compute_leader_schedule(
     let size = committee.size();
     let is_permutation =
         |stride: &usize| (1..size).all(|step| !(step * stride).is_multiple_of(size));
-    let stride = (committee.max_faulty().max(1)..).find(is_permutation).unwrap_or(1);
+    let stride = ((size * 2 / 5).max(1)..).find(is_permutation).unwrap_or(1);
     let first_step = (epoch % size as u64) as usize;
     let mut leaders: Vec<_> = (first_step..first_step + size)
         .map(|step| AuthorityIndex((step * stride % size) as u16))

@@ -53,6 +53,18 @@ fn failed_leader_is_suspended_for_longer_each_time_and_then_leads_again() {
 }
 
 #[test]
+fn regular_sets_of_faulty_indexes_lead_at_most_two_views_in_a_row() {
+    let schedule = compute_leader_schedule(&Peers::new(40).ledger.committee, 0, &[]).repeat(2);
+    let one_zone = Vec::from_iter(0..13);
+    let third_of_each_zone = Vec::from_iter((0..5).chain(14..18).chain(27..31));
+    let every_third = Vec::from_iter((0..39).step_by(3));
+    for faulty in [one_zone, third_of_each_zone, every_third] {
+        let runs = schedule.split(|leader| !faulty.contains(&leader.0));
+        assert!(runs.map(<[_]>::len).max() <= Some(2), "{faulty:?}");
+    }
+}
+
+#[test]
 fn outage_of_many_views_or_a_long_time_penalizes_nobody() {
     let peers = Node::new().peers;
     for (failed_view_count, elapsed_ms, is_penalized) in
