@@ -166,7 +166,13 @@ impl Topology {
                 Route::Relay(format!("{}:{}", host.name, host.relay_port))
             };
             let zone_index = scenario.get_zone_index(node);
-            Endpoint { node, zone_index, source_address: addresses.source_address, route }
+            Endpoint {
+                node,
+                zone_index,
+                link_mbit_s: scenario.find_link_mbit_s(node),
+                source_address: addresses.source_address,
+                route,
+            }
         };
         self.nodes.iter().map(create_endpoint).collect()
     }

@@ -29,7 +29,8 @@ impl Metrics<'_> {
     }
 
     pub(super) fn compute_floor_ratio(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
-        let link_rate = self.link_mbit_s? * BYTES_PER_MBIT;
+        let link_rate =
+            self.checker.scenario.find_link_mbit_s(mirror).or(self.link_mbit_s)? * BYTES_PER_MBIT;
         let time_to_current_s = self.compute_time_to_current(mirror, scope)?;
         let start_s = self.find_catch_up_start(mirror, scope);
         // Checkpoints are too coarse to give the live rate over a shorter period.

@@ -40,6 +40,8 @@ pub enum Route {
 pub struct Endpoint {
     pub node: NodeId,
     pub zone_index: usize,
+    /// Replaces the network's `node_mbit_s`.
+    pub link_mbit_s: Option<f64>,
     pub source_address: IpAddr,
     pub route: Route,
 }
@@ -77,15 +79,15 @@ pub struct Proxy {
 impl Proxy {
     /// `endpoints` must have the same order on every host.
     pub fn new(network: Network, endpoints: Vec<Endpoint>) -> Arc<Self> {
-        let create_interface = || Interface {
-            uplink: network.node_mbit_s.map(Link::new),
-            downlink: network.node_mbit_s.map(Link::new),
+        let create_interface = |endpoint: &Endpoint| Interface {
+            uplink: endpoint.link_mbit_s.or(network.node_mbit_s).map(Link::new),
+            downlink: endpoint.link_mbit_s.or(network.node_mbit_s).map(Link::new),
         };
         let local_endpoints = endpoints.iter().filter(|endpoint| endpoint.is_local());
         let zone_links = network.zone_mbit_s.map(|mbit_s| create_zone_links(mbit_s, &endpoints));
         Arc::new(Self {
             interfaces: local_endpoints
-                .map(|endpoint| (endpoint.node, create_interface()))
+                .map(|endpoint| (endpoint.node, create_interface(endpoint)))
                 .collect(),
             zone_links: zone_links.unwrap_or_default(),
             zone_delay: Duration::from_secs_f64(network.zone_rtt_ms / 2000.0),

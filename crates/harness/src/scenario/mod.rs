@@ -54,6 +54,8 @@ pub struct Scenario {
     pub zones: Vec<Zone>,
     #[serde(default)]
     pub network: Network,
+    #[serde(default, rename = "link")]
+    links: Vec<LinkEntry>,
     #[serde(default)]
     pub load: Load,
     #[serde(default)]
@@ -91,6 +93,15 @@ pub struct Network {
     pub node_mbit_s: Option<f64>,
     pub zone_rtt_ms: f64,
     pub zone_mbit_s: Option<f64>,
+}
+
+/// Replaces `network.node_mbit_s` for the selected nodes.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LinkEntry {
+    authorities: Option<Selection>,
+    mirrors: Option<Selection>,
+    mbit_s: f64,
 }
 
 pub const BYTES_PER_MBIT: f64 = 125_000.0;
@@ -145,6 +156,13 @@ impl Scenario {
         (self.zones.iter())
             .position(|zone| selection::is_selected(node, &zone.authorities, &zone.mirrors))
             .unwrap_or(self.zones.len())
+    }
+
+    /// The rate of the first `[[link]]` that selects `node`.
+    pub fn find_link_mbit_s(&self, node: NodeId) -> Option<f64> {
+        (self.links.iter())
+            .find(|link| selection::is_selected(node, &link.authorities, &link.mirrors))
+            .map(|link| link.mbit_s)
     }
 
     pub fn get_zone_name(&self, node: NodeId) -> &str {

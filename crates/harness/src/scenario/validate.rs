@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use super::{
-    Action, ByzantineEntry, ClusterState, Expectation, Fault, FaultEvent, Load, ProcessState,
-    RandomFaults, Scenario, ScenarioError, Selection,
+    Action, ByzantineEntry, ClusterState, Expectation, Fault, FaultEvent, LinkEntry, Load,
+    ProcessState, RandomFaults, Scenario, ScenarioError, Selection,
 };
 
 type Validation = Result<(), ScenarioError>;
@@ -25,6 +25,9 @@ pub(super) fn validate_fields(scenario: &Scenario) -> Validation {
     open_table("load.").validate_load(&scenario.load)?;
     for index in 0..scenario.zones.len() {
         open_table(&format!("zone[{index}].")).validate_zone(index)?;
+    }
+    for (index, link) in scenario.links.iter().enumerate() {
+        open_table(&format!("link[{index}].")).validate_link(link)?;
     }
     for (index, fault) in scenario.faults.iter().enumerate() {
         open_table(&format!("fault[{index}].")).validate_fault(fault)?;
@@ -93,6 +96,13 @@ impl Table<'_> {
         self.require_range("network.zone_rtt_ms", network.zone_rtt_ms, 0.0, 600_000.0)?;
         self.require_range("queries.rate_per_mirror", queries.rate_per_mirror, 0.0, MAX_RATE)?;
         self.require_weights("queries.mix", &queries.mix.to_weights())
+    }
+
+    fn validate_link(&self, link: &LinkEntry) -> Validation {
+        self.require_known_nodes(&link.authorities, &link.mirrors)?;
+        let has_default = self.scenario.network.node_mbit_s.is_some();
+        self.require("mbit_s", has_default, "needs network.node_mbit_s for the other nodes")?;
+        self.require_range("mbit_s", link.mbit_s, 0.001, MAX_RATE)
     }
 
     fn validate_load(&self, load: &Load) -> Validation {

@@ -28,12 +28,14 @@ async fn start_proxy(
         Endpoint {
             node: MIRROR_0,
             zone_index: 0,
+            link_mbit_s: None,
             source_address: SOURCE_ADDRESS.into(),
             route: source,
         },
         Endpoint {
             node: MIRROR_1,
             zone_index: 1,
+            link_mbit_s: None,
             source_address: [127, 1, 0, 2].into(),
             route: target,
         },

@@ -62,12 +62,14 @@ impl Cluster {
             Endpoint {
                 node: SOURCE,
                 zone_index: 0,
+                link_mbit_s: None,
                 source_address: SOURCE_ADDRESS,
                 route: Route::Local(source.address),
             },
             Endpoint {
                 node: MIRROR,
                 zone_index: 1,
+                link_mbit_s: None,
                 source_address: Ipv4Addr::LOCALHOST.into(),
                 route: Route::Local(peer_address),
             },
