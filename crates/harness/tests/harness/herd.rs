@@ -24,8 +24,16 @@ fn herd_trades_chunks_and_leaves_survivors_current() {
 }
 
 #[test]
-fn herd_catches_up_while_mirrors_flood_the_zone_links() {
-    let size = HerdSize { zone_link_multiple: 1, ..SIZE };
+fn herd_catches_up_while_mirrors_flood_requests() {
+    let size = HerdSize {
+        authorities: 7,
+        mirrors: 32,
+        updates_per_s: 2000,
+        link_mbit_s: 100,
+        outage_s: 120,
+        chunk_kib: 256,
+        ..SIZE
+    };
     let figures = simulate_herd(HerdCase::Flood, &size, 1);
     let target_ratio = HerdCase::Flood.get_target_ratio();
     assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < target_ratio), "{figures:?}");

@@ -6,7 +6,7 @@ use quorumsync_types::{
     CheckpointNumber, ChunkPosition, DataRequest, Message, NodeId, SyncMessage,
 };
 
-use crate::{SECOND, authority, cluster::Cluster, mirror};
+use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror};
 
 const SERVER: NodeId = authority(0);
 const HONEST: NodeId = mirror(0);
@@ -99,5 +99,40 @@ fn sketch_larger_than_its_checkpoint_is_not_served() {
         send_flood(&mut cluster, 1, SyncMessage::Request(request));
         cluster.run_for(SECOND);
         assert_eq!(cluster.get_counters(SERVER).bytes_served > 1000, is_served);
+    }
+}
+
+#[test]
+fn late_acknowledgements_leave_a_mirror_most_of_its_share_of_an_idle_ledger() {
+    const ATTACKER_COUNT: u32 = 8;
+    for delay in [SECOND / 20, SECOND / 6, SECOND, 30 * SECOND] {
+        let mut cluster = Cluster::start(6, 1, 1 + ATTACKER_COUNT);
+        cluster.stop_node(HONEST);
+        cluster.create_history(100, 100);
+        cluster.run_load(120, 0);
+        cluster.replicas.values_mut().for_each(|replica| replica.uplink_bytes_per_second = 50_000);
+        cluster.get_replica(SERVER).uplink_bytes_per_second = 5_000_000;
+        cluster.set_fault((1..=ATTACKER_COUNT).map(mirror), Fault::DelayAcks(delay));
+        // The link needs 1 s for the history, so an equal share of it needs 9 s.
+        for step in 0..4 * (5 + 10) {
+            if step == 4 * 5 {
+                cluster.start_node(HONEST);
+            }
+            let request =
+                DataRequest::Window { first: cluster.chain.get_header().number, is_short: true };
+            for id in (1..=ATTACKER_COUNT).flat_map(|id| [mirror(id); 8]) {
+                cluster.send_message(
+                    id,
+                    SERVER,
+                    Message::Sync(SyncMessage::Request(request.clone())),
+                );
+            }
+            cluster.run_load(1, 0);
+        }
+        let (received, total) = (
+            cluster.get_counters(HONEST).update_bytes_from_authorities,
+            cluster.chain.get_header().cumulative_byte_count,
+        );
+        assert!(received > total * 2 / 3, "delay {delay:?}: {received} of {total} bytes in 10 s");
     }
 }

@@ -16,6 +16,7 @@ pub enum Fault {
     /// Reports this height in its holdings and probe replies.
     FalseHeight(u64),
     RefuseChunks,
+    DelayAcks(Duration),
     /// Alters chunks and pulled updates, and signs them.
     WrongBytes,
     /// Alters chunks and pulled updates after signing them.
@@ -69,6 +70,8 @@ impl Fault {
                 Self::OfferNoFeed,
                 Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }),
             ) => holdings.feed_depth = None,
+            (Self::DelayAcks(delay), SyncMessage::Ack { .. }) => return Some(delay),
+            (Self::DelayAcks(_), Holdings(_) | SyncMessage::PollReply(_)) => return None,
             (Self::ForgeFeed, Feed(frame)) => std::sync::Arc::make_mut(frame).body.batches.clear(),
             (
                 Self::Drip(delay) | Self::AdvertiseEarlyAndDrip(delay),

@@ -203,9 +203,7 @@ impl Subscription {
             return;
         };
         parent.poor_score += 2;
-        // A whole subtree sees a relay's fault. Its top reacts first, before honest relays are blamed.
-        let depth_allowance = 2 * parent.path.len().saturating_sub(2) as u32;
-        if parent.poor_score >= MAX_POOR_SCORE + depth_allowance {
+        if parent.poor_score >= MAX_POOR_SCORE {
             self.replace_parent(context, IncidentKind::PoorFeed, fault);
         }
     }

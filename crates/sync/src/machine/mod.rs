@@ -182,7 +182,7 @@ impl SyncMachine {
         self.store_queue.advance(context);
         self.relay.advance(context);
         self.advertiser.advance(context, self.relay.get_offered_depth());
-        self.server.advance(context);
+        self.server.advance(context, self.relay.child_count() > 0);
         self.evidence.advance(context);
         self.ingress.advance(&mut context.clock);
     }

@@ -2,12 +2,13 @@
 //!
 //! Each request goes to the peer that is expected to deliver soonest, within a total and a per-peer
 //! limit on the bytes in flight. A request past its deadline is overdue: it leaves the limits, its
-//! chunk is requested elsewhere, and its peer is asked for nothing more until it answers. So a slow
+//! chunk is soon requested elsewhere, and its peer is asked for nothing more until it answers. So a slow
 //! peer costs one timeout and then ranks last, without being treated as faulty.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap},
+    mem,
     ops::RangeInclusive,
     time::Duration,
 };
@@ -33,8 +34,10 @@ use crate::{
 const TOTAL_LIMIT: RangeInclusive<u64> = 768 << 10..=48 << 20;
 /// Small chunks count as this many bytes, which bounds the number of requests.
 const MIN_REQUEST_COST: u64 = 32 << 10;
-/// While this many chunks are unrequested, a late one delays nothing, and requesting it twice only
-/// wastes the link. So timeouts are at least [`MIN_BULK_TIMEOUT`], which outlasts a retransmission.
+/// A late chunk delays nothing while this many are unrequested for each open request.
+const OTHER_WORK_FACTOR: usize = 3;
+/// While this many chunks are unrequested, timeouts are at least [`MIN_BULK_TIMEOUT`], which outlasts
+/// a retransmission.
 const BULK_CHUNK_COUNT: usize = 256;
 const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer whose reply is this long overdue counts as withholding it.
@@ -50,6 +53,8 @@ struct Request {
     deadline: Duration,
     kind: RequestKind,
     is_overdue: bool,
+    /// Whether the chunk may be requested elsewhere.
+    has_failed: bool,
 }
 
 #[derive(Debug)]
@@ -110,7 +115,7 @@ impl Downloader {
             }
         };
         let source = self.sources.entry(peer).or_default();
-        let is_prompt = source.record_latency(latency);
+        let is_prompt = source.record_latency(latency, context.clock.now);
         source.limit.record_reply(cost, is_prompt);
         self.limit.record_reply(cost, is_prompt);
         // Below this limit a delay is the servers' queues, and fewer requests would only lose turns.
@@ -133,14 +138,17 @@ impl Downloader {
         position: ChunkPosition,
     ) -> bool {
         self.release_request(context, peer, position);
-        let was_outstanding = self.requests.remove(&(peer, position)).is_some();
-        if was_outstanding && let Some(source) = self.sources.get_mut(&peer) {
+        let Some(request) = self.requests.remove(&(peer, position)) else { return false };
+        if !request.has_failed {
+            self.missing.mark_failed(position);
+        }
+        if let Some(source) = self.sources.get_mut(&peer) {
             source.request_count -= 1;
         }
-        if was_outstanding && let Some(peer) = context.peers.get_mut(peer) {
+        if let Some(peer) = context.peers.get_mut(peer) {
             peer.overdue_count = peer.overdue_count.saturating_sub(1);
         }
-        was_outstanding
+        true
     }
 
     /// Cancels the requests to `peer`, whose replies can no longer arrive.
@@ -157,14 +165,6 @@ impl Downloader {
     }
 
     pub fn expire_requests(&mut self, context: &mut Context) {
-        for (&(peer, _), request) in &self.requests {
-            if request.is_overdue
-                && request.deadline + WITHHOLDING_DELAY <= context.clock.now + ABANDON_DELAY
-                && let Some(peer) = context.peers.get_mut(peer)
-            {
-                peer.record_withholding(context.clock.now);
-            }
-        }
         let expired: Vec<_> = self
             .requests
             .iter()
@@ -174,7 +174,7 @@ impl Downloader {
         for ((peer, position), was_overdue, kind, sent_at) in expired {
             if was_overdue {
                 let elapsed = context.clock.measure_since(sent_at);
-                self.sources.entry(peer).or_default().record_latency(elapsed);
+                self.sources.entry(peer).or_default().record_latency(elapsed, context.clock.now);
                 self.cancel_request(context, peer, position);
                 let detail = format_args!("no reply for {position} within {elapsed:.1?}");
                 context.penalize_peer(peer, IncidentKind::Refusal, detail);
@@ -182,6 +182,40 @@ impl Downloader {
                 context.counters.chunk_requests_overdue += 1;
                 self.timeouts.get_mut(kind).record_timeout(sent_at, context.clock.now);
                 self.release_request(context, peer, position);
+            }
+        }
+        self.review_overdue_requests(context);
+    }
+
+    /// While many chunks are unrequested a late one delays nothing, and requesting it twice only wastes
+    /// the link. So it is then requested elsewhere only once its peer counts as withholding it.
+    fn review_overdue_requests(&mut self, context: &mut Context) {
+        let has_other_work = context.progress.is_lagging()
+            && self.missing.count_unrequested() > OTHER_WORK_FACTOR * self.requests.len();
+        for (&(peer, position), request) in &mut self.requests {
+            let is_withheld = request.is_overdue
+                && context.clock.is_due(request.deadline - ABANDON_DELAY + WITHHOLDING_DELAY);
+            if is_withheld && let Some(peer) = context.peers.get_mut(peer) {
+                peer.record_withholding(context.clock.now);
+            }
+            // The queue of a busy authority can outlast the rest of the download.
+            let mut is_overtaken = || {
+                request.kind.is_remote()
+                    && !request.has_failed
+                    && context.progress.is_lagging()
+                    && context
+                        .clock
+                        .is_due(request.sent_at + 2 * self.timeouts.get_local_median(request.kind))
+                    && context.peers.list_usable(context.clock.now).any(|peer| {
+                        peer.is_local_mirror()
+                            && peer.overdue_count == 0
+                            && peer.has_chunk(position)
+                    })
+            };
+            if (is_withheld || !has_other_work && (request.is_overdue || is_overtaken()))
+                && !mem::replace(&mut request.has_failed, true)
+            {
+                self.missing.mark_failed(position);
             }
         }
     }
@@ -228,7 +262,7 @@ impl Downloader {
     ) -> Option<ChunkPosition> {
         let peer = context.peers.get(id)?;
         let distance = RequestKind::new(peer, &context.progress).distance;
-        let remote_limit = policy.compute_remote_limit(self.limit.limit());
+        let remote_limit = policy.compute_remote_limit(peer, &context.progress, self.limit.limit());
         if !peer.is_local_mirror() && self.in_flight_bytes[distance as usize] >= remote_limit {
             return None;
         }
@@ -273,28 +307,19 @@ impl Downloader {
         peer: &Peer,
         now: Duration,
     ) -> Option<(Turn, Duration)> {
-        let factor = policy.get_cost_factor(peer)?;
-        let latency = self.estimate_latency(progress, peer, now)?.saturating_mul(factor);
-        Some((policy.compute_turn(peer, self.requests_since_remote), latency))
-    }
-
-    /// Returns the expected latency of one more request, or `None` if `peer` cannot take one.
-    fn estimate_latency(
-        &self,
-        progress: &Progress,
-        peer: &Peer,
-        now: Duration,
-    ) -> Option<Duration> {
-        let kind = RequestKind::new(peer, progress);
-        let unmeasured = self.timeouts.estimate_unmeasured_latency(kind);
-        let latency = match self.sources.get(&peer.id) {
-            None => unmeasured,
-            Some(source) if peer.overdue_count > 0 || !source.limit.has_capacity() => {
-                return None;
-            }
-            Some(source) => source.service_time.unwrap_or(unmeasured) * (source.request_count + 1),
-        };
-        Some(latency.saturating_mul(peer.count_failures(now).saturating_add(1)))
+        let source = self.sources.get(&peer.id);
+        if peer.overdue_count > 0 || source.is_some_and(|source| !source.limit.has_capacity()) {
+            return None;
+        }
+        let factor = policy
+            .get_cost_factor(peer)?
+            .saturating_mul(peer.count_failures(now).saturating_add(1));
+        let latency =
+            self.timeouts.estimate_latency(RequestKind::new(peer, progress), peer, source, now);
+        Some((
+            policy.compute_turn(peer, self.requests_since_remote),
+            latency.saturating_mul(factor),
+        ))
     }
 
     fn send_request(
@@ -322,7 +347,15 @@ impl Downloader {
             timeout = timeout.max(MIN_BULK_TIMEOUT);
         }
         let deadline = context.clock.schedule_after(timeout);
-        let request = Request { expected, cost, sent_at, deadline, kind, is_overdue: false };
+        let request = Request {
+            expected,
+            cost,
+            sent_at,
+            deadline,
+            kind,
+            is_overdue: false,
+            has_failed: false,
+        };
         self.requests.insert((peer, position), request);
         context.send_message(peer, SyncMessage::Request(DataRequest::Chunk(position)));
     }
@@ -340,6 +373,5 @@ impl Downloader {
         source.limit.release_bytes(request.cost);
         self.limit.release_bytes(request.cost);
         self.in_flight_bytes[request.kind.distance as usize] -= request.cost;
-        self.missing.mark_failed(position);
     }
 }

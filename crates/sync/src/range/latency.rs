@@ -13,6 +13,8 @@ pub(super) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
 /// Optimistic, so that every peer is measured once the others have queues.
 const MAX_UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
+/// After this long an idle peer in the zone is tried again, so that one slow reply does not exclude it.
+const MEASUREMENT_RETENTION: Duration = Duration::from_secs(2);
 
 /// One peer's requests and measured speed.
 #[derive(Debug)]
@@ -20,7 +22,8 @@ pub(super) struct Source {
     pub limit: ByteLimit,
     pub request_count: u32,
     /// A moving average of the latency per request in flight.
-    pub service_time: Option<Duration>,
+    service_time: Option<Duration>,
+    measured_at: Duration,
     base_latency: Duration,
 }
 
@@ -30,6 +33,7 @@ impl Default for Source {
             limit: ByteLimit::new(PEER_LIMIT),
             request_count: 0,
             service_time: None,
+            measured_at: Duration::ZERO,
             base_latency: MAX_BASE_LATENCY,
         }
     }
@@ -37,7 +41,8 @@ impl Default for Source {
 
 impl Source {
     /// Returns whether the reply was prompt.
-    pub fn record_latency(&mut self, latency: Duration) -> bool {
+    pub fn record_latency(&mut self, latency: Duration, now: Duration) -> bool {
+        self.measured_at = now;
         let sample = latency / self.request_count.max(1);
         self.service_time = Some(self.service_time.map_or(sample, |mean| (mean + sample) / 2));
         self.base_latency = self.base_latency.min(latency);
@@ -95,8 +100,27 @@ impl Timeouts {
         }
     }
 
+    /// Returns the expected latency of one more request to `peer`.
+    pub fn estimate_latency(
+        &self,
+        kind: RequestKind,
+        peer: &Peer,
+        source: Option<&Source>,
+        now: Duration,
+    ) -> Duration {
+        let unmeasured = || self.estimate_unmeasured_latency(kind);
+        let Some(source) = source else { return unmeasured() };
+        let latency = source.service_time.unwrap_or_else(unmeasured) * (source.request_count + 1);
+        let is_outdated = kind.is_lagging
+            && !kind.is_remote()
+            && source.request_count == 0
+            && source.measured_at + MEASUREMENT_RETENTION <= now
+            && !peer.is_withholding(now);
+        if is_outdated { latency.min(self.get_local_median(kind)) } else { latency }
+    }
+
     /// All mirrors share the authorities, so one that was not tried is as busy as those that were.
-    pub fn estimate_unmeasured_latency(&self, kind: RequestKind) -> Duration {
+    fn estimate_unmeasured_latency(&self, kind: RequestKind) -> Duration {
         let local = self.get(RequestKind { distance: Distance::LocalMirror, ..kind });
         if kind.distance == Distance::Authority
             && local.has_samples()
@@ -106,6 +130,10 @@ impl Timeouts {
         } else {
             local.median().min(MAX_UNMEASURED_LATENCY) * self.get(kind).get_back_off_factor()
         }
+    }
+
+    pub fn get_local_median(&self, kind: RequestKind) -> Duration {
+        self.get(RequestKind { distance: Distance::LocalMirror, ..kind }).median()
     }
 
     fn get(&self, kind: RequestKind) -> &TimeoutEstimator {

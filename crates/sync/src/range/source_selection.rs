@@ -20,7 +20,9 @@ pub(crate) const AUTHORITY_DELAY: Duration = Duration::from_millis(150);
 /// A lagging peer is a leader if it has this many chunks to offer, plus twice those in flight.
 const MIN_LEAD_CHUNK_COUNT: u64 = 16;
 /// All uplinks of a herd are busy, so fewer requests than this cannot fill a downlink.
-const MIN_HERD_REQUEST_COUNT: u64 = 8;
+const MIN_HERD_REQUEST_COUNT: u64 = 12;
+/// The requests that a mirror and its lagging peers together may always have open in other zones.
+const MIN_HERD_IMPORT_COUNT: u64 = 36;
 
 /// While lagging, one request in this many goes outside the zone whatever the zone advertises, so
 /// that local peers cannot keep the replica from learning of faster sources.
@@ -44,9 +46,8 @@ impl Tier {
     fn get_cost_factor(self) -> u32 {
         match self {
             Self::Local => 1,
-            Self::Leader => 3,
             Self::OtherZone => 4,
-            Self::Authority => 8,
+            Self::Leader | Self::Authority => 8,
         }
     }
 }
@@ -162,8 +163,13 @@ impl SourcePolicy {
     }
 
     /// Returns this replica's part of the herd's traffic from outside the zone.
-    pub fn compute_remote_limit(&self, total_limit: u64) -> u64 {
-        if self.is_starved { total_limit } else { total_limit / (1 + self.herd_size) }
+    pub fn compute_remote_limit(&self, peer: &Peer, progress: &Progress, total_limit: u64) -> u64 {
+        let herd_limit = if peer.id.is_authority() || !progress.is_lagging() {
+            total_limit
+        } else {
+            total_limit.max(MIN_HERD_IMPORT_COUNT * progress.compute_mean_chunk_bytes())
+        };
+        if self.is_starved { total_limit } else { herd_limit / (1 + self.herd_size) }
     }
 
     /// Tells whether to ask `peer` for a random chunk instead of the oldest: it is a scarce source

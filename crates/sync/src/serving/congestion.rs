@@ -16,18 +16,21 @@ use rand::Rng;
 
 use super::FlowId;
 use crate::{
-    context::{Context, Timer},
+    context::{Clock, Context, Timer},
     range::TimeoutEstimator,
 };
 
 const TARGET_DELAY: Duration = Duration::from_millis(40);
 /// On a link with fair queueing a feed needs a share, which a short queue does not imply.
 const MAX_ACTIVE_FLOWS: usize = 4;
+/// When every mirror lags, each reply gets about a twelfth of its recipient's downlink.
+const FEEDLESS_AUTHORITY_FLOWS: usize = 12;
 const MIN_WINDOW_BYTES: u64 = 32 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 512 << 10;
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// The most of a flow's latency that is attributed to distance instead of queueing.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(400);
+const UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
 /// A base latency is measured anew after this long, in case the route has changed.
 const BASE_LATENCY_RETENTION: Duration = Duration::from_secs(600);
 /// A flow's pause per competing flow, as a multiple of its delay beyond the target.
@@ -50,6 +53,7 @@ struct Transfer {
 
 #[derive(Debug)]
 struct PathDelay {
+    latency: Duration,
     base_latency: Duration,
     base_expires_at: Duration,
     /// How far the last queueing delay exceeded the target.
@@ -73,7 +77,9 @@ pub(super) struct CongestionWindow {
     paths: BTreeMap<FlowId, PathDelay>,
     ack_timer: Timer,
     ack_timeout: TimeoutEstimator,
-    /// When the next reply may exceed the window.
+    has_feed: bool,
+    started_reply_at: Duration,
+    /// When an authority's next reply may exceed the window.
     bypass_at: Duration,
 }
 
@@ -89,6 +95,8 @@ impl Default for CongestionWindow {
             paths: BTreeMap::new(),
             ack_timer: Timer::default(),
             ack_timeout: TimeoutEstimator::default(),
+            has_feed: false,
+            started_reply_at: Duration::ZERO,
             bypass_at: Duration::ZERO,
         }
     }
@@ -97,14 +105,23 @@ impl Default for CongestionWindow {
 impl CongestionWindow {
     /// Tells whether a reply to `flow` may start.
     ///
-    /// Peers that acknowledge late could close the window for all others. So up to the ledger's live
-    /// rate bypasses it: on a mirror to uncongested flows, and on an authority to any.
+    /// Peers that acknowledge late could close the window for all others. So a flow is also served once
+    /// no reply has started for twice its own latency, which a congested uplink would have raised.
     pub fn admits_flow(&self, context: &mut Context, flow: FlowId) -> bool {
-        let is_congested =
-            || self.paths.get(&flow).is_some_and(|path| !path.excess_delay.is_zero());
+        let get_latency = || self.paths.get(&flow).map_or(UNMEASURED_LATENCY, |path| path.latency);
         (self.has_capacity()
-            || context.clock.is_due(self.bypass_at) && (context.is_authority() || !is_congested()))
+            || context.is_authority() && self.is_guaranteed(&mut context.clock, flow)
+            || !self.active_flows.contains_key(&flow)
+                && context.clock.is_due(self.started_reply_at + 2 * get_latency()))
             && self.overdue.iter().all(|transfer| transfer.flow != flow)
+    }
+
+    /// An authority is the source of last resort, so it serves the ledger's live rate at any delay. With
+    /// no feed to protect it also keeps many flows active, as the delay may be in their own downlinks.
+    fn is_guaranteed(&self, clock: &mut Clock, flow: FlowId) -> bool {
+        let has_free_slot = self.active_flows.len() < FEEDLESS_AUTHORITY_FLOWS
+            && !self.active_flows.contains_key(&flow);
+        !self.has_feed && has_free_slot || clock.is_due(self.bypass_at)
     }
 
     /// Returns when `flow` has paused long enough for its last delay, among `competitor_count` others.
@@ -120,8 +137,12 @@ impl CongestionWindow {
 
     /// Reserves `estimated_bytes` for a reply whose job starts.
     pub fn reserve_reply(&mut self, context: &Context, flow: FlowId, estimated_bytes: u64) {
-        if !self.has_capacity() {
-            let live_rate = context.progress.live_bytes_per_second.max(1);
+        self.started_reply_at = context.clock.now;
+        if !self.has_capacity() && self.bypass_at <= context.clock.now {
+            let live_rate = context
+                .progress
+                .live_bytes_per_second
+                .max(context.config.parameters.stream_byte_rate);
             let duration = Duration::from_micros(estimated_bytes * 1_000_000 / live_rate);
             self.bypass_at = context.clock.now + duration.min(ACK_LOSS_TIMEOUT);
         }
@@ -135,7 +156,8 @@ impl CongestionWindow {
     }
 
     /// Requests acknowledgements for the new replies, and expires those that are overdue.
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, context: &mut Context, has_feed: bool) {
+        self.has_feed = has_feed;
         let is_urgent = self.active_flows.len() > 1
             || 4 * self.unmarked_bytes.values().sum::<u64>() >= self.window_bytes;
         if !self.unmarked_bytes.is_empty()
@@ -190,6 +212,7 @@ impl CongestionWindow {
         let base_latency = known.map_or(MAX_BASE_LATENCY, |path| path.base_latency).min(latency);
         let delay = latency - base_latency;
         let path = PathDelay {
+            latency,
             base_latency,
             base_expires_at: known
                 .map_or(now + BASE_LATENCY_RETENTION, |path| path.base_expires_at),

@@ -36,6 +36,10 @@ const ESTIMATED_MANIFEST_BYTES: u64 = 16 << 10;
 /// turns to other servers instead of queueing more at a busy one.
 const MAX_PREFERRED_BACKLOG: usize = 2;
 
+/// While a lagging mirror trades chunks, it serves one request without preference per this many trades.
+const TRADES_PER_OTHER_REPLY: u32 = 32;
+const TRADE_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// A peer needs the ledger once. Within each period it is served this many copies at full speed,
 /// and after that one stream's rate, so endless requests cannot use up the idle capacity.
 const FULL_SPEED_COPIES: u64 = 3;
@@ -61,6 +65,9 @@ pub(crate) struct Server {
     quota_timer: Timer,
     budget: Option<TokenBucket>,
     window: CongestionWindow,
+    /// The trades since the last reply without preference, and when trading counts as idle.
+    trade_count: u32,
+    trade_idle_at: Duration,
 }
 
 impl Server {
@@ -69,6 +76,8 @@ impl Server {
             priority_queue: RequestQueue::default(),
             shared_queue: RequestQueue::default(),
             priority_excess: 0,
+            trade_count: 0,
+            trade_idle_at: Duration::ZERO,
             window: CongestionWindow::default(),
             running_job_count: 0,
             unsent_bytes: BTreeMap::new(),
@@ -128,15 +137,15 @@ impl Server {
         self.window.handle_ack(flow, nonce, now)
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        self.window.advance(context);
+    pub fn advance(&mut self, context: &mut Context, has_feed: bool) {
+        self.window.advance(context, has_feed);
         if self.quota_timer.try_fire(&mut context.clock, QUOTA_PERIOD) {
             self.quotas.clear();
         }
         while self.running_job_count < MAX_RUNNING_JOBS
             && !(self.priority_queue.is_empty() && self.shared_queue.is_empty())
             && self.budget.as_ref().is_none_or(|budget| context.clock.is_due(budget.ready_at()))
-            && let Some((flow, QueuedRequest { request, cost, is_paced, .. })) =
+            && let Some((flow, QueuedRequest { request, cost, is_preferred, is_paced })) =
                 self.dequeue_request(context)
         {
             self.running_job_count += 1;
@@ -144,6 +153,12 @@ impl Server {
                 budget.charge(context.clock.now, cost);
             }
             *self.unsent_bytes.entry(flow).or_default() += cost;
+            if !is_preferred {
+                self.trade_count = 0;
+            } else if !is_paced && context.progress.is_lagging() {
+                self.trade_count = self.trade_count.saturating_add(1);
+                self.trade_idle_at = context.clock.now + TRADE_IDLE_TIMEOUT;
+            }
             if is_paced {
                 self.window.reserve_reply(context, flow, cost);
             }
@@ -191,6 +206,11 @@ impl Server {
     }
 
     fn dequeue_request(&mut self, context: &mut Context) -> Option<(FlowId, QueuedRequest)> {
+        let trade_pause = if self.trade_count < TRADES_PER_OTHER_REPLY {
+            self.trade_idle_at
+        } else {
+            Duration::ZERO
+        };
         let mut queues = [(&mut self.priority_queue, 1), (&mut self.shared_queue, -1)];
         if self.priority_excess > 0 {
             queues.reverse();
@@ -200,7 +220,8 @@ impl Server {
             let competitor_count =
                 if context.is_authority() { 0 } else { queue.count_flows().saturating_sub(1) };
             let (flow, request) = queue.pop_request(|flow, request| {
-                let resume_time = || self.window.compute_resume_time(flow, competitor_count);
+                let resume_time =
+                    || self.window.compute_resume_time(flow, competitor_count).max(trade_pause);
                 (!request.is_paced
                     || self.window.admits_flow(context, flow)
                         && (request.is_preferred || context.clock.is_due(resume_time())))
