@@ -24,19 +24,19 @@ fn herd_trades_chunks_and_leaves_survivors_current() {
 }
 
 #[test]
-fn herd_catches_up_while_mirrors_flood_requests() {
+fn herd_catches_up_while_mirrors_flood_the_zone_links() {
     let size = HerdSize {
         authorities: 7,
         mirrors: 32,
         updates_per_s: 2000,
         link_mbit_s: 100,
+        zone_link_multiple: 1,
         outage_s: 120,
         chunk_kib: 256,
-        ..SIZE
     };
     let figures = simulate_herd(HerdCase::Flood, &size, 1);
-    let target_ratio = HerdCase::Flood.get_target_ratio();
-    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < target_ratio), "{figures:?}");
+    // The herd alone needs most of its two inbound links. Servers that do not pace replies take 4.5.
+    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 2.5), "{figures:?}");
     assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
 }
 

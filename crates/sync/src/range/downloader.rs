@@ -312,7 +312,7 @@ impl Downloader {
             return None;
         }
         let factor = policy
-            .get_cost_factor(peer)?
+            .get_cost_factor(peer, now)?
             .saturating_mul(peer.count_failures(now).saturating_add(1));
         let latency =
             self.timeouts.estimate_latency(RequestKind::new(peer, progress), peer, source, now);

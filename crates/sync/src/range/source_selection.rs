@@ -85,11 +85,11 @@ impl SourcePolicy {
         feed_parent: Option<NodeId>,
         total_limit: u64,
     ) -> Self {
-        let progress = &context.progress;
-        let mirrors =
-            context.peers.list_usable(context.clock.now).filter(|peer| !peer.id.is_authority());
+        let (progress, now) = (&context.progress, context.clock.now);
+        let mirrors = context.peers.list_usable(now).filter(|peer| !peer.id.is_authority());
         let local_mirrors = mirrors.clone().filter(|peer| peer.is_in_zone);
         let has_oldest = |peer: &Peer| peer.has_checkpoint(oldest.expected.position().checkpoint);
+        let supplies_oldest = |peer: &Peer| peer.overdue_count == 0 && has_oldest(peer);
         let is_in_herd = |peer: &&Peer| {
             if progress.is_lagging() {
                 !is_recent(peer.stored_through, progress.verified.number)
@@ -102,14 +102,16 @@ impl SourcePolicy {
         let allows_authorities = progress.is_starved
             || is_urgent
             || mirrors.clone().next().is_none()
-            || (!mirrors.clone().any(|peer| peer.overdue_count == 0 && has_oldest(peer))
+            || (!mirrors.clone().any(supplies_oldest)
                 && context.clock.is_due(oldest.added_at + AUTHORITY_DELAY));
         Self {
             herd_size,
             complete_count: local_mirrors.clone().count() as u64 - herd_size,
             is_zone_sufficient: !progress.is_lagging()
                 && !oldest.has_failed
-                && local_mirrors.clone().any(has_oldest),
+                && local_mirrors
+                    .clone()
+                    .any(|peer| supplies_oldest(peer) && !peer.is_withholding(now)),
             allows_authorities,
             is_urgent,
             is_starved: progress.is_starved,
@@ -121,8 +123,9 @@ impl SourcePolicy {
     }
 
     /// Returns how much `peer`'s expected latency weighs, or `None` if it must not be asked.
-    pub fn get_cost_factor(&self, peer: &Peer) -> Option<u32> {
+    pub fn get_cost_factor(&self, peer: &Peer, now: Duration) -> Option<u32> {
         match self.get_tier(peer) {
+            _ if self.is_zone_sufficient && peer.is_withholding(now) => None,
             _ if self.is_urgent => Some(1),
             Tier::OtherZone | Tier::Authority if self.is_zone_sufficient => None,
             _ if self.is_starved => Some(1),

@@ -16,7 +16,7 @@ use rand::Rng;
 
 use super::FlowId;
 use crate::{
-    context::{Clock, Context, Timer},
+    context::{Context, Timer},
     range::TimeoutEstimator,
 };
 
@@ -110,18 +110,26 @@ impl CongestionWindow {
     pub fn admits_flow(&self, context: &mut Context, flow: FlowId) -> bool {
         let get_latency = || self.paths.get(&flow).map_or(UNMEASURED_LATENCY, |path| path.latency);
         (self.has_capacity()
-            || context.is_authority() && self.is_guaranteed(&mut context.clock, flow)
+            || self.is_guaranteed(context, flow)
             || !self.active_flows.contains_key(&flow)
                 && context.clock.is_due(self.started_reply_at + 2 * get_latency()))
             && self.overdue.iter().all(|transfer| transfer.flow != flow)
     }
 
-    /// An authority is the source of last resort, so it serves the ledger's live rate at any delay. With
-    /// no feed to protect it also keeps many flows active, as the delay may be in their own downlinks.
-    fn is_guaranteed(&self, clock: &mut Clock, flow: FlowId) -> bool {
-        let has_free_slot = self.active_flows.len() < FEEDLESS_AUTHORITY_FLOWS
-            && !self.active_flows.contains_key(&flow);
-        !self.has_feed && has_free_slot || clock.is_due(self.bypass_at)
+    /// An authority is the source of last resort, so it serves the ledger's live rate at any delay. If it
+    /// has no feed to protect, it keeps several flows active, as a lagging mirror does: their delay is
+    /// then probably in the downlinks of a herd.
+    fn is_guaranteed(&self, context: &mut Context, flow: FlowId) -> bool {
+        let has_free_slot = |slot_count| {
+            !self.has_feed
+                && self.active_flows.len() < slot_count
+                && !self.active_flows.contains_key(&flow)
+        };
+        if context.is_authority() {
+            has_free_slot(FEEDLESS_AUTHORITY_FLOWS) || context.clock.is_due(self.bypass_at)
+        } else {
+            context.progress.is_lagging() && has_free_slot(MAX_ACTIVE_FLOWS)
+        }
     }
 
     /// Returns when `flow` has paused long enough for its last delay, among `competitor_count` others.
