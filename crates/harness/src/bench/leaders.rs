@@ -9,7 +9,9 @@ use anyhow::{Result, bail};
 use quorumsync_authority::compute_leader_schedule;
 use quorumsync_node::StorageSettings;
 use quorumsync_simulator::{HostPlan, Latencies, LoadPlan, NetworkPlan, Plan, Role};
-use quorumsync_types::{AuthorityIndex, MirrorId, NodeId, Parameters, testing::TestLedger};
+use quorumsync_types::{
+    AuthorityIndex, CUT_INTERVAL, MirrorId, NodeId, Parameters, testing::TestLedger,
+};
 
 use crate::{
     metrics::compute_quantile,
@@ -37,7 +39,7 @@ pub struct LeadersArguments {
     /// The indexes of the attacking authorities [default: the first f].
     #[arg(long, value_parser = |text: &str| Selection::try_from(text.to_owned()))]
     attackers: Option<Selection>,
-    /// Let the leaders of f consecutive views attack.
+    /// Let the leaders of the first f views of the attack be the attackers.
     #[arg(long, conflicts_with = "attackers")]
     consecutive: bool,
     /// Submit and resend to random authorities, instead of only to honest ones.
@@ -106,7 +108,9 @@ fn list_attackers(arguments: &LeadersArguments) -> Vec<AuthorityIndex> {
             committee.indexes().filter(|index| selection.contains(index.0.into())).collect()
         }
         None if arguments.consecutive => {
-            compute_leader_schedule(&committee, 0, &[]).split_off(committee.quorum())
+            let first_view = (ATTACK_START_S * 1000) as usize / CUT_INTERVAL.as_millis() as usize;
+            let leaders = compute_leader_schedule(&committee, 0, &[]).into_iter().cycle();
+            leaders.skip(first_view).take(committee.max_faulty()).collect()
         }
         None => committee.indexes().take(committee.max_faulty()).collect(),
     }
