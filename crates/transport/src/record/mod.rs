@@ -1,17 +1,19 @@
 //! The TLS 1.3 record layer (RFC 8446, section 5) of an authenticated connection.
 //!
 //! rustls runs the handshake and then hands over its traffic keys, as it does for kernel TLS. Its own
-//! record layer copies each byte once on the way out and three times on the way in; see
-//! journal/catch-up.md. This one accepts only unpadded application data. It never updates a key:
-//! the connection closes when one is exhausted.
+//! record layer copies each received byte three times. This one accepts only unpadded application
+//! data. It never updates a key: the connection closes when one is exhausted.
+//!
+//! The cipher is ring's, which unlike aws-lc's uses vector AES without AVX-512, and shifts a record
+//! while it decrypts. See journal/catch-up.md.
 
 mod reader;
 mod writer;
 
 use std::io;
 
-use aws_lc_rs::aead::{AES_128_GCM, LessSafeKey, Nonce, UnboundKey};
 pub(crate) use reader::RecordReader;
+use ring::aead::{AES_128_GCM, LessSafeKey, Nonce, UnboundKey};
 use rustls::{ConnectionTrafficSecrets, crypto::cipher};
 pub(crate) use writer::RecordWriter;
 

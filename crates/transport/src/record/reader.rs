@@ -2,9 +2,9 @@
 
 use std::{future::poll_fn, io, mem, ops::Range, pin::pin};
 
-use aws_lc_rs::aead::Aad;
 use bytes::Bytes;
 use quorumsync_types::{BLOCK_SIZE, get_block_padding};
+use ring::aead::Aad;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::{

@@ -1,8 +1,8 @@
-//! Encrypts straight from the caller's buffers.
+//! Encrypts a batch of frames in one buffer.
 
 use std::io;
 
-use aws_lc_rs::aead::Aad;
+use ring::aead::Aad;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::{
@@ -23,15 +23,13 @@ impl<W: AsyncWrite + Unpin> RecordWriter<W> {
             let (nonce, header) =
                 (self.key.take_nonce(plaintext.len())?, encode_header(plaintext.len()));
             records.extend(header);
-            (self.key.key)
-                .seal_out_of_place_append(
-                    nonce,
-                    Aad::from(header),
-                    plaintext,
-                    &[APPLICATION_DATA],
-                    &mut records,
-                )
+            let start = records.len();
+            records.extend_from_slice(plaintext);
+            records.push(APPLICATION_DATA);
+            let tag = (self.key.key)
+                .seal_in_place_separate_tag(nonce, Aad::from(header), &mut records[start..])
                 .map_err(io::Error::other)?;
+            records.extend_from_slice(tag.as_ref());
         }
         self.socket.write_all(&records).await
     }
