@@ -40,6 +40,23 @@ fn herd_catches_up_while_mirrors_flood_the_zone_links() {
     assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
 }
 
+/// The herd alone needs most of its two inbound links here, so the usual targets are missed.
+#[test]
+fn flood_of_thin_zone_links_delays_a_herd_by_a_bounded_factor() {
+    let size = HerdSize {
+        authorities: 7,
+        mirrors: 32,
+        updates_per_s: 2000,
+        link_mbit_s: 100,
+        zone_link_multiple: 1,
+        outage_s: 120,
+        chunk_kib: 256,
+    };
+    let figures = simulate_herd(HerdCase::Flood, &size, 1);
+    // Servers that do not pace their replies take 4.5.
+    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 2.5), "{figures:?}");
+}
+
 #[test]
 fn herd_simulation_replays_exactly() {
     // Here the authorities are the only sources, so their budgets set the duration.

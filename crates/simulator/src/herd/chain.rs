@@ -13,8 +13,8 @@ use super::HerdPlan;
 
 pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const BATCHES_PER_CHECKPOINT: usize = 5;
-/// The nominal size of a cut, per busy authority.
-const CUT_BYTES_PER_AUTHORITY: usize = 205;
+/// The nominal size of the cut of 40 busy authorities.
+const CUT_BYTES: usize = 8 << 10;
 
 pub(super) struct Checkpoint {
     pub manifest: Manifest,
@@ -94,9 +94,7 @@ impl Chain {
                 frame.body.batches.iter().map(|batch| batch.updates.len()).sum()
             }
             Message::Sync(SyncMessage::Window(window)) => {
-                return window.manifests.len()
-                    * self.ledger.committee.size()
-                    * CUT_BYTES_PER_AUTHORITY;
+                return window.manifests.len() * CUT_BYTES;
             }
             _ => 0,
         };

@@ -16,7 +16,7 @@ use rand::Rng;
 
 use super::FlowId;
 use crate::{
-    context::{Context, Timer},
+    context::{Clock, Context, Timer},
     range::TimeoutEstimator,
 };
 
@@ -33,14 +33,17 @@ const MAX_BASE_LATENCY: Duration = Duration::from_millis(400);
 const UNMEASURED_LATENCY: Duration = Duration::from_millis(100);
 /// A base latency is measured anew after this long, in case the route has changed.
 const BASE_LATENCY_RETENTION: Duration = Duration::from_secs(600);
-/// A flow's pause per competing flow, as a multiple of its delay beyond the target.
-const PAUSE_FACTOR: u32 = 4;
+/// A flow's pause per competing peer, as a multiple of its delay beyond the target.
+const PAUSE_FACTOR: u32 = 8;
 /// The least time between two requests for acknowledgements while the window is far from full.
 const ACK_INTERVAL: Duration = Duration::from_millis(4);
 /// The longest time for which an unacknowledged reply occupies the window.
 const MAX_ACK_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long an acknowledgement counts as lost, and its flow is served again.
 const ACK_LOSS_TIMEOUT: Duration = Duration::from_secs(4);
+/// Loss timeouts and pauses apply once for each started multiple of this in a reply.
+const REPLY_UNIT_BYTES: u64 = 320 << 10;
+const MAX_REPLY_UNITS: u64 = 6;
 
 /// The replies of one flow that precede one `AckRequest`.
 #[derive(Debug)]
@@ -51,8 +54,16 @@ struct Transfer {
     sent_at: Duration,
 }
 
+impl Transfer {
+    fn count_units(&self) -> u32 {
+        self.byte_count.div_ceil(REPLY_UNIT_BYTES).min(MAX_REPLY_UNITS) as u32
+    }
+}
+
 #[derive(Debug)]
 struct PathDelay {
+    /// Of the last acknowledged transfer.
+    unit_count: u32,
     latency: Duration,
     base_latency: Duration,
     base_expires_at: Duration,
@@ -103,33 +114,40 @@ impl Default for CongestionWindow {
 }
 
 impl CongestionWindow {
-    /// Tells whether a reply to `flow` may start.
-    ///
-    /// Peers that acknowledge late could close the window for all others. So a flow is also served once
-    /// no reply has started for twice its own latency, which a congested uplink would have raised.
-    pub fn admits_flow(&self, context: &mut Context, flow: FlowId) -> bool {
-        let get_latency = || self.paths.get(&flow).map_or(UNMEASURED_LATENCY, |path| path.latency);
-        (self.has_capacity()
-            || self.is_guaranteed(context, flow)
-            || !self.active_flows.contains_key(&flow)
-                && context.clock.is_due(self.started_reply_at + 2 * get_latency()))
+    /// Tells whether a reply to `flow` may start. A request without preference passes its `resume_time`.
+    pub fn admits_flow(
+        &self,
+        context: &mut Context,
+        flow: FlowId,
+        resume_time: Option<Duration>,
+    ) -> bool {
+        let is_admitted = match resume_time {
+            Some(time) => context.clock.is_due(time) && self.is_open_for(&mut context.clock, flow),
+            None => self.has_herd_slot(context, flow) || self.is_open_for(&mut context.clock, flow),
+        };
+        // An authority is the source of last resort, so it serves the ledger's live rate at any delay.
+        (is_admitted || context.is_authority() && context.clock.is_due(self.bypass_at))
             && self.overdue.iter().all(|transfer| transfer.flow != flow)
     }
 
-    /// An authority is the source of last resort, so it serves the ledger's live rate at any delay. If it
-    /// has no feed to protect, it keeps several flows active, as a lagging mirror does: their delay is
-    /// then probably in the downlinks of a herd.
-    fn is_guaranteed(&self, context: &mut Context, flow: FlowId) -> bool {
-        let has_free_slot = |slot_count| {
-            !self.has_feed
-                && self.active_flows.len() < slot_count
-                && !self.active_flows.contains_key(&flow)
+    /// Peers that acknowledge late could close the window for all others. So it also opens for a flow
+    /// once no reply has started for twice that flow's latency, which a congested uplink would raise.
+    fn is_open_for(&self, clock: &mut Clock, flow: FlowId) -> bool {
+        let get_latency = || self.paths.get(&flow).map_or(UNMEASURED_LATENCY, |path| path.latency);
+        self.has_capacity()
+            || !self.active_flows.contains_key(&flow)
+                && clock.is_due(self.started_reply_at + 2 * get_latency())
+    }
+
+    /// A lagging mirror, and an authority with no feed to protect, keep several flows active at any
+    /// delay, which is then probably in the downlinks of a herd.
+    fn has_herd_slot(&self, context: &Context, flow: FlowId) -> bool {
+        let slot_count = match (context.is_authority(), context.progress.is_lagging()) {
+            (true, _) if !self.has_feed => FEEDLESS_AUTHORITY_FLOWS,
+            (false, true) => MAX_ACTIVE_FLOWS,
+            _ => 0,
         };
-        if context.is_authority() {
-            has_free_slot(FEEDLESS_AUTHORITY_FLOWS) || context.clock.is_due(self.bypass_at)
-        } else {
-            context.progress.is_lagging() && has_free_slot(MAX_ACTIVE_FLOWS)
-        }
+        self.active_flows.len() < slot_count && !self.active_flows.contains_key(&flow)
     }
 
     /// Returns when `flow` has paused long enough for its last delay, among `competitor_count` others.
@@ -139,7 +157,7 @@ impl CongestionWindow {
     pub fn compute_resume_time(&self, flow: FlowId, competitor_count: usize) -> Duration {
         self.paths.get(&flow).map_or(Duration::ZERO, |path| {
             let pause = path.excess_delay * PAUSE_FACTOR * competitor_count as u32;
-            path.acknowledged_at + pause.min(ACK_LOSS_TIMEOUT)
+            path.acknowledged_at + pause.min(ACK_LOSS_TIMEOUT) * path.unit_count
         })
     }
 
@@ -181,9 +199,20 @@ impl CongestionWindow {
             self.release_bytes(transfer.flow, transfer.byte_count);
             self.overdue.push_back(transfer);
         }
-        let mut is_lost =
-            |transfer: &mut Transfer| clock.is_due(transfer.sent_at + ACK_LOSS_TIMEOUT);
-        while self.overdue.pop_front_if(&mut is_lost).is_some() {}
+        self.overdue.retain(|transfer| {
+            !clock.is_due(transfer.sent_at + ACK_LOSS_TIMEOUT * transfer.count_units())
+        });
+    }
+
+    /// Releases the replies that the closed connection of `flow` has lost.
+    pub fn forget_transfers(&mut self, flow: FlowId) {
+        self.overdue.retain(|transfer| transfer.flow != flow);
+        let (lost, kept): (VecDeque<_>, _) =
+            self.transfers.drain(..).partition(|transfer| transfer.flow == flow);
+        self.transfers = kept;
+        for transfer in lost {
+            self.release_bytes(transfer.flow, transfer.byte_count);
+        }
     }
 
     /// Returns whether the acknowledgement was expected.
@@ -220,6 +249,7 @@ impl CongestionWindow {
         let base_latency = known.map_or(MAX_BASE_LATENCY, |path| path.base_latency).min(latency);
         let delay = latency - base_latency;
         let path = PathDelay {
+            unit_count: transfer.count_units(),
             latency,
             base_latency,
             base_expires_at: known

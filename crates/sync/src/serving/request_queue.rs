@@ -50,8 +50,9 @@ impl RequestQueue {
         self.backlogged.is_empty()
     }
 
-    pub fn count_flows(&self) -> usize {
-        self.backlogged.len()
+    pub fn count_peers(&self) -> usize {
+        let mut previous = None;
+        self.backlogged.keys().filter(|flow| previous.replace(flow.peer) != Some(flow.peer)).count()
     }
 
     pub fn count_requests(&self, flow: FlowId) -> usize {

@@ -109,13 +109,20 @@ impl Server {
         let is_feed = flow.lane == Lane::Live && feed_children.contains(&peer);
         let has_priority = (peer.is_authority() || is_feed) && !peers.is_banned(peer);
         let queue = if has_priority { &mut self.priority_queue } else { &mut self.shared_queue };
+        let is_moderate = match request {
+            // An honest node has one request for a window open with each server.
+            DataRequest::Window { .. } => {
+                queue.count_requests(flow) == 0
+                    && self.unsent_bytes.get(&flow).is_none_or(|&bytes| bytes == 0)
+            }
+            _ => queue.count_requests(flow) < MAX_PREFERRED_BACKLOG,
+        };
         let is_preferred = !peers.is_banned(peer)
-            && match peers.get_mut(peer) {
-                Some(peer) => {
-                    check_need(peer, &request, progress) && !peer.is_withholding(clock.now)
-                }
-                None => queue.count_requests(flow) < MAX_PREFERRED_BACKLOG,
-            };
+            && peers.get_mut(peer).map_or(is_moderate, |peer| {
+                (is_moderate || flow.lane == Lane::Bulk)
+                    && check_need(peer, &request, progress)
+                    && !peer.is_withholding(clock.now)
+            });
         // A lagging mirror has no live traffic to protect, and its herd needs all of its uplink.
         let is_trade = is_preferred
             && progress.is_lagging()
@@ -130,6 +137,7 @@ impl Server {
     pub fn cancel_requests(&mut self, flow: FlowId) {
         self.priority_queue.remove_requests(flow);
         self.shared_queue.remove_requests(flow);
+        self.window.forget_transfers(flow);
     }
 
     /// Returns whether the acknowledgement was expected.
@@ -216,15 +224,12 @@ impl Server {
             queues.reverse();
         }
         queues.into_iter().find_map(|(queue, sign)| {
-            // An authority's guaranteed rate must not depend on any delay.
-            let competitor_count =
-                if context.is_authority() { 0 } else { queue.count_flows().saturating_sub(1) };
+            let competitor_count = queue.count_peers().saturating_sub(1);
             let (flow, request) = queue.pop_request(|flow, request| {
-                let resume_time =
-                    || self.window.compute_resume_time(flow, competitor_count).max(trade_pause);
-                (!request.is_paced
-                    || self.window.admits_flow(context, flow)
-                        && (request.is_preferred || context.clock.is_due(resume_time())))
+                let resume_time = (!request.is_preferred).then(|| {
+                    self.window.compute_resume_time(flow, competitor_count).max(trade_pause)
+                });
+                (!request.is_paced || self.window.admits_flow(context, flow, resume_time))
                     && self.unsent_bytes.get(&flow).is_none_or(|&bytes| bytes < MAX_UNSENT_BYTES)
                     && (self.quotas.get(&flow.peer))
                         .is_none_or(|quota| context.clock.is_due(quota.excess.ready_at()))
