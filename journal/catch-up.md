@@ -18,14 +18,17 @@ Per 512-byte update, on one core of the replica. The unit costs are estimates fr
 That is 3 million updates/s. The disk takes 626 bytes per update with index and snapshots. `fio` wrote
 2.4 GB/s here, which allows 3.9 million, so with four cores the disk is the limit.
 
-## Where the time went
+The estimate was too low. It assumed AVX-512 and a warm cache, and left out page faults and wake-ups.
+
+## First pass: small changes, no gain
 
 The baseline took 1,465 to 1,980 ns per update on the replica and 950 to 1,225 on the source, in five
 runs. Every figure on this page comes from an 8-core virtual machine with a load average of 16 to 90, where
 the same BLAKE3 work varied by more than 1.4x between runs. End-to-end times could not separate the
 changes there, so each row gives the profile share of the code that it replaced, from one `perf` run of 4
 million updates before and one after. Read them as indications. The two runs took 1,465 and 1,318 ns on
-the replica, and 965 and 1,020 on the source. docs/performance.md has the end-to-end figures.
+the replica, and 965 and 1,020 on the source. On an idle machine the result was 929,000 updates/s against
+the baseline's 948,000.
 
 | Change | Symbols | Before | After |
 |---|---|---|---|
@@ -51,7 +54,7 @@ Three changes have no measurement of their own:
 - Snapshots bypass the page cache. Runs do not, because `as_of` reads them soon.
 - The scrub reads 2 instead of 32 MiB/s while the log grows faster than it could follow.
 
-## Wrong guesses, and costs
+### Wrong guesses, and costs
 
 - Partitioning first, to keep each bucket in cache, was written first and lost to the simpler sort.
 - Larger or parallel direct writes were expected to help. `fio` gave 2.43 GB/s for one 4 MiB write at a
@@ -62,10 +65,81 @@ Three changes have no measurement of their own:
   a small load it was worse: 153 and 72 MiB, against 40 and 26 without huge pages, so 100 nodes no longer
   fitted on one machine comfortably. A node now disables them unless genesis has over 2^20 accounts.
 
+## Second pass: fewer passes over the bytes
+
+The profile showed no single large cost. Each byte was copied four times on the replica, read from memory
+again for execution, and hashed on both sides; and every 128 MiB forced a state root.
+
+Each row is the CPU time of the named code in ns per update, from one `perf` run of 4 million updates
+before and one after, on an 8-core Zen 5 virtual machine with a load average of 7 to 50. Unchanged code
+varied by up to 30% between these runs. They are not end-to-end gains.
+
+| Change | Code | Before | After |
+|---|---|---|---|
+| Serve a chunk against a stored CRC-32 | source: BLAKE3, then CRC | 107 | 14 |
+| Its price | replica: CRC | 0 | 24 |
+| One commit per snapshot (five runs), not per run | replica: all BLAKE3 | 213 | 140 |
+| Decode a chunk with its hash; prefetch balances 24 updates ahead | replica: decoding and execution | 111 | 43 |
+| One pass for IDs, not four; prefetch each bucket's next line | replica: sort | 62 | 22 |
+| Receive into the final buffer and decrypt there; publish by one sequential copy | replica: `memmove`, publishing | 115 | 39 |
+| Read without zeroing the buffer | source: `memset` | 21 | 0 |
+| Sign with aws-lc | source: Ed25519 | 41 | 22 |
+
+Four changes shorten waits and have no measurement of their own. Snapshots are written from the published
+state by another thread. The same thread syncs complete segments and runs, which leaves a commit 4 fsyncs
+instead of 23. A flusher with a backlog writes 16 MiB at once. A catch-up ends with one commit, not one
+for each of its last checkpoints.
+
+The next rows are end to end: 12 million updates on an idle 32-core Zen 3 virtual machine, alternating.
+
+| Variant | Figure | With | Without | Kept |
+|---|---|---|---|---|
+| Yield after each chunk, to hash it in L2 | one core, replica ns | 863, 868, 927 | 653, 663, 780 | no |
+| Displace the sync task from tokio's LIFO slot every MiB | four cores, s | 5.9, 6.2 | 6.2, 6.7 | yes |
+| ring's AES-GCM instead of aws-lc's | one core, replica ns: best, median, worst of 6 | 519, 610, 788 | 616, 650, 875 | yes |
+| A store queue of 160 instead of 48 MiB | four cores, s: best, median, worst of 6 | 5.6, 5.9, 7.7 | 5.2, 6.5, 8.5 | no |
+
+Only the first difference exceeds the noise. ring was kept on a second measurement: decrypting one record
+in the cache took 113 ns per update against aws-lc's 250 with AVX-512 masked off. With AVX-512 aws-lc wins,
+74 against 110, so the choice helps the slower machines and costs the faster ones.
+
+These made no difference in two runs each: 4 or 32 MiB in flight instead of 16, `TCP_NOTSENT_LOWAT` of 2 MiB,
+a receive budget of 16 MiB, eight reads per task, 16 MiB as the smallest write, and `memmove` without
+`rep movsb`. Fat LTO and several connections per peer were not tried.
+
+### Why a checksum is enough for a server
+
+A server must sign only what it verified, so that a bad disk cannot frame it. The first design read that as
+"hash before every reply". But a claim names a position and a digest, not bytes, and it is evidence only if
+that digest is not the certified one. The CRC is computed while the chunk is verified, and covers the bytes,
+the position and the digest. Damaged bytes that pass it, one time in 2^32, arrive under a true claim: the
+receiver rejects them and backs off, and the scrub, which still hashes, repairs them. A false claim needs
+a damaged digest that passes both the manifest's CRC and this one. On any mismatch the server hashes.
+
+### Why the record layer is ours
+
+rustls reads 4 KiB at a time into its own buffer, and copies each record to a `Vec`; its unbuffered API
+keeps that copy. It exports its keys for kernel TLS, which the test kernel lacks. The replacement is about
+250 lines, handles only application data, and is tested against rustls in both directions. Its cost is that
+a connection closes after 256 GiB instead of updating its key.
+
+### Wrong guesses
+
+- Locality was expected to matter more than batching. Handing over each chunk at once cost 100 us per
+  chunk, probably for the request, the store job and their wake-ups.
+- Decoding and checksumming first ran in the writer, which read each chunk from memory again: 74 ns,
+  against 34 next to the hash.
+- Encrypting out of place removed a copy of 43 ns from the source, and the cipher then took 40 ns longer.
+  The cost was the cache misses, not the copy. The writer now copies again.
+- The first touch of a page can fault in the hypervisor too. On the 8-core machine that took up to 1,800 ns
+  per update, and made its end-to-end times useless.
+
 ## What is left
 
-- The state root is a third to a half of the replica's hashing. Runs of 256 MiB would halve that, but
-  double the in-memory index that `as_of` scans, and lengthen the replay at a restart.
-- Decrypting straight into the chunk's buffer needs a TLS record layer outside rustls.
+- BLAKE3, AES-GCM and the copy from the socket cannot be removed, and are about 40% of the replica's time
+  without page faults. No other item exceeds 7%.
+- A full chunk of 512-byte updates ends 12 bytes short of a BLAKE3 leaf, which costs 13 ns per update.
+  Padding would change the certified format for one update size.
+- Runs enter the page cache, 41 bytes of fresh memory per update, so that `as_of` is fast at once.
 - An `as_of` read of an idle account reads one block per later run. That is 47 runs for 12 million updates,
   but about 7,000 for a day at full load, which needs merged runs or a filter per run.

@@ -14,7 +14,7 @@ The alternatives below were rejected by reasoning; only the chosen designs were 
 |---|---|---|
 | Engine | Own logs, with chunks in wire format | An LSM tree or B-tree rewrites each byte several times, and the disk is the limit with four cores. |
 | Chunk placement | At an offset computed from certified cumulative counts | Appending in arrival order needs an offset index that must itself be recovered. With fixed offsets the reorder window lives on disk and a repair is an overwrite. Padding costs one 4 KiB block per chunk. |
-| Chunk checksums | The certified digest | A CRC is cheaper to check, but a server signs what it serves, so a collision would frame it. |
+| Chunk checksums | The certified digest, and a CRC for serving | The digest alone, from the wrong belief that a CRC collision would frame the server; see [catch-up.md](catch-up.md). |
 | Watermark | Not stored. A start executes what the logs prove | A watermark file is a third fsync per commit, and can disagree with the logs. |
 | History index | Immutable sorted runs, never merged | Merging makes catch-up slower as history grows. The price is one block read per later run for the `as_of` of an idle account. |
 | Posting | The balance *before* the update | With the balance after, `as_of` searches backward to genesis. Searching forward makes recent queries cheapest, and lets old runs be pruned. |
