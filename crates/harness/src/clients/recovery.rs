@@ -27,19 +27,15 @@ pub async fn wait_for_recovery(recorder: &Recorder) {
 
 /// Returns when the updates in flight have had the time or the checkpoints that the scenario allows.
 pub async fn wait_for_drain_limit(recorder: &Recorder) {
-    let scenario = &recorder.scenario;
-    let Some(checkpoint_count) = scenario.drain_checkpoints else {
-        return tokio::time::sleep(Duration::from_secs_f64(scenario.drain_timeout_s)).await;
-    };
-    for number in (recorder.get_latest_checkpoint().next().0..).take(checkpoint_count as usize) {
-        let deadline_s = recorder.timeline.read_time_s() + scenario.recovery_timeout_s;
-        while recorder.get_latest_checkpoint().0 < number {
-            if recorder.timeline.read_time_s() > deadline_s {
-                return;
-            }
+    let first = recorder.get_latest_checkpoint().0;
+    let last = recorder.scenario.drain_checkpoints.map(|count| first + u64::from(count));
+    let wait_for_checkpoints = async {
+        while last.is_none_or(|last| recorder.get_latest_checkpoint().0 < last) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-    }
+    };
+    let timeout = Duration::from_secs_f64(recorder.scenario.drain_timeout_s);
+    let _ = tokio::time::timeout(timeout, wait_for_checkpoints).await;
 }
 
 /// Waits until `authority` has both signed and stored a checkpoint after `last`.

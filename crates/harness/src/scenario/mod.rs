@@ -47,7 +47,7 @@ pub struct Scenario {
     /// How long the updates in flight may still take once the cluster has recovered.
     #[serde(default = "get_default_drain_timeout_s")]
     pub drain_timeout_s: f64,
-    /// Replaces `drain_timeout_s` with a number of new checkpoints.
+    /// Ends that time early, after this many new checkpoints.
     pub drain_checkpoints: Option<u32>,
     pub cluster: Cluster,
     #[serde(default, rename = "zone")]

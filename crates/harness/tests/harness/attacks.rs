@@ -57,11 +57,12 @@ fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]
 }
 
 /// Every update must be saved within the checkpoints that the default drain timeout of 10 s holds at
-/// the normal pace. The limit is a count, so it does not depend on the machine's speed.
+/// the normal pace. A count does not depend on the machine's speed; the timeout ends a stalled run.
 fn assert_promises_hold(authority_count: u32, duration_s: u32, behaviors: &[Behavior]) {
     let scenario = create_scenario(authority_count, duration_s, behaviors);
     let checkpoint_count = 10_000 / CUT_INTERVAL.as_millis();
-    Sandbox::new().run_harness(&format!("drain_checkpoints = {checkpoint_count}\n{scenario}"), 0);
+    let limits = format!("drain_checkpoints = {checkpoint_count}\ndrain_timeout_s = 100");
+    Sandbox::new().run_harness(&format!("{limits}\n{scenario}"), 0);
 }
 
 /// Requires that every update is saved within the default drain timeout itself.
@@ -72,6 +73,12 @@ fn assert_promises_hold_in_time(authority_count: u32, behaviors: &[Behavior]) {
 #[test]
 fn promises_hold_against_servers_of_wrong_data() {
     assert_promises_hold(4, 10, &[WrongBytes, OmitUpdates, BadSketch, FalseReceipt]);
+}
+
+/// In a combination, another behavior may get the node banned before anybody asks it for data.
+#[test]
+fn promises_hold_against_omissions_from_requested_data() {
+    assert_promises_hold(4, 10, &[OmitUpdates]);
 }
 
 #[test]
