@@ -26,7 +26,7 @@ that this saves could not be told from noise on the shared machine.
 
 ## Options
 
-1. **Plain rotation**, in strides of f, so that adjacent indexes do not lead in a row.
+1. **Plain rotation**, in strides, so that adjacent indexes do not lead in a row.
 2. **Stable terms**, from the library. A leader keeps its term while its views succeed, so one that delays
    or censors keeps it too.
 3. **Epochs of fixed length**, each scheduled from the one before. They react late, and a healthy committee
@@ -42,21 +42,46 @@ honest mistake would let the faulty suspend anyone.
 
 ## Measurements
 
-`quorumsync-harness bench leaders --zones 3`: simulated, 40 authorities, 500 updates/s, virtual time with no
-CPU cost, one seed. The figures are milliseconds from submission to certificate, as p50 / p99 / maximum.
-Before the attack p50 was about 360, and p99 between 534 and 722.
+`quorumsync-harness bench leaders --zones 3 --mirrors 0 --behavior B`: simulated, 40 authorities of which
+0-12 attack, 500 updates/s, virtual time with no CPU cost, one seed, strides of 13. The figures are
+milliseconds from submission to certificate, as p50 / p99 / maximum. The other schedules are the patches
+in [variants/](variants).
 
-| attack by 13 | schedule | first 30 s | next 30 s |
+| attack | schedule | first 30 s | next 30 s |
 |---|---|---|---|
-| delay and censor | rotation | 522 / 1,100 / 2,100 | 512 / 1,091 / 1,523 |
-| delay and censor | epochs, first version | 449 / 1,258 / 2,101 | 400 / 1,662 / 1,940 |
-| delay and censor | epochs | 390 / 1,287 / 2,133 | 381 / 1,116 / 1,536 |
-| withhold, in 13 consecutive views | epochs | 508 / 13,010 / 13,381 | 407 / 1,284 / 1,460 |
+| withhold | rotation | 508 / 1,040 / 1,414 | 511 / 1,126 / 1,503 |
+| withhold | stable terms of 16 views | 389 / 895 / 1,465 | 391 / 899 / 1,016 |
+| withhold | epochs | 396 / 814 / 1,001 | 390 / 563 / 1,318 |
+| delay and censor | rotation | 517 / 1,094 / 1,562 | 518 / 1,093 / 1,339 |
+| delay and censor | stable terms | 364 / 859 / 1,329 | 365 / 856 / 1,423 |
+| delay and censor | epochs | 396 / 1,057 / 2,028 | 384 / 1,040 / 1,343 |
 
-Epochs restore the median. They do not improve p99 in the first minute, since each attacker leads once at
-the onset and once after its first suspension. Later suspensions last 2, 8 and 34 minutes, which these runs
-are too short to show. Two runs were stopped unfinished for lack of CPU: stable terms of 16 views, and
-rotation under the last attack. So stable terms were rejected on the argument above, without a figure.
+Stable terms did better than we expected, and won the second attack. The likely reason is that its delay
+misses the view's deadline at times, which ends a term. They still have no defence against a timely censor.
+
+## What each change gained
+
+The same benchmark, unless the row says otherwise.
+
+| change | attack | p99 without | p99 with |
+|---|---|---|---|
+| View deadlines from the measured voting time; no pacing after a failed view | withhold; first, next 30 s | 1,317; 1,278 | 943; 930 |
+| Complaints about authorities that sign nothing | the same | 1,317; 1,278 | 1,196; 566 |
+| Both | the same | 1,317; 1,278 | 814; 563 |
+| Both | withhold in 13 consecutive views | 13,433 | 3,772 (1,228 in one zone) |
+| An owner without allowance cannot suppress a resend | five behaviors, 13 authorities, `--random-clients` | 3,476 | 3,471 |
+
+The last gained nothing there, and stays because a unit test shows the case. On 41 machines the combined
+attack's visible p99 (one zone, first 30 s) went from 9.0 s to 3.3 s and then to 1.9 s. The changes within
+each step were not measured apart.
+
+| step | cause | change |
+|---|---|---|
+| 1 | A client fixed its order of authorities at the start of a submission, so a third of its resends were swallowed too. | It resends to an authority that has saved a later request. |
+| 1 | Complaints timed finalizations, so they blamed an honest leader whose voters had to pull. | They time proposals. |
+| 1, 2 | Every voter pulled from the leader. | Voters ask a holder first, and avoid holders that did not reply. |
+| 2 | Attackers kept 60 MiB unordered, and each compaction rewrote it ahead of the next vote. Signing p99 reached 0.7 s. | Compaction is a job of its own. No job then took 250 ms. |
+| 2 | In three zones, two mirrors stayed behind for 37 s. Authorities of their zone sent one manifest per reply, just in time. | Such a reply lowers the peer's rank, and zone does not rank authorities. |
 
 ## What went wrong
 
@@ -69,9 +94,23 @@ distant zone. The skip is now off, and complaints remove authorities that are do
 checkpoints. Failed views that take more than 2 s each now penalize nobody, and while most views are slow
 only absence is a ground for complaint.
 
+**Strides of f lined up the most natural attackers.** Herd runs paused ordering for 7.4 s and 5.6 s. We
+suspected saturated links and pulls. Their attackers, the first third of each zone, were exactly 13
+consecutive positions. With a stride of 17 they lead at most two views in a row. The 28 epochs of such a
+run are expected: replaying authorities also propose invalid cuts, and each suspension and return is one.
+
+**Faster replacement of feed parents gained nothing.** We let a mirror below a poor root choose another
+authority at once, judged pushes during the warm-up, and made deeper mirrors wait longer. In three simulated
+seeds `current` p99 was 506, 112 and 464 ms, against 502, 112 and 457. It was not kept.
+
 ## Unsolved
 
-The schedule is public. Attackers that hold 13 consecutive positions in it and have no recorded penalty can
-stall the ledger for 13 s, as in the last row. Their penalties then keep them apart, for at least four
-minutes after a first offence. Preventing that stall needs leaders that cannot be predicted, such as from a
-threshold signature.
+The schedule is public, so 13 attackers in consecutive positions still cost 3.8 s across zones. Each failed
+view must allow for an honest leader's round trips. We rejected shuffles by argument, without a trial:
+
+- A seed from a cut can be ground by that cut's leader. One order in 3 x 10^8 lines up any given 13, and
+  runs of nine are far cheaper. Today only the sets near one of 40 can stall ordering.
+- A public shuffle per cycle gives every set a run of about nine each day.
+- Either gives a failed zone runs of three or four views, where it now has one.
+
+A seed that nobody can predict or choose needs a threshold signature, and so a key ceremony.

@@ -41,6 +41,20 @@ repeated: every honest update was saved, unordered data peaked at 0.6 MiB with t
 With no attacker and clients offering 800 updates/s to streams that allow 400, the ledger gained 413
 updates/s between seconds 6 and 22.
 
+## The commitment-replay scenario
+
+Its 6 Mbit/s links were below an honest authority's egress; the file has the arithmetic. It now has
+14 Mbit/s and outages of 36 s. All runs were on a shared eight-core machine, and none is a valid pass:
+
+| build | load average | catch-up: silent, fair rate, 10× | result |
+|---|---|---|---|
+| before servers paced their replies | 38 to 56 | about 15, 18, 18 s | A false pass. The reference was not stable for 10 s before the next outage, so it counted as 134 s. It now has a bound. |
+| with pacing | 10 to 25 | 9.6, 10.9, 9.6 s | 1.13 misses 1.05. Every update was saved, throughput was within 1%, and memory was flat. |
+| with `planted-bugs/no-per-sender-cap.patch` | 48 | over 12, over 11, 13.8 s | P7 violated. Unordered data grew 2.9 times between the halves of the 10× phase, against 1.03. |
+| `97cbe0b` | 77 | never current | CPU starvation is likely, but a regression is not excluded. |
+
+The attackers' own links limit them to about twice the fair rate, so this scenario understates the cap's gain.
+
 ## Congestion collapse
 
 On separate machines (40 eight-core authorities in three zones, `stream_rate` 5,000), a rising load
@@ -56,6 +70,18 @@ applied. Reading the code showed four mechanisms that add traffic exactly when d
 | Clients resend after 1 s, and an available update suppressed its copies for only 1 s. | Suppression stretches with the time between cuts. |
 
 These causes were inferred, not reproduced one by one, so their separate gains are unknown.
+
+Later, intake also stopped while more than two finalized cuts awaited the store, ordered updates were no
+longer committed again, and clients backed off after four refusals. With those, compaction off the voting
+path, load from every host and only 3 mirrors, the committee sustained 100,000 updates/s. Goodput still fell
+to 87,000 when 130,000 were offered.
+
+Three further limits were tried and dropped: no intake while an available commitment is 1 s old, no burst
+saved up while refusing, and no pulls while lagging. Seven authorities on 10 Mbit/s links were offered 550
+updates/s of 4 KiB. They saved about 180, 230 and 260 per second without the limits, and 152, 168 and 227
+with them. A prototype of the first two gave 286 once. The shared machine's noise exceeded any effect. In
+each run that we inspected, an authority with a full downlink fell behind for good and sent 850 to 2,200
+pulls. Bounding unanswered pulls per peer is untried.
 
 ## Signature batches
 
