@@ -51,7 +51,7 @@ Its 6 Mbit/s links were below an honest authority's egress; the file has the ari
 | before servers paced their replies | 38 to 56 | about 15, 18, 18 s | A false pass. The reference was not stable for 10 s before the next outage, so it counted as 134 s. It now has a bound. |
 | with pacing | 10 to 25 | 9.6, 10.9, 9.6 s | 1.13 misses 1.05. Every update was saved, throughput was within 1%, and memory was flat. |
 | with `planted-bugs/no-per-sender-cap.patch` | 48 | over 12, over 11, 13.8 s | P7 violated. Unordered data grew 2.9 times between the halves of the 10× phase, against 1.03. |
-| `97cbe0b` | 77 | never current | CPU starvation is likely, but a regression is not excluded. |
+| `97cbe0b`, two runs | 77, 80 | never current | CPU starvation is likely, but a regression is not excluded. |
 
 The attackers' own links limit them to about twice the fair rate, so this scenario understates the cap's gain.
 
