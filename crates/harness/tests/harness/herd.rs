@@ -25,18 +25,10 @@ fn herd_trades_chunks_and_leaves_survivors_current() {
 
 #[test]
 fn herd_catches_up_while_mirrors_flood_the_zone_links() {
-    let size = HerdSize {
-        authorities: 7,
-        mirrors: 32,
-        updates_per_s: 2000,
-        link_mbit_s: 100,
-        zone_link_multiple: 1,
-        outage_s: 120,
-        chunk_kib: 256,
-    };
+    let size = HerdSize { zone_link_multiple: 1, ..SIZE };
     let figures = simulate_herd(HerdCase::Flood, &size, 1);
-    // The herd alone needs most of its two inbound links. Servers that do not pace replies take 4.5.
-    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 2.5), "{figures:?}");
+    let target_ratio = HerdCase::Flood.get_target_ratio();
+    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < target_ratio), "{figures:?}");
     assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
 }
 
@@ -55,6 +47,7 @@ fn flood_of_thin_zone_links_delays_a_herd_by_a_bounded_factor() {
     let figures = simulate_herd(HerdCase::Flood, &size, 1);
     // Servers that do not pace their replies take 4.5.
     assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 2.5), "{figures:?}");
+    assert!(figures.survivor_current_share.is_some_and(|share| share >= 0.99), "{figures:?}");
 }
 
 #[test]
