@@ -134,10 +134,18 @@ a connection closes after 256 GiB instead of updating its key.
 - The first touch of a page can fault in the hypervisor too. On the 8-core machine that took up to 1,800 ns
   per update, and made its end-to-end times useless.
 
+## Result
+
+The median of three alternating runs rose from the baseline's 787,000 to 1,388,000 updates/s, which is 1.3
+times libtorrent's best run. **The target of 2 times is missed**: it allows the replica 463 ns per update, and
+its best run took 550. Runs directly after the history was generated were mostly slower than their
+repetitions, probably from hypervisor page faults; that machine was not profiled. What limits four cores to
+2.15 million was not isolated. [docs/performance.md](../docs/performance.md) has all figures.
+
 ## What is left
 
 - BLAKE3, AES-GCM and the copy from the socket cannot be removed, and are about 40% of the replica's time
-  without page faults. No other item exceeds 7%.
+  on the 8-core machine, without page faults. No other item exceeds 7%.
 - A full chunk of 512-byte updates ends 12 bytes short of a BLAKE3 leaf, which costs 13 ns per update.
   Padding would change the certified format for one update size.
 - Runs enter the page cache, 41 bytes of fresh memory per update, so that `as_of` is fast at once.
