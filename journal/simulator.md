@@ -65,7 +65,7 @@ Without the fence, 9 of 200 seeds then fail (`planted-bugs/no-fence.patch`).
   its collection once a quorum has answered, and prefers sources that have not failed.
 - **A stall of 5 s under dripping peers**, once the sync tests moved from their own simple network to
   this one. After a full manifest window the next request was a long one even if little was missing, and
-  it went to each dripping mirror in turn. It recurred on 7 of 12 seeds; the test's one seed had missed it.
+  it went to each dripping mirror in turn. It recurred on 6 of 12 seeds; the test's one seed had missed it.
 - **A bug of its own.** `Fairness` failed on 17 of 600 seeds, because it counted thousandths of an
   update where allowances are whole updates. The check now rounds as the rule does.
 
