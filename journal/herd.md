@@ -114,6 +114,37 @@ No measurable gain: judging deep feed parents later (removed); random instead of
 zone (removed); expiry of a peer's rating after 2 s, and requesting a slow authority's chunk locally too
 (both kept, for stalls seen in single runs).
 
+### What pacing gained and cost
+
+With the 8 KiB cuts on both sides. Most of the starred gains on slow links came from the smaller cuts.
+
+| case | medium, before | after | slow, before | after |
+|---|---|---|---|---|
+| flood | never | 1.17 | 1.47-1.66 | 1.52-1.58 |
+| zone | | 1.13 | 1.28-1.37 | 1.34-1.41 |
+| drip | 1.23 | 1.23 | 1.43-1.57 | 1.47-1.58 |
+| waves | 1.26 | 1.27 | 1.46-1.56 | 1.54-1.61 |
+| sources die | 1.05 | 1.16 | | |
+| wrong data | 1.20 | **1.36** | | |
+| mixed links | 1.38 | **1.74** | 1.42-1.77 | 1.40-1.78 |
+| all | 1.45 | 1.39 | 5.3 or never | 5.3 or never |
+
+So pacing fixed the flood and protects survivors, and made two cases slower. The likely reason is that a
+server's window also shrinks for queues in its clients' downlinks, which harm nobody else. An
+acknowledgement that reports the client's own queueing delay would separate the two; it was not tried.
+
+### All 600 return
+
+At full size with 1,280 KiB chunks, the median mirror downloaded 20 Mbit/s at 26 s and was not gaining.
+Without pacing the rate decayed too, more slowly: 209 Mbit/s at 26 s, and 5 for the slowest tenth. With
+real chunks and a 60 s outage, the rate reached 830 Mbit/s after 13 s. None of the three ran to its end.
+
+The suspected cause is the authorities' queues. Starved mirrors ask all of them, one chunk from each of 600
+is a minute of an authority's budget, and a reply that arrives after its request was abandoned is wasted.
+Retried manifest windows of 2 MB add to that. Asking for short windows on retries and outside the zone did
+not help (slow: 5.5 and never; not run at full size), and was dropped. Not tried: refusing requests that
+have waited for seconds, and a limit on a starved mirror's open requests to authorities.
+
 ## Real processes on one machine
 
 The machine was shared. Runs during which the harness warned of overload failed, and say nothing.
@@ -130,16 +161,17 @@ each of three others and all of it to two feed children: 14.7 of 16 Mbit/s befor
 updates. It sent 15 Mbit/s before the herd returned, and the old file still failed with pacing, in two runs
 on a busy machine. Links are now 24 Mbit/s, and the outage is 72 s for the same floor and limits. That also
 gives mirrors more headroom, so `herd/thin-links` keeps them at 16 Mbit/s and raises only the authorities'.
+It failed in three runs on an overloaded machine, so it is not shown that their links were the only cause.
 
 **`reconciliation-blowup` could not work.** A mirror requests the 721 kB sketch only for a checkpoint larger
 than that, and it fails only beyond about 12,700 differences. Checkpoints had 1,500 updates; they now have 4,500.
 
 ## Unsolved
 
+- **All mirrors return,** and the two cases that pacing slowed: see above.
 - **The tail.** The median mirror is within 1.2 in most cases, and the slowest is 0.1 to 0.5 above it. All
   uplinks are needed, and a mirror that is behind has little that others lack.
 - **Floods of thin zone links** take 2.2 x floor, and survivors answered 96 to 100% of reads over four seeds.
   The test of this case required 100% with the small cuts, and now requires 99%.
 - **A flooder that poses as a lagging mirror** keeps its preference. No behavior does that yet, and none
   acknowledges late.
-- **Fair rate for a stranger** depends on the whole server's window, which its other clients' downlinks shrink.
