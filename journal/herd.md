@@ -59,10 +59,22 @@ stretched the timeouts. Herds of 50 and 60 did not relapse.
   defaults are now 100 Mbit/s and two feeds, and a starved mirror resamples its peers only after 10 s.
   The simulation has no consensus, so it neither reproduces the collapse nor confirms this cause. That run was at 20,000
   updates/s on 340 machines, with a 60 s outage; it had not recovered when it was stopped 100 s later.
-- With those changes, the run at a quarter of the rates in `docs/performance.md` did not collapse. Its
+- With those changes, a run at a quarter of the rates did not collapse: 72.0 s, survivors 99.4% current. Its
   mirrors took 2 to 4 s to start, and a sampled machine of the herd was 88% busy, more than a core of it
   for its network tunnel. A 30 s outage earlier in the same run took 9.6 s to recover. Ordering paused for
   up to 7.4 s, and went through 28 epochs in the first 2.5 minutes.
+- With pacing (step 12) and a 150 s outage, the same 640 processes took 22.8 s against a target of 19.1, and
+  survivors stayed current. Processes started in 1.2 s, downlinks were 98% full after 6 s, and they carried 9%
+  more than the update bytes.
+- The run in `docs/performance.md` took 71.8 s. So pacing protected the survivors and gained no time. We had
+  blamed the herd's CPUs, but more cores on its machines did not help.
+- In that run a lone mirror, 3 million updates behind, took 23.7 s with one pause of 2.0 s. It had most of its
+  machine's 750 Mbit/s, so this says little about the bound for one link.
+- `scenarios/herd/` at `97cbe0b`, one run each, on two-core machines with one per zone. Every promise held and
+  every time target was missed: sources die 1.31, flood 1.62, all 1.67, waves 1.68, mixed links 2.24. Under drip,
+  wrong data and thin links, the last mirrors were not current for 10 s by the end of the run.
+- On an idle eight-core machine at that commit, `restart-herd` (1.14) and `reconciliation-blowup` passed.
+  `commitment-replay` missed its 5%: 10.4 s when silent, and 1.16 and 1.36 times that under replay.
 
 ## Pacing
 

@@ -105,7 +105,9 @@ seeds `current` p99 was 506, 112 and 464 ms, against 502, 112 and 457. It was no
 
 ## Unsolved
 
-The schedule is public, so 13 attackers in consecutive positions still cost 3.8 s across zones. Each failed
+The schedule is public, so 13 attackers in consecutive positions still delay updates across zones: 3.8 s in
+simulation, and 9.5 s on real machines. There checkpoints continued, at most 0.6 s apart, but saved nothing for
+over 7 s. So the attackers probably met their deadlines and censored, which no shorter timeout prevents. Each failed
 view must allow for an honest leader's round trips. We rejected shuffles by argument, without a trial:
 
 - A seed from a cut can be ground by that cut's leader. One order in 3 x 10^8 lines up any given 13, and

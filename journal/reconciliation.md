@@ -25,7 +25,7 @@ descendant, and each level waited for its parent's fsync. `SketchOffer` removed 
 
 ## Which summary
 
-docs/sync.md has the table of `bench reconcile` at 100 Mbit/s.
+docs/sync.md has the table of `bench reconcile` at 1 Gbit/s. The first four points are from 100 Mbit/s.
 
 - An IBLT plus pulls cost 1.35, 1.25 and 1.21 times the missing bytes at 100, 1,000 and 10,000 lost updates.
   A digest list costs 13.6 times at 100, and the same as the IBLT near half of the set.
@@ -35,11 +35,12 @@ docs/sync.md has the table of `bench reconcile` at 100 Mbit/s.
 - **A miss:** when 8,000 updates are replaced by uncertified ones, the count shows no gap, the smallest
   sketch fails, and chunks take 1.85 times as long as a list would have. A second summary would also give
   a hostile peer a second exchange, so the fallback stays immediate.
-- **Not settled:** fast links. A release build at 1 Gbit/s took 146, 107 and 136 ms at 100, 3,000 and
-  6,000 lost, against 102, 139 and 133 ms for chunks, on a machine so loaded that one case ranged from
-  107 to 344 ms. An exact guess alone took 42 to 90 ms. Packing and writing start only when the set is
-  complete, whereas chunks overlap them with the transfer, so the best point for switching to chunks
-  probably depends on the link. The product uses a fixed one: a sixth of the bytes saved.
+- At 1 Gbit/s, packing and writing start only when the set is complete, whereas chunks overlap them with the
+  transfer. So the two break even near half of the set lost. The product switches when a summary saves less
+  than a sixth of the bytes, which costs at most 1.2 times the time of chunks.
+- **A wrong guess:** the root's hashing of 20,000 updates looked like the largest fixed cost. Hashing on all
+  cores changed the medians of three alternating runs from 43, 80 and 101 ms to 41, 85 and 96 ms at 100,
+  10,000 and 14,000 lost, which is noise. Commit `9677915` has that variant, and `14d0744` removes it.
 
 ## Faulty sources
 
