@@ -41,6 +41,17 @@ fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]
             {{ metric = 'proven_peer_count', min = {proven_count} }},
         ]\n"
     );
+    // Only the root of a feed can alter it, and a mirror prefers a root in its own zone.
+    if behaviors == [JunkFeed] {
+        text += &format!(
+            "zone = [
+                {{ name = 'mirrors', authorities = '0-{}', mirrors = 'all' }},
+                {{ name = 'honest', authorities = '{faulty_count}-{}' }},
+            ]\n",
+            faulty_count - 1,
+            authority_count - 1
+        );
+    }
     for &behavior in behaviors {
         let share = if behaviors.len() == 1 { 1.0 } else { get_combined_share(behavior) };
         text += &format!(
