@@ -100,3 +100,14 @@ its cost does not depend on the load. Survivors still answered `behind` for a mo
 (99.4% current), probably because catch-up flows crowd out the feed on so slow a link. At 16 Mbit/s they
 were 100% current, the time to current was 3.6 s, and the run used 1.1 cores. That hides the symptom
 and leaves its cause, so the first version stays as `scenarios/slow-links.toml`.
+
+A third soak, at commit `97cbe0b` in the release profile on a heavily loaded machine, passed with 211,256
+answers checked. Its memory was **not flat** before the last five minutes:
+
+| minute | 3 | 9 | 12 | 16 | 20 | 24 | 29 |
+|---|---|---|---|---|---|---|---|
+| mirror | 79 | 134 | 147 | 164 | 179 | 195 | 198 |
+| authority | 109 | 169 | 186 | 204 | 209 | 213 | 223 |
+
+The cause is not known. It is not proportional to the updates: a 7-minute run with no fault and 2.4 times as
+many ended with mirrors at 140 to 162 MiB.
