@@ -51,11 +51,7 @@ impl CheckpointBuilder {
 
     /// Adds the updates of an already executed `chunk` to the duplicate filter.
     pub fn restore_admitted_ids(&mut self, chunk: &Chunk) -> Result<(), LedgerError> {
-        let ids: Vec<_> = chunk
-            .updates()
-            .map(|update| update.map(|update| update.id))
-            .collect::<Result<_, _>>()?;
-        self.record_admitted_ids(&ids);
+        self.record_admitted_ids(&chunk.get_decoded()?.ids);
         Ok(())
     }
 

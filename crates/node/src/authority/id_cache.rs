@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use quorumsync_ledger::BuiltCheckpoint;
+use quorumsync_ledger::{BuiltCheckpoint, list_decoded};
 use quorumsync_storage::{DataDirectory, StorageError, Wal};
-use quorumsync_types::{CheckpointDigest, CheckpointHeader, Chunk, UpdateId, decode, encode};
+use quorumsync_types::{CheckpointDigest, CheckpointHeader, UpdateId, decode, encode};
 
 const LOG_NAME: &str = "admitted";
 /// The log is written when this much is buffered.
@@ -51,9 +51,8 @@ impl IdCache {
         let header = &checkpoint.manifest.header;
         // The buffer stays over the threshold only while the disk is full.
         if header.update_count > 0 && self.unsynced_byte_count < SYNC_BYTES {
-            let updates = checkpoint.chunks.iter().flat_map(Chunk::updates);
-            let ids: Vec<_> =
-                updates.map(|update| update.expect("built chunks parse").id).collect();
+            let decoded = list_decoded(&checkpoint.chunks).expect("built chunks parse");
+            let ids: Vec<_> = decoded.iter().flat_map(|chunk| &chunk.ids).copied().collect();
             let payload = encode(&(header.compute_digest(), ids));
             let segment = self.wal.append(&payload).segment;
             self.unsynced_byte_count += payload.len();
