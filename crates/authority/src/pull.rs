@@ -120,14 +120,12 @@ impl Puller {
             pull.deadline = now + (RETRY_STEP * pull.attempt_count).min(MAX_RETRY_DELAY);
             let holders = std::mem::take(&mut pull.holders);
             self.failure_times.extend(pull.asked_holder.map(|holder| (holder, now)));
-            let holder =
-                peers.iter().copied().filter(|&peer| holders.contains(peer)).min_by_key(|peer| {
-                    let failure_time = self.failure_times.get(peer);
-                    (
-                        failure_time.is_some_and(|&time| now < time + FAILURE_RETENTION),
-                        rng.next_u32(),
-                    )
-                });
+            let has_failed_recently = |peer: &AuthorityIndex| {
+                self.failure_times.get(peer).is_some_and(|&time| now < time + FAILURE_RETENTION)
+            };
+            let holder = (peers.iter().copied())
+                .filter(|&peer| holders.contains(peer))
+                .min_by_key(|peer| (has_failed_recently(peer), rng.next_u32()));
             pull.asked_holder = holder;
             match holder.or_else(|| pull.leader.take().filter(|leader| peers.contains(leader))) {
                 Some(peer) => requests.push((peer, target)),

@@ -128,12 +128,13 @@ impl Client {
                 Some((sent_at, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
                     let follow_up = batch.handle_reply(&attempt, reply);
+                    let is_any_pending = batch.is_any_pending(&attempt);
                     if !is_follow_up {
                         schedule.handle_reply(authority, follow_up.is_some());
-                    } else if batch.is_any_pending(&attempt) {
+                    } else if is_any_pending {
                         self.suspects.lock().record_timeout(authority);
                     }
-                    if !batch.is_any_pending(&attempt) {
+                    if !is_any_pending {
                         let timeout = self.policy.resend_after;
                         self.suspects.lock().record_success(authority, sent_at, timeout);
                     }

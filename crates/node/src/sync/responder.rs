@@ -80,14 +80,9 @@ impl Responder {
                 .map(|(digest, bytes)| self.sign_chunk(position, digest, bytes)),
             DataRequest::Sketch { checkpoint, cell_count } => {
                 let cell_count = CellCount::new(cell_count as usize).ok();
-                self.load_checkpoint(checkpoint)?.zip(cell_count).and_then(
-                    |(hashed, cell_count)| {
-                        Some(SyncMessage::Sketch {
-                            checkpoint,
-                            cells: hashed.get_sketch(cell_count)?,
-                        })
-                    },
-                )
+                self.load_checkpoint(checkpoint)?
+                    .and_then(|hashed| hashed.get_sketch(cell_count?))
+                    .map(|cells| SyncMessage::Sketch { checkpoint, cells })
             }
             DataRequest::DigestList { checkpoint } => self
                 .load_checkpoint(checkpoint)?

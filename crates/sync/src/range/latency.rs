@@ -89,7 +89,7 @@ impl Timeouts {
     }
 
     pub fn compute_timeout(&self, kind: RequestKind) -> Duration {
-        let local = self.get(RequestKind { distance: Distance::LocalMirror, ..kind });
+        let local = self.get_local(kind);
         if kind.is_lagging {
             self.get(kind).compute_timeout()
         } else if local.has_samples() {
@@ -121,7 +121,7 @@ impl Timeouts {
 
     /// All mirrors share the authorities, so one that was not tried is as busy as those that were.
     fn estimate_unmeasured_latency(&self, kind: RequestKind) -> Duration {
-        let local = self.get(RequestKind { distance: Distance::LocalMirror, ..kind });
+        let local = self.get_local(kind);
         if kind.distance == Distance::Authority
             && local.has_samples()
             && self.get(kind).has_samples()
@@ -133,7 +133,11 @@ impl Timeouts {
     }
 
     pub fn get_local_median(&self, kind: RequestKind) -> Duration {
-        self.get(RequestKind { distance: Distance::LocalMirror, ..kind }).median()
+        self.get_local(kind).median()
+    }
+
+    fn get_local(&self, kind: RequestKind) -> &TimeoutEstimator {
+        self.get(RequestKind { distance: Distance::LocalMirror, ..kind })
     }
 
     fn get(&self, kind: RequestKind) -> &TimeoutEstimator {
