@@ -30,6 +30,8 @@ pub(super) struct Context {
     pub stored_through: CheckpointNumber,
     /// The last window that the node sent, or received from an honest peer.
     pub latest_window: Option<Box<ManifestWindow>>,
+    /// Whether any peer has listed this node as an offender.
+    pub is_proven_faulty: bool,
     pub rng: ChaCha8Rng,
     pub now: Now,
     /// Seconds from the start of the load.
@@ -57,6 +59,7 @@ impl Context {
             honest_authorities,
             stored_through: CheckpointNumber::GENESIS,
             latest_window: None,
+            is_proven_faulty: false,
             rng: create_rng(seed, &format!("adversary {node}")),
             now: Now::default(),
             time_s: f64::NEG_INFINITY,
@@ -105,6 +108,9 @@ impl Context {
         let is_own = sender == self.node;
         if self.is_honest(sender) {
             self.honest_peers.insert(sender);
+        }
+        if let Message::Sync(SyncMessage::PollReply(reply)) = message {
+            self.is_proven_faulty |= reply.offenders.contains(&self.node);
         }
         match message {
             Message::Sync(SyncMessage::Window(window)) if is_own || self.is_honest(sender) => {

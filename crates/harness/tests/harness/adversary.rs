@@ -159,3 +159,21 @@ fn client_rejects_every_kind_of_false_receipt() {
     }
     assert_eq!(errors.len(), 3, "{errors:?}");
 }
+
+#[test]
+fn junk_feed_is_pushed_once_a_peer_holds_any_proof() {
+    let mut attacker = Attacker::new(Behavior::JunkFeed, 1.0, 1.0);
+    for (offenders, expected_recipients) in [(vec![], vec![]), (vec![AUTHORITY_3], vec![MIRROR_0])]
+    {
+        let reply = PollReply { zone: String::new(), holdings: Holdings::default(), offenders };
+        let message = Message::Sync(SyncMessage::PollReply(reply));
+        let envelope =
+            Envelope { sender: MIRROR_0, message, byte_count: 0, lease: Lease::default() };
+        attacker.adversary.handle_inbound(attacker.now, NetworkEvent::Received(envelope));
+        assert!(matches!(attacker.adversary.poll_output(), Some(InterceptorOutput::Deliver(_))));
+        attacker.now.monotonic += Duration::from_secs(1);
+        attacker.adversary.handle_timeout(attacker.now);
+        let (recipients, _): (Vec<_>, Vec<_>) = attacker.take_messages().into_iter().unzip();
+        assert_eq!(recipients, expected_recipients);
+    }
+}

@@ -59,8 +59,9 @@ impl Attack for JunkFeed {
 
     /// No mirror subscribes to a proven offender, so it pushes junk to those that did not.
     fn inject_messages(&mut self, context: &mut Context, _: f64) {
-        let is_offender = context.counts.provable_offence_count > 0;
-        let Some(root) = context.node.as_authority().filter(|_| is_offender) else { return };
+        let Some(root) = context.node.as_authority().filter(|_| context.is_proven_faulty) else {
+            return;
+        };
         let updates =
             Update::parse(create_transfer(context, MAX_UPDATE_BYTES)).into_iter().collect();
         let batches =

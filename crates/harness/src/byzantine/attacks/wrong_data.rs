@@ -34,18 +34,18 @@ pub enum Alteration {
 
 pub struct WrongData {
     alteration: Alteration,
-    /// When the next commitment to an invalid update is due. It gets the node banned everywhere,
-    /// so the first waits until the node is proven faulty anyway, or half of its window is over.
-    invalid_commitment_s: f64,
-    is_proven: bool,
+    /// A commitment to an invalid update gets the node banned everywhere, so the first waits until
+    /// the node is proven faulty anyway, or until this time.
+    window_midpoint_s: f64,
+    next_invalid_commitment_s: f64,
 }
 
 impl WrongData {
     pub fn new(alteration: Alteration, window: &BehaviorWindow) -> Self {
         Self {
             alteration,
-            invalid_commitment_s: window.from_s.midpoint(window.until_s),
-            is_proven: false,
+            window_midpoint_s: window.from_s.midpoint(window.until_s),
+            next_invalid_commitment_s: window.from_s,
         }
     }
 
@@ -169,15 +169,6 @@ fn alter_window(context: &mut Context, window: &mut ManifestWindow) -> Option<Ac
 }
 
 impl Attack for WrongData {
-    fn observe_message(&mut self, context: &mut Context, _: NodeId, message: &Message) {
-        if let Message::Sync(SyncMessage::PollReply(reply)) = message
-            && reply.offenders.contains(&context.node)
-            && !self.is_proven
-        {
-            (self.is_proven, self.invalid_commitment_s) = (true, context.time_s);
-        }
-    }
-
     fn forge_outbound(
         &mut self,
         context: &mut Context,
@@ -197,16 +188,17 @@ impl Attack for WrongData {
     }
 
     fn inject_messages(&mut self, context: &mut Context, _: f64) {
-        if self.alteration == Alteration::SignedOmission && self.is_proven {
+        if self.alteration == Alteration::SignedOmission && context.is_proven_faulty {
             self.push_incomplete_reply(context);
         }
         if self.alteration != Alteration::SignedChange
             || !context.node.is_authority()
-            || context.time_s < self.invalid_commitment_s
+            || (!context.is_proven_faulty && context.time_s < self.window_midpoint_s)
+            || context.time_s < self.next_invalid_commitment_s
         {
             return;
         }
-        self.invalid_commitment_s = context.time_s + 1.0;
+        self.next_invalid_commitment_s = context.time_s + 1.0;
         let update_count =
             INVALID_COMMITMENT_UPDATE_COUNT.min(context.ledger.genesis.parameters.stream_rate);
         let mut bodies =
