@@ -1,6 +1,6 @@
 //! Fails each mutation of a whole sync in turn.
 
-use quorumsync_storage::{Corruption, Fault, MemoryFileSystem};
+use quorumsync_storage::{Corruption, Fault, FlushTarget, MemoryFileSystem, StorageError};
 use quorumsync_types::CheckpointNumber;
 
 use crate::{
@@ -45,8 +45,7 @@ fn watermark_survives_power_loss_at_any_write() {
 }
 
 /// Far behind its manifests, and with a state so large that not every run ends in a snapshot.
-#[test]
-fn runs_written_between_commits_survive_a_fault_at_any_write() {
+fn generate_backlog() -> History {
     let shape = Shape {
         account_count: 3_500,
         checkpoint_count: 22,
@@ -54,16 +53,36 @@ fn runs_written_between_commits_survive_a_fault_at_any_write() {
         max_update_count: 2,
         ..Shape::SMALL
     };
-    let history = History::generate(6, shape);
-    let disk = MemoryFileSystem::new(6);
-    let mut node = Node::open(&disk, &history).unwrap();
+    History::generate(6, shape)
+}
+
+fn write_uncommitted_runs<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
+    let mut node = Node::open(disk, history).unwrap();
     node.append_all_windows();
     for position in history.list_positions() {
         node.writer.write_chunk(history.get_chunk(position)).unwrap();
     }
     assert!(disk.list_files().iter().filter(|path| path.ends_with(".run.tmp")).count() >= 2);
     assert_eq!(node.reader.get_stored_through(), CheckpointNumber::GENESIS);
+    node
+}
 
+#[test]
+fn an_fsync_that_fails_on_the_flusher_fails_every_later_commit() {
+    let (history, disk) = (generate_backlog(), MemoryFileSystem::new(6));
+    let mut node = write_uncommitted_runs(&disk, &history);
+    disk.fail_after(0, Fault::IoError);
+    let flush_error = node.writer.get_flusher().flush(FlushTarget::CompleteFiles).unwrap_err();
+    for error in [flush_error, node.commit_all().unwrap_err(), node.commit_all().unwrap_err()] {
+        assert!(matches!(error, StorageError::SyncFailed { .. }), "{error}");
+    }
+    assert_eq!(node.reader.get_stored_through(), CheckpointNumber::GENESIS);
+}
+
+#[test]
+fn runs_written_between_commits_survive_a_fault_at_any_write() {
+    let history = generate_backlog();
+    write_uncommitted_runs(&MemoryFileSystem::new(6), &history);
     for mutation_index in 0..count_mutations(&history) {
         for fault in [Fault::Crash, Fault::DiskFull] {
             println!("mutation {mutation_index}, {fault:?}");
