@@ -1,6 +1,6 @@
 //! The checkpoint stream route.
 
-use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{body::Body, http::header::CONTENT_TYPE, response::IntoResponse};
 use futures::{StreamExt, future, stream};
@@ -10,7 +10,7 @@ use quorumsync_client::api::{
     StreamQuery,
 };
 use quorumsync_storage::{StorageError, StoreReader};
-use quorumsync_types::{AccountId, CheckpointNumber, Operation, Outcome, UpdateView};
+use quorumsync_types::{AccountId, CheckpointNumber};
 
 use super::{
     caller::Caller, error::HttpResult, extract::Query, fair_limit::Permit, updates::create_record,
@@ -68,7 +68,7 @@ pub(super) async fn stream_checkpoints(
 
 struct EventSource {
     caller: Caller,
-    accounts: Option<HashSet<AccountId>>,
+    accounts: Option<BTreeSet<AccountId>>,
     with_proof: bool,
     _permit: Permit<ClientId>,
 }
@@ -87,8 +87,7 @@ impl EventSource {
         store: &StoreReader,
         number: CheckpointNumber,
     ) -> Result<StreamEvent, StorageError> {
-        let updates =
-            store.read_updates(number, |update, outcome| self.is_selected(update, outcome))?;
+        let updates = store.read_updates(number, self.accounts.as_ref())?;
         let indexes: Vec<_> = updates.iter().map(|saved| saved.index).collect();
         let proof = (self.with_proof && !indexes.is_empty())
             .then(|| store.prove_inclusion(number, &indexes));
@@ -98,16 +97,6 @@ impl EventSource {
             updates: updates.iter().map(create_record).collect(),
             proof: proof.transpose()?.as_ref().map(Base64::from_value),
         }))
-    }
-
-    /// A failed transfer is in the payer's history alone, so no payee mistakes it for a deposit.
-    fn is_selected(&self, update: &UpdateView<'_>, outcome: Outcome) -> bool {
-        self.accounts.as_ref().is_none_or(|accounts| match (update.operation, outcome) {
-            (Operation::Transfer { payee, .. }, Outcome::Applied) if accounts.contains(&payee) => {
-                true
-            }
-            _ => accounts.contains(&update.id.payer),
-        })
     }
 }
 

@@ -1,11 +1,11 @@
 //! Queries that use the history index: earlier balances, update status and account history.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use quorumsync_ledger::LedgerError;
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointNumber, Chunk, Manifest, Operation, Outcome, Update,
-    UpdateId, UpdateView, VerifiedChunk,
+    AccountId, CheckpointHeader, CheckpointNumber, Manifest, Operation, Outcome, Update, UpdateId,
+    UpdateView, VerifiedChunk,
 };
 
 use super::{Balances, StoreReader, UpdateLocation, chunk_log::ChunkSlot, index::IndexView};
@@ -14,6 +14,8 @@ use crate::{StorageError, error::Result};
 /// An update is verified by hashing its whole chunk, so this bounds the cost of a page.
 const MAX_CHUNKS_PER_PAGE: usize = 32;
 const MAX_ENTRIES_PER_PAGE: usize = 10_000;
+/// Finding one account in the index costs no more than scanning this many bytes of chunks.
+const LOOKUP_COST_BYTES: usize = 8192;
 
 /// An update in a certified checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,27 +104,35 @@ impl StoreReader {
         Ok(UpdateSearch { header: index.header, updates })
     }
 
-    /// Returns the updates of the stored checkpoint `number` for which `is_selected` holds.
+    /// Returns the updates of the stored checkpoint `number`: those in the histories of `accounts`,
+    /// or else all.
     pub fn read_updates(
         &self,
         number: CheckpointNumber,
-        is_selected: impl Fn(&UpdateView<'_>, Outcome) -> bool,
+        accounts: Option<&BTreeSet<AccountId>>,
     ) -> Result<Vec<SavedUpdate>> {
         let manifest = self.read_entry(number)?.manifest;
-        let chunks = self.read_payload(&manifest)?;
-        let outcomes = self.get_index().read_outcomes(&self.shared.run_files, number)?;
+        let (index, run_files) = (self.get_index(), &self.shared.run_files);
+        let outcomes = index.read_outcomes(run_files, number)?;
+        let selected_indexes = accounts
+            .filter(|accounts| accounts.len() * LOOKUP_COST_BYTES < manifest.count_chunk_bytes())
+            .map(|accounts| index.find_update_indexes(run_files, number, accounts))
+            .transpose()?;
         let mut selected = Vec::new();
-        for ((update, outcome), index) in
-            chunks.iter().flat_map(Chunk::updates).zip(outcomes).zip(0..)
-        {
-            let update = update.map_err(LedgerError::from)?;
-            if is_selected(&update, outcome) {
-                selected.push(SavedUpdate {
-                    checkpoint: number,
-                    index,
-                    update: update.to_update(),
-                    outcome,
-                });
+        for slot in ChunkSlot::list_slots(&manifest) {
+            let first = slot.descriptor.first_update_index;
+            let indexes = first..first + slot.descriptor.update_count;
+            let is_disjoint = |set: &BTreeSet<_>| set.range(indexes.clone()).next().is_none();
+            if selected_indexes.as_ref().is_some_and(is_disjoint) {
+                continue;
+            }
+            for (update, index) in self.read_slot(&slot)?.updates().zip(indexes) {
+                let (view, outcome) =
+                    (update.map_err(LedgerError::from)?, outcomes[index as usize]);
+                if accounts.is_none_or(|accounts| is_in_history(&view, outcome, accounts)) {
+                    let update = view.to_update();
+                    selected.push(SavedUpdate { checkpoint: number, index, update, outcome });
+                }
             }
         }
         Ok(selected)
@@ -172,6 +182,17 @@ impl SavedUpdate {
         let get_amount_of = |party| if party == account { amount } else { 0 };
         balance_before - get_amount_of(update.id.payer) + get_amount_of(payee)
     }
+}
+
+/// A failed transfer is in the payer's history alone, so no payee mistakes it for a deposit.
+fn is_in_history(
+    update: &UpdateView<'_>,
+    outcome: Outcome,
+    accounts: &BTreeSet<AccountId>,
+) -> bool {
+    accounts.contains(&update.id.payer)
+        || matches!((update.operation, outcome),
+            (Operation::Transfer { payee, .. }, Outcome::Applied) if accounts.contains(&payee))
 }
 
 /// Returns the slot of the chunk with update `index` of `manifest`, and the index within it.

@@ -91,6 +91,7 @@ impl Oracle<'_> {
         let errors = [
             reader.read_balances_as_of(number.previous(), &[AccountId(0)]).err(),
             reader.read_history(AccountId(0), start, 1).err(),
+            reader.read_updates(number, Some(&[AccountId(0)].into())).err(),
             reader.read_manifest(number).err(),
             reader.read_window(number).err(),
             reader.prove_checkpoint(number).err(),

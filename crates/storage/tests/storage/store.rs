@@ -1,10 +1,11 @@
 //! A store without faults.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use quorumsync_ledger::{CheckpointBuilder, LedgerError};
 use quorumsync_storage::{
-    DataDirectory, DiskFileSystem, FlushTarget, MemoryFileSystem, StorageError, UpdateLocation,
+    Corruption, DataDirectory, DiskFileSystem, FlushTarget, MemoryFileSystem, StorageError,
+    UpdateLocation,
 };
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, ChunkPosition, Digest, ManifestWindow, UpdateId,
@@ -191,4 +192,30 @@ fn a_backlog_costs_the_same_writes_on_ten_times_the_history() {
         late_count.abs_diff(early_count) * 10 < early_count,
         "{early_count}, then {late_count}"
     );
+}
+
+#[test]
+fn updates_of_accounts_match_their_histories_and_need_no_other_chunk() {
+    let (history, disk) = (History::generate(8, Shape::LARGE), MemoryFileSystem::new(8));
+    let node = Node::open_synced(&disk, &history);
+    let numbers = || (1..=history.get_last_number().0).map(CheckpointNumber);
+    let account_count = history.balances.last().unwrap().len() as u64;
+    // The key of account 2^40 + 1 in a run equals that of account 1.
+    let sets = [vec![], vec![1, 7, u64::MAX], vec![(1 << 40) + 1], (0..1000).step_by(3).collect()];
+    for accounts in (0..account_count).step_by(9).map(|account| vec![account]).chain(sets) {
+        let accounts: BTreeSet<_> = accounts.into_iter().map(AccountId).collect();
+        let entries = history.entries.iter().filter(|(account, _)| accounts.contains(account));
+        let mut expected: Vec<_> = entries.map(|(_, entry)| entry.saved.clone()).collect();
+        expected.dedup();
+        let read_updates = |number| node.reader.read_updates(number, Some(&accounts)).unwrap();
+        assert!(numbers().flat_map(read_updates).eq(expected), "{accounts:?}");
+    }
+    let read_all = |number| node.reader.read_updates(number, None);
+    assert!(numbers().flat_map(|number| read_all(number).unwrap()).eq(history.updates.clone()));
+
+    disk.corrupt_file("chunks/000000000000.chunks", Corruption::Delete).unwrap();
+    let large = numbers().find(|&number| history.get_checkpoint(number).chunks.len() > 1).unwrap();
+    let idle_accounts = [AccountId(account_count)].into();
+    assert_eq!(node.reader.read_updates(large, Some(&idle_accounts)).unwrap(), []);
+    assert!(matches!(read_all(large), Err(StorageError::Unavailable { .. })));
 }

@@ -10,7 +10,10 @@ mod run_files;
 mod section;
 mod sort;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use quorumsync_ledger::Effects;
 use quorumsync_types::{AccountId, CheckpointHeader, CheckpointNumber, Outcome, UpdateId};
@@ -39,6 +42,12 @@ pub(super) struct ExecutedCheckpoint {
     pub(super) number: CheckpointNumber,
     pub(super) timestamp_ms: u64,
     pub(super) effects: Effects,
+}
+
+/// Where one checkpoint is indexed.
+enum IndexPart<'a> {
+    Run(&'a Run),
+    Recent(&'a Effects),
 }
 
 /// An immutable index of the checkpoints after `base` through `header`: `runs`, then `recent`.
@@ -165,20 +174,41 @@ impl IndexView {
         Ok(candidates)
     }
 
+    /// Returns the indexes of the updates of checkpoint `number` that have a posting for one of
+    /// `accounts`. An account that does not exist may add others.
+    pub(super) fn find_update_indexes(
+        &self,
+        run_files: &RunFiles,
+        number: CheckpointNumber,
+        accounts: &BTreeSet<AccountId>,
+    ) -> Result<BTreeSet<u32>> {
+        match self.locate_checkpoint(number)? {
+            IndexPart::Run(run) => run_files.open_run(run)?.find_update_indexes(number, accounts),
+            IndexPart::Recent(Effects { postings, .. }) => {
+                let postings =
+                    postings.iter().filter(|posting| accounts.contains(&posting.account));
+                Ok(postings.map(|posting| posting.update_index).collect())
+            }
+        }
+    }
+
     /// Returns the outcomes of all updates of checkpoint `number`.
     pub(super) fn read_outcomes(
         &self,
         run_files: &RunFiles,
         number: CheckpointNumber,
     ) -> Result<Vec<Outcome>> {
+        match self.locate_checkpoint(number)? {
+            IndexPart::Run(run) => run_files.open_run(run)?.read_outcomes(number),
+            IndexPart::Recent(effects) => Ok(effects.outcomes.clone()),
+        }
+    }
+
+    fn locate_checkpoint(&self, number: CheckpointNumber) -> Result<IndexPart<'_>> {
         self.check_retained(number)?;
         match (self.get_runs_from(number), self.get_recent_from(number)) {
-            ([run, ..], _) if run.span.first <= number => {
-                run_files.open_run(run)?.read_outcomes(number)
-            }
-            (_, [checkpoint, ..]) if checkpoint.number == number => {
-                Ok(checkpoint.effects.outcomes.clone())
-            }
+            ([run, ..], _) if run.span.first <= number => Ok(IndexPart::Run(run)),
+            (_, [first, ..]) if first.number == number => Ok(IndexPart::Recent(&first.effects)),
             _ => Err(StorageError::NotStored { part: "outcomes", number }),
         }
     }

@@ -10,7 +10,7 @@
 //! | IDs      | key with a hash of the update ID            | by bucket   |
 //! | outcomes | one byte                                    | by sequence |
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{
@@ -183,6 +183,21 @@ impl OpenRun<'_> {
             balance_before,
         };
         Ok(rows.into_iter().map(to_posting).collect())
+    }
+
+    /// See [`super::IndexView::find_update_indexes`].
+    pub(super) fn find_update_indexes(
+        &self,
+        number: CheckpointNumber,
+        accounts: &BTreeSet<AccountId>,
+    ) -> Result<BTreeSet<u32>> {
+        let (Range { start, end }, mut indexes) = (self.get_sequences(number), BTreeSet::new());
+        for account in accounts {
+            let keys = make_key(account.0, start as u64)..make_key(account.0, end as u64);
+            let rows = self.read_rows(&self.metadata.postings, keys, usize::MAX)?;
+            indexes.extend(rows.into_iter().map(|[key, _]| self.locate_key(key).index));
+        }
+        Ok(indexes)
     }
 
     /// Returns the locations of the updates whose IDs have the same hash as `id`.
