@@ -35,9 +35,13 @@ def prometheus(
     (directory / "quorumsync.token").write_text("unused")
     shutil.copy(DEPLOY / "alerts.yml", directory)
 
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    # A bound socket that does not listen keeps its port from everyone except Prometheus.
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    address = f"127.0.0.1:{reservation.getsockname()[1]}"
     with (
+        reservation,
         start_process(
             "prometheus",
             f"--web.listen-address={address}",
