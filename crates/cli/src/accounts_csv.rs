@@ -1,9 +1,9 @@
 //! The CSV file of genesis accounts.
 
-use std::path::Path;
+use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ByteRecord, Reader, ReaderBuilder};
 use quorumsync_types::GenesisAccounts;
 
 /// Reads the columns `account`, `public_key` and `balance`, and ignores any others. Rows may be in
@@ -13,36 +13,33 @@ pub fn read_accounts_csv(path: &Path, delimiter: u8) -> Result<GenesisAccounts> 
         .delimiter(delimiter)
         .has_headers(false)
         .flexible(true)
-        .trim(Trim::All)
         .from_path(path)?;
-    let mut records = reader
-        .byte_records()
-        .map(|record| record.map(StringRecord::from_byte_record_lossy))
-        .filter(|record| !record.as_ref().is_ok_and(|record| record.iter().all(str::is_empty)))
-        .zip(1..);
-    let header = records.next().context("the file is empty")?.0?;
+    let mut record = ByteRecord::new();
+    ensure!(read_nonempty_record(&mut reader, &mut record)?, "the file is empty");
+    let header: Vec<_> =
+        record.iter().map(|field| String::from_utf8_lossy(field).trim().to_owned()).collect();
     let [account, key, balance] =
         ["account", "public_key", "balance"].map(|name| Column::find(&header, name));
     let (account, key, balance) = (account?, key?, balance?);
 
-    let parse_row = |record: StringRecord| {
+    let parse_row = |record: &ByteRecord| {
         ensure!(
-            record.iter().skip(header.len()).all(str::is_empty),
+            record.iter().skip(header.len()).all(is_blank),
             "{} fields, but the header has {}",
             record.len(),
             header.len()
         );
         Ok((
-            account.parse_field::<usize>(&record)?,
-            balance.parse_field(&record)?,
-            key.parse_field(&record)?,
+            account.parse_field::<usize>(record)?,
+            balance.parse_field(record)?,
+            key.parse_field(record)?,
         ))
     };
-    let mut rows = records
-        .map(|(record, row_number): (_, usize)| {
-            parse_row(record?).with_context(|| format!("row {row_number}"))
-        })
-        .collect::<Result<Vec<_>>>()?;
+    let mut rows = Vec::new();
+    while read_nonempty_record(&mut reader, &mut record)? {
+        rows.push(parse_row(&record).with_context(|| describe_position(&reader))?);
+    }
+    ensure!(!rows.is_empty(), "the file has a header, but no account");
     rows.sort_unstable_by_key(|&(account, ..)| account);
 
     let mut accounts = GenesisAccounts::default();
@@ -58,19 +55,40 @@ pub fn read_accounts_csv(path: &Path, delimiter: u8) -> Result<GenesisAccounts> 
     Ok(accounts)
 }
 
+/// Returns `false` at the end of the file.
+fn read_nonempty_record(reader: &mut Reader<File>, record: &mut ByteRecord) -> Result<bool> {
+    while reader.read_byte_record(record)? {
+        if !record.iter().all(is_blank) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn is_blank(field: &[u8]) -> bool {
+    field.trim_ascii().is_empty()
+}
+
+/// Names the line on which the last record ended. The reader has counted the record's own line
+/// break only if that is a bare LF.
+fn describe_position(reader: &Reader<File>) -> String {
+    let (position, mut last_byte) = (reader.position(), [0]);
+    let is_read = reader.get_ref().read_exact_at(&mut last_byte, position.byte() - 1).is_ok();
+    format!("line {}", position.line() - u64::from(is_read && last_byte == *b"\n"))
+}
+
 struct Column {
     name: &'static str,
     index: usize,
 }
 
 impl Column {
-    fn find(header: &StringRecord, name: &'static str) -> Result<Self> {
+    fn find(header: &[String], name: &'static str) -> Result<Self> {
         let mut indexes = (0..header.len())
             .filter(|&index| header[index].replace([' ', '-'], "_").eq_ignore_ascii_case(name));
         let index = indexes.next().with_context(|| {
-            let columns: Vec<_> = header.iter().collect();
             format!(
-                "the header {columns:?} has no column {name:?}; \
+                "the header {header:?} has no column {name:?}; \
                  the file must be UTF-8, and --delimiter must name its separator"
             )
         })?;
@@ -80,9 +98,9 @@ impl Column {
 
     fn parse_field<T: std::str::FromStr<Err: std::error::Error + Send + Sync + 'static>>(
         &self,
-        record: &StringRecord,
+        record: &ByteRecord,
     ) -> Result<T> {
-        let text = record.get(self.index).unwrap_or_default().trim();
-        text.parse().with_context(|| format!("invalid {} {text:?}", self.name))
+        let text = String::from_utf8_lossy(record.get(self.index).unwrap_or_default());
+        text.trim().parse().with_context(|| format!("invalid {} {text:?}", self.name))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use quorumsync_node::files;
 use quorumsync_types::{AccountId, Genesis, Parameters, PublicKey, read_unix_ms};
 
@@ -19,7 +19,7 @@ pub struct Arguments {
     /// A CSV file with the columns account, public_key and balance
     #[arg(long, value_name = "FILE")]
     accounts: PathBuf,
-    /// The CSV file's separator
+    /// The CSV file's separator: one character, or `tab`
     #[arg(long, default_value = ",", value_parser = parse_delimiter)]
     delimiter: u8,
     /// The only account that may open accounts
@@ -61,6 +61,9 @@ impl Arguments {
 }
 
 fn parse_delimiter(text: &str) -> Result<u8> {
-    ensure!(text.len() == 1, "expected one ASCII character");
-    Ok(text.as_bytes()[0])
+    match text.as_bytes() {
+        b"tab" | br"\t" => Ok(b'\t'),
+        &[byte] => Ok(byte),
+        _ => bail!("expected one ASCII character, or `tab`"),
+    }
 }

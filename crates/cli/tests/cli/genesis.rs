@@ -30,8 +30,11 @@ fn accounts_load_as_spreadsheets_save_them() {
 #[test]
 fn bad_accounts_fail_with_the_cause() {
     for (rows, expected) in [
-        ("0,KEY,1,000", "row 2: 4 fields"),
-        ("0,KEY,1E+12", "row 2: invalid balance \"1E+12\""),
+        ("0,KEY,1,000", "line 2: 4 fields"),
+        ("0,KEY,1E+12", "line 2: invalid balance \"1E+12\""),
+        ("\n,,\n0,KEY,x\n", "line 4: invalid balance"),
+        ("\r\n,,\r\n0,KEY,x\r\n", "line 4: invalid balance"),
+        ("", "no account"),
         ("0,abc,1", "invalid public_key \"abc\""),
         ("0,KEY,1\n0,KEY,1", "account 0 occurs twice"),
         ("0,KEY,1\n2,KEY,1", "account 1 is missing"),
