@@ -3,6 +3,7 @@
 mod accounts_csv;
 mod audit;
 mod commands;
+mod opened_account;
 
 use std::{
     io::{self, IsTerminal},
@@ -48,7 +49,7 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            commands::get_exit_code(&error)
         }
     }
 }

@@ -2,6 +2,9 @@
 
 use std::{io, net::SocketAddr, path::PathBuf};
 
+use quorumsync_ordering::OrderingError;
+use quorumsync_storage::StorageError;
+
 /// Why a node could not start or had to stop. The fault is never a peer's or a client's.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -10,11 +13,23 @@ pub enum NodeError {
     #[error("cannot listen on http_address {address}: {error}")]
     Listen { address: SocketAddr, error: io::Error },
     #[error(transparent)]
-    Storage(#[from] quorumsync_storage::StorageError),
+    Storage(#[from] StorageError),
     #[error(transparent)]
-    Ordering(#[from] quorumsync_ordering::OrderingError),
+    Ordering(#[from] OrderingError),
     #[error(transparent)]
     Transport(#[from] quorumsync_transport::TransportError),
     #[error("cannot create a thread or a signal handler: {0}")]
     Runtime(io::Error),
+}
+
+impl NodeError {
+    /// Tells whether an fsync failed. The page cache may then hold data that the disk lacks, which a
+    /// restarted process would take for durable.
+    pub fn is_sync_failure(&self) -> bool {
+        matches!(
+            self,
+            Self::Storage(StorageError::SyncFailed { .. })
+                | Self::Ordering(OrderingError::Storage(StorageError::SyncFailed { .. }))
+        )
+    }
 }

@@ -2,13 +2,14 @@
 
 use std::{
     fs,
+    io::{Write, stdout},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Result, ensure};
 use quorumsync_client::{NodeClient, Url};
 use quorumsync_node::files::{access_file, read_genesis};
-use quorumsync_types::Evidence;
+use quorumsync_types::{Digest, Domain, Evidence};
 use walkdir::{DirEntry, WalkDir};
 
 #[derive(clap::Subcommand)]
@@ -27,6 +28,9 @@ pub enum Command {
         /// The node's URL
         #[arg(env = "QUORUMSYNC_MIRROR", hide_env_values = true, value_parser = super::parse_node_url)]
         url: Url,
+        /// Also save each proof as a file in this directory
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: Option<PathBuf>,
     },
 }
 
@@ -34,7 +38,9 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Verify { paths, genesis } => verify_files(&list_files(&paths)?, &genesis),
-            Self::List { url } => list_evidence(url).await,
+            Self::List { url, output_directory } => {
+                list_evidence(url, output_directory.as_deref()).await
+            }
         }
     }
 }
@@ -69,24 +75,36 @@ fn verify_files(paths: &[PathBuf], genesis_path: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn list_evidence(url: Url) -> Result<()> {
+async fn list_evidence(url: Url, output_directory: Option<&Path>) -> Result<()> {
     let reply = NodeClient::new(url)?.get_evidence().await?;
-    println!("{} proofs, {} incidents", reply.evidence.len(), reply.incidents.len());
+    if let Some(directory) = output_directory {
+        access_file(directory, || Ok(fs::create_dir_all(directory)?))?;
+        for record in &reply.evidence {
+            // The name follows from the content, so a faulty node cannot replace a saved proof.
+            let digest =
+                Digest(const { Domain::new("evidence-file") }.hash_bytes(&record.content.0));
+            let path = directory.join(format!("{}-{digest:.32}.evidence", record.offender));
+            access_file(&path, || Ok(fs::write(&path, &record.content.0)?))?;
+        }
+    }
+    writeln!(stdout(), "{} proofs, {} incidents", reply.evidence.len(), reply.incidents.len())?;
     for record in reply.evidence {
-        println!(
+        writeln!(
+            stdout(),
             "proof     {}: {} in {}",
             record.offender,
             record.kind.escape_debug(),
             record.path.escape_debug()
-        );
+        )?;
     }
     for incident in reply.incidents {
-        println!(
+        writeln!(
+            stdout(),
             "incident  {}: {}: {}",
             incident.peer,
             incident.kind,
             incident.detail.escape_debug()
-        );
+        )?;
     }
     Ok(())
 }

@@ -1,11 +1,19 @@
 //! `init`, `authority`, `mirror` and `unfence`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
-use quorumsync_node::{Node, authority};
+use quorumsync_node::{Node, NodeError, authority};
 
 use super::run_until_signal;
+
+/// `EX_IOERR`, after which the systemd unit does not restart a node.
+const SYNC_FAILURE_EXIT_CODE: u8 = 74;
+
+pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
+    let is_sync_failure = error.downcast_ref().is_some_and(NodeError::is_sync_failure);
+    if is_sync_failure { SYNC_FAILURE_EXIT_CODE.into() } else { ExitCode::FAILURE }
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {

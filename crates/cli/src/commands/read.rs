@@ -1,16 +1,21 @@
 //! `balance` and `update`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use quorumsync_client::{
     NodeClient, Url,
-    api::{Consistency, ReadContext, UpdateStatus},
+    api::{Consistency, OperationRecord, ReadContext, UpdateStatus},
 };
 use quorumsync_node::files::read_genesis;
-use quorumsync_types::{AccountId, CheckpointNumber, Committee, UpdateId};
+use quorumsync_types::{AccountId, CheckpointNumber, Committee, Outcome, UpdateId};
 
 use super::print_json;
+use crate::opened_account::find_opened_account;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -57,15 +62,16 @@ impl Options {
                     entry.account, reply.context.checkpoint
                 )
             })?;
-            println!("account {}: {}", entry.account, balance.0);
+            writeln!(stdout(), "account {}: {}", entry.account, balance.0)?;
         }
         Ok(())
     }
 
     pub async fn print_update(self, id: UpdateId) -> Result<()> {
         let (mirror, consistency) = (NodeClient::new(self.mirror.clone())?, self.get_consistency());
-        let reply = match self.load_committee()? {
-            Some(committee) => mirror.get_verified_update(id, consistency, &committee).await?,
+        let committee = self.load_committee()?;
+        let reply = match &committee {
+            Some(committee) => mirror.get_verified_update(id, consistency, committee).await?,
             None => mirror.get_update(id, consistency).await?,
         };
         if self.json {
@@ -73,13 +79,22 @@ impl Options {
         }
         // The proof covers a saved update, but neither an absence nor the reply's checkpoint.
         print_context(&reply.context, false);
-        let suffix = if self.verify { " (verified)" } else { "" };
-        match (reply.update, reply.status) {
-            (Some(update), _) => {
-                println!("saved in checkpoint {}{suffix}: {}", update.checkpoint, update.outcome)
+        let Some(update) = reply.update else {
+            let suffix =
+                if self.verify { " (not verified, since absence has no proof)" } else { "" };
+            match reply.status {
+                UpdateStatus::Expired => println!("expired{suffix}: it will never be saved"),
+                _ => println!("not found{suffix}: it may still be saved"),
             }
-            (None, UpdateStatus::Expired) => println!("expired: it will never be saved"),
-            (None, _) => println!("not found: it may still be saved"),
+            return Ok(());
+        };
+        let suffix = if self.verify { " (verified)" } else { "" };
+        println!("saved in checkpoint {}{suffix}: {}", update.checkpoint, update.outcome);
+        if let (Some(committee), OperationRecord::OpenAccount { .. }, Outcome::Applied) =
+            (committee, update.operation, update.outcome)
+        {
+            let account = find_opened_account(&mirror, &committee, update.checkpoint, id).await?;
+            println!("opened account {account}");
         }
         Ok(())
     }

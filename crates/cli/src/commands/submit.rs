@@ -2,13 +2,20 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Result, bail, ensure};
-use quorumsync_client::{Client, DEFAULT_TTL, RetryPolicy, Url};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use quorumsync_client::{Client, DEFAULT_TTL, NodeClient, Receipt, RetryPolicy, Url};
 use quorumsync_node::files::{read_genesis, read_key};
-use quorumsync_types::{AccountId, Operation, Outcome, PublicKey, Update, UpdateId, read_unix_ms};
+use quorumsync_types::{
+    AccountId, CheckpointNumber, Committee, Operation, Outcome, PublicKey, Update, UpdateId,
+    read_unix_ms,
+};
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::print_json;
+use crate::opened_account::find_opened_account;
+
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -83,23 +90,47 @@ impl Arguments {
         eprintln!("submitting update {id}");
 
         let policy = RetryPolicy { timeout: *self.ttl, ..RetryPolicy::default() };
-        let client = Client::new(&genesis, self.authorities)?.with_retry_policy(policy);
-        let receipt = client.submit(&[update]).await.remove(0)?;
-        if self.json {
-            print_json(
-                &json!({ "id": id, "digest": receipt.digest, "checkpoint": receipt.checkpoint, "outcome": receipt.outcome }),
-            )?;
-        } else {
-            println!(
-                "saved in checkpoint {} (receipt verified): {}",
-                receipt.checkpoint, receipt.outcome
-            );
+        let client = Client::new(&genesis, self.authorities.clone())?.with_retry_policy(policy);
+        let Receipt { digest, checkpoint, outcome, .. } =
+            client.submit(&[update]).await.remove(0)?;
+        let mut reply =
+            json!({ "id": id, "digest": digest, "checkpoint": checkpoint, "outcome": outcome });
+        let mut text = format!("saved in checkpoint {checkpoint} (receipt verified): {outcome}");
+        if self.open_account.is_some() && outcome == Outcome::Applied {
+            let account = self.find_account(&genesis.to_committee(), checkpoint, id).await;
+            let account = account.with_context(|| {
+                format!(
+                    "the account is open; get its number with `quorumsync update {id} --verify`"
+                )
+            })?;
+            reply["opened_account"] = json!(account);
+            text += &format!("\nopened account {account}");
         }
-        ensure!(
-            receipt.outcome == Outcome::Applied,
-            "the update is saved, but had no effect: {}",
-            receipt.outcome
-        );
+        if self.json {
+            print_json(&reply)?;
+        } else {
+            println!("{text}");
+        }
+        ensure!(outcome == Outcome::Applied, "the update is saved, but had no effect: {outcome}");
         Ok(())
+    }
+
+    /// Asks one authority after another, since any of them may be down or faulty.
+    async fn find_account(
+        &self,
+        committee: &Committee,
+        checkpoint: CheckpointNumber,
+        id: UpdateId,
+    ) -> Result<AccountId> {
+        let mut last_error = anyhow!("--authorities is empty");
+        for url in &self.authorities {
+            let authority = NodeClient::new(url.clone())?;
+            let lookup = find_opened_account(&authority, committee, checkpoint, id);
+            match timeout(LOOKUP_TIMEOUT, lookup).await.map_err(Into::into).flatten() {
+                Ok(account) => return Ok(account),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
     }
 }

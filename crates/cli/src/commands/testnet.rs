@@ -7,10 +7,10 @@ use std::{
 
 use anyhow::Result;
 use quorumsync::testnet::{Layout, Testnet, generate_load};
-use quorumsync_client::{Client, NodeClient, Url, create_http_builder};
+use quorumsync_client::{Client, NodeClient, Url, api::StatusReply, create_http_builder};
 use quorumsync_node::files::write_key;
 use quorumsync_types::{
-    AccountId, CheckpointNumber, MAX_AUTHORITIES, Parameters, testing::TestLedger,
+    AccountId, AuthorityPhase, CheckpointNumber, MAX_AUTHORITIES, Parameters, testing::TestLedger,
 };
 
 use super::run_until_signal;
@@ -94,11 +94,17 @@ impl Arguments {
     }
 }
 
-/// Completes when every node holds the first checkpoint.
+/// Completes when every node holds a checkpoint, every authority votes and every mirror is current.
 async fn wait_until_ready(urls: impl Iterator<Item = &Url>) -> Result<()> {
     let http = create_http_builder().build()?;
+    let is_ready = |status: StatusReply| {
+        let is_active =
+            status.authority.is_some_and(|status| status.phase == AuthorityPhase::Active);
+        status.stored_through > CheckpointNumber::GENESIS
+            && (is_active || status.watermark.is_some())
+    };
     for node in urls.map(|url| NodeClient::with_http_client(url.clone(), http.clone())) {
-        while node.get_checkpoint(CheckpointNumber(1)).await.is_err() {
+        while !node.get_status().await.is_ok_and(is_ready) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }

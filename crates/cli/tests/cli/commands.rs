@@ -2,7 +2,7 @@ use std::{fs, net::TcpStream};
 
 use quorumsync_types::*;
 
-use crate::fixture::{AUTHORITY, Cluster, MIRROR};
+use crate::fixture::{AUTHORITY, Cluster, MIRROR, create_update_id};
 
 #[test]
 fn commands_work_against_a_testnet_that_stops_on_interrupt() {
@@ -10,13 +10,13 @@ fn commands_work_against_a_testnet_that_stops_on_interrupt() {
     let output =
         cluster.run_command("submit --key account-0.key --from 0 --to 1 --amount 25").unwrap();
     assert!(output.ends_with("(receipt verified): applied\n"), "{output}");
-    let output = cluster.run_command("balance 0 1 --verify").unwrap();
+    let output = cluster.run_read("balance 0 1 --verify");
     assert!(
         output.ends_with("(current, verified)\naccount 0: 999999975\naccount 1: 1000000025\n"),
         "{output}"
     );
     assert_eq!(
-        cluster.run_command("balance 1 --as-of 0").unwrap(),
+        cluster.run_read("balance 1 --as-of 0"),
         "checkpoint 0 (as_of)\naccount 1: 1000000000\n"
     );
 
@@ -57,4 +57,31 @@ fn commands_work_against_a_testnet_that_stops_on_interrupt() {
             "{node} still runs"
         );
     }
+}
+
+#[tokio::test]
+async fn opened_accounts_are_reported_with_their_numbers() {
+    let (cluster, key) = (Cluster::start(), SecretKey::from_seed([1; 32]).public_key());
+    // Payer 1 is not the registrar, so its opening, which sorts last, takes no number.
+    let first_id = create_update_id(0, 0);
+    let ids = [(0, 0), (0, 1), (0, 2), (1, 0)].map(|(payer, nonce)| UpdateId {
+        payer: AccountId(payer),
+        nonce,
+        ..first_id
+    });
+    let updates = ids.map(|id| cluster.ledger.sign_update(id, Operation::OpenAccount { key }, b""));
+    let results = cluster.create_client().submit(&updates).await;
+    let mut receipts: Vec<_> = results.into_iter().map(Result::unwrap).collect();
+    receipts[..3].sort_by_key(|receipt| (receipt.checkpoint, receipt.id));
+
+    let read_update = |id| cluster.run_read(&format!("update {id} --verify"));
+    for (receipt, account) in receipts.iter().zip(100..103) {
+        let output = read_update(receipt.id);
+        assert!(output.ends_with(&format!("applied\nopened account {account}\n")), "{output}");
+    }
+    assert!(read_update(ids[3]).ends_with("(verified): not_registrar\n"));
+    assert!(read_update(UpdateId { nonce: 9, ..first_id }).contains("(not verified"));
+    let output =
+        cluster.run_command(&format!("submit --key account-0.key --from 0 --open-account {key}"));
+    assert!(output.unwrap().ends_with("applied\nopened account 103\n"));
 }

@@ -12,6 +12,8 @@ use tempfile::TempDir;
 
 pub const AUTHORITY: NodeId = NodeId::Authority(AuthorityIndex(0));
 pub const MIRROR: NodeId = NodeId::Mirror(MirrorId(0));
+/// A mirror waits a second before it answers `behind`.
+const MAX_BEHIND_COUNT: usize = 60;
 
 pub fn create_command(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quorumsync"));
@@ -77,6 +79,14 @@ impl Cluster {
         )
     }
 
+    /// Like [`Self::run_command`], but repeats a read that the mirror refuses as `behind`.
+    pub fn run_read(&self, arguments: &str) -> String {
+        let mut results = (0..MAX_BEHIND_COUNT).map(|_| self.run_command(arguments));
+        let result =
+            results.find(|result| !result.as_ref().is_err_and(|error| error.contains("is behind")));
+        result.expect("the mirror stayed behind").unwrap()
+    }
+
     pub fn interrupt(&mut self) -> ExitStatus {
         if self.process.try_wait().unwrap().is_none() {
             kill_process(Pid::from_child(&self.process), Signal::INT).unwrap();
@@ -100,7 +110,7 @@ pub fn create_transfer(payee: u64, amount: u64) -> Operation {
 }
 
 pub async fn retry_while_behind<T>(read: impl AsyncFn() -> Result<T, ClientError>) -> T {
-    for _ in 0..60 {
+    for _ in 0..MAX_BEHIND_COUNT {
         match read().await {
             Err(error) if error.code() == Some(ErrorCode::Behind) => {}
             result => return result.unwrap(),
