@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashSet;
 use parking_lot::RwLock;
-use quorumsync_types::{AccountId, PublicKey, Update, UpdateId, UpdateView};
+use prefetch_index::prefetch_index;
+use quorumsync_types::{AccountId, PublicKey, Update, UpdateId};
 
 /// The range of expiry times that the duplicate filter discards at once.
 const BUCKET_MS: u64 = 1024;
@@ -32,7 +33,7 @@ impl Admission {
     ) -> Vec<Update> {
         let admissible = candidates
             .into_iter()
-            .filter(|update| self.is_admissible(timestamp_ms, &update.view()));
+            .filter(|update| self.is_admissible(timestamp_ms, &update.id(), update.view().signer));
         let mut updates: Vec<_> = admissible.map(|update| (update.id(), update)).collect();
         updates.sort_unstable_by_key(|(id, _)| *id);
         updates
@@ -42,11 +43,20 @@ impl Admission {
             .collect()
     }
 
-    pub(crate) fn is_admissible(&self, timestamp_ms: u64, update: &UpdateView) -> bool {
-        let ttl_ms = update.id.expires_at_ms.saturating_sub(timestamp_ms);
+    pub(crate) fn is_admissible(
+        &self,
+        timestamp_ms: u64,
+        id: &UpdateId,
+        signer: &PublicKey,
+    ) -> bool {
+        let ttl_ms = id.expires_at_ms.saturating_sub(timestamp_ms);
         (1..=self.max_ttl_ms).contains(&ttl_ms)
-            && self.get_key(update.id.payer) == Some(update.signer)
-            && !self.is_admitted(&update.id)
+            && self.get_key(id.payer) == Some(signer)
+            && !self.is_admitted(id)
+    }
+
+    pub(crate) fn prefetch_keys(&self, ids: &[UpdateId]) {
+        ids.iter().for_each(|id| prefetch_index(&self.keys, id.payer.0 as usize));
     }
 
     /// Records `ids` as admitted, and discards the buckets that have expired at `timestamp_ms`.

@@ -5,14 +5,11 @@ use std::ops::Range;
 
 use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use quorumsync_types::{Digest, Domain, compute_balances_root, hash_subtree};
-use rayon::prelude::*;
 
 /// The smallest subtree that fills all 16 lanes of BLAKE3's widest SIMD implementation.
 const PAGE_BYTES: usize = 16 * blake3::CHUNK_LEN;
 const ACCOUNTS_PER_PAGE: usize = PAGE_BYTES / size_of::<u64>();
-/// Fewer pages take less time to hash than another thread takes to wake.
-const MIN_PAGES_PER_TASK: usize = 32;
-const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
+pub(crate) const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
 
 #[derive(Clone)]
 pub(crate) struct BalanceTree {
@@ -21,18 +18,12 @@ pub(crate) struct BalanceTree {
     levels: Vec<Vec<ChainingValue>>,
     is_page_dirty: Vec<bool>,
     root: Digest,
-    pub(crate) is_parallel: bool,
 }
 
 impl BalanceTree {
     pub(crate) fn new(account_count: usize) -> Self {
         let is_page_dirty = vec![true; account_count.div_ceil(ACCOUNTS_PER_PAGE)];
-        Self {
-            levels: vec![Vec::new()],
-            is_page_dirty,
-            root: compute_balances_root(&[]),
-            is_parallel: false,
-        }
+        Self { levels: vec![Vec::new()], is_page_dirty, root: compute_balances_root(&[]) }
     }
 
     #[inline]
@@ -76,20 +67,10 @@ impl BalanceTree {
     fn hash_dirty_pages(&mut self, column: &[u8]) {
         let hashes = &mut self.levels[0];
         hashes.resize(self.is_page_dirty.len(), ChainingValue::default());
-        let is_dirty = |(page, _): &(usize, _)| self.is_page_dirty[*page];
-        let dirty_pages = hashes.iter_mut().enumerate().filter(is_dirty);
-        let hash_page = |(page, hash): (usize, &mut ChainingValue)| {
+        for page in (0..hashes.len()).filter(|&page| self.is_page_dirty[page]) {
             let start = page * PAGE_BYTES;
-            *hash =
+            hashes[page] =
                 hash_subtree(Domain::BALANCES, column, start..column.len().min(start + PAGE_BYTES));
-        };
-        if self.is_parallel {
-            Vec::from_iter(dirty_pages)
-                .into_par_iter()
-                .with_min_len(MIN_PAGES_PER_TASK)
-                .for_each(hash_page);
-        } else {
-            dirty_pages.for_each(hash_page);
         }
     }
 

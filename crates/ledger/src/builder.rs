@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use quorumsync_types::{
-    CheckpointHeader, Chunk, ChunkDescriptor, Cut, Genesis, GenesisAccounts, Manifest, Outcome,
-    PublicKey, Update, UpdateId, compute_chunk_list_root, compute_outcomes_root, describe_chunks,
-    pack_chunks,
+    CheckpointHeader, Chunk, ChunkDescriptor, Cut, DecodedUpdates, Digest, Genesis,
+    GenesisAccounts, Manifest, Outcome, PublicKey, Update, UpdateId, compute_chunk_list_root,
+    compute_outcomes_root, describe_chunks, pack_chunks,
 };
-use rayon::prelude::*;
 
-use crate::{AdmissionView, Effects, LedgerError, LedgerState, admission::Admission, list_decoded};
+use crate::{
+    AdmissionView, Effects, LedgerError, LedgerState, RootBatch, admission::Admission, list_decoded,
+};
 
 /// A checkpoint that awaits its certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,11 +70,6 @@ impl CheckpointBuilder {
         &self.state
     }
 
-    /// Computes state roots on all cores, for a process that has no other use for them.
-    pub fn enable_parallel_hashing(&mut self) {
-        self.state.tree.is_parallel = true;
-    }
-
     pub fn get_admission_view(&self) -> AdmissionView {
         AdmissionView(self.admission.clone())
     }
@@ -92,11 +88,17 @@ impl CheckpointBuilder {
     }
 
     /// Returns how many updates of `chunks` the next checkpoint could admit at `timestamp_ms`.
-    /// Updates that share an ID all count. It uses all cores.
-    pub fn count_admissible(&self, timestamp_ms: u64, chunks: &[Chunk]) -> usize {
-        let admission = &*self.admission.read();
-        let updates = chunks.par_iter().flat_map_iter(|chunk| chunk.updates().flatten());
-        updates.filter(|update| admission.is_admissible(timestamp_ms, update)).count()
+    /// `signers` has one key per update. Updates that share an ID all count.
+    pub fn count_admissible(
+        &self,
+        timestamp_ms: u64,
+        chunks: &[Arc<DecodedUpdates>],
+        signers: &[PublicKey],
+    ) -> usize {
+        let admission = self.admission.read();
+        let chunks = chunks.iter().inspect(|chunk| admission.prefetch_keys(&chunk.ids));
+        let updates = chunks.flat_map(|chunk| &chunk.ids).zip(signers);
+        updates.filter(|(id, signer)| admission.is_admissible(timestamp_ms, id, signer)).count()
     }
 
     /// The last step of [`Self::build`], for a caller that has done the others. The updates of
@@ -107,10 +109,37 @@ impl CheckpointBuilder {
         chunks: Vec<Chunk>,
         descriptors: Vec<ChunkDescriptor>,
     ) -> BuiltCheckpoint {
+        let decoded = list_decoded(&chunks).expect("admitted updates parse");
+        let effects =
+            self.execute_admitted(&cut, &decoded, &descriptors, LedgerState::update_state_root);
+        let manifest = Manifest { header: self.header, chunks: descriptors, cut };
+        BuiltCheckpoint { manifest, chunks, outcomes: effects.outcomes }
+    }
+
+    /// Like [`Self::build_from_chunks`] with the cut and the `chunks` of `manifest`. It adopts the
+    /// state root of `manifest`, and adds that to `roots`, which the caller must check.
+    pub fn rebuild_checkpoint(
+        &mut self,
+        manifest: &Manifest,
+        chunks: &[Arc<DecodedUpdates>],
+        roots: &mut RootBatch,
+    ) {
+        let (parent, state_root) = (self.header, manifest.header.state_root);
+        let effects =
+            self.execute_admitted(&manifest.cut, chunks, &manifest.chunks, |_| state_root);
+        roots.add_checkpoint(&parent, state_root, &effects, &self.state);
+    }
+
+    /// Executes `chunks`, and advances to the header of their checkpoint.
+    fn execute_admitted(
+        &mut self,
+        cut: &Cut,
+        chunks: &[Arc<DecodedUpdates>],
+        descriptors: &[ChunkDescriptor],
+        get_state_root: impl FnOnce(&mut LedgerState) -> Digest,
+    ) -> Effects {
         let byte_count: u64 = descriptors.iter().map(|chunk| u64::from(chunk.byte_count)).sum();
-        let effects = list_decoded(&chunks)
-            .and_then(|decoded| self.state.execute_chunks(&decoded))
-            .expect("admitted updates parse and their payers exist");
+        let effects = self.state.execute_chunks(chunks).expect("admitted updates' payers exist");
         let parent = self.header;
         let header = CheckpointHeader {
             format_version: parent.format_version,
@@ -123,17 +152,13 @@ impl CheckpointBuilder {
             cumulative_update_count: parent.cumulative_update_count + effects.ids.len() as u64,
             cumulative_byte_count: parent.cumulative_byte_count + byte_count,
             cumulative_chunk_count: parent.cumulative_chunk_count + chunks.len() as u64,
-            chunk_list_root: compute_chunk_list_root(&descriptors),
+            chunk_list_root: compute_chunk_list_root(descriptors),
             outcomes_root: compute_outcomes_root(&effects.outcomes),
             account_count: self.state.balances.len() as u64,
-            state_root: self.state.update_state_root(),
+            state_root: get_state_root(&mut self.state),
         };
         self.record_checkpoint(header, &effects);
-        BuiltCheckpoint {
-            manifest: Manifest { header, chunks: descriptors, cut },
-            chunks,
-            outcomes: effects.outcomes,
-        }
+        effects
     }
 
     /// Executes the next checkpoint, which others built and certified. `chunks` are verified.

@@ -7,6 +7,7 @@ mod admission;
 mod balance_tree;
 mod builder;
 mod execution;
+mod root_batch;
 mod state;
 pub mod testing;
 
@@ -14,6 +15,7 @@ pub use admission::AdmissionView;
 pub use builder::{BuiltCheckpoint, CheckpointBuilder};
 pub use execution::{Effects, Posting, list_decoded};
 use quorumsync_types::{CheckpointNumber, InvalidData, UpdateId};
+pub use root_batch::RootBatch;
 pub use state::{BalanceOpening, LedgerState};
 
 /// This node's execution disagrees with a header. If the header is certified and the input was

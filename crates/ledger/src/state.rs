@@ -15,7 +15,7 @@ pub struct LedgerState {
     pub(crate) balances: Vec<u64>,
     pub(crate) tree: BalanceTree,
     opened_keys: Vec<PublicKey>,
-    keys_digest: Digest,
+    pub(crate) keys_digest: Digest,
 }
 
 /// A [`BalanceProof`] that still lacks the proof of its checkpoint.

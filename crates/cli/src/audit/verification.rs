@@ -1,15 +1,22 @@
 //! Repeats the authorities' work from genesis.
 
-use std::thread;
+use std::{sync::Arc, thread};
 
-use anyhow::{Context, Result, bail, ensure};
-use quorumsync_ledger::CheckpointBuilder;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use quorumsync_ledger::{CheckpointBuilder, RootBatch, list_decoded};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, GenesisAccounts, LedgerId, Update, describe_chunks,
-    find_invalid_signatures, pack_chunks,
+    CheckpointHeader, CheckpointNumber, DecodedUpdates, GenesisAccounts, LedgerId, Manifest,
+    PublicKey, Update, describe_chunks, find_invalid_signatures, pack_chunks,
 };
 
 use super::certified_log::{CertifiedLog, Checkpoint, describe_damage};
+
+/// What the serial stage needs of a checkpoint whose signatures, order and packing are verified.
+struct VerifiedPayload {
+    manifest: Manifest,
+    chunks: Vec<Arc<DecodedUpdates>>,
+    signers: Vec<PublicKey>,
+}
 
 /// Verifies every checkpoint through `last`, and returns the header of `last`.
 ///
@@ -22,17 +29,21 @@ pub fn verify_log(
 ) -> Result<CheckpointHeader> {
     log.archive.require_all_history().context("verification starts at genesis")?;
     let mut builder = CheckpointBuilder::from_genesis(&log.genesis, accounts)?;
-    builder.enable_parallel_hashing();
+    let mut roots = RootBatch::default();
     let prepare = |checkpoint| verify_payload(checkpoint, log.committee.ledger_id());
-    thread::scope(|scope| {
-        log.scan_checkpoints(scope, [CheckpointNumber(1), last], prepare).try_for_each(
-            |checkpoint| {
-                let number = builder.get_header().number.next();
-                rebuild_checkpoint(&mut builder, checkpoint?)
-                    .with_context(|| describe_damage(number))
-            },
-        )
-    })?;
+    let result = thread::scope(|scope| {
+        for payload in log.scan_checkpoints(scope, [CheckpointNumber(1), last], prepare) {
+            let number = builder.get_header().number.next();
+            rebuild_checkpoint(&mut builder, &mut roots, payload?)
+                .with_context(|| describe_damage(number))?;
+            if roots.is_full() {
+                check_roots(&builder, &mut roots)?;
+            }
+        }
+        Ok(())
+    });
+    // A wrong root among the remaining ones precedes any other damage.
+    check_roots(&builder, &mut roots).and(result)?;
     let supply: u128 = builder.get_state().get_balances().iter().copied().map(u128::from).sum();
     ensure!(
         supply == log.genesis.supply.into(),
@@ -43,7 +54,7 @@ pub fn verify_log(
 }
 
 /// Checks all that does not depend on earlier checkpoints.
-fn verify_payload(checkpoint: Checkpoint, ledger_id: LedgerId) -> Result<Checkpoint> {
+fn verify_payload(checkpoint: Checkpoint, ledger_id: LedgerId) -> Result<VerifiedPayload> {
     let updates = (checkpoint.chunks.iter())
         .flat_map(|chunk| chunk.bodies().map(|body| Update::parse(chunk.bytes().slice_ref(body))))
         .collect::<Result<Vec<_>, _>>()?;
@@ -60,11 +71,19 @@ fn verify_payload(checkpoint: Checkpoint, ledger_id: LedgerId) -> Result<Checkpo
         describe_chunks(&pack_chunks(&updates)) == checkpoint.manifest.chunks,
         "its chunks are not the canonical packing of its updates"
     );
-    Ok(checkpoint)
+    Ok(VerifiedPayload {
+        manifest: checkpoint.manifest,
+        chunks: list_decoded(&checkpoint.chunks)?,
+        signers: checks.iter().map(|check| check.key).collect(),
+    })
 }
 
-fn rebuild_checkpoint(builder: &mut CheckpointBuilder, checkpoint: Checkpoint) -> Result<()> {
-    let Checkpoint { manifest: certified, chunks } = checkpoint;
+fn rebuild_checkpoint(
+    builder: &mut CheckpointBuilder,
+    roots: &mut RootBatch,
+    payload: VerifiedPayload,
+) -> Result<()> {
+    let VerifiedPayload { manifest: certified, chunks, signers } = payload;
     let (expected, parent_timestamp_ms) = (certified.header, builder.get_header().timestamp_ms);
     // The duplicate filter forgets expired IDs, which is sound only while timestamps rise.
     ensure!(
@@ -72,17 +91,24 @@ fn rebuild_checkpoint(builder: &mut CheckpointBuilder, checkpoint: Checkpoint) -
         "timestamp_ms {} is not after its parent's {parent_timestamp_ms}",
         expected.timestamp_ms
     );
-    let admissible_count = builder.count_admissible(certified.cut.timestamp_ms, &chunks);
-    let update_count: usize = chunks.iter().map(Chunk::update_count).sum();
+    let admissible_count = builder.count_admissible(certified.cut.timestamp_ms, &chunks, &signers);
+    let update_count = signers.len();
     ensure!(
         admissible_count == update_count,
         "only {admissible_count} of its {update_count} updates are unique, unexpired and signed \
          with the payer's key"
     );
-    let actual = builder.build_from_chunks(certified.cut, chunks, certified.chunks).manifest.header;
+    builder.rebuild_checkpoint(&certified, &chunks, roots);
+    let actual = *builder.get_header();
     ensure!(
         actual == expected,
         "executing its updates gives {actual:?}, not the certified {expected:?}"
     );
     Ok(())
+}
+
+fn check_roots(builder: &CheckpointBuilder, roots: &mut RootBatch) -> Result<()> {
+    let Some(number) = roots.find_wrong_root(builder.get_state()) else { return Ok(()) };
+    let error = anyhow!("executing its updates does not give the certified state root");
+    Err(error.context(describe_damage(number)))
 }

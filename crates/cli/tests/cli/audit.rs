@@ -1,7 +1,7 @@
 use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
 use quorumsync::testnet::Layout;
-use quorumsync_ledger::CheckpointBuilder;
+use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, open_store};
 use quorumsync_types::{
     testing::{GENESIS_TIMESTAMP_MS, TestLedger},
@@ -23,6 +23,20 @@ fn store_history(ledger: &TestLedger, updates: &[Update]) -> TempDir {
 
 /// Certifies and stores one checkpoint per payload, whether or not its updates are admissible.
 fn store_payloads(ledger: &TestLedger, payloads: Vec<Vec<Chunk>>) -> TempDir {
+    store_checkpoints(ledger, build_checkpoints(ledger, payloads))
+}
+
+fn build_checkpoints(ledger: &TestLedger, payloads: Vec<Vec<Chunk>>) -> Vec<BuiltCheckpoint> {
+    let mut builder =
+        CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
+    let build_checkpoint = |chunks: Vec<Chunk>| {
+        let cut = Cut { timestamp_ms: builder.get_header().timestamp_ms + 1, ..Cut::default() };
+        builder.build_from_chunks(cut, chunks.clone(), describe_chunks(&chunks))
+    };
+    payloads.into_iter().map(build_checkpoint).collect()
+}
+
+fn store_checkpoints(ledger: &TestLedger, checkpoints: Vec<BuiltCheckpoint>) -> TempDir {
     let root = TempDir::new().unwrap();
     Layout::create(root.path(), ledger.clone()).unwrap();
     let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
@@ -35,17 +49,13 @@ fn store_payloads(ledger: &TestLedger, payloads: Vec<Vec<Chunk>>) -> TempDir {
         StoreOptions::default(),
     )
     .unwrap();
-    let mut builder =
-        CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
-    for chunks in payloads {
-        let cut = Cut { timestamp_ms: builder.get_header().timestamp_ms + 1, ..Cut::default() };
-        let built = builder.build_from_chunks(cut, chunks.clone(), describe_chunks(&chunks));
+    for built in checkpoints {
         writer.append_window(&ledger.certify_window(vec![built.manifest.clone()])).unwrap();
         for chunk in built.manifest.verify_chunks(built.chunks).unwrap() {
             writer.write_chunk(chunk).unwrap();
         }
-        writer.commit().unwrap();
     }
+    writer.commit().unwrap();
     root
 }
 
@@ -94,6 +104,18 @@ fn verify_rejects_a_history_that_a_faulty_quorum_certified() {
         let error = run_audit(&root, "verify").unwrap_err();
         assert!(error.contains("checkpoint 2 is damaged") && error.contains(expected), "{error}");
     }
+}
+
+/// A store checks the state root only where it commits, so it accepts this history.
+#[test]
+fn verify_rejects_a_wrong_state_root_between_right_ones() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let payloads = [0, 1, 2].map(|nonce| pack_chunks(&[sign_transfer(&ledger, nonce)]));
+    let mut checkpoints = build_checkpoints(&ledger, payloads.into());
+    checkpoints[1].manifest.header.state_root = Digest::default();
+    checkpoints[2].manifest.header.parent_digest = checkpoints[1].manifest.header.compute_digest();
+    let error = run_audit(&store_checkpoints(&ledger, checkpoints), "verify").unwrap_err();
+    assert!(error.contains("checkpoint 2 is damaged") && error.contains("state root"), "{error}");
 }
 
 #[test]

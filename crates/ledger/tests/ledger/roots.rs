@@ -1,6 +1,7 @@
-use quorumsync_ledger::LedgerError;
+use quorumsync_ledger::{LedgerError, RootBatch, list_decoded};
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointProof, Operation, PublicKey, compute_balances_root,
+    AccountId, CheckpointHeader, CheckpointNumber, CheckpointProof, Operation, PublicKey,
+    compute_balances_root,
 };
 
 use crate::{Fixture, make_id};
@@ -52,5 +53,53 @@ fn a_header_that_contradicts_execution_is_refused() {
         checkpoint.manifest.header = wrong_header;
         let result = Fixture::new(3).builder.advance(&checkpoint.manifest, &checkpoint.chunks);
         assert_eq!(result, Err(LedgerError::Mismatch { field, number: header.number }));
+    }
+}
+
+/// Accounts are opened across the boundaries of leaves and tree levels, between idle checkpoints.
+#[test]
+fn a_batch_reports_exactly_its_first_wrong_root() {
+    const CHECKPOINT_COUNT: u64 = 8;
+    for account_count in [1, 126, 128, 255, 383, 1_022, 4_095, 10_300] {
+        let mut leader = Fixture::new(account_count);
+        let build_checkpoint = |step: u64| {
+            let operation = Operation::OpenAccount { key: PublicKey([1; 32]) };
+            let newest = leader.builder.get_header().account_count;
+            let opening_count = if step == 5 { 300 } else { step % 2 };
+            let mut updates: Vec<_> = (0..opening_count)
+                .map(|nonce| {
+                    leader.ledger.sign_update(make_id(100 + step, 0, nonce), operation, b"")
+                })
+                .collect();
+            if !step.is_multiple_of(4) {
+                updates.push(leader.sign_transfer(make_id(200, 0, step), newest, 7));
+                updates.push(leader.sign_transfer(make_id(201, 0, step), newest / (step + 1), 9));
+            }
+            leader.build_at(step + 1, &updates)
+        };
+        let checkpoints: Vec<_> = (0..CHECKPOINT_COUNT).map(build_checkpoint).collect();
+
+        for batch_length in [1, 3, CHECKPOINT_COUNT as usize] {
+            for first_wrong in (1..=CHECKPOINT_COUNT).map(CheckpointNumber).map(Some).chain([None])
+            {
+                let (mut builder, mut roots) =
+                    (Fixture::new(account_count).builder, RootBatch::default());
+                let reported = checkpoints.chunks(batch_length).find_map(|batch| {
+                    for checkpoint in batch {
+                        let mut manifest = checkpoint.manifest.clone();
+                        if first_wrong.is_some_and(|first| manifest.header.number >= first) {
+                            manifest.header.state_root.0[0] ^= 1;
+                        }
+                        let chunks = list_decoded(&checkpoint.chunks).unwrap();
+                        builder.rebuild_checkpoint(&manifest, &chunks, &mut roots);
+                    }
+                    roots.find_wrong_root(builder.get_state())
+                });
+                assert_eq!(
+                    reported, first_wrong,
+                    "{account_count} accounts, batches of {batch_length}"
+                );
+            }
+        }
     }
 }

@@ -31,7 +31,8 @@ pub fn hash_subtree(domain: Domain, input: &[u8], range: Range<usize>) -> Chaini
     hash_at_offset(domain, range.start, &input[range])
 }
 
-pub(crate) fn hash_at_offset(domain: Domain, offset: usize, bytes: &[u8]) -> ChainingValue {
+/// Like [`hash_subtree`], for the `bytes` that start at `offset` of the input.
+pub fn hash_at_offset(domain: Domain, offset: usize, bytes: &[u8]) -> ChainingValue {
     domain.create_hasher().set_input_offset(offset as u64).update(bytes).finalize_non_root()
 }
 
