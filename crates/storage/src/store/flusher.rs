@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Shared, StoreOptions};
+use super::Shared;
 use crate::{directory::SyncQueue, error::Result};
 
 /// Flushes of different targets can run at the same time.
@@ -23,7 +23,6 @@ impl FlushTarget {
 #[derive(Clone)]
 pub struct StoreFlusher {
     pub(super) shared: Arc<Shared>,
-    pub(super) options: StoreOptions,
 }
 
 impl StoreFlusher {
@@ -42,7 +41,8 @@ impl StoreFlusher {
         match target {
             FlushTarget::Chunks => self.shared.chunks.flush_if_due(),
             FlushTarget::CompleteFiles => {
-                self.shared.write_scheduled_snapshot(self.options)?;
+                let Shared { snapshots, published, options, .. } = &*self.shared;
+                snapshots.write_scheduled(published, *options)?;
                 self.list_sync_queues().into_iter().try_for_each(SyncQueue::sync_files)
             }
         }

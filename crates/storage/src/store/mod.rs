@@ -29,8 +29,6 @@ pub use damage::Damage;
 pub use flusher::{FlushTarget, StoreFlusher};
 pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
 pub use index::UpdateLocation;
-use parking_lot::RwLock;
-use quorumsync_ledger::LedgerState;
 use quorumsync_types::Genesis;
 pub use reader::{Balances, StoreReader};
 pub use writer::StoreWriter;
@@ -40,7 +38,7 @@ use self::{
     damage::DamageReports,
     index::{IndexView, RunFiles},
     manifest_log::ManifestLog,
-    snapshot::Snapshots,
+    snapshot::{Published, PublishedLock, Snapshots, StoreEditor},
 };
 use crate::{DataDirectory, error::Result};
 
@@ -63,26 +61,13 @@ impl Default for StoreOptions {
 /// What the writer and the readers share.
 struct Shared {
     genesis: Genesis,
+    options: StoreOptions,
     manifests: ManifestLog,
     chunks: ChunkLog,
     run_files: RunFiles,
     snapshots: Snapshots,
     damage: DamageReports,
-    published: RwLock<Published>,
-}
-
-impl Shared {
-    /// Call it before changing `published` or the set of snapshots.
-    fn write_scheduled_snapshot(&self, options: StoreOptions) -> Result<()> {
-        self.snapshots.write_scheduled(&self.published, options)
-    }
-}
-
-/// The ledger at `stored_through`. The writer executes on its own copy of the state, so it holds
-/// the lock only to copy changed balances, never during hashing or I/O.
-struct Published {
-    state: LedgerState,
-    index: Arc<IndexView>,
+    published: PublishedLock,
 }
 
 /// Opens the store in `directory`, whether it is empty, intact or damaged.
@@ -102,15 +87,16 @@ pub fn open_store(
         Arc::new(IndexView { base, header: replay.header, runs: runs.into(), recent: Vec::new() });
     let shared = Arc::new(Shared {
         genesis: genesis.clone(),
+        options,
         manifests: ManifestLog::open(directory, replay.header.number)?,
         chunks: ChunkLog::open(directory)?,
         run_files,
         snapshots,
         damage: DamageReports::default(),
-        published: RwLock::new(Published { state: replay.state.clone(), index }),
+        published: PublishedLock::new(Published { state: replay.state.clone(), index }),
     });
     directory.restore_identity()?;
     let reader = StoreReader { shared };
     pruning::remove_history_through(&reader, base)?;
-    Ok((StoreWriter::recover(reader.clone(), replay, options)?, reader))
+    Ok((StoreWriter::recover(reader.clone(), replay)?, reader))
 }

@@ -5,39 +5,43 @@ use std::sync::Arc;
 
 use quorumsync_types::CheckpointHeader;
 
-use super::{StoreOptions, StoreReader, chunk_log, index, manifest_log, snapshot::SnapshotFile};
+use super::{StoreEditor, StoreReader, chunk_log, index, manifest_log, snapshot::SnapshotFile};
 use crate::{DataDirectory, error::Result};
 
 /// Prunes through the newest snapshot that has left the retention period, in certified time.
-pub(super) fn prune_expired(reader: &StoreReader, options: StoreOptions) -> Result<()> {
+pub(super) fn prune_expired(reader: &StoreReader) -> Result<()> {
     // A read that raced with the previous pruning may have taken a removed file for damage.
     reader.shared.damage.remove_through(reader.get_pruned_through());
-    let Some(retention_ms) = options.retention_ms else { return Ok(()) };
-    reader.shared.write_scheduled_snapshot(options)?;
+    let Some(retention_ms) = reader.shared.options.retention_ms else { return Ok(()) };
+    let editor = StoreEditor::new(&reader.shared)?;
     let latest = reader.get_stored_header();
     let mut files = reader.shared.snapshots.list_files(reader.get_pruned_through().next()..);
     // The newest snapshot stays apart from the base, so that either may be damaged.
     files.pop();
     files
         .retain(|file| file.header.timestamp_ms.saturating_add(retention_ms) < latest.timestamp_ms);
-    files.last().map_or(Ok(()), |file| prune_through(reader, file))
+    files.last().map_or(Ok(()), |file| prune_through(reader, &editor, file))
 }
 
 /// Makes `file` the base if it is intact, and otherwise discards it.
-pub(super) fn prune_through(reader: &StoreReader, file: &SnapshotFile) -> Result<()> {
-    let snapshots = &reader.shared.snapshots;
+pub(super) fn prune_through(
+    reader: &StoreReader,
+    editor: &StoreEditor<'_>,
+    file: &SnapshotFile,
+) -> Result<()> {
     if !file.is_intact(&reader.shared.genesis)? {
-        return snapshots.remove_files(|number| number == file.header.number);
+        return editor.remove_snapshot(file);
     }
     tracing::info!(through = %file.header.number, "pruning history");
-    remove_history_through(reader, snapshots.set_base(file)?)
+    remove_history_through(reader, editor.set_base(file)?)
 }
 
 /// `base` is already durable.
 pub(super) fn remove_history_through(reader: &StoreReader, base: CheckpointHeader) -> Result<()> {
     let shared = &reader.shared;
     {
-        let mut published = shared.published.write();
+        let editor = StoreEditor::new(shared)?;
+        let mut published = editor.lock_published();
         let index = Arc::make_mut(&mut published.index);
         (index.base, index.runs) = (base, index.get_runs_from(base.number.next()).into());
     }

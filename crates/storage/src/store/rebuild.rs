@@ -9,7 +9,7 @@ use quorumsync_ledger::list_decoded;
 use quorumsync_types::CheckpointNumber;
 
 use super::{
-    StoreOptions, StoreReader,
+    StoreEditor, StoreReader,
     index::Run,
     pruning::prune_through,
     replay::{Replay, get_replay_cost},
@@ -27,13 +27,13 @@ pub(super) struct IndexRebuilder {
 impl IndexRebuilder {
     /// Works on the oldest damaged run. Returns `false` if there is none, or if the replay has to
     /// wait for a repair of the log.
-    pub(super) fn run_step(&mut self, reader: &StoreReader, options: StoreOptions) -> Result<bool> {
+    pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<bool> {
         let Some(damaged) = reader.get_index().runs.iter().find(|run| run.is_damaged()).cloned()
         else {
             self.progress = None;
             return Ok(false);
         };
-        reader.shared.write_scheduled_snapshot(options)?;
+        let editor = StoreEditor::new(&reader.shared)?;
         let (first, last) = (damaged.span.first, damaged.span.last);
         let base = reader.get_pruned_through();
         let replay = match self.progress.take().filter(|(_, replay)| replay.header.number >= base) {
@@ -51,26 +51,26 @@ impl IndexRebuilder {
                     // The base is damaged too, so history has to start at a later snapshot.
                     None => {
                         let later = snapshots.list_files(base.next()..);
-                        return later
-                            .first()
-                            .map_or(Ok(false), |file| prune_through(reader, file).map(|()| true));
+                        return later.first().map_or(Ok(false), |file| {
+                            prune_through(reader, &editor, file).map(|()| true)
+                        });
                     }
                 }
             }
         };
         let (damaged, replay) = self.progress.insert((damaged, replay));
-        Ok(skip_unavailable(advance_rebuild(reader, damaged, replay, options))?.is_some())
+        Ok(skip_unavailable(advance_rebuild(reader, &editor, damaged, replay))?.is_some())
     }
 }
 
 fn advance_rebuild(
     reader: &StoreReader,
+    editor: &StoreEditor<'_>,
     damaged: &Arc<Run>,
     replay: &mut Replay,
-    options: StoreOptions,
 ) -> Result<()> {
     let end_cost = get_replay_cost(&replay.header) + STEP_BYTES;
-    while replay.header.number < damaged.span.last && !replay.is_batch_full(options) {
+    while replay.header.number < damaged.span.last && !replay.is_batch_full(reader.shared.options) {
         if get_replay_cost(&replay.header) >= end_cost {
             return Ok(());
         }
@@ -90,6 +90,6 @@ fn advance_rebuild(
     let position = runs.partition_point(|run| run.span.first < damaged.span.first);
     let remainder = damaged.find_remainder(&rebuilt);
     runs.splice(position..=position, [rebuilt].into_iter().chain(remainder));
-    Arc::make_mut(&mut reader.shared.published.write().index).runs = runs.into();
+    Arc::make_mut(&mut editor.lock_published().index).runs = runs.into();
     Ok(())
 }

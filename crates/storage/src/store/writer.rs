@@ -9,7 +9,7 @@ use quorumsync_types::{
 };
 
 use super::{
-    Damage, Published, StoreFlusher, StoreOptions, StoreReader,
+    Damage, Published, StoreEditor, StoreFlusher, StoreReader,
     chunk_log::ChunkSlot,
     index::{IndexView, Run},
     pruning,
@@ -35,7 +35,6 @@ const MAX_UNPUBLISHED_RUNS: usize = 5;
 /// After [`StorageError::DiskFull`] any call can be repeated. After a fatal error the process stops.
 pub struct StoreWriter {
     reader: StoreReader,
-    options: StoreOptions,
     /// Runs ahead of the published state by at most `unpublished_runs` and its batch.
     replay: Replay,
     unpublished_runs: Vec<Arc<Run>>,
@@ -47,15 +46,10 @@ pub struct StoreWriter {
 
 impl StoreWriter {
     /// Finds the chunks that follow the snapshot in `replay`, and commits the complete checkpoints.
-    pub(super) fn recover(
-        reader: StoreReader,
-        replay: Replay,
-        options: StoreOptions,
-    ) -> Result<Self> {
+    pub(super) fn recover(reader: StoreReader, replay: Replay) -> Result<Self> {
         let first = replay.header.number.next();
         let mut writer = Self {
             reader,
-            options,
             replay,
             unpublished_runs: Vec::new(),
             unexecuted: BTreeMap::new(),
@@ -88,7 +82,7 @@ impl StoreWriter {
     }
 
     pub fn get_flusher(&self) -> StoreFlusher {
-        StoreFlusher { shared: self.reader.shared.clone(), options: self.options }
+        StoreFlusher { shared: self.reader.shared.clone() }
     }
 
     /// Durably makes `snapshot` the state of this store, which then lacks all history through that
@@ -103,13 +97,14 @@ impl StoreWriter {
             header,
             LedgerState::from_columns(&shared.genesis, &header, balances, keys)?,
         );
-        shared.snapshots.write_base(&replay)?;
+        let editor = StoreEditor::new(shared)?;
+        editor.write_base(&replay)?;
         let index = IndexView { base: header, header, runs: Arc::default(), recent: Vec::new() };
-        *shared.published.write() =
+        *editor.lock_published() =
             Published { state: replay.state.clone(), index: Arc::new(index) };
         shared.chunks.mark_published(header.number);
         pruning::remove_history_through(&self.reader, header)?;
-        *self = Self::recover(self.reader.clone(), replay, self.options)?;
+        *self = Self::recover(self.reader.clone(), replay)?;
         Ok(())
     }
 
@@ -188,15 +183,15 @@ impl StoreWriter {
         }
         // Hashing comes first, while a flusher drains the staged chunks. A run is not used, by this
         // process or a later one, unless its checkpoints are durable.
-        let shared = &self.reader.shared;
+        let shared = self.reader.shared.clone();
         self.replay.install_runs(&shared.run_files)?;
         // The logs are durable before anything that derives from them is shown.
         shared.chunks.sync()?;
         shared.manifests.sync()?;
         self.has_unsynced = false;
-        shared.write_scheduled_snapshot(self.options)?;
+        let editor = StoreEditor::new(&shared)?;
         if self.has_unpublished() || !self.unpublished_runs.is_empty() {
-            self.publish_executed();
+            self.publish_executed(editor);
         }
         self.execute_complete_checkpoints()?;
         Ok(self.reader.get_stored_through())
@@ -205,9 +200,8 @@ impl StoreWriter {
     /// Prunes, and does one bounded step of index rebuilding or scrubbing. Call it about once a
     /// second, and again without delay whenever it returns `true`.
     pub fn run_maintenance(&mut self) -> Result<bool> {
-        pruning::prune_expired(&self.reader, self.options)?;
-        Ok(self.rebuilder.run_step(&self.reader, self.options)?
-            || self.scrubber.run_step(&self.reader)?)
+        pruning::prune_expired(&self.reader)?;
+        Ok(self.rebuilder.run_step(&self.reader)? || self.scrubber.run_step(&self.reader)?)
     }
 
     /// Tells whether the next maintenance step skips the scrub, as it does after a clean pass.
@@ -220,7 +214,7 @@ impl StoreWriter {
     }
 
     fn is_batch_full(&self) -> bool {
-        self.replay.is_batch_full(self.options)
+        self.replay.is_batch_full(self.reader.shared.options)
     }
 
     fn is_far_behind(&self) -> bool {
@@ -247,7 +241,7 @@ impl StoreWriter {
     }
 
     /// Shows readers the executed checkpoints, which are durable and match their state root.
-    fn publish_executed(&mut self) {
+    fn publish_executed(&mut self, editor: StoreEditor<'_>) {
         let is_snapshot_due = self.is_snapshot_due();
         let (shared, Replay { header, state, batch, .. }) = (&self.reader.shared, &self.replay);
         let previous = self.reader.get_index();
@@ -257,7 +251,7 @@ impl StoreWriter {
         };
         let index = IndexView { base: previous.base, header: *header, runs, recent: batch.clone() };
         let unpublished_count = (header.number.0 - previous.header.number.0) as usize;
-        let mut published = shared.published.write();
+        let mut published = editor.lock_published();
         match batch.len().checked_sub(unpublished_count) {
             Some(first) => published
                 .state
@@ -269,7 +263,7 @@ impl StoreWriter {
         self.unpublished_runs.clear();
         shared.chunks.mark_published(header.number);
         if is_snapshot_due {
-            shared.snapshots.schedule_snapshot(*header);
+            editor.schedule_snapshot();
         }
     }
 

@@ -3,17 +3,19 @@
 //! A store's history starts after its *base*: genesis, or after pruning the snapshot whose name
 //! ends in `.base`. A rename therefore prunes atomically, and on a full disk too.
 
+mod editor;
 mod file;
 
 use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc};
 
+pub(super) use editor::{Published, PublishedLock, StoreEditor};
 pub(super) use file::SnapshotFile;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis};
 
 use super::{
-    Published, StoreOptions,
+    StoreOptions,
     pruning::remove_all_history,
     replay::{Replay, get_replay_cost},
 };
@@ -41,7 +43,7 @@ struct Schedule {
     next: Option<CheckpointHeader>,
 }
 
-/// Only the store's writer changes the set, and any thread while a snapshot is scheduled.
+/// The set changes only through a [`StoreEditor`], or when the scheduled snapshot is written.
 pub(super) struct Snapshots {
     directory: DataDirectory,
     genesis: Genesis,
@@ -155,11 +157,6 @@ impl Snapshots {
             >= LOG_TO_SNAPSHOT_RATIO * byte_count as u64
     }
 
-    /// The published state is at `header`, and stays there until [`Self::write_scheduled`] returns.
-    pub(super) fn schedule_snapshot(&self, header: CheckpointHeader) {
-        self.schedule.lock().next = Some(header);
-    }
-
     pub(super) fn is_scheduled(&self) -> bool {
         self.schedule.lock().next.is_some()
     }
@@ -168,7 +165,7 @@ impl Snapshots {
     /// a fallback. On a full disk the snapshot is skipped, which only lengthens the next start.
     pub(super) fn write_scheduled(
         &self,
-        published: &RwLock<Published>,
+        published: &PublishedLock,
         options: StoreOptions,
     ) -> Result<()> {
         let _write_guard = self.write_lock.lock();
@@ -184,13 +181,7 @@ impl Snapshots {
         }))
     }
 
-    /// Durably makes the state of `replay` the base of an empty store.
-    pub(super) fn write_base(&self, replay: &Replay) -> Result<()> {
-        self.write_file(replay.header, &replay.state, BASE_EXTENSION)
-    }
-
-    /// Durably makes `file` the base, and returns its header.
-    pub(super) fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {
+    fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {
         let base = self.describe_file(file.header, BASE_EXTENSION);
         if base.path != file.path {
             self.directory.rename_file(&file.path, &base.path)?;
@@ -231,10 +222,7 @@ impl Snapshots {
         Arc::new(SnapshotFile::new(&self.directory, &self.genesis, path, header))
     }
 
-    pub(super) fn remove_files(
-        &self,
-        is_obsolete: impl Fn(CheckpointNumber) -> bool,
-    ) -> Result<()> {
+    fn remove_files(&self, is_obsolete: impl Fn(CheckpointNumber) -> bool) -> Result<()> {
         self.files.lock().retain(|&number, _| !is_obsolete(number));
         [EXTENSION, BASE_EXTENSION].into_iter().try_for_each(|extension| {
             self.directory.remove_numbered_files(DIRECTORY, extension, |number| {

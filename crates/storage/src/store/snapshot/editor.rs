@@ -1,0 +1,71 @@
+//! The only way to change the published state or the set of snapshots.
+//!
+//! A scheduled snapshot is written from the published state by any thread, and then removes older
+//! snapshots. Neither may change until it is done, so creating a [`StoreEditor`] completes it.
+
+use std::sync::Arc;
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use quorumsync_ledger::LedgerState;
+use quorumsync_types::CheckpointHeader;
+
+use super::{BASE_EXTENSION, SnapshotFile};
+use crate::{
+    error::Result,
+    store::{Shared, index::IndexView, replay::Replay},
+};
+
+/// The ledger at `stored_through`. The writer executes on its own copy of the state, so it holds
+/// the lock only to copy changed balances, never during hashing or I/O.
+pub(in crate::store) struct Published {
+    pub state: LedgerState,
+    pub index: Arc<IndexView>,
+}
+
+/// A lock that only a [`StoreEditor`] can take for writing.
+pub(in crate::store) struct PublishedLock(RwLock<Published>);
+
+impl PublishedLock {
+    pub fn new(published: Published) -> Self {
+        Self(RwLock::new(published))
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, Published> {
+        self.0.read()
+    }
+}
+
+/// Write access for the store's writer, while no snapshot is scheduled.
+pub(in crate::store) struct StoreEditor<'a>(&'a Shared);
+
+impl<'a> StoreEditor<'a> {
+    /// Writes the scheduled snapshot, or waits for the thread that does.
+    pub fn new(shared: &'a Shared) -> Result<Self> {
+        shared.snapshots.write_scheduled(&shared.published, shared.options)?;
+        Ok(Self(shared))
+    }
+
+    pub fn lock_published(&self) -> RwLockWriteGuard<'_, Published> {
+        self.0.published.0.write()
+    }
+
+    /// Schedules a snapshot of the published state, which ends the write access.
+    pub fn schedule_snapshot(self) {
+        let header = self.0.published.read().index.header;
+        self.0.snapshots.schedule.lock().next = Some(header);
+    }
+
+    /// Durably makes the state of `replay` the base of an empty store.
+    pub fn write_base(&self, replay: &Replay) -> Result<()> {
+        self.0.snapshots.write_file(replay.header, &replay.state, BASE_EXTENSION)
+    }
+
+    /// Durably makes `file` the base, and returns its header.
+    pub fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {
+        self.0.snapshots.set_base(file)
+    }
+
+    pub fn remove_snapshot(&self, file: &SnapshotFile) -> Result<()> {
+        self.0.snapshots.remove_files(|number| number == file.header.number)
+    }
+}
