@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::net::TcpSocket;
 
 use super::authorities::MockAuthority;
-use super::history::{ExpectedAnswers, History, UPDATE_BYTES, Workload};
+use super::history::{History, UPDATE_BYTES, Workload};
 use super::mirror::{CpuList, Mirror};
 use super::reads::{check_other_reads, compute_p99_ms, time_as_of_reads, time_update_status_reads};
 use crate::disk::{copy_directory, list_files};
@@ -51,6 +51,10 @@ pub struct CatchUpArguments {
     /// Keep the generated history here, so that later runs with the same sizes and seed reuse it.
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
+    /// Time the first catch-up. By default an untimed one precedes it, with a replica of its own,
+    /// because a virtual machine's first use of its memory and disk is slower.
+    #[arg(long)]
+    no_warm_up: bool,
     /// A shell command, such as a load generator, to run against the replica after the measurement.
     /// It gets QUORUMSYNC_MIRROR (the URL), QUORUMSYNC_GENESIS and DATA_DIRECTORY.
     #[arg(long, value_name = "COMMAND")]
@@ -63,6 +67,7 @@ struct CatchUpResult {
     history: usize,
     accounts: u64,
     seed: u64,
+    warm_up_elapsed_s: Option<f64>,
     elapsed_s: f64,
     updates_per_s: f64,
     /// From the start of the replica until it has opened its store and answers HTTP.
@@ -93,18 +98,17 @@ pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
         [arguments.history, arguments.updates.get()],
         arguments.cache_dir.as_deref().unwrap_or(work_directory.path()),
     )?;
-    let replica_directory = layout.get_data_directory(REPLICA.into());
-    copy_directory(&history.replica_directory, &replica_directory)?;
-    for path in list_files(&replica_directory)? {
-        fs::File::open(path)?.sync_all()?;
-    }
-    load_page_cache(&history.source_directory)?;
     let _port_reservations = set_up_network(&layout, &history)?;
 
+    let mut warm_up_elapsed_s = None;
+    if !arguments.no_warm_up {
+        eprintln!("warming up");
+        warm_up_elapsed_s =
+            Some(measure_catch_up(arguments, &layout, &history, None).await?.elapsed_s);
+    }
     eprintln!("syncing");
-    let result = serde_json::to_string_pretty(
-        &measure_catch_up(arguments, &layout, &history.expected).await?,
-    )?;
+    let result = measure_catch_up(arguments, &layout, &history, arguments.after.as_deref()).await?;
+    let result = serde_json::to_string_pretty(&CatchUpResult { warm_up_elapsed_s, ..result })?;
     println!("{result}");
     if let Some(path) = &arguments.json {
         fs::write(path, result + "\n")
@@ -140,8 +144,15 @@ fn set_up_network(layout: &Layout, history: &History) -> Result<Vec<TcpSocket>> 
 async fn measure_catch_up(
     arguments: &CatchUpArguments,
     layout: &Layout,
-    expected: &ExpectedAnswers,
+    history: &History,
+    after_command: Option<&str>,
 ) -> Result<CatchUpResult> {
+    let (replica_directory, expected) =
+        (layout.get_data_directory(REPLICA.into()), &history.expected);
+    copy_directory(&history.replica_directory, &replica_directory)?;
+    // The write-back of the copy and of the genesis accounts must not overlap with the measurement.
+    rustix::fs::syncfs(fs::File::open(&replica_directory)?)?;
+    load_page_cache(&history.source_directory)?;
     let start_replica = || Mirror::start(layout, REPLICA.into(), arguments.replica_cpus.as_ref());
     let mut source = Mirror::start(layout, SOURCE.into(), arguments.source_cpus.as_ref())?;
     source.wait_until_current(expected).await.context("source")?;
@@ -163,17 +174,18 @@ async fn measure_catch_up(
     drop(replica);
     let mut replica = start_replica()?;
     let restart_s = replica.wait_until_current(expected).await.context("restart")?.as_secs_f64();
-    if let Some(command) = &arguments.after {
+    if let Some(command) = after_command {
         run_beside_replica(layout, command).await?;
     }
 
     let update_count = arguments.updates.get() as f64;
-    let disk_bytes = measure_disk_bytes(&layout.get_data_directory(REPLICA.into()))?;
+    let disk_bytes = measure_disk_bytes(&replica_directory)?;
     Ok(CatchUpResult {
         updates: arguments.updates.get(),
         history: arguments.history,
         accounts: arguments.accounts.get(),
         seed: arguments.seed,
+        warm_up_elapsed_s: None,
         elapsed_s,
         updates_per_s: update_count / elapsed_s,
         start_up_s,
