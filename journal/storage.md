@@ -37,6 +37,24 @@ fetched from the end of their hash chain, so each is verified on arrival.
 The first snapshot downloader waited out its doubled timeout before each retry. The simulator showed a
 livelock: peers had replaced the chosen snapshot by then. A retry now proceeds once a quorum has answered.
 
+## Streams of few accounts
+
+A stream with `accounts=` read and hashed every chunk, so an exchange that resumed after a day would have
+scanned 885 GB. It now finds each account's updates in the index, and reads only their chunks. The table has
+the mirror's CPU time in ms for 120 checkpoints of 5,000 updates, in three alternating runs of the development
+profile on a loaded machine. The outputs were identical.
+
+| accounts | scan | index |
+|---|---|---|
+| one that is nearly idle | 490, 540, 1,330 | 10, 30, 20 |
+| one of rank 500, with proofs | 340, 360, 350 | 130, 100, 120 |
+| the busiest | 500, 550, 500 | 690, 670, 630 |
+| 300 of ranks 1,001 to 1,300 | 310, 380, 320 | 480, 450, 420 |
+
+The rows ran in order without a warm-up, so the first full scan of each column probably includes reads from
+disk. The last row shows what lookups cost when they skip no chunk. The limit therefore went from one
+account per 8 KiB of chunks to one per 32 KiB, or 78 accounts at full load; larger sets scan.
+
 ## Fuzzing
 
 Each decoder ran for 75 s under libFuzzer, with no failure: frames 3.5 million inputs, sketches 1.2,

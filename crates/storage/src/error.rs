@@ -26,11 +26,11 @@ pub enum StorageError {
     Genesis(io::Error),
     #[error("execution contradicts a certified checkpoint: {0}")]
     Ledger(#[from] LedgerError),
-    #[error("I/O error on {path}: {source}")]
-    Io { path: String, source: io::Error },
+    #[error("I/O error on {path}: {error}")]
+    Io { path: String, error: io::Error },
     /// The kernel may have dropped the dirty pages, so a retry could report false success.
-    #[error("fsync of {path} failed: {source}")]
-    SyncFailed { path: String, source: io::Error },
+    #[error("fsync of {path} failed: {error}")]
+    SyncFailed { path: String, error: io::Error },
     #[error("{path} belongs to ledger {found}, but this node's genesis is ledger {expected}")]
     WrongLedger { path: String, expected: LedgerId, found: LedgerId },
     #[error("{path} has format version {found}, but this release supports version {supported}")]
@@ -57,10 +57,10 @@ impl StorageError {
         )
     }
 
-    pub(crate) fn from_io(path: String, source: io::Error) -> Self {
-        match source.kind() {
+    pub(crate) fn from_io(path: String, error: io::Error) -> Self {
+        match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull { path },
-            _ => Self::Io { path, source },
+            _ => Self::Io { path, error },
         }
     }
 }

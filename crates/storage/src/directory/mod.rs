@@ -211,12 +211,12 @@ impl DataDirectory {
 
     fn check_sync(&self, path: &str, result: io::Result<()>) -> Result<()> {
         let had_failed = self.shared.has_failed_sync.fetch_or(result.is_err(), Ordering::SeqCst);
-        let source = match result {
+        let error = match result {
             Err(error) => error,
             Ok(()) if had_failed => io::Error::other("an earlier fsync failed"),
             Ok(()) => return Ok(()),
         };
-        Err(StorageError::SyncFailed { path: self.describe_path(path), source })
+        Err(StorageError::SyncFailed { path: self.describe_path(path), error })
     }
 }
 

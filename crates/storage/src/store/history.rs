@@ -14,8 +14,9 @@ use crate::{StorageError, error::Result};
 /// An update is verified by hashing its whole chunk, so this bounds the cost of a page.
 const MAX_CHUNKS_PER_PAGE: usize = 32;
 const MAX_ENTRIES_PER_PAGE: usize = 10_000;
-/// Finding one account in the index costs no more than scanning this many bytes of chunks.
-const LOOKUP_COST_BYTES: usize = 8192;
+/// Finding one account in the index costs a tenth of scanning this many bytes of chunks. That bounds
+/// the waste when the accounts occur in every chunk.
+const BYTES_PER_LOOKUP: usize = 32 << 10;
 
 /// An update in a certified checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,7 +116,7 @@ impl StoreReader {
         let (index, run_files) = (self.get_index(), &self.shared.run_files);
         let outcomes = index.read_outcomes(run_files, number)?;
         let selected_indexes = accounts
-            .filter(|accounts| accounts.len() * LOOKUP_COST_BYTES < manifest.count_chunk_bytes())
+            .filter(|accounts| accounts.len() * BYTES_PER_LOOKUP < manifest.count_chunk_bytes())
             .map(|accounts| index.find_update_indexes(run_files, number, accounts))
             .transpose()?;
         let mut selected = Vec::new();
