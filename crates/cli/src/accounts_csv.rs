@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use quorumsync_types::GenesisAccounts;
 
+use crate::commands::parse_public_key;
+
 /// Reads the columns `account`, `public_key` and `balance`, and ignores any others. Rows may be in
 /// any order, and must number the accounts from 0 without a gap.
 pub fn read_accounts_csv(path: &Path, delimiter: u8) -> Result<GenesisAccounts> {
@@ -30,9 +32,9 @@ pub fn read_accounts_csv(path: &Path, delimiter: u8) -> Result<GenesisAccounts> 
             header.len()
         );
         Ok((
-            account.parse_field::<usize>(record)?,
-            balance.parse_field(record)?,
-            key.parse_field(record)?,
+            account.parse_field(record, |text| Ok(text.parse::<usize>()?))?,
+            balance.parse_field(record, |text| Ok(text.parse::<u64>()?))?,
+            key.parse_field(record, parse_public_key)?,
         ))
     };
     let mut rows = Vec::new();
@@ -96,11 +98,8 @@ impl Column {
         Ok(Self { name, index })
     }
 
-    fn parse_field<T: std::str::FromStr<Err: std::error::Error + Send + Sync + 'static>>(
-        &self,
-        record: &ByteRecord,
-    ) -> Result<T> {
+    fn parse_field<T>(&self, record: &ByteRecord, parse: fn(&str) -> Result<T>) -> Result<T> {
         let text = String::from_utf8_lossy(record.get(self.index).unwrap_or_default());
-        text.trim().parse().with_context(|| format!("invalid {} {text:?}", self.name))
+        parse(text.trim()).with_context(|| format!("invalid {} {text:?}", self.name))
     }
 }

@@ -13,7 +13,7 @@ pub enum Command {
         #[command(flatten)]
         subject: Subject,
         /// The mirror's public key
-        #[arg(long)]
+        #[arg(long, value_parser = super::parse_public_key)]
         public_key: PublicKey,
         /// The certificate file, which must not exist
         #[arg(long, value_name = "FILE")]

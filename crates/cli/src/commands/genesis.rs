@@ -11,10 +11,10 @@ use crate::accounts_csv::read_accounts_csv;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The authorities' public keys, separated by commas; their order fixes their indexes
-    #[arg(long, value_name = "PUBLIC_KEYS", value_delimiter = ',', num_args = 1.., required = true)]
+    #[arg(long, value_name = "PUBLIC_KEYS", value_parser = super::parse_public_key, value_delimiter = ',', num_args = 1.., required = true)]
     authority_keys: Vec<PublicKey>,
     /// The public key that issues and revokes mirror certificates
-    #[arg(long, value_name = "PUBLIC_KEY")]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = super::parse_public_key)]
     operator_key: PublicKey,
     /// A CSV file with the columns account, public_key and balance
     #[arg(long, value_name = "FILE")]

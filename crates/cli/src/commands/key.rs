@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quorumsync_node::files::{read_key, write_key};
-use quorumsync_types::SecretKey;
+use quorumsync_types::{PublicKey, SecretKey};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -33,4 +33,12 @@ impl Command {
         println!("{}", key.public_key());
         Ok(())
     }
+}
+
+/// Rejects the all-zero key, which people use as a placeholder. It is a point of small order, so
+/// under ZIP 215 the all-zero signature is valid for it and any message.
+pub fn parse_public_key(text: &str) -> Result<PublicKey> {
+    let key = text.parse()?;
+    ensure!(key != PublicKey::default(), "anyone can sign for the all-zero key");
+    Ok(key)
 }

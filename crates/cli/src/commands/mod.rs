@@ -17,6 +17,7 @@ use std::io::Write;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
+pub use key::parse_public_key;
 pub use node::get_exit_code;
 use quorumsync_client::Url;
 use quorumsync_types::{AccountId, UpdateId};

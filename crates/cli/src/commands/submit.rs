@@ -29,7 +29,7 @@ pub struct Arguments {
     #[arg(long)]
     amount: Option<u64>,
     /// Open an account for this public key instead; the payer must be the registrar
-    #[arg(long, value_name = "PUBLIC_KEY")]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = super::parse_public_key)]
     open_account: Option<PublicKey>,
     /// Text that is saved with the update
     #[arg(long, default_value = "")]

@@ -48,7 +48,8 @@ impl Arguments {
             std::path::absolute(self.directory.as_deref().unwrap_or(temporary_directory.path()))?;
         let layout = self.create_layout(&directory)?;
         let mut testnet = Testnet::start(&layout, self.mirrors)?;
-        let (authority_urls, mirror_urls) = (testnet.authority_urls(), testnet.mirror_urls());
+        let (authority_urls, mirror_urls) =
+            (testnet.list_authority_urls(), testnet.list_mirror_urls());
         write_environment(
             &directory.join(ENVIRONMENT_FILE),
             &layout,
@@ -122,7 +123,7 @@ fn write_environment(
         urls.iter().map(|url| url.as_str().trim_end_matches('/')).collect::<Vec<_>>().join(",")
     };
     let variables = [
-        ("GENESIS", quote_path(&layout.genesis_path())),
+        ("GENESIS", quote_path(&layout.get_genesis_path())),
         ("AUTHORITIES", join_urls(authority_urls)),
         ("MIRROR", join_urls(&mirror_urls[..1])),
         ("NODES", join_urls(&[authority_urls, mirror_urls].concat())),

@@ -72,11 +72,11 @@ impl Testnet {
         Ok(Self { nodes: nodes.collect::<Result<_>>()?, _reserved_ports: reserved_ports })
     }
 
-    pub fn authority_urls(&self) -> Vec<Url> {
+    pub fn list_authority_urls(&self) -> Vec<Url> {
         self.list_urls(NodeId::is_authority)
     }
 
-    pub fn mirror_urls(&self) -> Vec<Url> {
+    pub fn list_mirror_urls(&self) -> Vec<Url> {
         self.list_urls(|id| !id.is_authority())
     }
 

@@ -33,7 +33,7 @@ impl Layout {
         &self.ledger
     }
 
-    pub fn genesis_path(&self) -> PathBuf {
+    pub fn get_genesis_path(&self) -> PathBuf {
         self.directory.join("genesis.json")
     }
 

@@ -1,7 +1,7 @@
 use std::fs;
 
 use quorumsync_node::files::{read_accounts, read_genesis};
-use quorumsync_types::SecretKey;
+use quorumsync_types::{Domain, LedgerId, PublicKey, SecretKey, Signature, SigningDigest};
 use tempfile::TempDir;
 
 use crate::fixture::{create_command, run_command};
@@ -46,4 +46,13 @@ fn bad_accounts_fail_with_the_cause() {
     assert!(
         create_genesis("account;public_key;balance\n0;KEY;1").unwrap_err().contains("--delimiter")
     );
+}
+
+#[test]
+fn all_zero_key_is_rejected_because_anyone_can_sign_for_it() {
+    let key = PublicKey::default();
+    let digest = SigningDigest::new(Domain::new("sign-update"), LedgerId::default(), b"any");
+    assert_eq!(key.verify(digest, &Signature::default()), Ok(()));
+    let error = create_genesis(&format!("account,public_key,balance\n0,{key},1")).unwrap_err();
+    assert!(error.contains("anyone can sign for the all-zero key"), "{error}");
 }

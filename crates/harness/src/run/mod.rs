@@ -194,7 +194,7 @@ impl<'a> Run<'a> {
         let summary = Summary {
             report: &report,
             product_binary: &find_product_binary().unwrap_or_else(|_| "quorumsync".into()),
-            genesis_path: &self.layout.genesis_path(),
+            genesis_path: &self.layout.get_genesis_path(),
         };
         println!("\n{summary}");
         let page =
