@@ -48,6 +48,8 @@ pub enum InvalidCut {
     WrongEntry(CommitmentDigest),
     #[error("the complaint of authority {0} is not recent or names too many leaders")]
     UnusableComplaint(AuthorityIndex),
+    #[error("cut omits the overdue commitment {0}")]
+    OmittedCommitment(CommitmentDigest),
     #[error("the parent ends the epoch, so only the parent may be proposed")]
     EpochEnded,
     #[error(transparent)]
@@ -158,6 +160,35 @@ impl CutRules<'_> {
         checks.extend(self.collect_signature_checks(&cut.fences, "fences")?);
         checks.extend(self.collect_signature_checks(&cut.complaints, "complaints")?);
         Ok(verify_batch(&checks)?)
+    }
+
+    /// Checks that the valid `cut` omits none of `required`, unless [`Self::create_cut`] could
+    /// have stopped taking from its stream for lack of bytes, entries or allowance.
+    pub fn check_inclusion(
+        &self,
+        cut: &Cut,
+        required: impl IntoIterator<Item = CutEntry>,
+    ) -> Result<(), InvalidCut> {
+        let usage = Usage {
+            timestamp_ms: cut.timestamp_ms,
+            allowances: cut.allowances.clone(),
+            byte_count: cut.entries.iter().map(|entry| u64::from(entry.byte_count)).sum(),
+            digests: cut.entries.iter().map(|entry| entry.digest).collect(),
+        };
+        let has_capacity = |owner: AuthorityIndex| {
+            let entry_count = cut.entries.iter().filter(|entry| entry.owner == owner).count();
+            usage.byte_count + self.limits.max_commitment_bytes <= self.limits.max_cut_bytes
+                && entry_count < MAX_CUT_ENTRIES / self.committee.size()
+                && (usage.allowances.get(owner.as_usize()))
+                    .is_some_and(|allowance| self.limits.covers_any_commitment(allowance))
+        };
+        let is_omitted = |entry: &CutEntry| {
+            self.check_eligible(&usage, entry).is_ok() && has_capacity(entry.owner)
+        };
+        match required.into_iter().find(is_omitted) {
+            Some(entry) => Err(InvalidCut::OmittedCommitment(entry.digest)),
+            None => Ok(()),
+        }
     }
 
     fn is_usable(&self, complaint: &Complaint) -> bool {

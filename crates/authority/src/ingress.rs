@@ -125,12 +125,15 @@ pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
 }
 
 fn compute_cost(envelope: &Envelope) -> Cost {
-    use AuthorityMessage::{Certificate, Commitment, Fence, Finalization, Have, PulledCommitment};
+    use AuthorityMessage::{
+        Certificate, Commitment, Fence, Finalization, Have, Overdue, PulledCommitment,
+    };
     let (message_count, digest_count) = match &envelope.message {
         Message::Authority(Commitment(batch) | PulledCommitment { batch, .. }) => {
             (1, batch.commitment.body.update_digests.len().max(batch.bodies.len()))
         }
         Message::Authority(Have(have)) => (1, have.digests.len()),
+        Message::Authority(Overdue(entries)) => (1, entries.len()),
         Message::Authority(Finalization(_) | Certificate(_) | Fence(_)) => {
             (SIGNED_MESSAGE_WEIGHT, 0)
         }
@@ -149,7 +152,8 @@ fn create_budget(class: TrafficClass, limits: &Limits, authority_count: u64) -> 
         limits.compute_stream_cost().add_encoding_overhead().scale_percent(RECEIVER_RATE_PERCENT);
     match class {
         TrafficClass::Control => {
-            // A peer announces every stream's commitments, and repeats some after a reconnect.
+            // A peer announces every stream's commitments, may report them as overdue, and repeats
+            // some after a reconnect.
             let digest_count =
                 4 * authority_count * stream_rate.message_count + MAX_HAVE_DIGESTS as u64;
             let byte_count = (256 << 10) + 32 * digest_count;

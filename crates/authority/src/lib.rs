@@ -22,6 +22,7 @@ mod intake;
 mod leaders;
 mod limits;
 mod machine;
+mod overdue;
 mod pacing;
 mod peer;
 mod pool;
@@ -40,4 +41,4 @@ pub use durable::{
 pub use intake::{SubmissionId, SubmissionResults};
 pub use leaders::compute_leader_schedule;
 pub use limits::{Limits, MAX_CUT_ENTRIES};
-pub use machine::{Authority, AuthorityConfig};
+pub use machine::{Authority, AuthorityConfig, INCLUSION_GRACE_PERIOD, OVERDUE_AGE};

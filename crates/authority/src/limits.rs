@@ -68,6 +68,12 @@ impl Limits {
             && u64::from(entry.byte_count) <= self.max_commitment_bytes
     }
 
+    /// Whether `allowance` suffices for a commitment of the largest size.
+    pub(crate) fn covers_any_commitment(&self, allowance: &Allowance) -> bool {
+        allowance.update_count >= self.max_commitment_updates
+            && allowance.byte_count >= self.max_commitment_bytes
+    }
+
     /// The latest expiry that a cut or an update may have at ledger time `timestamp_ms`.
     pub(crate) fn compute_max_expiry(&self, timestamp_ms: u64) -> u64 {
         timestamp_ms.saturating_add(self.max_ttl_ms)

@@ -10,6 +10,7 @@ use quorumsync_types::{CUT_INTERVAL, Samples};
 
 use crate::Limits;
 
+const OVERLOAD_SLOWDOWN: u32 = 3;
 const MAX_SLOWDOWN: u32 = 5;
 const CHECK_INTERVAL_PER_AUTHORITY: Duration = Duration::from_micros(1250);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -50,6 +51,11 @@ impl Pacing {
     /// The factor by which cuts are slower than usual.
     pub fn get_slowdown(&self) -> u32 {
         self.slowdown
+    }
+
+    /// Whether most cuts take three times as long as usual, or none was finalized for 3 s.
+    pub fn is_overloaded(&self) -> bool {
+        self.slowdown >= OVERLOAD_SLOWDOWN
     }
 
     /// The least time between this authority's commitments, unless one is full.

@@ -24,7 +24,7 @@ const UNMATCHED_HAVES_PER_STREAM: usize = 48;
 pub(crate) enum Retention {
     /// It counts against its owner's cap, until it is ordered or expires.
     Unordered,
-    /// It exceeds its owner's cap, and stays only while a candidate cut names it.
+    /// It exceeds its owner's cap, and stays only while a candidate cut names it or it is overdue.
     Proposed,
     /// The finalized cut of this checkpoint names it.
     Ordered(CheckpointNumber),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, CutDigest, PullTarget};
+use quorumsync_types::{AuthorityIndex, CutDigest, CutEntry, PullTarget};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::authority_set::AuthoritySet;
@@ -32,6 +32,17 @@ pub(crate) struct MissingItem {
 }
 
 impl MissingItem {
+    pub fn for_commitment(
+        entry: &CutEntry,
+        mut holders: AuthoritySet,
+        leader: Option<AuthorityIndex>,
+    ) -> Self {
+        // The owner has withheld the commitment, or its link is congested.
+        holders.remove(entry.owner);
+        let target = PullTarget::Commitment(entry.digest);
+        Self { target, holders, leader, byte_count: entry.byte_count }
+    }
+
     pub fn for_cut(digest: CutDigest, leader: Option<AuthorityIndex>) -> Self {
         Self {
             target: PullTarget::Cut(digest),
@@ -52,7 +63,7 @@ struct Pull {
     deadline: Duration,
 }
 
-/// The open pulls. The validity rules bound their number, since only valid cuts name targets.
+/// The open pulls. Their number is bounded, since only valid cuts and overdue reports name targets.
 #[derive(Default)]
 pub(crate) struct Puller {
     pulls: BTreeMap<PullTarget, Pull>,
@@ -93,8 +104,11 @@ impl Puller {
                 attempt_count: 0,
                 deadline: now + FIRST_PULL_DELAY,
             };
-            let pull =
-                previous.remove(&target).map_or(new_pull, |pull| Pull { is_in_window, ..pull });
+            let pull = match previous.remove(&target) {
+                Some(pull) if pull.attempt_count == 0 => Pull { is_in_window, holders, ..pull },
+                Some(pull) => Pull { is_in_window, ..pull },
+                None => new_pull,
+            };
             self.pulls.entry(target).or_insert(pull);
         }
     }

@@ -49,7 +49,7 @@ impl Cut {
 }
 
 /// Names a commitment, with the figures that validate a cut before the commitment is pulled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct CutEntry {
     pub digest: CommitmentDigest,
     pub owner: AuthorityIndex,

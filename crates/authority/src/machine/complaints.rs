@@ -22,8 +22,6 @@ use crate::{
 
 /// A commitment that has had a quorum of `Have`s here for this long has one at the leader too.
 const CENSORSHIP_MARGIN: Duration = Duration::from_millis(75);
-/// Cuts that take this many times as long as usual show an overload.
-const OVERLOAD_SLOWDOWN: u32 = 3;
 /// An authority whose signatures trail by more checkpoints than this is faulty or too slow to lead.
 const MAX_UNSIGNED_CHECKPOINTS: u64 = 8;
 
@@ -105,7 +103,7 @@ impl Authority {
         // Under overload every leader is late at times, and a new epoch would only add work.
         let slowdown = self.pacing.get_slowdown();
         self.monitor.faults.retain(|&leader, &mut number| {
-            slowdown < OVERLOAD_SLOWDOWN
+            !self.pacing.is_overloaded()
                 && is_complaint_recent(number, head.number)
                 && can_penalize(&head.penalties, leader, number)
         });

@@ -4,6 +4,7 @@ mod checkpoints;
 mod complaints;
 mod epochs;
 mod haves;
+mod inclusion;
 mod network;
 mod ordering;
 mod proposals;
@@ -26,6 +27,7 @@ use quorumsync_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
 use self::{
     checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, haves::HaveQueue,
     proposals::Proposal, receiving::Reception, recovery::Phase, sending::IntakeSchedule,
@@ -38,6 +40,7 @@ use crate::{
     durable::WriteQueue,
     ingress::Ingress,
     intake::Intake,
+    overdue::OverdueReports,
     pacing::Pacing,
     peer::Peer,
     pool::{CommitmentPool, Retention},
@@ -90,6 +93,7 @@ pub struct Authority {
     haves: HaveQueue,
     pacing: Pacing,
     pool: CommitmentPool,
+    overdue: OverdueReports,
     recent_updates: RecentUpdates,
 
     clock_readings: ClockReadings,
@@ -138,6 +142,7 @@ impl Authority {
             haves: HaveQueue::default(),
             pacing: Pacing::new(now.monotonic, &limits, size),
             pool: CommitmentPool::new(&limits, &committee),
+            overdue: OverdueReports::new(&committee),
             recent_updates: RecentUpdates::default(),
             clock_readings: ClockReadings::default(),
             fence_requests: BTreeMap::new(),
@@ -210,6 +215,7 @@ impl Authority {
         }
         if self.get_have_deadline() <= now.monotonic {
             self.broadcast_have();
+            self.report_overdue_commitments();
         }
         if self.next_retry_time <= now.monotonic {
             self.next_retry_time = now.monotonic + RETRY_INTERVAL;
@@ -243,6 +249,7 @@ impl Authority {
             let mut missing = self.extend_finalized_chain();
             missing.extend(self.list_missing_ordered_commitments());
             missing.extend(self.advance_proposal());
+            missing.extend(self.list_missing_overdue_commitments());
             self.puller.set_targets(self.now.monotonic, missing, |target| {
                 self.reception.is_awaiting_check(target)
             });

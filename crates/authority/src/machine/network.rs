@@ -67,6 +67,7 @@ impl Authority {
                 self.receive_commitment(sender, batch, Some(claim), lease)
             }
             AuthorityMessage::Have(have) => self.receive_have(sender, have),
+            AuthorityMessage::Overdue(entries) => self.receive_overdue_report(sender, entries),
             AuthorityMessage::Cut(cut) => self.receive_cut(sender, cut),
             AuthorityMessage::Pull(target) => self.serve_pull(sender, target),
             AuthorityMessage::CheckpointVote(vote) => self.receive_checkpoint_vote(sender, vote),

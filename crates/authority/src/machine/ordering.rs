@@ -148,6 +148,7 @@ impl Authority {
     pub(super) fn append_finalized_cut(&mut self, cut: HashedCut) {
         for entry in &cut.entries {
             self.pool.mark_ordered(&entry.digest, cut.number);
+            self.overdue.remove_entry(entry);
             if cut.number > self.heights.stored_through {
                 self.publish_to_feed(entry.digest);
             }
@@ -165,11 +166,10 @@ impl Authority {
         let settled_time_ms = settled_cut.timestamp_ms;
         let released_through = CheckpointNumber(settled_through.0.saturating_sub(RETAINED_CUTS));
         self.chain.prune_finalized(released_through, settled_time_ms);
-        let removed = self.pool.prune(
-            released_through,
-            settled_time_ms,
-            &self.chain.collect_candidate_commitments(),
-        );
+        self.overdue.remove_expired(settled_time_ms);
+        let mut proposed_digests = self.chain.collect_candidate_commitments();
+        proposed_digests.extend(self.overdue.iter_confirmed().map(|entry| entry.digest));
+        let removed = self.pool.prune(released_through, settled_time_ms, &proposed_digests);
         for held in removed.iter().filter(|held| held.entry.owner == self.index) {
             self.stream.release_commitment(&held.batch.commitment.body);
             self.timings.finish_trace(&held.entry.digest);

@@ -173,12 +173,7 @@ impl Authority {
             .cycle()
             .skip((context.round.view % size as u64) as usize)
             .take(size);
-        let streams = owners.map(|owner| {
-            self.pool
-                .iter_unordered(owner)
-                .filter(|held| held.available_time.is_some())
-                .map(|held| held.entry)
-        });
+        let streams = owners.map(|owner| self.iter_proposable_entries(owner));
         let cut = self.apply_rules(context, &ancestors, |rules| {
             rules.create_cut(clock_readings, fences, complaints, streams)
         });
@@ -211,8 +206,11 @@ impl Authority {
             return Err(missing);
         };
         let ancestors = ancestors?;
-        if let Err(error) = self.apply_rules(context, &ancestors, |rules| rules.validate_cut(&cut))
-        {
+        let verdict = self.apply_rules(context, &ancestors, |rules| {
+            rules.validate_cut(&cut)?;
+            rules.check_inclusion(&cut, self.iter_required_entries(open_time))
+        });
+        if let Err(error) = verdict {
             return Ok(Step::Reject(digest, error));
         }
         self.check_censorship(context.leader, &cut, &ancestors, open_time);

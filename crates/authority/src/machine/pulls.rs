@@ -20,11 +20,8 @@ impl Authority {
         let missing = cut.entries.iter().filter(|entry| self.pool.get(&entry.digest).is_none());
         missing
             .map(|entry| {
-                // The owner has withheld the commitment, or its link is congested.
-                let mut holders = self.pool.get_unmatched_holders(&entry.digest);
-                holders.remove(entry.owner);
-                let target = PullTarget::Commitment(entry.digest);
-                MissingItem { target, holders, leader, byte_count: entry.byte_count }
+                let holders = self.pool.get_unmatched_holders(&entry.digest);
+                MissingItem::for_commitment(entry, holders, leader)
             })
             .collect()
     }

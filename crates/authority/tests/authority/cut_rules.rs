@@ -104,6 +104,20 @@ fn fences_and_complaints_cannot_be_forged() {
     });
 }
 
+#[test]
+fn full_cut_may_omit_an_entry_only_if_its_stream_has_an_equal_share() {
+    let peers = Peers::new(40);
+    let create_entries = |owner_count| {
+        Vec::from_iter((0..2000).map(|id| create_entry(id.into(), id % owner_count, 1)))
+    };
+    for (owner_count, expected) in [(40, true), (13, false)] {
+        let cut = peers.create_cut(0, START_MS, Vec::new(), create_entries(owner_count));
+        assert_eq!(cut.entries.len(), MAX_CUT_ENTRIES);
+        let verdict = peers.apply_rules(0, |rules| rules.check_inclusion(&cut, create_entries(40)));
+        assert_eq!(verdict.is_ok(), expected, "{owner_count}");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -117,7 +131,10 @@ proptest! {
             unix_ms += elapsed_ms;
             let modest = create_entry(step, 0, 1);
             let flood = offers.into_iter().map(|(id, owner, count)| create_entry(id, owner, count));
-            let cut = peers.create_cut(0, unix_ms, Vec::new(), flood.chain([modest]).collect());
+            let entries: Vec<_> = flood.chain([modest]).collect();
+            let cut = peers.create_cut(0, unix_ms, Vec::new(), entries.clone());
+            let verdict = peers.apply_rules(0, |rules| rules.check_inclusion(&cut, entries));
+            prop_assert_eq!(verdict, Ok(()));
             prop_assert_eq!(peers.apply_rules(0, |rules| rules.validate_cut(&cut)), Ok(()));
             prop_assert!(cut.entries.contains(&modest));
             prop_assert!(cut.timestamp_ms > peers.head.timestamp_ms);

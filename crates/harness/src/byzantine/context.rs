@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{
@@ -32,6 +33,8 @@ pub(super) struct Context {
     pub latest_window: Option<Box<ManifestWindow>>,
     /// Whether any peer has listed this node as an offender.
     pub is_proven_faulty: bool,
+    /// How much later than the node intends its proposals leave.
+    pub proposal_delay: Duration,
     pub rng: ChaCha8Rng,
     pub now: Now,
     /// Seconds from the start of the load.
@@ -60,6 +63,7 @@ impl Context {
             stored_through: CheckpointNumber::GENESIS,
             latest_window: None,
             is_proven_faulty: false,
+            proposal_delay: Duration::ZERO,
             rng: create_rng(seed, &format!("adversary {node}")),
             now: Now::default(),
             time_s: f64::NEG_INFINITY,

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Certificate, CheckpointNumber, CheckpointVote, ClockReading, CommitmentBatch, CommitmentDigest,
-    Complaint, ConsensusMessage, Cut, CutDigest, FenceNonce, Finalization, Lane, Round, Signed,
-    SignedClaim,
+    Complaint, ConsensusMessage, Cut, CutDigest, CutEntry, FenceNonce, Finalization, Lane, Round,
+    Signed, SignedClaim,
 };
 
 /// The most digests in one [`Have`].
@@ -45,6 +45,8 @@ pub enum AuthorityMessage {
     },
     /// Replaces the sender's previous complaint.
     Complaint(Signed<Complaint>),
+    /// Commitments that the sender holds, that a quorum has acknowledged, and that leaders omit.
+    Overdue(Vec<CutEntry>),
 }
 
 impl AuthorityMessage {

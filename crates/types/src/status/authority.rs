@@ -85,11 +85,13 @@ pub struct AuthorityCounters {
     /// Peers' commitments that were invalid, already known, or over their owner's cap.
     pub commitments_dropped: u64,
     pub commitments_resent: u64,
+    /// Commitments of any stream that stayed unordered for 0.4 s after a quorum acknowledged them.
+    pub commitments_overdue: u64,
     /// Messages that were delayed because their sender was over its rate.
     pub messages_throttled: u64,
     pub pulls_sent: u64,
     pub pulls_served: u64,
     pub cuts_proposed: u64,
-    /// Proposals that broke a validity rule.
+    /// Proposals that broke a validity rule or omitted an overdue commitment.
     pub cuts_rejected: u64,
 }

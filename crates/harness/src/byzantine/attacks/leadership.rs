@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorumsync_authority::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
 use quorumsync_types::{AuthorityMessage, Message, NodeId, Round};
 
 use crate::byzantine::ActionKind;
@@ -19,6 +20,7 @@ pub struct DelayedProposals {
 
 impl Attack for DelayedProposals {
     fn filter_outbound(&mut self, context: &mut Context, outgoing: Outgoing) -> Option<Outgoing> {
+        context.proposal_delay = PROPOSAL_DELAY;
         match &outgoing.message {
             // A cut for one recipient answers a pull.
             Message::Authority(AuthorityMessage::Cut(cut)) if outgoing.recipients.len() > 1 => {
@@ -32,8 +34,8 @@ impl Attack for DelayedProposals {
     }
 }
 
-/// Keeps acknowledgements from the node. It then proposes valid, empty cuts with old timestamps,
-/// and complains that the honest leaders are down.
+/// Delays acknowledgements to the node, which then proposes each commitment just before voters
+/// would require it, with old timestamps. It also omits all complaints.
 pub struct CensoredUpdates;
 
 impl Attack for CensoredUpdates {
@@ -43,11 +45,16 @@ impl Attack for CensoredUpdates {
         _sender: NodeId,
         message: &Message,
     ) -> Option<Duration> {
-        if matches!(message, Message::Authority(AuthorityMessage::Have(have)) if !have.digests.is_empty())
-        {
-            context.count_actions(ActionKind::DroppedMessages, 1);
-            return None;
+        match message {
+            Message::Authority(AuthorityMessage::Have(_)) => {
+                context.count_actions(ActionKind::DelayedMessages, 1);
+                Some(OVERDUE_AGE + INCLUSION_GRACE_PERIOD - context.proposal_delay)
+            }
+            Message::Authority(AuthorityMessage::Overdue(_) | AuthorityMessage::Complaint(_)) => {
+                context.count_actions(ActionKind::DroppedMessages, 1);
+                None
+            }
+            _ => Some(Duration::ZERO),
         }
-        Some(Duration::ZERO)
     }
 }
