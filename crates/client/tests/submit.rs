@@ -140,6 +140,20 @@ async fn refusals_move_the_update_on_and_are_never_final() {
 }
 
 #[tokio::test]
+async fn retries_in_an_overload_do_not_grow_with_the_backlog() {
+    const SUBMISSION_COUNT: usize = 100;
+    let start_time = std::time::Instant::now();
+    let policy = RetryPolicy { timeout: Duration::from_secs(2), ..NO_TIMED_RESEND };
+    let committee =
+        MockCommittee::start([Behavior::Reject(ErrorCode::RateLimited); 4], policy).await;
+    futures::future::join_all((0..SUBMISSION_COUNT).map(|_| committee.submit(1))).await;
+    // Each submission has two free attempts. All share a burst of 51 more, and 5 per second.
+    let max_count = 2 * SUBMISSION_COUNT + 51 + start_time.elapsed().as_millis() as usize / 200;
+    let request_count = committee.received.lock().unwrap().len();
+    assert!(request_count <= max_count, "{request_count} requests, expected at most {max_count}");
+}
+
+#[tokio::test]
 async fn forged_receipts_are_never_returned() {
     let policy = RetryPolicy { timeout: Duration::from_millis(500), ..NO_TIMED_RESEND };
     let committee = MockCommittee::start([Behavior::ForgeReceipt; 4], policy).await;

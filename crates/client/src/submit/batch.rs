@@ -34,6 +34,8 @@ pub(super) struct Batch<'a> {
     /// By ID and index.
     pub pending: BTreeMap<(UpdateId, usize), PendingUpdate>,
     results: Vec<Option<Result<Receipt, SubmitError>>>,
+    /// The number of consecutive replies that refused all their updates as `rate_limited`.
+    pub rate_limited_count: u32,
     last_failure: String,
 }
 
@@ -49,6 +51,7 @@ impl<'a> Batch<'a> {
             updates,
             pending,
             results: vec![None; updates.len()],
+            rate_limited_count: 0,
             last_failure: "no reply".to_owned(),
         }
     }
@@ -87,6 +90,9 @@ impl<'a> Batch<'a> {
                 return None;
             }
         };
+        let is_rate_limited = |result: &SubmitResult| matches!(result, SubmitResult::Rejected { error } if error.code == ErrorCode::RateLimited);
+        self.rate_limited_count =
+            if results.iter().all(is_rate_limited) { self.rate_limited_count + 1 } else { 0 };
         let resendable_at = Instant::now() + self.client.policy.resend_after;
         let mut indexes = Vec::new();
         for (&index, result) in attempt.indexes.iter().zip(results) {

@@ -1,6 +1,7 @@
 //! Submission that trusts no single authority.
 
 mod batch;
+mod retry_budget;
 mod schedule;
 mod suspects;
 
@@ -14,6 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::{
     batch::{Attempt, Batch},
+    retry_budget::RetryBudget,
     schedule::Schedule,
     suspects::Suspects,
 };
@@ -49,6 +51,7 @@ pub struct Client {
     authorities: Arc<[NodeClient]>,
     policy: RetryPolicy,
     suspects: Arc<Mutex<Suspects>>,
+    retry_budget: Arc<Mutex<RetryBudget>>,
 }
 
 impl Client {
@@ -69,6 +72,7 @@ impl Client {
             committee: Arc::new(genesis.to_committee()),
             max_ttl_ms: genesis.parameters.max_ttl_ms,
             suspects: Arc::default(),
+            retry_budget: Arc::default(),
             authorities: authority_urls
                 .into_iter()
                 .map(|url| NodeClient::with_http_client(url, http.clone()))
@@ -84,8 +88,9 @@ impl Client {
 
     /// Returns, for each update in order, a verified receipt or the reason why there is none.
     ///
-    /// After a refusal the updates go to another authority at once. When no receipt arrives in time
-    /// they go to another as well. Resending is safe, as an update ID is saved at most once.
+    /// After a refusal the updates go to another authority at once; after repeated ones, within a
+    /// budget that all submissions share. When no receipt arrives in time they go to another as
+    /// well. Resending is safe, as an update ID is saved at most once.
     pub async fn submit(&self, updates: &[Update]) -> Vec<Result<Receipt, SubmitError>> {
         self.submit_starting_at(rand::random_range(0..self.authorities.len()), updates).await
     }
@@ -137,10 +142,15 @@ impl Client {
                     if !is_any_pending {
                         let timeout = self.policy.resend_after;
                         self.suspects.lock().record_success(authority, sent_at, timeout);
+                        self.retry_budget.lock().record_success();
                     }
                     attempts.extend(follow_up.map(send_attempt));
                 }
                 () = sleep_until(schedule.next_attempt_at.max(resendable_at)) => {
+                    if batch.rate_limited_count > 1 && !self.retry_budget.lock().try_charge_retry() {
+                        schedule.defer_attempt();
+                        continue;
+                    }
                     let authority = schedule.choose_authority(&mut self.suspects.lock());
                     attempts.push(send_attempt(batch.create_attempt(authority)));
                 }

@@ -73,6 +73,16 @@ impl Schedule {
             return;
         }
         self.refusal_count = if has_accepted_updates { 0 } else { self.refusal_count + 1 };
+        self.schedule_attempt();
+    }
+
+    /// Backs off as if the attempt that is due had been refused too.
+    pub fn defer_attempt(&mut self) {
+        self.refusal_count = (self.refusal_count + 1).max(BACKOFF_THRESHOLD);
+        self.schedule_attempt();
+    }
+
+    fn schedule_attempt(&mut self) {
         self.next_attempt_at = Instant::now();
         if let Some(excess_count) = self.refusal_count.checked_sub(BACKOFF_THRESHOLD) {
             let backoff = (INITIAL_BACKOFF * (1 << (excess_count / 3).min(10))).min(MAX_BACKOFF);
