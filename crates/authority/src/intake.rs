@@ -64,26 +64,26 @@ impl Intake {
         self.queue.is_empty()
     }
 
+    /// An update that `is_pending` is accepted at once. Its client asks for the receipt, and after
+    /// a refusal would have another authority commit the update again.
     pub fn add_submission(
         &mut self,
         now: Duration,
         submission: SubmissionId,
         client: ClientId,
         bodies: Vec<Bytes>,
+        mut is_pending: impl FnMut(&[u8]) -> bool,
     ) {
-        let results: SubmissionResults = bodies
-            .into_iter()
-            .enumerate()
-            .map(|(index, body)| {
-                self.enqueue_update(now, client, ResultSlot { submission, index }, body)
-            })
-            .collect();
-        match results.iter().filter(|result| result.is_ok()).count() {
-            0 => self.finished_submissions.push_back((submission, results)),
-            unresolved_count => {
-                self.open_submissions
-                    .insert(submission, OpenSubmission { results, unresolved_count });
-            }
+        let (mut results, mut unresolved_count) = (vec![Ok(()); bodies.len()], 0);
+        for (index, body) in bodies.into_iter().enumerate().filter(|(_, body)| !is_pending(body)) {
+            results[index] =
+                self.enqueue_update(now, client, ResultSlot { submission, index }, body);
+            unresolved_count += usize::from(results[index].is_ok());
+        }
+        if unresolved_count == 0 {
+            self.finished_submissions.push_back((submission, results));
+        } else {
+            self.open_submissions.insert(submission, OpenSubmission { results, unresolved_count });
         }
     }
 

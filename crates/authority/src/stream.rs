@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use quorumsync_types::{Commitment, UpdateDigest};
+use bytes::Bytes;
+use quorumsync_types::{Commitment, CommitmentBatch};
 
 use crate::{
     Limits,
@@ -21,7 +22,8 @@ pub(crate) struct OwnStream {
     open_time: Duration,
     next_close_time: Duration,
     /// The updates of this incarnation that are not yet in a stored checkpoint's cut or expired.
-    pending_digests: BTreeSet<UpdateDigest>,
+    /// They are compared as bytes, so that a resend is recognized before it costs a hash.
+    pending_bodies: BTreeSet<Bytes>,
 }
 
 impl OwnStream {
@@ -33,7 +35,7 @@ impl OwnStream {
             open_updates: Vec::new(),
             open_time: Duration::ZERO,
             next_close_time: Duration::ZERO,
-            pending_digests: BTreeSet::new(),
+            pending_bodies: BTreeSet::new(),
         }
     }
 
@@ -45,8 +47,8 @@ impl OwnStream {
         self.open_time
     }
 
-    pub fn contains_update(&self, digest: &UpdateDigest) -> bool {
-        self.pending_digests.contains(digest)
+    pub fn contains_update(&self, body: &[u8]) -> bool {
+        self.pending_bodies.contains(body)
     }
 
     /// Whether the open commitment can take one more update of `byte_count` bytes.
@@ -60,7 +62,7 @@ impl OwnStream {
     pub fn append_update(&mut self, now: Duration, checked: CheckedUpdate) {
         let (digest, update) = (checked.digest, &checked.update);
         self.budget.charge(now, Cost::from_update(update.bytes()));
-        self.pending_digests.insert(digest);
+        self.pending_bodies.insert(update.bytes().clone());
         if self.open_updates.is_empty() {
             self.open_time = now;
         }
@@ -87,10 +89,10 @@ impl OwnStream {
         (mem::replace(&mut self.open_commitment, next), mem::take(&mut self.open_updates))
     }
 
-    /// Lets the updates of an ordered or expired `commitment` enter the stream again.
-    pub fn release_commitment(&mut self, commitment: &Commitment) {
-        for digest in &commitment.update_digests {
-            self.pending_digests.remove(digest);
+    /// Lets the updates of an ordered or expired `batch` enter the stream again.
+    pub fn release_commitment(&mut self, batch: &CommitmentBatch) {
+        for body in &batch.bodies {
+            self.pending_bodies.remove(body);
         }
     }
 }

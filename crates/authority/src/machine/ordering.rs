@@ -171,7 +171,7 @@ impl Authority {
         proposed_digests.extend(self.overdue.iter_confirmed().map(|entry| entry.digest));
         let removed = self.pool.prune(released_through, settled_time_ms, &proposed_digests);
         for held in removed.iter().filter(|held| held.entry.owner == self.index) {
-            self.stream.release_commitment(&held.batch.commitment.body);
+            self.stream.release_commitment(&held.batch);
             self.timings.finish_trace(&held.entry.digest);
         }
         self.raise_certified_time(settled_time_ms);

@@ -45,7 +45,11 @@ impl Authority {
         bodies: Vec<Bytes>,
     ) {
         self.now = now;
-        self.intake.add_submission(now.monotonic, id, client, bodies);
+        self.intake.add_submission(now.monotonic, id, client, bodies, |body| {
+            let is_pending = self.stream.contains_update(body);
+            self.counters.updates_duplicate += u64::from(is_pending);
+            is_pending
+        });
         self.start_jobs();
     }
 
@@ -127,9 +131,11 @@ impl Authority {
     /// Only an update that enters the stream is charged to it.
     fn commit_update(&mut self, checked: Option<CheckedUpdate>) -> Result<(), Rejection> {
         let now = self.now.monotonic;
-        let is_pending =
-            |digest| self.stream.contains_update(&digest) || self.is_pending_elsewhere(&digest);
-        let Some(checked) = checked.filter(|checked| !is_pending(checked.digest)) else {
+        let is_pending = |checked: &CheckedUpdate| {
+            self.stream.contains_update(checked.update.bytes())
+                || self.is_pending_elsewhere(&checked.digest)
+        };
+        let Some(checked) = checked.filter(|checked| !is_pending(checked)) else {
             self.counters.updates_duplicate += 1;
             return Ok(());
         };

@@ -107,8 +107,8 @@ fn fences_and_complaints_cannot_be_forged() {
 #[test]
 fn full_cut_may_omit_an_entry_only_if_its_stream_has_an_equal_share() {
     let peers = Peers::new(40);
-    let create_entries = |owner_count| {
-        Vec::from_iter((0..2000).map(|id| create_entry(id.into(), id % owner_count, 1)))
+    let create_entries = |owner_count: u16| {
+        Vec::from_iter((0..2000_u16).map(|id| create_entry(id.into(), id % owner_count, 1)))
     };
     for (owner_count, expected) in [(40, true), (13, false)] {
         let cut = peers.create_cut(0, START_MS, Vec::new(), create_entries(owner_count));

@@ -105,6 +105,16 @@ fn flooding_client_is_rate_limited_and_displaces_no_other_client() {
 }
 
 #[test]
+fn congested_stream_accepts_a_resend_of_its_pending_update() {
+    let mut node = Node::new();
+    let updates = node.peers.create_updates(2);
+    node.submit_updates(1, &updates[..1]);
+    node.advance_ms(1000);
+    let id = node.submit_updates(1, &updates);
+    assert_eq!(node.wait_for_results(id), [Ok(()), Err(Rejection::RateLimited)]);
+}
+
+#[test]
 fn commitment_is_resent_across_a_restart_to_the_peers_that_lack_it() {
     let mut node = Node::new();
     let updates = node.peers.create_updates(1);
