@@ -3,6 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use futures::{FutureExt, future::pending};
+use quorumsync_authority::Limits;
 use quorumsync_storage::{DataDirectory, DiskFileSystem, EvidenceStore, open_store};
 use quorumsync_transport::{Transport, TransportConfig};
 use quorumsync_types::{Committee, Credential, Genesis, Identity, InvalidData};
@@ -87,8 +88,15 @@ impl Node {
         let directory = self.open_data_directory()?;
         let Self { settings, genesis, committee, identity } = self;
         let load_genesis_balances = files::create_balance_loader(&settings.accounts, &genesis);
+        let mut options = settings.storage.to_options();
+        if identity.node_id().is_authority() {
+            // The receipts of one request need most chunks of a checkpoint.
+            let checkpoint_byte_count = Limits::new(&genesis).max_cut_bytes as usize;
+            options.chunk_cache_byte_count =
+                options.chunk_cache_byte_count.max(checkpoint_byte_count);
+        }
         let (store_writer, store) =
-            open_store(&directory, &genesis, load_genesis_balances, settings.storage.to_options())?;
+            open_store(&directory, &genesis, load_genesis_balances, options)?;
         let evidence = EvidenceStore::open(&directory, &committee)?;
 
         let (sync_sender, sync_events) = unbounded_channel();

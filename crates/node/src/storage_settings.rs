@@ -43,6 +43,7 @@ impl StorageSettings {
         StoreOptions {
             run_byte_count: self.index_run_kib << 10,
             retention_ms: self.retention_s.map(|seconds| u64::from(seconds.get()) * 1_000),
+            ..StoreOptions::default()
         }
     }
 }

@@ -71,8 +71,11 @@ impl Replica {
         let directory =
             DataDirectory::open(Arc::new(self.disk.clone()), committee.ledger_id()).unwrap();
         let balances = ledger.create_accounts().balances;
-        let options =
-            StoreOptions { run_byte_count: self.run_byte_count, retention_ms: self.retention_ms };
+        let options = StoreOptions {
+            run_byte_count: self.run_byte_count,
+            retention_ms: self.retention_ms,
+            ..StoreOptions::default()
+        };
         let (writer, store) =
             open_store(&directory, &ledger.genesis, move || Ok(balances.clone()), options).unwrap();
         let evidence = EvidenceStore::open(&directory, &committee).unwrap();

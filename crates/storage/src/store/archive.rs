@@ -44,7 +44,7 @@ impl Archive {
             snapshots.list_files(..).last().map_or(pruned_through, |file| file.header.number);
         Ok(Self {
             manifests: ManifestLog::open(&directory, newest_snapshot)?,
-            chunks: ChunkLog::open(&directory)?,
+            chunks: ChunkLog::open(&directory, 0)?,
             snapshots,
             pruned_through,
         })

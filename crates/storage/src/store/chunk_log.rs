@@ -40,7 +40,6 @@ const WRITE_BYTES: usize = DIRECT_WRITE_BYTES;
 const MAX_WRITE_BLOCKS: u64 = 4096;
 /// Enough to keep the disk busy while a commit hashes the state and sorts a run.
 const MAX_STAGED_BYTES: usize = 12 * WRITE_BYTES;
-const CACHE_BYTES: usize = 8 << 20;
 
 /// The blocks of the log that are reserved for one chunk.
 #[derive(Clone, Copy)]
@@ -149,7 +148,7 @@ pub(super) struct ChunkLog {
 }
 
 impl ChunkLog {
-    pub(super) fn open(directory: &DataDirectory) -> Result<Self> {
+    pub(super) fn open(directory: &DataDirectory, cache_byte_count: usize) -> Result<Self> {
         let segments = parse_numbered_names(&directory.open_subdirectory(DIRECTORY)?, EXTENSION);
         Ok(Self {
             directory: directory.clone(),
@@ -160,7 +159,7 @@ impl ChunkLog {
             staging: Mutex::default(),
             output: Mutex::default(),
             sync_queue: SyncQueue::default(),
-            cache: Cache::new(CACHE_BYTES),
+            cache: Cache::new(cache_byte_count),
         })
     }
 

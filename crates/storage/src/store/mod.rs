@@ -50,11 +50,13 @@ pub struct StoreOptions {
     pub run_byte_count: u64,
     /// Prunes history that is this much older than the last stored checkpoint. `None` keeps all.
     pub retention_ms: Option<u64>,
+    /// The size of the cache of recently written and read chunks.
+    pub chunk_cache_byte_count: usize,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { run_byte_count: 128 << 20, retention_ms: None }
+        Self { run_byte_count: 128 << 20, retention_ms: None, chunk_cache_byte_count: 8 << 20 }
     }
 }
 
@@ -89,7 +91,7 @@ pub fn open_store(
         genesis: genesis.clone(),
         options,
         manifests: ManifestLog::open(directory, replay.header.number)?,
-        chunks: ChunkLog::open(directory)?,
+        chunks: ChunkLog::open(directory, options.chunk_cache_byte_count)?,
         run_files,
         snapshots,
         damage: DamageReports::default(),

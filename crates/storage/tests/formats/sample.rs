@@ -29,7 +29,7 @@ pub fn open_sample_store(
 ) -> Result<(DataDirectory, StoreWriter, StoreReader), StorageError> {
     let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.committee.ledger_id())?;
     let balances = vec![INITIAL_BALANCE; ledger.genesis.account_count as usize];
-    let options = StoreOptions { run_byte_count: 64 << 10, retention_ms: None };
+    let options = StoreOptions { run_byte_count: 64 << 10, ..StoreOptions::default() };
     let (writer, reader) =
         open_store(&directory, &ledger.genesis, move || Ok(balances.clone()), options)?;
     Ok((directory, writer, reader))

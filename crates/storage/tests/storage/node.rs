@@ -32,7 +32,11 @@ impl<'a> Node<'a> {
             directory,
             &history.ledger.genesis,
             move || Ok(balances.clone()),
-            StoreOptions { run_byte_count, retention_ms: history.retention_ms },
+            StoreOptions {
+                run_byte_count,
+                retention_ms: history.retention_ms,
+                ..StoreOptions::default()
+            },
         )?;
         Ok(Self { history, writer, reader })
     }
