@@ -140,8 +140,19 @@ impl Driver {
     }
 
     fn advance_machine(&mut self) {
+        // A relay forwards a certificate before it spends milliseconds on the checkpoint.
+        self.perform_actions();
         let now = read_clock();
         self.machine.advance(now);
+        self.perform_actions();
+        if now.monotonic >= self.status_due_at {
+            self.status_due_at = now.monotonic + STATUS_INTERVAL;
+            self.handle.publish_status(self.machine.get_status());
+        }
+        self.handle.publish_progress(&self.machine);
+    }
+
+    fn perform_actions(&mut self) {
         let mut chunk_reads = Vec::new();
         while let Some(action) = self.machine.poll_action() {
             match action {
@@ -156,11 +167,6 @@ impl Driver {
                 chunk_reads.drain(..chunk_reads.len().min(CHUNK_READS_PER_TASK)).collect(),
             );
         }
-        if now.monotonic >= self.status_due_at {
-            self.status_due_at = now.monotonic + STATUS_INTERVAL;
-            self.handle.publish_status(self.machine.get_status());
-        }
-        self.handle.publish_progress(&self.machine);
     }
 
     fn start_jobs(&mut self, jobs: Vec<Job>) {
