@@ -67,12 +67,8 @@ impl StageTimings {
     }
 
     pub fn compute_latencies(&self) -> StageLatencies {
-        let summarize = |samples: &Samples<SAMPLE_COUNT>| Percentiles {
-            p50_ms: samples.compute_percentile(50).as_millis() as u64,
-            p99_ms: samples.compute_percentile(99).as_millis() as u64,
-        };
         let [batching, replication, proposal, agreement, signing, certification, storage] =
-            self.stages.each_ref().map(summarize);
+            self.stages.each_ref().map(Percentiles::from);
         StageLatencies {
             batching,
             replication,
@@ -81,7 +77,7 @@ impl StageTimings {
             signing,
             certification,
             storage,
-            total: summarize(&self.total),
+            total: Percentiles::from(&self.total),
         }
     }
 }

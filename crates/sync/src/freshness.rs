@@ -6,13 +6,21 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, BehindCause, CheckpointNumber, Message, NodeId};
+use quorumsync_types::{
+    AuthorityIndex, BehindCause, CheckpointNumber, Message, NodeId, Percentiles, ProbeLatencies,
+    Samples, TokenBucket,
+};
 use rand::Rng;
 
 use crate::{Action, context::Context};
 
-/// Reads share probes at this pace.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// Up to this rate and burst, a read gets a probe at once.
+const UNPACED_READS_PER_SECOND: u64 = 20;
+const UNPACED_READ_BURST: u64 = 5;
+/// Reads that arrive together share a probe even then.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// More frequent reads share probes at this pace.
+const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// The pace while a needed probe stays unsatisfied, since it or its replies may have been lost.
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 /// The pace without reads, which keeps the status accurate.
@@ -66,9 +74,19 @@ pub(crate) struct Freshness {
     responders: Vec<Responder>,
     /// A read waits for a probe that is sent after this time.
     requested_after: Option<Duration>,
+    /// When a read first needed a later probe than the newest.
+    waiting_since: Option<Duration>,
+    unpaced_reads: TokenBucket,
+    /// The least time between the newest probe and one for the waiting reads.
+    read_interval: Duration,
+    /// The send time of the newest probe that a quorum has answered.
+    answered_at: Option<Duration>,
     fresh_at: Option<Duration>,
     has_new_replies: bool,
     evaluated_through: CheckpointNumber,
+    pacing_times: Samples<MAX_PROBES>,
+    answer_times: Samples<MAX_PROBES>,
+    satisfaction_times: Samples<MAX_PROBES>,
 }
 
 impl Freshness {
@@ -77,9 +95,16 @@ impl Freshness {
             probes: VecDeque::new(),
             responders: vec![Responder::default(); authority_count],
             requested_after: None,
+            waiting_since: None,
+            unpaced_reads: TokenBucket::new(UNPACED_READS_PER_SECOND, UNPACED_READ_BURST),
+            read_interval: SHARED_PROBE_INTERVAL,
+            answered_at: None,
             fresh_at: None,
             has_new_replies: false,
             evaluated_through: CheckpointNumber::GENESIS,
+            pacing_times: Samples::default(),
+            answer_times: Samples::default(),
+            satisfaction_times: Samples::default(),
         }
     }
 
@@ -88,8 +113,21 @@ impl Freshness {
         self.fresh_at
     }
 
-    pub fn request_probe(&mut self, after: Duration) {
+    pub fn request_probe(&mut self, now: Duration, after: Duration) {
         self.requested_after = self.requested_after.max(Some(after));
+        if self.probes.back().is_some_and(|probe| probe.sent_at <= after) {
+            self.waiting_since.get_or_insert(now);
+            let is_unpaced = self.unpaced_reads.try_charge(now, 1);
+            self.read_interval =
+                if is_unpaced { MIN_PROBE_INTERVAL } else { SHARED_PROBE_INTERVAL };
+        }
+    }
+
+    pub fn compute_latencies(&self) -> ProbeLatencies {
+        let [pacing, answered, satisfied] =
+            [&self.pacing_times, &self.answer_times, &self.satisfaction_times]
+                .map(Percentiles::from);
+        ProbeLatencies { pacing, answered, satisfied }
     }
 
     /// Returns whether the reply was expected: its nonce is known, and newer than the last one
@@ -129,10 +167,9 @@ impl Freshness {
             .map(|probe| probe.sent_at)
             .rfind(|&sent_at| context.clock.measure_since(sent_at) >= PROBE_TIMEOUT);
         let is_timely = |probe: Option<Duration>| probe.is_some() && probe >= overdue_probe;
-        let quorum = context.config.committee.quorum();
         if is_timely(self.fresh_at) {
             None
-        } else if !is_timely(self.select_highest(quorum, |responder| responder.answered_probe)) {
+        } else if !is_timely(self.answered_at) {
             Some(BehindCause::NoQuorum)
         } else {
             Some(BehindCause::CatchingUp)
@@ -146,8 +183,21 @@ impl Freshness {
             responder.release_replies(stored_through);
         }
         let committee = &context.config.committee;
-        self.fresh_at =
+        let answered_at =
+            self.select_highest(committee.quorum(), |responder| responder.answered_probe);
+        let fresh_at =
             self.select_highest(committee.quorum(), |responder| responder.satisfied_probe);
+        for (previous, newest, samples) in [
+            (self.answered_at, answered_at, &mut self.answer_times),
+            (self.fresh_at, fresh_at, &mut self.satisfaction_times),
+        ] {
+            let pending =
+                self.probes.iter().rev().take_while(|probe| Some(probe.sent_at) > previous);
+            for probe in pending.filter(|probe| Some(probe.sent_at) <= newest) {
+                samples.add_sample(context.clock.measure_since(probe.sent_at));
+            }
+        }
+        (self.answered_at, self.fresh_at) = (answered_at, fresh_at);
         // At least one honest authority reported this height or a greater one.
         let height = self.select_highest(committee.max_faulty() + 1, |responder| responder.height);
         context.progress.raise_target(height, context.clock.now);
@@ -162,7 +212,7 @@ impl Freshness {
     fn is_probe_due(&self, context: &mut Context) -> bool {
         let Some(&Probe { sent_at, .. }) = self.probes.back() else { return true };
         let interval = if self.requested_after >= Some(sent_at) && !context.progress.is_lagging() {
-            MIN_PROBE_INTERVAL
+            self.read_interval
         } else if self.requested_after >= self.fresh_at {
             RETRY_INTERVAL
         } else if self.fresh_at < Some(sent_at) {
@@ -176,6 +226,9 @@ impl Freshness {
     fn send_probe(&mut self, context: &mut Context) {
         if self.probes.len() == MAX_PROBES {
             self.probes.pop_front();
+        }
+        if let Some(time) = self.waiting_since.take() {
+            self.pacing_times.add_sample(context.clock.measure_since(time));
         }
         let nonce = context.rng.next_u64();
         self.probes.push_back(Probe { nonce, sent_at: context.clock.now });

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 /// The last `CAPACITY` samples.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Samples<const CAPACITY: usize>(VecDeque<Duration>);
 
 impl<const CAPACITY: usize> Samples<CAPACITY> {

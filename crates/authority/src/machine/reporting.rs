@@ -3,8 +3,8 @@
 use std::{fmt::Display, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, AuthorityStatus, CheckpointNumber, CheckpointVote, Cut,
-    Evidence, Incident, IncidentKind, NodeId, Signed, VerifiedEvidence,
+    AuthorityIndex, AuthorityMessage, AuthorityStatus, BusyTimes, CheckpointNumber, CheckpointVote,
+    Cut, Evidence, Incident, IncidentKind, NodeId, Signed, VerifiedEvidence,
 };
 use rand::seq::IteratorRandom;
 
@@ -36,6 +36,8 @@ impl Authority {
             clock_offset_ms,
             is_clock_skewed: clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS,
             latencies: self.timings.compute_latencies(),
+            // Only the driver can measure these.
+            busy_ms: BusyTimes::default(),
             counters: self.counters.clone(),
         }
     }

@@ -32,6 +32,9 @@ pub struct LeadersArguments {
     /// A behavior of the attackers, by its name in scenario files. Repeat it to combine several.
     #[arg(long = "behavior")]
     behaviors: Vec<Behavior>,
+    /// Start each behavior this much later than the one before it.
+    #[arg(long, default_value_t = 0)]
+    stagger_ms: u16,
     #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..=100))]
     authorities: u16,
     #[arg(long, default_value_t = 12)]
@@ -60,14 +63,14 @@ pub struct LeadersArguments {
 
 pub fn run_leaders(arguments: &LeadersArguments) -> Result<()> {
     enable_logging(arguments.log.as_deref())?;
-    let create_window = |&behavior| BehaviorWindow {
+    let create_window = |(&behavior, index): (_, u32)| BehaviorWindow {
         behavior,
-        from_s: ATTACK_START_S as f64,
+        from_s: ATTACK_START_S as f64 + f64::from(index * u32::from(arguments.stagger_ms)) / 1000.0,
         until_s: f64::INFINITY,
         share: 1.0,
         rate_multiple: 1.0,
     };
-    let windows: Vec<_> = arguments.behaviors.iter().map(create_window).collect();
+    let windows: Vec<_> = arguments.behaviors.iter().zip(0..).map(create_window).collect();
     let plan = create_plan(arguments);
     let report = simulate_behaviors(&plan, |_| windows.clone());
     if let Some(violation) = report.violation {

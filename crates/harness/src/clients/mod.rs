@@ -45,7 +45,11 @@ pub async fn record_run(
     observers.spawn(status_summary::record_status_summaries(recorder.clone()));
     observers.spawn(progress::print_progress(recorder.clone()));
 
-    let mut monitors: Vec<_> = hosts.iter().map(|host| HostMonitor::new(&recorder, host)).collect();
+    let mut monitors: Vec<_> = hosts
+        .iter()
+        .enumerate()
+        .map(|(index, host)| HostMonitor::new(&recorder, index, host))
+        .collect();
     let mut evidence = EvidenceCollector::new(&recorder, evidence_directory);
     tokio::select! {
         () = run_traffic(&recorder, share) => {}

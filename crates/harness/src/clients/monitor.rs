@@ -51,14 +51,15 @@ pub fn spawn_status_pollers(recorder: &Arc<Recorder>, tasks: &mut JoinSet<()>) {
 /// Records the telemetry of one host.
 pub struct HostMonitor<'a> {
     recorder: &'a Recorder,
+    host_index: usize,
     source: &'a TelemetrySource,
     /// The host's `started_unix_ms` in its last reply, and the time of that reply.
     last_reply: Option<(u64, f64)>,
 }
 
 impl<'a> HostMonitor<'a> {
-    pub fn new(recorder: &'a Recorder, source: &'a TelemetrySource) -> Self {
-        Self { recorder, source, last_reply: None }
+    pub fn new(recorder: &'a Recorder, host_index: usize, source: &'a TelemetrySource) -> Self {
+        Self { recorder, host_index, source, last_reply: None }
     }
 
     /// Returns only when the harness has failed on the host.
@@ -81,6 +82,14 @@ impl<'a> HostMonitor<'a> {
         {
             self.record_restart(&telemetry, last_seen_s, time_s);
         }
+        // Host 0 also runs the clients and the checker.
+        let path = if self.host_index == 0 { "client_host" } else { "hosts" };
+        self.recorder.counter_rates.lock().record_counters(
+            format!("host-{}", self.host_index),
+            path,
+            &telemetry.counters,
+            time_s,
+        );
         let mut record = self.recorder.record.lock();
         for sample in telemetry.nodes {
             let node = sample.node;

@@ -11,6 +11,7 @@ use quorumsync_client::{Client, ClientError, NodeClient};
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{CheckpointNumber, NodeId};
 
+use super::status_summary::CounterRates;
 use crate::record::{
     Answer, CertifiedCheckpoint, Consistency, Inclusion, Query, ReceivedBytes, Record,
     StatusSample, Subject, Value,
@@ -31,6 +32,7 @@ pub struct Recorder {
     pub history: Mutex<Vec<CertifiedCheckpoint>>,
     /// The status of each honest node that answered its last status request.
     pub latest_statuses: Mutex<BTreeMap<NodeId, StatusReply>>,
+    pub(super) counter_rates: Mutex<CounterRates>,
     latest_checkpoint: AtomicU64,
 }
 
@@ -58,6 +60,7 @@ impl Recorder {
             record: Mutex::default(),
             history: Mutex::default(),
             latest_statuses: Mutex::default(),
+            counter_rates: Mutex::default(),
             latest_checkpoint: AtomicU64::new(0),
         })
     }
@@ -130,6 +133,14 @@ impl Recorder {
             unordered_bytes: status.authority.as_ref().map_or(0, |status| status.unordered_bytes),
         };
         self.record.lock().statuses.push(sample);
+        if let Some(authority) = &status.authority {
+            self.counter_rates.lock().record_counters(
+                node.to_string(),
+                "authorities.busy_ms_per_s",
+                authority.busy_ms,
+                self.timeline.read_time_s(),
+            );
+        }
         self.latest_statuses.lock().insert(node, status);
     }
 }

@@ -1,6 +1,7 @@
 //! The nodes of one machine: their files, their processes, their proxy and their faults.
 
 pub mod child;
+pub mod counters;
 mod egress;
 mod node_files;
 mod supervisor;
@@ -152,6 +153,7 @@ impl Host {
         HostTelemetry {
             started_unix_ms: self.started_unix_ms,
             nodes,
+            counters: counters::read_host_counters(),
             error: self.error.get().cloned(),
         }
     }

@@ -13,6 +13,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
 use super::Host;
+use super::counters::HostCounters;
 use crate::byzantine::ActionCounts;
 use crate::record::ResourceUsage;
 
@@ -26,6 +27,7 @@ pub struct HostTelemetry {
     /// Changes when the host's harness is started again.
     pub started_unix_ms: u64,
     pub nodes: Vec<NodeTelemetry>,
+    pub counters: HostCounters,
     /// The first failure of the harness itself on this host.
     pub error: Option<String>,
 }

@@ -3,20 +3,24 @@
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use quorumsync_authority::{
-    Action, Authority, AuthorityConfig, Completion, Job, SubmissionId, SubmissionResults,
+    Action, Authority, AuthorityConfig, Completion, SubmissionId, SubmissionResults,
 };
 use quorumsync_ordering::{
     Consensus, ConsensusConfig, ConsensusHandle, SimplexVerifier, spawn_consensus_thread,
 };
 use quorumsync_storage::StorageError;
 use quorumsync_transport::Outbound;
-use quorumsync_types::{AuthorityStatus, Lease, NetworkEvent, NodeId};
+use quorumsync_types::{AuthorityStatus, Lease, NetworkEvent, NodeId, Now};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
 };
 
-use super::{AuthorityExecutor, AuthorityHandle, handle::Submission};
+use super::{
+    AuthorityExecutor, AuthorityHandle,
+    busy_times::{BusyTimeRecorder, WorkKind},
+    handle::Submission,
+};
 use crate::{
     NodeContext, NodeError,
     clock::{read_clock, sleep_until},
@@ -27,8 +31,6 @@ use crate::{
 
 /// Further callers of [`AuthorityHandle::submit`] wait. The machine takes each submission at once.
 const MAX_QUEUED_SUBMISSIONS: usize = 256;
-/// A job that takes this long delays a view, which is worth a line in the log.
-const SLOW_JOB_DURATION: Duration = Duration::from_millis(250);
 
 /// Creates the authority task. The future runs until storage or consensus fails, or `events` closes.
 pub fn start(
@@ -58,6 +60,7 @@ pub fn start(
         replies: HashMap::new(),
         next_submission_id: 0,
         jobs: JoinSet::new(),
+        busy_times: Arc::default(),
         status,
         status_due_at: Duration::ZERO,
     };
@@ -83,22 +86,6 @@ fn create_executor_and_machine(
     )
 }
 
-fn run_job(executor: &AuthorityExecutor, job: Job) -> Result<Completion, StorageError> {
-    let kind = match job {
-        Job::CheckSubmissions(_) | Job::CheckCommitments(_) => "signature check",
-        Job::Build(_) => "checkpoint build",
-        Job::Write(_) => "log write",
-        Job::Replay | Job::Compact(_) => return executor.execute(job),
-    };
-    let start_time = read_clock().monotonic;
-    let result = executor.execute(job);
-    let duration = read_clock().monotonic - start_time;
-    if duration >= SLOW_JOB_DURATION {
-        tracing::warn!(duration_ms = duration.as_millis(), "slow {kind}");
-    }
-    result
-}
-
 struct Driver {
     machine: Authority,
     executor: Arc<AuthorityExecutor>,
@@ -113,6 +100,7 @@ struct Driver {
     replies: HashMap<SubmissionId, oneshot::Sender<SubmissionResults>>,
     next_submission_id: u64,
     jobs: JoinSet<Result<Completion, StorageError>>,
+    busy_times: Arc<BusyTimeRecorder>,
     status: watch::Sender<AuthorityStatus>,
     status_due_at: Duration,
 }
@@ -123,39 +111,47 @@ impl Driver {
         // Sync may have stored more since the machine read the store.
         stored_through.mark_changed();
         let mut events = Vec::new();
+        self.advance_machine();
         loop {
-            self.advance_machine();
             let machine = &mut self.machine;
+            let now;
             tokio::select! {
                 event_count = self.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
                     if event_count == 0 {
                         return Ok(());
                     }
-                    let now = read_clock();
+                    now = read_clock();
                     events.drain(..).for_each(|event| machine.handle_network_event(now, event));
                 }
                 event = self.consensus.receive_event() => {
-                    machine.handle_consensus_event(read_clock(), event?);
+                    now = read_clock();
+                    machine.handle_consensus_event(now, event?);
                 }
                 Some(result) = self.jobs.join_next() => {
-                    let completion = propagate_panic(result).await?;
-                    machine.handle_completion(read_clock(), completion);
+                    now = read_clock();
+                    machine.handle_completion(now, propagate_panic(result).await?);
                 }
-                Some(submission) = self.submissions.recv() => self.start_submission(submission),
+                Some(submission) = self.submissions.recv() => {
+                    now = read_clock();
+                    self.start_submission(now, submission);
+                }
                 Ok(()) = stored_through.changed() => {
+                    now = read_clock();
                     let number = *stored_through.borrow_and_update();
-                    machine.handle_stored_through(read_clock(), number);
+                    machine.handle_stored_through(now, number);
                 }
-                () = sleep_until(machine.get_deadline()) => {}
+                () = sleep_until(machine.get_deadline()) => now = read_clock(),
             }
+            self.advance_machine();
+            self.busy_times.record_work(WorkKind::StateMachine, now.monotonic);
         }
     }
 
-    fn start_submission(&mut self, Submission { client, bodies, reply }: Submission) {
+    fn start_submission(&mut self, now: Now, Submission { client, bodies, reply }: Submission) {
         let id = SubmissionId(self.next_submission_id);
         self.next_submission_id += 1;
         self.replies.insert(id, reply);
-        self.machine.handle_submission(read_clock(), id, client, bodies);
+        self.machine.handle_submission(now, id, client, bodies);
     }
 
     fn advance_machine(&mut self) {
@@ -168,7 +164,8 @@ impl Driver {
         }
         if now.monotonic >= self.status_due_at {
             self.status_due_at = now.monotonic + STATUS_INTERVAL;
-            self.status.send_replace(self.machine.get_status());
+            let busy_ms = self.busy_times.get_totals();
+            self.status.send_replace(AuthorityStatus { busy_ms, ..self.machine.get_status() });
         }
     }
 
@@ -178,8 +175,15 @@ impl Driver {
             Action::Broadcast(message) => self.outbound.multicast(&self.peers, message),
             Action::Consensus(command) => self.consensus.send_command(command),
             Action::Execute(job) => {
-                let executor = self.executor.clone();
-                self.jobs.spawn_blocking(move || run_job(&executor, job));
+                let (executor, busy_times) = (self.executor.clone(), self.busy_times.clone());
+                self.jobs.spawn_blocking(move || {
+                    let (kind, start_time) = (WorkKind::from_job(&job), read_clock().monotonic);
+                    let result = executor.execute(job);
+                    if let Some(kind) = kind {
+                        busy_times.record_work(kind, start_time);
+                    }
+                    result
+                });
             }
             Action::AnswerSubmission(id, results) => {
                 if let Some(reply) = self.replies.remove(&id) {

@@ -1,6 +1,7 @@
 //! The authority task: a [`quorumsync_authority::Authority`], the [`AuthorityExecutor`] that does
 //! its disk and CPU work, and a driver that connects them to consensus, sync and the network.
 
+mod busy_times;
 mod driver;
 mod executor;
 mod handle;

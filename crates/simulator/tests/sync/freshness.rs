@@ -78,6 +78,16 @@ fn idle_mirror_stays_current_through_clock_steps() {
 }
 
 #[test]
+fn short_burst_of_reads_does_not_wait_for_shared_probes() {
+    let mut cluster = Cluster::start_with_feed(7, 1);
+    for _ in 0..5 {
+        cluster.wait_until_current(MIRROR, 15 * MILLISECOND);
+    }
+    let latencies = cluster.get_status(MIRROR).probe_latencies;
+    assert_eq!((latencies.pacing.p99_ms, latencies.satisfied.p50_ms), (7, 2), "{latencies:?}");
+}
+
+#[test]
 fn reads_share_probes() {
     let mut cluster = Cluster::start_with_feed(6, 1);
     let initial_count = cluster.get_counters(MIRROR).probes_sent;

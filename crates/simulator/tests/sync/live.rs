@@ -194,6 +194,35 @@ fn descendants_of_a_stopped_relay_miss_no_checkpoint_interval() {
 }
 
 #[test]
+fn subtrees_survive_the_replacement_of_their_root() {
+    for (fault, max_missed_count) in [(None, 1), (Some(Fault::DropFeed), 3)] {
+        let mut cluster = Cluster::start(15, 10, 16);
+        cluster.one_way_delay = 10 * MILLISECOND;
+        let ids: Vec<_> = (0..16).map(mirror).collect();
+        cluster.run_load(24, 0);
+        let list_parents = |cluster: &Cluster| {
+            Vec::from_iter(ids.iter().map(|&id| cluster.get_status(id).feed_parent.unwrap()))
+        };
+        let initial_parents = list_parents(&cluster);
+        let mut links = ids.iter().zip(&initial_parents);
+        let (_, &root) = links
+            .find(|(id, parent)| parent.is_authority() && initial_parents.contains(id))
+            .unwrap();
+        match fault {
+            Some(fault) => cluster.set_fault([root], fault),
+            None => cluster.stop_node(root),
+        }
+        cluster.run_load(20, 20);
+        for ((&id, initial), parent) in ids.iter().zip(initial_parents).zip(list_parents(&cluster))
+        {
+            assert_eq!(parent != initial, initial == root, "{fault:?}: {id}");
+            let missed_count = 20 - cluster.get_counters(id).checkpoints_from_feed;
+            assert!(missed_count <= max_missed_count, "{fault:?}: {id} missed {missed_count}");
+        }
+    }
+}
+
+#[test]
 fn zone_whose_authorities_all_turn_faulty_stays_within_the_read_timeout() {
     for delay in [280 * MILLISECOND, 30 * SECOND] {
         let mut cluster = Cluster::start(14, 10, 24);

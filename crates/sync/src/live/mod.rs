@@ -10,6 +10,7 @@ mod update_set;
 
 pub(crate) use attempt::Summary;
 pub(crate) use pool::FeedPool;
+use quorumsync_types::NodeId;
 pub(crate) use reconciler::{Reconciler, Resolution};
 pub(crate) use relay::FeedRelay;
 pub(crate) use subscription::Subscription;
@@ -17,3 +18,8 @@ pub use update_set::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
 
 /// The most relay hops between a root authority and a mirror.
 const MAX_FEED_DEPTH: usize = 5;
+
+/// Tells whether the relays of `path` have a working feed from an authority.
+fn has_root(path: &[NodeId]) -> bool {
+    path.first().is_some_and(|root| root.is_authority())
+}

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use quorumsync_types::{FeedBatch, FeedFrame, NodeId, Signed, SyncMessage, VerifiedWindow};
 
-use super::MAX_FEED_DEPTH;
+use super::{MAX_FEED_DEPTH, has_root};
 use crate::{context::Context, progress::is_recent};
 
 /// Each child costs one live rate of uplink.
@@ -15,7 +15,7 @@ const FRAME_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct FeedRelay {
-    /// The relays from the root to this node; empty while this node has no feed.
+    /// This node's ancestors and itself; empty while it lags.
     path: Vec<NodeId>,
     children: BTreeSet<NodeId>,
     frame: FeedFrame,
@@ -35,7 +35,8 @@ impl FeedRelay {
     /// Returns this node's distance from the root if it accepts another child.
     pub fn get_offered_depth(&self) -> Option<u8> {
         let depth = self.path.len().checked_sub(1)?;
-        (depth < MAX_FEED_DEPTH && self.children.len() < MAX_CHILDREN).then_some(depth as u8)
+        (has_root(&self.path) && depth < MAX_FEED_DEPTH && self.children.len() < MAX_CHILDREN)
+            .then_some(depth as u8)
     }
 
     /// Follows the relays above this node. `None` releases the children.

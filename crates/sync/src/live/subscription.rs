@@ -7,7 +7,7 @@ use quorumsync_types::{
 };
 use rand::{Rng, RngExt};
 
-use super::{MAX_FEED_DEPTH, pool::compute_pool_capacity};
+use super::{MAX_FEED_DEPTH, has_root, pool::compute_pool_capacity};
 use crate::{
     context::{Context, Timer},
     peers::Peer,
@@ -17,10 +17,16 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 const SUBSCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest wait for a parent in the zone before a mirror subscribes to an authority.
 const MAX_ROOT_DELAY: Duration = Duration::from_secs(2);
+/// The same after the loss of a relay. Only its children search, and their subtrees wait for them.
+const MAX_ORPHAN_ROOT_DELAY: Duration = Duration::from_millis(300);
 /// A new parent has not sent the updates of the next few checkpoints, so those are not judged.
 const WARM_UP_CHECKPOINT_COUNT: u64 = 3;
 /// A poor checkpoint adds two to the score and a good one subtracts one.
 const MAX_POOR_SCORE: u32 = 6;
+/// From this score a mirror tells its children that the fault is above it.
+const DETACHED_POOR_SCORE: u32 = 4;
+/// The limit for a parent that has done so, which leaves it time to replace its own parent.
+const MAX_EXCUSED_POOR_SCORE: u32 = 16;
 /// A frame counts as at least this many bytes, since its signature check costs as much.
 const MIN_FRAME_COST: usize = 2 << 10;
 /// Per checkpoint, a parent may send this much more than twice the certified bytes.
@@ -29,8 +35,10 @@ const SURPLUS_ALLOWANCE: usize = 64 << 10;
 #[derive(Debug)]
 struct Parent {
     id: NodeId,
-    /// From the root to the parent.
+    /// From the root, or from the ancestor that has lost its feed, to the parent.
     path: Vec<NodeId>,
+    /// Whether `path` has lacked a root since `poor_score` was last zero.
+    is_excused: bool,
     pushed_through: CheckpointNumber,
     /// The first checkpoint of the parent's latest push, which may not have been verified.
     announced: CheckpointNumber,
@@ -43,12 +51,8 @@ struct Parent {
 
 #[derive(Debug, Default)]
 enum State {
-    /// Lagging, or not started.
     #[default]
-    Idle,
-    Searching {
-        root_allowed_at: Duration,
-    },
+    Searching,
     Requested {
         peer: NodeId,
         deadline: Duration,
@@ -60,17 +64,23 @@ enum State {
 pub(crate) struct Subscription {
     state: State,
     search_timer: Timer,
+    /// Until then the search considers only mirrors in the zone. `None` until a search starts.
+    root_allowed_at: Option<Duration>,
 }
 
 impl Subscription {
     pub fn parent(&self) -> Option<NodeId> {
-        self.ancestors()?.last().copied()
+        match &self.state {
+            State::Attached(parent) => Some(parent.id),
+            _ => None,
+        }
     }
 
-    pub fn ancestors(&self) -> Option<&[NodeId]> {
+    /// Returns the relays above this mirror; none while it has no parent or a poor one.
+    pub fn get_ancestors(&self) -> &[NodeId] {
         match &self.state {
-            State::Attached(parent) => Some(&parent.path),
-            _ => None,
+            State::Attached(parent) if parent.poor_score < DETACHED_POOR_SCORE => &parent.path,
+            _ => &[],
         }
     }
 
@@ -83,13 +93,16 @@ impl Subscription {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
-        let is_banned = self.parent().is_some_and(|id| context.peers.is_banned(id));
         // While lagging, the feed would only duplicate bytes that the range path fetches.
-        if context.progress.is_lagging() || is_banned {
-            return self.cancel_subscription(context);
+        if context.progress.is_lagging() {
+            self.cancel_subscription(context);
+            self.root_allowed_at = None;
+            return;
         }
         match self.state {
-            State::Idle => self.start_search(context),
+            State::Attached(Parent { id, .. }) if context.peers.is_banned(id) => {
+                self.cancel_subscription(context)
+            }
             State::Requested { peer, deadline } if context.clock.is_due(deadline) => {
                 context.penalize_peer(
                     peer,
@@ -97,11 +110,12 @@ impl Subscription {
                     "no reply to a feed subscription",
                 );
                 self.cancel_subscription(context);
-                self.start_search(context);
             }
             _ => {}
         }
-        if let State::Searching { root_allowed_at } = self.state
+        let root_allowed_at =
+            *self.root_allowed_at.get_or_insert_with(|| draw_root_time(context, MAX_ROOT_DELAY));
+        if matches!(self.state, State::Searching)
             && self.search_timer.try_fire(&mut context.clock, SEARCH_INTERVAL)
             && let Some(peer) = choose_parent(context, root_allowed_at)
         {
@@ -116,7 +130,7 @@ impl Subscription {
         if self.get_upstream_peer() != Some(peer) {
             return false;
         }
-        let is_acceptable = path.first().is_some_and(|root| root.is_authority())
+        let is_acceptable = (has_root(&path) || self.parent().is_some())
             && path.last() == Some(&peer)
             && path.len() <= MAX_FEED_DEPTH
             && !path.contains(&context.node_id());
@@ -126,11 +140,13 @@ impl Subscription {
             }
             self.cancel_subscription(context);
         } else if let State::Attached(parent) = &mut self.state {
+            parent.is_excused |= !has_root(&path);
             parent.path = path;
         } else {
             self.state = State::Attached(Parent {
                 id: peer,
                 path,
+                is_excused: false,
                 pushed_through: CheckpointNumber::GENESIS,
                 announced: CheckpointNumber::GENESIS,
                 warm_up_through: None,
@@ -200,18 +216,31 @@ impl Subscription {
             "delivers mostly updates that are not certified"
         } else {
             parent.poor_score = parent.poor_score.saturating_sub(1);
+            parent.is_excused &= parent.poor_score > 0 || !has_root(&parent.path);
             return;
         };
         parent.poor_score += 2;
-        if parent.poor_score >= MAX_POOR_SCORE {
+        let max_score = if parent.is_excused { MAX_EXCUSED_POOR_SCORE } else { MAX_POOR_SCORE };
+        if parent.poor_score >= max_score {
             self.replace_parent(context, IncidentKind::PoorFeed, fault);
         }
     }
 
-    pub fn handle_disconnect(&mut self, peer: NodeId) {
-        if self.get_upstream_peer() == Some(peer) {
-            self.state = State::Idle;
+    /// Resumes the search if `peer` is upstream. One that replaces an authority needs no delay,
+    /// since it does not add to the feeds that authorities serve.
+    pub fn remove_upstream_peer(&mut self, context: &mut Context, peer: NodeId) {
+        if self.get_upstream_peer() != Some(peer) {
+            return;
         }
+        match self.parent() {
+            Some(NodeId::Authority(_)) => self.root_allowed_at = Some(context.clock.now),
+            Some(NodeId::Mirror(_)) => {
+                self.root_allowed_at = Some(draw_root_time(context, MAX_ORPHAN_ROOT_DELAY))
+            }
+            None => {}
+        }
+        self.state = State::Searching;
+        context.clock.schedule_after(SEARCH_INTERVAL);
     }
 
     fn replace_parent(&mut self, context: &mut Context, kind: IncidentKind, detail: impl ToString) {
@@ -225,17 +254,16 @@ impl Subscription {
     pub fn cancel_subscription(&mut self, context: &mut Context) {
         if let Some(peer) = self.get_upstream_peer() {
             context.send_message(peer, SyncMessage::Unsubscribe);
+            self.remove_upstream_peer(context, peer);
         }
-        self.state = State::Idle;
     }
+}
 
-    /// The delay is the greatest of several draws, so few mirrors of a zone draw a short one. Those
-    /// subscribe to authorities, and the rest find them before their own delays end.
-    fn start_search(&mut self, context: &mut Context) {
-        let draws = (0..4).map(|_| context.rng.random_range(Duration::ZERO..MAX_ROOT_DELAY));
-        let root_allowed_at = context.clock.now + draws.max().unwrap_or_default();
-        self.state = State::Searching { root_allowed_at };
-    }
+/// The delay is the greatest of several draws, so few mirrors of a zone draw a short one. Those
+/// subscribe to authorities, and the rest find them before their own delays end.
+fn draw_root_time(context: &mut Context, max_delay: Duration) -> Duration {
+    let draws = (0..4).map(|_| context.rng.random_range(Duration::ZERO..max_delay));
+    context.clock.now + draws.max().unwrap_or_default()
 }
 
 /// Prefers the shallowest mirror in the zone, then an authority there, then any other peer. After

@@ -36,7 +36,7 @@ impl SyncMachine {
             }
             Lane::Live => {
                 self.relay.remove_child(peer);
-                self.subscription.handle_disconnect(peer);
+                self.subscription.remove_upstream_peer(&mut self.context, peer);
                 self.windows.cancel_requests(peer);
                 self.repairer.windows.cancel_requests(peer);
             }

@@ -122,7 +122,7 @@ impl SyncMachine {
         let context = &mut self.context;
         context.clock.set_time(now);
         match command {
-            Command::RequestProbe { after } => self.freshness.request_probe(after),
+            Command::RequestProbe { after } => self.freshness.request_probe(now.monotonic, after),
             Command::StoreCheckpoint(window, chunks) => self.store_checkpoint(window, chunks),
             Command::ObserveCertificate(certificate) => {
                 context.progress.raise_target(certificate.header.number, now.monotonic);
@@ -171,7 +171,9 @@ impl SyncMachine {
             self.freshness.advance(context);
             self.discovery.advance(context);
             self.subscription.advance(context);
-            self.relay.set_ancestors(context, self.subscription.ancestors());
+            let ancestors =
+                (!context.progress.is_lagging()).then(|| self.subscription.get_ancestors());
+            self.relay.set_ancestors(context, ancestors);
             self.auditor.advance(context);
             self.review_inbound_peers();
         }
@@ -228,6 +230,7 @@ impl SyncMachine {
             feed_child_count: self.relay.child_count() as u64,
             banned_peers: peers.list_banned(),
             damaged_item_count: self.repairer.damaged_item_count as u64,
+            probe_latencies: self.freshness.compute_latencies(),
             counters: *counters,
         }
     }

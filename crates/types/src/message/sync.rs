@@ -57,7 +57,8 @@ pub enum SyncMessage {
     /// Asks to become a feed child. The reply is a `FeedPath`.
     Subscribe,
     Unsubscribe,
-    /// The relays from the root authority to the sender. An empty path ends the subscription.
+    /// The relays from the root authority to the sender. A path that starts at a mirror shows that
+    /// this mirror has lost its feed and seeks another. An empty path ends the subscription.
     FeedPath(Vec<NodeId>),
     Feed(Arc<Signed<FeedFrame>>),
     /// A feed parent has corrected its own guess, and can serve sketches before it has stored.

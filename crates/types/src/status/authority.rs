@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AuthorityIndex, CheckpointNumber};
+use crate::{AuthorityIndex, CheckpointNumber, Samples};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuthorityStatus {
@@ -28,7 +28,18 @@ pub struct AuthorityStatus {
     /// A warning that `clock_offset_ms` exceeds five seconds in either direction.
     pub is_clock_skewed: bool,
     pub latencies: StageLatencies,
+    pub busy_ms: BusyTimes,
     pub counters: AuthorityCounters,
+}
+
+/// The elapsed milliseconds of each kind of work since the process started. Only signature checks
+/// run in parallel, so any other kind that gains nearly 1,000 per second limits throughput.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BusyTimes {
+    pub state_machine: u64,
+    pub signature_checks: u64,
+    pub checkpoint_builds: u64,
+    pub log_writes: u64,
 }
 
 /// How long this authority's last 256 stored commitments spent in each of consecutive stages.
@@ -55,6 +66,14 @@ pub struct StageLatencies {
 pub struct Percentiles {
     pub p50_ms: u64,
     pub p99_ms: u64,
+}
+
+impl<const CAPACITY: usize> From<&Samples<CAPACITY>> for Percentiles {
+    fn from(samples: &Samples<CAPACITY>) -> Self {
+        let [p50_ms, p99_ms] =
+            [50, 99].map(|percent| samples.compute_percentile(percent).as_millis() as u64);
+        Self { p50_ms, p99_ms }
+    }
 }
 
 /// Only an active authority votes, signs, accepts updates and answers freshness probes.

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CheckpointNumber, NodeId};
+use crate::{CheckpointNumber, NodeId, Percentiles};
 
 /// A replica's progress.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -35,7 +35,19 @@ pub struct SyncStatus {
     pub banned_peers: Vec<NodeId>,
     /// Damaged chunks and manifests that await repair.
     pub damaged_item_count: u64,
+    pub probe_latencies: ProbeLatencies,
     pub counters: SyncCounters,
+}
+
+/// What `current` reads wait for, over a mirror's last 256 freshness probes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProbeLatencies {
+    /// From the first read that needs a probe until it is sent.
+    pub pacing: Percentiles,
+    /// From then until a quorum has answered.
+    pub answered: Percentiles,
+    /// From the same time until the store has reached the heights of a quorum.
+    pub satisfied: Percentiles,
 }
 
 /// Why a replica is not current.
