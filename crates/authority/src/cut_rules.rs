@@ -15,12 +15,17 @@ use crate::{
     leaders::{collect_accused_leaders, compute_penalties},
 };
 
-/// A complaint may appear in this many cuts after the one that it names.
-const COMPLAINT_LIFETIME: u64 = 8;
+/// A complaint stays usable for this many cuts more than f faulty leaders in a row can omit it.
+const COMPLAINT_LIFETIME_MARGIN: u64 = 7;
 
 /// Whether the child of cut `parent` may hold a complaint that names cut `number`.
-pub(crate) fn is_complaint_recent(number: CheckpointNumber, parent: CheckpointNumber) -> bool {
-    parent.0.checked_sub(number.0).is_some_and(|age| age < COMPLAINT_LIFETIME)
+pub(crate) fn is_complaint_recent(
+    committee: &Committee,
+    number: CheckpointNumber,
+    parent: CheckpointNumber,
+) -> bool {
+    let lifetime = committee.max_faulty() as u64 + COMPLAINT_LIFETIME_MARGIN;
+    parent.0.checked_sub(number.0).is_some_and(|age| age < lifetime)
 }
 
 /// The rule that a proposal breaks. Its leader is at fault.
@@ -192,7 +197,7 @@ impl CutRules<'_> {
     }
 
     fn is_usable(&self, complaint: &Complaint) -> bool {
-        is_complaint_recent(complaint.number, self.parent.number)
+        is_complaint_recent(self.committee, complaint.number, self.parent.number)
             && complaint.leaders.len() <= self.committee.size()
     }
 

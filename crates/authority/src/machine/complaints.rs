@@ -104,7 +104,7 @@ impl Authority {
         let slowdown = self.pacing.get_slowdown();
         self.monitor.faults.retain(|&leader, &mut number| {
             !self.pacing.is_overloaded()
-                && is_complaint_recent(number, head.number)
+                && is_complaint_recent(&self.committee, number, head.number)
                 && can_penalize(&head.penalties, leader, number)
         });
         let min_signed_through =
@@ -135,7 +135,7 @@ impl Authority {
         parent: CheckpointNumber,
     ) -> Vec<Signed<Complaint>> {
         let valid = self.monitor.complaints.values().filter(|complaint| {
-            is_complaint_recent(complaint.body.number, parent)
+            is_complaint_recent(&self.committee, complaint.body.number, parent)
                 && complaint.verify(&self.committee).is_ok()
         });
         valid.cloned().collect()

@@ -93,6 +93,16 @@ fn complaints_need_a_majority_and_count_once() {
 }
 
 #[test]
+fn complaints_outlast_f_leaders_that_omit_them() {
+    let mut peers = Peers::new(40);
+    let complaints = sign_complaints(&peers, 0..21, &[39]);
+    for _ in 0..13 {
+        peers.finalize_cut(create_empty_cut(&peers, 0));
+    }
+    assert_eq!(peers.create_cut(0, START_MS, complaints, Vec::new()).penalties.len(), 1);
+}
+
+#[test]
 fn authority_complains_about_a_slow_leader_but_not_about_a_slow_network() {
     let mut node = Node::new();
     for _ in 0..8 {
