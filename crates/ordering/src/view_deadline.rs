@@ -13,6 +13,8 @@ const FIRST_PROPOSAL_TIMEOUT: Duration = CUT_INTERVAL.saturating_add(Duration::f
 const MIN_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(30);
 /// The time for the votes, as a multiple of the upper quartile of recent views.
 const VOTING_TIME_FACTOR: u32 = 3;
+/// The factor is one less from this many failed views in a row, which a failed zone does not cause.
+const LONG_RUN_VIEW_COUNT: usize = 3;
 const MIN_SAMPLE_COUNT: usize = 8;
 
 pub(crate) struct ViewDeadline {
@@ -80,8 +82,9 @@ impl ViewDeadline {
 
     fn start_view(&mut self, now: Duration) {
         let divisor = 2_u32.saturating_pow(self.failed_view_count as u32);
+        let factor = VOTING_TIME_FACTOR - u32::from(self.failed_view_count >= LONG_RUN_VIEW_COUNT);
         let timeout = (FIRST_PROPOSAL_TIMEOUT / divisor).max(MIN_PROPOSAL_TIMEOUT)
-            + self.voting_times.compute_percentile(75) * VOTING_TIME_FACTOR;
+            + self.voting_times.compute_percentile(75) * factor;
         self.deadline =
             (self.voting_times.count_samples() >= MIN_SAMPLE_COUNT).then_some(now + timeout);
     }
