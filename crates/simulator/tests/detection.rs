@@ -106,11 +106,8 @@ fn wiped_authority_without_a_fence_contradicts_its_votes() {
                 plan.hosts.truncate(host_count);
                 plan.load.interval = Duration::from_millis(20);
                 plan.parameters = Parameters::default();
-                if host_count > MIRROR {
-                    // The authority receives probes and no certificates, so its height is certain to be old.
-                    plan.faults
-                        .push((Duration::from_secs(5), FaultAction::Partition(vec![0, MIRROR])));
-                }
+                // The authority cannot learn of later views and heights before it uses old ones.
+                plan.faults.push((Duration::from_secs(5), FaultAction::Partition(vec![0, MIRROR])));
                 plan.faults.extend(actions.iter().map(schedule_action));
             });
             report.violation
