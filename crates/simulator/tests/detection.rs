@@ -109,6 +109,7 @@ fn wiped_authority_without_a_fence_contradicts_its_votes() {
                 // The authority cannot learn of later views and heights before it uses old ones.
                 plan.faults.push((Duration::from_secs(5), FaultAction::Partition(vec![0, MIRROR])));
                 plan.faults.extend(actions.iter().map(schedule_action));
+                plan.faults.push((plan.heal_time, FaultAction::Partition(Vec::new())));
             });
             report.violation
         };
