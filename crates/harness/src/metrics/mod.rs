@@ -3,6 +3,8 @@
 
 mod catch_up;
 mod resources;
+mod scope;
+mod statistics;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,68 +13,13 @@ use quorumsync_types::NodeId;
 pub(crate) use self::catch_up::START_UP_ALLOWANCE_S;
 use self::resources::{get_cpu_s, get_egress_mbit, list_rates};
 pub use self::resources::{list_received_increments, list_rss_peaks};
+pub use self::scope::{Scope, list_visibility_groups};
+pub(crate) use self::statistics::{
+    compute_mean, compute_quantile, compute_ratio, compute_share, find_max,
+};
 use crate::checker::Checker;
 use crate::record::{Query, StatusSample, Submission, SubmissionKind};
-use crate::scenario::{Expectation, Metric, Scenario, Selection, is_mirror};
-
-/// The nodes and the time window that a metric covers.
-#[derive(Clone, Debug)]
-pub struct Scope {
-    authorities: BTreeSet<NodeId>,
-    pub mirrors: BTreeSet<NodeId>,
-    /// The nodes that the expectation names, Byzantine ones included.
-    named_nodes: Vec<NodeId>,
-    from_s: f64,
-    until_s: f64,
-}
-
-impl Scope {
-    pub fn for_whole_run(scenario: &Scenario) -> Self {
-        Self::select_nodes(scenario, &None, &None)
-    }
-
-    pub fn for_expectation(scenario: &Scenario, expectation: &Expectation) -> Self {
-        Self {
-            from_s: expectation.from_s,
-            until_s: expectation.until_s.unwrap_or(f64::INFINITY).min(scenario.duration_s),
-            ..Self::select_nodes(scenario, &expectation.authorities, &expectation.mirrors)
-        }
-    }
-
-    fn select_nodes(
-        scenario: &Scenario,
-        authorities: &Option<Selection>,
-        mirrors: &Option<Selection>,
-    ) -> Self {
-        let named_nodes = scenario.cluster.select_nodes(authorities, mirrors);
-        let [authorities, mirrors] =
-            [authorities, mirrors].map(|selection| selection.clone().or(Some(Selection::All)));
-        let (mirrors, authorities) = (scenario.cluster.select_nodes(&authorities, &mirrors))
-            .into_iter()
-            .filter(|&node| scenario.is_honest(node))
-            .partition(is_mirror);
-        Self { authorities, mirrors, named_nodes, from_s: 0.0, until_s: scenario.duration_s }
-    }
-
-    fn contains_time(&self, time_s: f64) -> bool {
-        (self.from_s..self.until_s).contains(&time_s)
-    }
-}
-
-/// The sets of mirrors for which visibility is sampled: all honest ones, then each different
-/// selection of an expectation. Sampling each apart gives a small selection enough samples.
-pub fn list_visibility_groups(scenario: &Scenario) -> Vec<BTreeSet<NodeId>> {
-    let mut groups = vec![Scope::for_whole_run(scenario).mirrors];
-    for expectation in &scenario.expectations {
-        let mirrors = Scope::for_expectation(scenario, expectation).mirrors;
-        let is_visibility =
-            matches!(expectation.metric, Metric::VisibleP99Ms | Metric::VisibleMaxMs);
-        if is_visibility && !groups.contains(&mirrors) {
-            groups.push(mirrors);
-        }
-    }
-    groups
-}
+use crate::scenario::{Expectation, Metric};
 
 /// A query of the scenario's load with the checker's verdict.
 #[derive(Clone, Copy)]
@@ -313,40 +260,10 @@ impl<'a> Metrics<'a> {
     }
 }
 
-pub(crate) fn find_max(values: impl Iterator<Item = f64>) -> Option<f64> {
-    values.reduce(f64::max)
-}
-
 /// The window's edges count as events, so a stall that crosses one is not missed.
 fn find_max_gap_ms(scope: &Scope, event_times_s: impl Iterator<Item = f64>) -> Option<f64> {
     let mut times_s = vec![scope.from_s];
     times_s.extend(event_times_s.filter(|&time_s| scope.contains_time(time_s)));
     times_s.push(scope.until_s);
     find_max(times_s.windows(2).map(|pair| (pair[1] - pair[0]) * 1000.0))
-}
-
-fn compute_mean(values: impl Iterator<Item = f64>) -> Option<f64> {
-    compute_ratio(values.map(|value| (value, 1.0)))
-}
-
-/// The share of `flags` that are true.
-pub(crate) fn compute_share(flags: impl Iterator<Item = bool>) -> Option<f64> {
-    compute_ratio(flags.map(|flag| (f64::from(flag), 1.0)))
-}
-
-/// The sum of the numerators divided by the sum of the denominators.
-pub(crate) fn compute_ratio(fractions: impl Iterator<Item = (f64, f64)>) -> Option<f64> {
-    let (numerator, denominator) =
-        fractions.fold((0.0, 0.0), |sum, fraction| (sum.0 + fraction.0, sum.1 + fraction.1));
-    (denominator > 0.0).then(|| numerator / denominator)
-}
-
-/// The nearest-rank quantile, which is always one of `values`.
-pub(crate) fn compute_quantile(
-    values: impl IntoIterator<Item = f64>,
-    quantile: f64,
-) -> Option<f64> {
-    let mut values = Vec::from_iter(values);
-    let index = ((values.len() as f64 * quantile).ceil() as usize).checked_sub(1)?;
-    Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use crate::checker::Checker;
-use crate::metrics::{Metrics, Scope, list_received_increments, list_rss_peaks};
+use crate::metrics::{
+    Metrics, Scope, compute_mean, find_max, list_received_increments, list_rss_peaks,
+};
 use crate::record::ReceivedBytes;
 use crate::scenario::{BYTES_PER_MBIT, is_mirror};
 
@@ -53,7 +55,6 @@ impl ChartFactory {
             .map(|read| (read.query.mirror, read.query.scheduled_s, read.get_latency_ms()));
         let results = (metrics.list_current_reads(scope))
             .map(|read| ("all mirrors", read.query.scheduled_s, 100.0 * f64::from(read.is_right)));
-        let compute_mean = |values: Vec<f64>| values.iter().sum::<f64>() / values.len() as f64;
         [
             self.create_chart("Current reads answered (%)", results, compute_mean),
             self.create_chart(
@@ -79,7 +80,7 @@ impl ChartFactory {
             let samples = (increments.iter())
                 .map(|(status, bytes)| (status.node, status.replied_s, get_bytes(bytes) as f64));
             self.create_chart(title, samples, |values| {
-                values.iter().sum::<f64>() / BYTES_PER_MBIT / self.interval_s
+                Some(values.sum::<f64>() / BYTES_PER_MBIT / self.interval_s)
             })
         };
         [
@@ -107,7 +108,7 @@ impl ChartFactory {
         &self,
         title: &'static str,
         samples: impl Iterator<Item = (K, f64, f64)>,
-        reduce: impl Fn(Vec<f64>) -> f64,
+        reduce: impl Fn(std::vec::IntoIter<f64>) -> Option<f64>,
     ) -> Chart {
         let mut groups: BTreeMap<K, BTreeMap<u64, Vec<f64>>> = BTreeMap::new();
         for (key, time_s, value) in
@@ -116,16 +117,14 @@ impl ChartFactory {
             let interval_index = (time_s / self.interval_s) as u64;
             groups.entry(key).or_default().entry(interval_index).or_default().push(value);
         }
-        let create_point = |(index, values)| (index as f64 * self.interval_s, reduce(values));
+        let create_point = |(index, values): (u64, Vec<f64>)| {
+            Some((index as f64 * self.interval_s, reduce(values.into_iter())?))
+        };
         let series = (groups.into_iter())
             .map(|(key, intervals)| {
-                (key.to_string(), intervals.into_iter().map(create_point).collect())
+                (key.to_string(), intervals.into_iter().filter_map(create_point).collect())
             })
             .collect();
         Chart { title, series, interval_s: self.interval_s }
     }
-}
-
-fn find_max(values: Vec<f64>) -> f64 {
-    values.into_iter().fold(0.0, f64::max)
 }
