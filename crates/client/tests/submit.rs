@@ -147,8 +147,8 @@ async fn retries_in_an_overload_do_not_grow_with_the_backlog() {
     let committee =
         MockCommittee::start([Behavior::Reject(ErrorCode::RateLimited); 4], policy).await;
     futures::future::join_all((0..SUBMISSION_COUNT).map(|_| committee.submit(1))).await;
-    // Each submission has two free attempts. All share a burst of 51 more, and 5 per second.
-    let max_count = 2 * SUBMISSION_COUNT + 51 + start_time.elapsed().as_millis() as usize / 200;
+    // Each submission brings three attempts. All share a burst of 51 more, and 5 per second.
+    let max_count = 3 * SUBMISSION_COUNT + 51 + start_time.elapsed().as_millis() as usize / 200;
     let request_count = committee.received.lock().unwrap().len();
     assert!(request_count <= max_count, "{request_count} requests, expected at most {max_count}");
 }

@@ -113,6 +113,7 @@ impl Client {
         updates: &[Update],
     ) -> Vec<Result<Receipt, SubmitError>> {
         let mut batch = Batch::new(self, updates);
+        self.retry_budget.lock().record_new_batch();
         let mut schedule = Schedule::new(
             self.authorities.len(),
             first_index,

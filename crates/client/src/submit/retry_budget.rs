@@ -3,7 +3,7 @@
 use quorumsync_types::TokenBucket;
 use tokio::time::Instant;
 
-/// The retries that remain when no request succeeds.
+/// The retries that remain without new batches and successes.
 const RETRIES_PER_SECOND: u64 = 5;
 const RETRY_BURST: u64 = 50;
 const RETRIES_PER_SUCCESS: u64 = 2;
@@ -28,6 +28,11 @@ impl Default for RetryBudget {
 impl RetryBudget {
     pub fn try_charge_retry(&mut self) -> bool {
         self.tokens.try_charge(self.created_at.elapsed(), 1)
+    }
+
+    /// Keeps retries going through a short stall, in which nothing is saved.
+    pub fn record_new_batch(&mut self) {
+        self.tokens.refund(1);
     }
 
     pub fn record_success(&mut self) {
