@@ -101,14 +101,60 @@ run are expected: replaying authorities also propose invalid cuts, and each susp
 
 **Faster replacement of feed parents gained nothing.** We let a mirror below a poor root choose another
 authority at once, judged pushes during the warm-up, and made deeper mirrors wait longer. In three simulated
-seeds `current` p99 was 506, 112 and 464 ms, against 502, 112 and 457. It was not kept.
+seeds `current` p99 was 506, 112 and 464 ms, against 502, 112 and 457. It was not kept. The part that was
+missing is in [freshness.md](freshness.md#losing-the-feed).
+
+## Consecutive leaders that censor
+
+Penalties act after a leader's view, so they do nothing against 13 first offenders in a row. On 41 machines
+in three zones, checkpoints continued at most 0.6 s apart but saved nothing for over 7 s, and visible p99
+was 9.5 s. We weighed these designs by argument and built only the last.
+
+| design | why not |
+|---|---|
+| A cut needs a quorum of signed lists of their signers' own commitments | The leader picks the quorum, so it serves 14 honest streams. They carry 14,000 of 20,000 updates/s, and clients need a second per try to find them. Every stored cut grows too. |
+| A voter refuses a cut that omits its own stream | The same 14 streams. |
+| A voter refuses a cut that omits anything that it sees as available | A faulty owner shows a commitment to 14 honest voters only. Honest leaders cannot even learn what they lack. |
+| Signed lists of all streams' commitments in the cut | Up to 135 kB per cut under attack, which every mirror stores. |
+| Unsigned reports of overdue commitments: include at f + 1, require at a quorum | Chosen. It is the ready step of reliable broadcast. No stored format changes, and a timely commitment costs no message. |
+
+It changes two rules of the original design.
+
+**Pulls were allowed only for cuts,** because pulls on `Have`s would let forked streams bypass every limit.
+Among f + 1 reports one is honest, so a quorum acknowledged the commitment, and 14 of the 27 honest
+authorities hold it within its owner's cap. All forks of one owner therefore yield at most 27/14 of one cap.
+Any honest leader that sees that quorum would propose the commitment anyway, and everybody would then pull it.
+
+**No local clock decided a vote.** Validity still reads none. A refusal only turns a vote for a cut into an
+early vote to skip the view, which Simplex allows at any time, and a refused cut that is notarized is adopted
+like any other. Refusals stop after 3 s without a finalization, so the argument for progress is unchanged.
+
+`bench leaders --zones 3 --mirrors 3 --consecutive --duration-s 30`; simulated, one seed. The figures are
+visible p99 / maximum in milliseconds. The censor now orders each commitment just before it must.
+
+| attack | change | without | with |
+|---|---|---|---|
+| delay and censor | overdue reports | 4,705 / 5,046 | 1,652 / 2,457 |
+| none | the same | 555 / 604 | 555 / 604 |
+| delay and censor | complaints count for f + 7 cuts instead of 8 | 1,652 / 2,457, median 728 | 1,636 / 2,586, median 432 |
+| withhold | two voting times instead of three, from the third failed view | 3,782 / 4,153 | 3,185 / 3,532 |
+| five behaviors by 1-13, not consecutive | all three, and [feed subtrees](freshness.md#losing-the-feed) | 1,178 / 1,798 | 958 / 1,360 |
+
+The third row came from a trace. Attackers that omit complaints made those about their first members expire,
+and a new epoch starts the schedule near its beginning again, so those led a second time.
 
 ## Unsolved
 
-The schedule is public, so 13 attackers in consecutive positions still delay updates across zones: 3.8 s in
-simulation, and 9.5 s on real machines. There checkpoints continued, at most 0.6 s apart, but saved nothing for
-over 7 s. So the attackers probably met their deadlines and censored, which no shorter timeout prevents. Each failed
-view must allow for an honest leader's round trips. We rejected shuffles by argument, without a trial:
+The schedule is public, so 13 attackers in consecutive positions can still fail their views. The worst attack
+that we found censors and delays until commitments are overdue, and then withholds (`--behavior
+censor_updates --behavior delay_proposals --behavior withhold_proposals --stagger-ms 1300`). Its simulated
+p99 is 3.6 s in three zones, against a target of 3 s. A similar one takes 1.7 s in one zone. Each failed view must
+allow for an honest leader's round trips: about 90 ms across zones, of the 144 ms that it now gets.
+
+Attackers can also fill a cut's bytes from their own saved allowance, which excuses about four cuts.
+The harness does not try that.
+
+We rejected shuffles by argument, without a trial:
 
 - A seed from a cut can be ground by that cut's leader. One order in 3 x 10^8 lines up any given 13, and
   runs of nine are far cheaper. Today only the sets near one of 40 can stall ordering.
