@@ -1,6 +1,7 @@
 //! The `quorumsync` command.
 
 mod accounts_csv;
+mod allocator;
 mod audit;
 mod commands;
 mod opened_account;
@@ -14,11 +15,6 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::Command;
-
-/// It reuses large buffers and backs them with huge pages, which removes most page faults and TLB
-/// misses from catch-up. See journal/catch-up.md.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Keeps ledger mirrors provably complete and fresh while their peers crash, lie or stall.
 #[derive(Parser)]

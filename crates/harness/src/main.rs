@@ -11,9 +11,9 @@ use quorumsync_harness::report::Verdict;
 use quorumsync_harness::run::{RunArguments, run_scenario};
 use quorumsync_harness::simulate::{SimulateArguments, run_simulations};
 
-/// The product's allocator. journal/simulator.md has its gain here.
+/// The product's allocator, without the huge pages that slow the simulator.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Tests and measures Quorumsync clusters.
 #[derive(Debug, Parser)]

@@ -47,8 +47,6 @@ pub struct SimulateArguments {
 pub fn run_simulations(arguments: &SimulateArguments) -> Result<Verdict> {
     let SimulateArguments { seed, count, ref authorities, jobs, ref log } = *arguments;
     enable_logging(log.as_deref())?;
-    // Runs free and reuse memory so often that clearing huge pages would take a tenth of the time.
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let (started_at, progress) = (Instant::now(), ProgressBar::new(count));
     let run_seed = |seed| {
         let plan = Plan::generate(seed, authorities.clone());
