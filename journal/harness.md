@@ -63,35 +63,6 @@ assertion on speed: an overloaded attack test saved 84%. Those tests now wait up
 Counting in the proxy forced all traffic through it, even on a real network. The kernel's per-socket
 counters need no proxy. They miss what a socket sends in the last half second before it closes.
 
-## Soak
-
-`scenarios/soak.toml` at commit 3704e53, dev profile: 60 outages in 30 minutes, 534,435 updates saved,
-236,277 answers checked, no violation, and every expectation met.
-
-Resident memory was not flat. On the two nodes that were never restarted, in MiB:
-
-| | 2.5 min | 17 min | 27 min |
-|---|---|---|---|
-| mirror, anonymous resident | 29 | 95 | 137 |
-| mirror, live in glibc's thread arenas | | 17 | 19 |
-| authority, anonymous resident | 45 | 111 | 151 |
-| authority, live in glibc's thread arenas | | 28 | 29 |
-
-The first guess was the history index. A walk of the heap showed free chunks instead, kept by more than
-20 arenas.
-
-The second guess was that mimalloc, which the product now uses, would return them. With huge pages the
-same two nodes held 131 and 263 MiB after 4 minutes, so small ledgers now run without those. Without
-them, a second soak passed too, with 211,219 answers checked. After 11 minutes it looked no better than
-glibc, but it then levelled off. The largest resident size of any node, in MiB:
-
-| minute | 3 | 9 | 12 | 16 | 20 | 24 | 29 |
-|---|---|---|---|---|---|---|---|
-| mirror | 73 | 116 | 138 | 156 | 155 | 152 | 149 |
-| authority | 112 | 160 | 154 | 160 | 154 | 132 | 159 |
-
-One authority reached 229 MiB for a minute.
-
 ## The demo on two cores
 
 Pinned to two shared cores, with 200 updates/s of 512 bytes on 8 Mbit/s links, the demo got 1.6 cores
@@ -101,13 +72,10 @@ its cost does not depend on the load. Survivors still answered `behind` for a mo
 were 100% current, the time to current was 3.6 s, and the run used 1.1 cores. That hides the symptom
 and leaves its cause, so the first version stays as `scenarios/slow-links.toml`.
 
-A third soak, at commit `97cbe0b` in the release profile on a heavily loaded machine, passed with 211,256
-answers checked. Its memory was **not flat** before the last five minutes:
+## Tests that failed by chance
 
-| minute | 3 | 9 | 12 | 16 | 20 | 24 | 29 |
-|---|---|---|---|---|---|---|---|
-| mirror | 79 | 134 | 147 | 164 | 179 | 195 | 198 |
-| authority | 109 | 169 | 186 | 204 | 209 | 213 | 223 |
-
-The cause is not known. It is not proportional to the updates: a 7-minute run with no fault and 2.4 times as
-many ended with mirrors at 140 to 162 MiB.
+- The combined attack failed because `junk_feed` had no action. It pushed frames only after an offence that
+  the adversary had counted, and its authority was banned for conflicting commitments, which are not counted.
+  Attacks now learn of a ban from their peers' poll replies.
+- The runbook's restart of an authority found its port in use. A test network's ports come from the ephemeral
+  range, where any outgoing connection from 127.0.0.1 can take them. Such networks now listen on 127.0.0.2.
