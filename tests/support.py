@@ -60,7 +60,10 @@ class Cluster:
         self._processes: dict[str, subprocess.Popen[str]] = {}
 
         log_path = directory.with_suffix(".log")
-        command = ["quorumsync", "testnet", "--mirrors=1", f"--directory={directory}"]
+        command = [
+            *("quorumsync", "testnet", "--mirrors=1"),
+            *("--host=127.0.0.2", f"--directory={directory}"),
+        ]
         with log_path.open("w") as log, start_process(*command, stdout=log) as testnet:
             wait_until(lambda: "Ready" in log_path.read_text(), "the testnet is ready")
             testnet.terminate()

@@ -1,11 +1,12 @@
 //! `testnet`.
 
 use std::{
+    net::Ipv4Addr,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quorumsync::testnet::{Layout, Testnet, generate_load};
 use quorumsync_client::{Client, NodeClient, Url, api::StatusReply, create_http_builder};
 use quorumsync_node::files::write_key;
@@ -36,6 +37,10 @@ pub struct Arguments {
     /// Keep keys, data and logs in this new directory instead of a temporary one
     #[arg(long)]
     directory: Option<PathBuf>,
+    /// The loopback address of the nodes. On 127.0.0.1, an outgoing connection can take the port of
+    /// a stopped node once this command has ended
+    #[arg(long, default_value_t = Ipv4Addr::LOCALHOST)]
+    host: Ipv4Addr,
     /// Derive all keys from this number instead of a random one
     #[arg(long)]
     seed: Option<u64>,
@@ -43,11 +48,12 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
+        ensure!(self.host.is_loopback(), "--host {} is not a loopback address", self.host);
         let temporary_directory = tempfile::TempDir::with_prefix("quorumsync-testnet-")?;
         let directory =
             std::path::absolute(self.directory.as_deref().unwrap_or(temporary_directory.path()))?;
         let layout = self.create_layout(&directory)?;
-        let mut testnet = Testnet::start(&layout, self.mirrors)?;
+        let mut testnet = Testnet::start(&layout, self.mirrors, self.host)?;
         let (authority_urls, mirror_urls) =
             (testnet.list_authority_urls(), testnet.list_mirror_urls());
         write_environment(

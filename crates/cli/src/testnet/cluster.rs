@@ -23,9 +23,13 @@ use super::Layout;
 /// Binds a loopback port without listening on it. While the socket lives, the operating system
 /// assigns the port to nobody else, but a node can listen on it.
 pub fn reserve_port() -> io::Result<TcpSocket> {
+    reserve_port_on(Ipv4Addr::LOCALHOST)
+}
+
+fn reserve_port_on(host: Ipv4Addr) -> io::Result<TcpSocket> {
     let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
-    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    socket.bind((host, 0).into())?;
     Ok(socket)
 }
 
@@ -44,10 +48,11 @@ struct NodeProcess {
 
 impl Testnet {
     /// Writes, initializes and starts every authority of `layout`, and `mirror_count` mirrors.
-    pub fn start(layout: &Layout, mirror_count: u32) -> Result<Self> {
+    pub fn start(layout: &Layout, mirror_count: u32, host: Ipv4Addr) -> Result<Self> {
         let mut reserved_ports = Vec::new();
-        let mut reserve_address =
-            || -> io::Result<SocketAddr> { reserved_ports.push_mut(reserve_port()?).local_addr() };
+        let mut reserve_address = || -> io::Result<SocketAddr> {
+            reserved_ports.push_mut(reserve_port_on(host)?).local_addr()
+        };
         let committee = &layout.ledger().committee;
         let ids = committee
             .indexes()
