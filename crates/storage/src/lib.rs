@@ -25,6 +25,7 @@ pub use file_system::{Corruption, DiskFileSystem, Fault, FileSystem, MemoryFileS
 pub use state_file::{StateFile, Stored};
 pub use store::{
     Archive, Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, Payload, SavedUpdate,
-    StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation, UpdateSearch, open_store,
+    ServedChunk, StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation,
+    UpdateSearch, open_store,
 };
 pub use wal::{Wal, WalPosition, WalRecord, WalRecovery};

@@ -68,7 +68,7 @@ impl ExpectedChunk {
         reply: ChunkReply,
         committee: &Committee,
     ) -> Result<VerifiedChunk, WrongData> {
-        let verified = Chunk::parse(reply.bytes)
+        let verified = Chunk::parse_with_checksum(reply.bytes, reply.checksum)
             .and_then(|chunk| VerifiedChunk::new(self.position(), self.descriptor(), chunk));
         verified.map_err(|_| {
             let (window, manifest) = (&self.checkpoint.window, self.checkpoint.manifest());

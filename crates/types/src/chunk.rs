@@ -89,6 +89,13 @@ pub struct Chunk {
 impl Chunk {
     /// Validates the offset table and hashes the bytes.
     pub fn parse(bytes: Bytes) -> Result<Self, InvalidData> {
+        let checksum = crc32fast::hash(&bytes);
+        Self::parse_with_checksum(bytes, checksum)
+    }
+
+    /// Like [`Self::parse`], but takes a peer's word for `checksum`. A wrong one costs a hash of the
+    /// chunk whenever it is served from disk; see journal/catch-up.md.
+    pub fn parse_with_checksum(bytes: Bytes, checksum: u32) -> Result<Self, InvalidData> {
         let is_valid = bytes.len() <= MAX_CHUNK_BYTES
             && read_offset_table(&bytes).is_some_and(|table| {
                 table.len() >= 2
@@ -101,12 +108,12 @@ impl Chunk {
                 format!("the offset table does not partition {} bytes", bytes.len()),
             ));
         }
-        Ok(Self::from_valid_bytes(bytes))
+        Ok(Self::from_valid_bytes(bytes, checksum))
     }
 
-    fn from_valid_bytes(bytes: Bytes) -> Self {
+    fn from_valid_bytes(bytes: Bytes, checksum: u32) -> Self {
         Self {
-            checksum: crc32fast::hash(&bytes),
+            checksum,
             decoded: DecodedUpdates::decode(list_bodies(&bytes)).map(Arc::new).map_err(Arc::new),
             digest: ChunkDigest::compute(&bytes),
             bytes,
@@ -124,7 +131,8 @@ impl Chunk {
         for update in updates {
             bytes.extend_from_slice(update.as_ref());
         }
-        Self::from_valid_bytes(bytes.into())
+        let checksum = crc32fast::hash(&bytes);
+        Self::from_valid_bytes(bytes.into(), checksum)
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -135,7 +143,7 @@ impl Chunk {
         self.digest
     }
 
-    /// The CRC-32 of the bytes.
+    /// The CRC-32 of the bytes, unless a peer stated a wrong one.
     pub fn checksum(&self) -> u32 {
         self.checksum
     }

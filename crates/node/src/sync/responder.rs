@@ -8,13 +8,13 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_iblt::{CellCount, HashKey};
-use quorumsync_storage::{EvidenceStore, StorageError, StoreReader};
+use quorumsync_storage::{EvidenceStore, ServedChunk, StorageError, StoreReader};
 use quorumsync_sync::{
     Payload, RECENT_CHECKPOINT_COUNT, UpdateSet, derive_sketch_key, is_sketch_size_allowed,
 };
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, ChunkDigest, ChunkPosition, ChunkReply, DataClaim,
-    DataRequest, Evidence, Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
+    CheckpointHeader, CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, DataRequest,
+    Evidence, Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
 };
 
 use super::skip_recoverable;
@@ -77,7 +77,7 @@ impl Responder {
             DataRequest::Chunk(position) => self
                 .store
                 .read_chunk_for_peer(position)?
-                .map(|(digest, bytes)| self.sign_chunk(position, digest, bytes)),
+                .map(|chunk| self.sign_chunk(position, chunk)),
             DataRequest::Sketch { checkpoint, cell_count } => {
                 let cell_count = CellCount::new(cell_count as usize).ok();
                 self.load_checkpoint(checkpoint)?
@@ -106,14 +106,10 @@ impl Responder {
         })
     }
 
-    fn sign_chunk(
-        &self,
-        position: ChunkPosition,
-        digest: ChunkDigest,
-        bytes: Bytes,
-    ) -> SyncMessage {
+    fn sign_chunk(&self, position: ChunkPosition, chunk: ServedChunk) -> SyncMessage {
+        let ServedChunk { digest, checksum, bytes } = chunk;
         let claim = SignedClaim::new(DataClaim::Chunk { position, digest }, &self.identity);
-        SyncMessage::Chunk(Box::new(ChunkReply { position, claim, bytes }))
+        SyncMessage::Chunk(Box::new(ChunkReply { position, claim, checksum, bytes }))
     }
 
     /// Returns `None` unless `updates` holds all of `digests`.

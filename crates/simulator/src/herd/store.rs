@@ -129,8 +129,9 @@ impl<'a> ModelStore<'a> {
                 if position.checkpoint <= self.executed_through
                     || self.unexecuted_chunks.contains(&position) =>
             {
-                let bytes = chain.get_chunk(position)?.bytes().clone();
-                SyncMessage::Chunk(Box::new(ChunkReply { position, claim, bytes }))
+                let chunk = chain.get_chunk(position)?;
+                let (checksum, bytes) = (chunk.checksum(), chunk.bytes().clone());
+                SyncMessage::Chunk(Box::new(ChunkReply { position, claim, checksum, bytes }))
             }
             DataRequest::Sketch { checkpoint, cell_count }
                 if checkpoint.0 + RECENT_CHECKPOINT_COUNT >= self.stored_through.0 =>

@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, MAX_CHUNK_BYTES,
-    Manifest, VerifiedChunk, encode,
+    CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkDigest, ChunkPosition,
+    MAX_CHUNK_BYTES, Manifest, VerifiedChunk, encode,
 };
 
 use super::cache::Cache;
@@ -97,6 +97,20 @@ impl ChunkSlot {
 }
 
 type Checksum = [u8; 4];
+
+/// A chunk for a peer, which compares `bytes` with the certified `digest` itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ServedChunk {
+    pub digest: ChunkDigest,
+    pub checksum: u32,
+    pub bytes: Bytes,
+}
+
+impl From<VerifiedChunk> for ServedChunk {
+    fn from(chunk: VerifiedChunk) -> Self {
+        Self { digest: chunk.digest(), checksum: chunk.checksum(), bytes: chunk.bytes().clone() }
+    }
+}
 
 #[derive(Clone)]
 struct StagedChunk {
@@ -239,15 +253,17 @@ impl ChunkLog {
 
     /// Returns the bytes of `slot` without hashing them; `None` if they are neither cached nor on
     /// disk with their checksum. Rarely, a slot has no room for one.
-    pub(super) fn read_checksummed(&self, slot: &ChunkSlot) -> Result<Option<Bytes>> {
+    pub(super) fn read_checksummed(&self, slot: &ChunkSlot) -> Result<Option<ServedChunk>> {
         if let Some(chunk) = self.cache.get(slot.position) {
-            return Ok(Some(chunk.bytes().clone()));
+            return Ok(Some(chunk.into()));
         }
         let Some(mut bytes) = self.read_bytes(slot, size_of::<Checksum>())? else {
             return Ok(None);
         };
-        let checksum = bytes.split_off(slot.descriptor.byte_count as usize);
-        Ok((checksum == slot.compute_checksum(crc32fast::hash(&bytes))).then(|| bytes.into()))
+        let trailer = bytes.split_off(slot.descriptor.byte_count as usize);
+        let (digest, checksum) = (slot.descriptor.digest, crc32fast::hash(&bytes));
+        let is_intact = trailer == slot.compute_checksum(checksum);
+        Ok(is_intact.then(|| ServedChunk { digest, checksum, bytes: bytes.into() }))
     }
 
     fn read_bytes(&self, slot: &ChunkSlot, trailer_length: usize) -> Result<Option<Vec<u8>>> {

@@ -25,6 +25,7 @@ mod writer;
 use std::{io, sync::Arc};
 
 pub use archive::{Archive, Payload};
+pub use chunk_log::ServedChunk;
 pub use damage::Damage;
 pub use flusher::{FlushTarget, StoreFlusher};
 pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use quorumsync_types::{
-    AccountId, Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkDigest, ChunkPosition,
+    AccountId, Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkPosition,
     MAX_WINDOW_BYTES, MAX_WINDOW_MANIFESTS, Manifest, ManifestWindow, VerifiedChunk, encoded_len,
 };
 
 use super::{
-    Damage, Published, Shared, chunk_log::ChunkSlot, index::IndexView, manifest_log::ManifestEntry,
+    Damage, Published, ServedChunk, Shared, chunk_log::ChunkSlot, index::IndexView,
+    manifest_log::ManifestEntry,
 };
 use crate::{StorageError, error::Result};
 
@@ -126,17 +126,13 @@ impl StoreReader {
     }
 
     /// Like [`Self::read_chunk`] at a fraction of the cost, for a peer that verifies the digest. The
-    /// chunk is compared with the checksum that this node computed after it had verified the chunk.
-    pub fn read_chunk_for_peer(
-        &self,
-        position: ChunkPosition,
-    ) -> Result<Option<(ChunkDigest, Bytes)>> {
+    /// chunk is compared with the checksum that this node stored when it verified the chunk.
+    pub fn read_chunk_for_peer(&self, position: ChunkPosition) -> Result<Option<ServedChunk>> {
         let Some(slot) = self.find_written_slot(position)? else { return Ok(None) };
-        let bytes = match self.shared.chunks.read_checksummed(&slot)? {
-            Some(bytes) => bytes,
-            None => self.read_slot(&slot)?.bytes().clone(),
-        };
-        Ok(Some((slot.descriptor.digest, bytes)))
+        match self.shared.chunks.read_checksummed(&slot)? {
+            None => Ok(Some(self.read_slot(&slot)?.into())),
+            chunk => Ok(chunk),
+        }
     }
 
     fn find_written_slot(&self, position: ChunkPosition) -> Result<Option<ChunkSlot>> {

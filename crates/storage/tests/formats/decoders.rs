@@ -47,6 +47,7 @@ fn create_frames() -> Vec<Vec<u8>> {
         Message::Sync(SyncMessage::Chunk(Box::new(ChunkReply {
             position,
             claim,
+            checksum: chunk.checksum(),
             bytes: chunk.bytes().clone(),
         }))),
         Message::Sync(SyncMessage::Window(Box::new(SAMPLE.window.to_window()))),

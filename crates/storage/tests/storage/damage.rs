@@ -1,7 +1,7 @@
 //! Flipped, truncated and deleted files of every kind.
 
 use quorumsync_storage::{Corruption, Damage, MemoryFileSystem};
-use quorumsync_types::CheckpointNumber;
+use quorumsync_types::{CheckpointNumber, Chunk, VerifiedChunk};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -97,4 +97,25 @@ fn a_lost_manifest_segment_is_one_report_and_later_checkpoints_stay_available() 
             Some(window.to_window())
         );
     }
+}
+
+#[test]
+fn chunks_with_wrong_checksums_from_a_peer_are_served_from_disk_with_right_ones() {
+    let (history, disk) = (History::generate(1, Shape::SMALL), MemoryFileSystem::new(1));
+    let mut node = Node::open(&disk, &history).unwrap();
+    node.append_all_windows();
+    for position in history.list_positions() {
+        let chunk = history.get_chunk(position);
+        let chunk = Chunk::parse_with_checksum(chunk.bytes().clone(), !chunk.checksum()).unwrap();
+        let manifest = &history.get_checkpoint(position.checkpoint).manifest;
+        let descriptor = &manifest.chunks[position.index as usize];
+        node.writer.write_chunk(VerifiedChunk::new(position, descriptor, chunk).unwrap()).unwrap();
+    }
+    node.commit_all().unwrap();
+
+    disk.lose_power();
+    let node = Node::open(&disk, &history).unwrap();
+    assert_eq!(node.reader.get_stored_through(), history.get_last_number());
+    node.assert_all_reads_correct();
+    assert_eq!(node.reader.list_damage(), []);
 }

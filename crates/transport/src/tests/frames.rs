@@ -49,7 +49,7 @@ async fn chunk_arrives_aligned_and_only_with_its_stated_length() {
         let bytes: Vec<_> = (0..byte_count).map(|index| index as u8).collect();
         let claim = DataClaim::Chunk { position, digest: ChunkDigest::compute(&bytes) };
         let claim = SignedClaim::new(claim, &ledger.derive_identity(server));
-        let reply = ChunkReply { position, claim, bytes: bytes.into() };
+        let reply = ChunkReply { position, claim, checksum: 7, bytes: bytes.into() };
         let expected = Message::Sync(SyncMessage::Chunk(Box::new(reply)));
         let read_message = async |body: &[u8]| {
             let records = seal_slices(&[body]).await;

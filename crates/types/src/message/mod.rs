@@ -66,9 +66,10 @@ impl Message {
 fn decode_chunk_head(prefix: &[u8]) -> Option<(ChunkReply, Range<usize>)> {
     const CHUNK_MESSAGE_TAGS: [u8; 2] = [4, 9];
     let mut rest = prefix.strip_prefix(&CHUNK_MESSAGE_TAGS)?;
-    let (position, claim, length): (_, _, u32) = BorshDeserialize::deserialize(&mut rest).ok()?;
+    let (position, claim, checksum, length): (_, _, _, u32) =
+        BorshDeserialize::deserialize(&mut rest).ok()?;
     let start = prefix.len() - rest.len();
-    let head = ChunkReply { position, claim, bytes: Bytes::new() };
+    let head = ChunkReply { position, claim, checksum, bytes: Bytes::new() };
     Some((head, start..start.checked_add(length as usize)?))
 }
 

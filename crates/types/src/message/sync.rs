@@ -203,6 +203,8 @@ impl DataRequest {
 pub struct ChunkReply {
     pub position: ChunkPosition,
     pub claim: SignedClaim,
+    /// The CRC-32 of `bytes`, unverified; see [`crate::Chunk::parse_with_checksum`].
+    pub checksum: u32,
     pub bytes: Bytes,
 }
 
