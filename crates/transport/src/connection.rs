@@ -3,18 +3,24 @@
 use std::{convert::Infallible, io, sync::Arc};
 
 use quorumsync_types::{Envelope, Lease, NetworkEvent};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::{
+    io::AsyncWriteExt,
+    net::tcp::{ReadHalf, WriteHalf},
+    task::spawn_blocking,
+};
 
 use crate::{
     ConnectionError, Inbound,
     frame::{read_body, read_length},
     handshake::{Stream, extract_keys},
-    link::{ConnectionHandle, Direction, Link},
-    record::{RecordReader, RecordWriter},
+    link::{ConnectionHandle, Direction, Link, QueuedFrame},
+    record::{RecordReader, TrafficKey},
 };
 
 /// Frames of about this total size are encrypted together and written in one system call.
-const WRITE_BATCH_BYTES: usize = 192 * 1024;
+const WRITE_BATCH_BYTES: usize = 1 << 20;
+/// A smaller batch takes less time to encrypt than another thread takes to wake.
+const MIN_PIPELINED_BYTES: usize = 384 << 10;
 
 /// Waking a thread costs about a tenth of the work on this many bytes.
 const HANDOFF_BYTES: usize = 1 << 20;
@@ -47,10 +53,9 @@ async fn exchange_frames(
     let (mut stream, receiving_key, sending_key) = extract_keys(stream)?;
     let (reader, writer) = stream.split();
     let reader = RecordReader::new(reader, receiving_key);
-    let writer = RecordWriter { socket: writer, key: sending_key };
     tokio::select! {
         result = receive_messages(link, reader, inbound) => result,
-        result = send_frames(link, connection, writer) => Ok(result?),
+        result = send_frames(link, connection, writer, sending_key) => Ok(result?),
     }
 }
 
@@ -77,19 +82,54 @@ async fn receive_messages(
 async fn send_frames(
     link: &Link,
     connection: &Arc<ConnectionHandle>,
-    mut writer: RecordWriter<WriteHalf<'_>>,
+    mut socket: WriteHalf<'_>,
+    mut key: TrafficKey,
 ) -> io::Result<Infallible> {
-    let mut handoff = Handoff::default();
+    let (mut handoff, mut unsent) = (Handoff::default(), None::<SealedBatch>);
     loop {
         let frames = link.take_frames(connection, WRITE_BATCH_BYTES);
-        if frames.is_empty() {
-            connection.frames_queued.notified().await;
-        } else {
-            let slices: Vec<_> =
-                frames.iter().flat_map(|queued| queued.frame.as_slices()).collect();
-            writer.write_slices(&slices).await?;
-            handoff.record_bytes(frames.into_iter().map(|queued| queued.frame.body_len()).sum());
+        let byte_count: usize = frames.iter().map(|queued| queued.frame.body_len()).sum();
+        match unsent.take() {
+            // With a backlog, another thread encrypts the next batch during this write.
+            Some(batch) if byte_count >= MIN_PIPELINED_BYTES => {
+                let sealing = spawn_blocking(move || (SealedBatch::new(&mut key, frames), key));
+                batch.write_records(&mut socket, &mut handoff).await?;
+                let (next_batch, returned_key) = sealing.await?;
+                (unsent, key) = (next_batch?, returned_key);
+                continue;
+            }
+            Some(batch) => batch.write_records(&mut socket, &mut handoff).await?,
+            None if frames.is_empty() => connection.frames_queued.notified().await,
+            None => {}
         }
+        unsent = SealedBatch::new(&mut key, frames)?;
+    }
+}
+
+/// Encrypted frames, whose leases end when the socket has taken all of them.
+struct SealedBatch {
+    records: Vec<u8>,
+    leases: Vec<Lease>,
+}
+
+impl SealedBatch {
+    /// Returns `None` if `frames` is empty.
+    fn new(key: &mut TrafficKey, frames: Vec<QueuedFrame>) -> io::Result<Option<Self>> {
+        let slices: Vec<_> = frames.iter().flat_map(|queued| queued.frame.as_slices()).collect();
+        let records = key.seal_slices(&slices)?;
+        let leases = frames.into_iter().map(|queued| queued.lease).collect();
+        Ok((!records.is_empty()).then_some(Self { records, leases }))
+    }
+
+    async fn write_records(
+        self,
+        socket: &mut WriteHalf<'_>,
+        handoff: &mut Handoff,
+    ) -> io::Result<()> {
+        socket.write_all(&self.records).await?;
+        drop(self.leases);
+        handoff.record_bytes(self.records.len());
+        Ok(())
     }
 }
 

@@ -8,8 +8,8 @@ use thiserror::Error;
 /// A fault of this node that prevents the transport from starting.
 #[derive(Debug, Error)]
 pub enum TransportError {
-    #[error("cannot listen on peer_address {address}: {source}")]
-    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot listen on peer_address {address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
     #[error("cannot configure TLS: {0}")]
     Tls(#[from] rustls::Error),
 }

@@ -28,7 +28,7 @@ pub(crate) struct ConnectionHandle {
 
 pub(crate) struct QueuedFrame {
     pub frame: Frame,
-    pub _lease: Lease,
+    pub lease: Lease,
 }
 
 /// One lane to one peer.
@@ -127,7 +127,7 @@ impl Link {
             None => return,
         }
         state.queued_cost += LaneLimits::compute_send_cost(byte_count);
-        state.queue.push_back(QueuedFrame { frame, _lease: lease });
+        state.queue.push_back(QueuedFrame { frame, lease });
     }
 
     /// Dequeues frames until their cost reaches `target_cost`, if `connection` is the newest.

@@ -50,7 +50,7 @@ impl Transport {
             Ok((socket.local_addr()?, socket.listen(LISTEN_BACKLOG)?))
         };
         let (local_address, listener) =
-            listen().map_err(|source| TransportError::Listen { address, source })?;
+            listen().map_err(|error| TransportError::Listen { address, error })?;
         let endpoint = Arc::new(Endpoint {
             authenticator: Authenticator::new(&config.identity, config.committee)?,
             inbound,

@@ -8,14 +8,13 @@
 //! while it decrypts. See journal/catch-up.md.
 
 mod reader;
-mod writer;
+mod sealing;
 
 use std::io;
 
 pub(crate) use reader::RecordReader;
 use ring::aead::{AES_128_GCM, LessSafeKey, Nonce, UnboundKey};
 use rustls::{ConnectionTrafficSecrets, crypto::cipher};
-pub(crate) use writer::RecordWriter;
 
 const APPLICATION_DATA: u8 = 23;
 /// A header is the content type, the legacy version, and the big-endian `u16` length of the rest.

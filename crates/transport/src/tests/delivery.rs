@@ -10,7 +10,7 @@ async fn messages_of_any_size_arrive_in_order_and_replies_need_no_address() {
     let ledger = create_ledger();
     let mut server = TestNode::start(&ledger, SERVER);
     let mut client = TestNode::start_client(&ledger, MIRROR, &server);
-    let messages = [0, 1, 16_384, 3 << 20, 7, 200_000].map(|byte_count| {
+    let messages = [0, 1, 16_384, 3 << 20, 7, 200_000, 2 << 20, 1 << 20, 9].map(|byte_count| {
         let cells = (0..byte_count).map(|index| (index % 251) as u8).collect();
         Message::Sync(SyncMessage::Sketch { checkpoint: CheckpointNumber(1), cells })
     });

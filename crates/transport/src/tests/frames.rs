@@ -52,7 +52,7 @@ async fn chunk_arrives_aligned_and_only_with_its_stated_length() {
         let reply = ChunkReply { position, claim, checksum: 7, bytes: bytes.into() };
         let expected = Message::Sync(SyncMessage::Chunk(Box::new(reply)));
         let read_message = async |body: &[u8]| {
-            let records = seal_slices(&[body]).await;
+            let records = seal_slices(&[body]);
             read_body(&mut RecordReader::new(&records[..], create_key()), body.len()).await
         };
         let body = encode(&expected);
@@ -74,7 +74,7 @@ proptest! {
     ) {
         let frame = encode(&body);
         let read_message = async {
-            let records = seal_slices(&[&frame]).await;
+            let records = seal_slices(&[&frame]);
 let mut reader = RecordReader::new(&records[..], create_key());
             let byte_count = read_length(&mut reader, 20).await?;
 read_body(&mut reader, byte_count).await

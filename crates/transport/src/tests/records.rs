@@ -1,7 +1,7 @@
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 use quorumsync_types::{Lane, SyncMessage};
 use tokio::{
-    io::{AsyncReadExt, duplex},
+    io::{AsyncReadExt, AsyncWriteExt, duplex},
     net::TcpStream,
 };
 
@@ -9,17 +9,15 @@ use super::*;
 use crate::{
     frame::Frame,
     handshake::Authenticator,
-    record::{RecordReader, RecordWriter, TrafficKey},
+    record::{RecordReader, TrafficKey},
 };
 
 pub fn create_key() -> TrafficKey {
     TrafficKey::new(&[1; 16], [2; 12].into(), 0).unwrap()
 }
 
-pub async fn seal_slices(slices: &[&[u8]]) -> Vec<u8> {
-    let mut writer = RecordWriter { socket: Vec::new(), key: create_key() };
-    writer.write_slices(slices).await.unwrap();
-    writer.socket
+pub fn seal_slices(slices: &[&[u8]]) -> Vec<u8> {
+    create_key().seal_slices(slices).unwrap()
 }
 
 /// The frame tests cover the other direction.
@@ -43,7 +41,7 @@ async fn rustls_reads_the_records_of_a_node() {
 
 #[tokio::test]
 async fn modified_reordered_replayed_or_truncated_records_are_rejected() {
-    let records = seal_slices(&[b"one", b"two"]).await;
+    let records = seal_slices(&[b"one", b"two"]);
     let is_accepted =
         async |records: &[u8]| RecordReader::new(records, create_key()).read_bytes(6).await.is_ok();
     assert!(is_accepted(&records).await);
@@ -58,14 +56,12 @@ async fn modified_reordered_replayed_or_truncated_records_are_rejected() {
     assert!(!is_accepted(&[first, first].concat()).await);
 }
 
-#[tokio::test]
-async fn exhausted_key_encrypts_nothing() {
-    let mut writer = RecordWriter { socket: Vec::new(), key: create_key() };
-    writer.key.remaining_bytes = 150;
-    writer.write_slices(&[&[0; 100]]).await.unwrap();
-    writer.socket.clear();
-    assert!(writer.write_slices(&[&[0; 100]]).await.is_err());
-    assert!(writer.socket.is_empty());
+#[test]
+fn exhausted_key_encrypts_nothing() {
+    let mut key = create_key();
+    key.remaining_bytes = 150;
+    key.seal_slices(&[&[0; 100]]).unwrap();
+    assert!(key.seal_slices(&[&[0; 100]]).is_err());
 }
 
 proptest! {
@@ -79,10 +75,11 @@ proptest! {
     ) {
         let byte_count: usize = reads.iter().map(|read| read.0).sum();
         let expected: Vec<_> = (0..byte_count).map(|index| (index % 251) as u8).collect();
-        let (socket, receiving_socket) = duplex(segment_length);
+        let (mut socket, receiving_socket) = duplex(segment_length);
         let write_all = async {
             let slices: Vec<_> = expected.chunks(slice_length).collect();
-            RecordWriter { socket, key: create_key() }.write_slices(&slices).await.unwrap();
+            socket.write_all(&seal_slices(&slices)).await.unwrap();
+            drop(socket);
         };
         let read_all = async {
             let (mut reader, mut actual) = (RecordReader::new(receiving_socket, create_key()), Vec::<u8>::new());
