@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use quorumsync_storage::StoreReader;
 use quorumsync_sync::{Command, SyncMachine};
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, FeedBatch, Incident, Lease, SyncStatus, Update,
-    VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    BehindCause, CheckpointNumber, CommitmentDigest, FeedBatch, Incident, Lease, SyncStatus,
+    Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 use tokio::sync::{Notify, Semaphore, mpsc::UnboundedSender, watch};
 
@@ -160,7 +160,16 @@ impl SyncHandle {
     }
 
     pub(super) fn publish_status(&self, status: SyncStatus) {
-        *self.0.status.lock() = status;
+        // A mirror that follows the ledger is briefly catching up after every checkpoint.
+        let get_fault =
+            |status: &SyncStatus| status.behind.filter(|&cause| cause != BehindCause::CatchingUp);
+        let fault = get_fault(&status);
+        let previous = std::mem::replace(&mut *self.0.status.lock(), status);
+        match (get_fault(&previous), fault) {
+            (earlier, Some(cause)) if earlier != fault => tracing::info!(%cause, "behind"),
+            (Some(cause), None) => tracing::info!(%cause, "a cause of being behind has ended"),
+            _ => {}
+        }
     }
 }
 
