@@ -79,8 +79,8 @@ struct CatchUpResult {
     rss_max_mib: f64,
     /// The replica's allocated disk space without snapshots, over the bytes of the updates.
     disk_to_update_bytes: f64,
-    as_of_p99_ms: f64,
-    update_status_p99_ms: f64,
+    as_of_p99_ms: Option<f64>,
+    update_status_p99_ms: Option<f64>,
     /// From a new start of the killed replica to its first right `current` answer.
     restart_s: f64,
 }

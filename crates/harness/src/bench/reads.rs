@@ -8,6 +8,7 @@ use quorumsync_client::api::{Amount, Consistency, HistoryCursor, HistoryQuery};
 use quorumsync_types::{ChunkDigest, ChunkPosition, Committee};
 
 use super::history::ExpectedAnswers;
+use crate::metrics::compute_quantile;
 
 /// The number of evenly spaced checkpoints at which the untimed reads are checked.
 const CHECKED_CHECKPOINT_COUNT: usize = 100;
@@ -48,9 +49,8 @@ pub(super) async fn time_update_status_reads(
     Ok(latencies)
 }
 
-pub(super) fn compute_p99_ms(mut latencies: Vec<Duration>) -> f64 {
-    latencies.sort_unstable();
-    latencies[latencies.len() * 99 / 100].as_secs_f64() * 1e3
+pub(super) fn compute_p99_ms(latencies: Vec<Duration>) -> Option<f64> {
+    compute_quantile(latencies.iter().map(|latency| latency.as_secs_f64() * 1e3), 0.99)
 }
 
 /// Checks proofs, account history, checkpoints and chunks.
