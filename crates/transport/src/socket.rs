@@ -52,8 +52,9 @@ impl Socket {
         {
             socket.set_tcp_user_timeout(Some(timeout))?;
             // With little unsent data in the kernel, a dropped send lease means that the link
-            // has taken the frame.
-            socket.set_tcp_notsent_lowat(256 * 1024)?;
+            // has taken the frame. History may queue two write batches, so that the kernel has data
+            // to pace while the writer wakes.
+            socket.set_tcp_notsent_lowat(if lane == Lane::Bulk { 2 << 20 } else { 256 << 10 })?;
         }
         Ok(())
     }
