@@ -53,6 +53,7 @@ pub enum InvalidCut {
     WrongEntry(CommitmentDigest),
     #[error("the complaint of authority {0} is not recent or names too many leaders")]
     UnusableComplaint(AuthorityIndex),
+    /// The exception: an honest leader may have failed to pull the commitment in time.
     #[error("cut omits the overdue commitment {0}")]
     OmittedCommitment(CommitmentDigest),
     #[error("the parent ends the epoch, so only the parent may be proposed")]

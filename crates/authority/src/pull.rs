@@ -104,11 +104,11 @@ impl Puller {
                 attempt_count: 0,
                 deadline: now + FIRST_PULL_DELAY,
             };
-            let pull = match previous.remove(&target) {
-                Some(pull) if pull.attempt_count == 0 => Pull { is_in_window, holders, ..pull },
-                Some(pull) => Pull { is_in_window, ..pull },
-                None => new_pull,
-            };
+            let pull = previous.remove(&target).map_or(new_pull, |pull| Pull {
+                is_in_window,
+                holders,
+                ..pull
+            });
             self.pulls.entry(target).or_insert(pull);
         }
     }
@@ -119,7 +119,7 @@ impl Puller {
 
     /// Returns the requests that are due. The first goes to a random holder, since the leader's
     /// uplink could not serve every voter in time. Most holders may be Byzantine, so the second goes
-    /// to the leader, and later ones to a growing random sample of `peers`.
+    /// to the leader, or without one to several holders. Later ones go to a growing random sample of `peers`.
     pub fn collect_due_requests(
         &mut self,
         now: Duration,
@@ -132,22 +132,26 @@ impl Puller {
         {
             pull.attempt_count = pull.attempt_count.saturating_add(1);
             pull.deadline = now + (RETRY_STEP * pull.attempt_count).min(MAX_RETRY_DELAY);
-            let holders = std::mem::take(&mut pull.holders);
             self.failure_times.extend(pull.asked_holder.map(|holder| (holder, now)));
             let has_failed_recently = |peer: &AuthorityIndex| {
                 self.failure_times.get(peer).is_some_and(|&time| now < time + FAILURE_RETENTION)
             };
-            let holder = (peers.iter().copied())
-                .filter(|&peer| holders.contains(peer))
-                .min_by_key(|peer| (has_failed_recently(peer), rng.next_u32()));
-            pull.asked_holder = holder;
-            match holder.or_else(|| pull.leader.take().filter(|leader| peers.contains(leader))) {
-                Some(peer) => requests.push((peer, target)),
+            let mut holders: Vec<_> =
+                peers.iter().copied().filter(|&peer| pull.holders.contains(peer)).collect();
+            holders.sort_by_cached_key(|peer| (has_failed_recently(peer), rng.next_u32()));
+            pull.asked_holder = holders.first().copied().filter(|_| pull.attempt_count == 1);
+            let take_leader = || pull.leader.take().filter(|leader| peers.contains(leader));
+            let recipients = match pull.asked_holder.or_else(take_leader) {
+                Some(peer) => vec![peer],
+                None if pull.attempt_count == 2 && holders.len() > 1 => {
+                    holders.into_iter().take(MAX_FAN_OUT as usize).collect()
+                }
                 None => {
                     let fan_out = pull.attempt_count.clamp(2, MAX_FAN_OUT) as usize;
-                    requests.extend(peers.sample(rng, fan_out).map(|&peer| (peer, target)));
+                    peers.sample(rng, fan_out).copied().collect()
                 }
-            }
+            };
+            requests.extend(recipients.into_iter().map(|peer| (peer, target)));
         }
         requests
     }

@@ -115,11 +115,13 @@ impl Authority {
                 }),
                 Step::Reject(digest, error) => {
                     self.counters.cuts_rejected += 1;
-                    self.report_incident(
-                        leader,
-                        IncidentKind::InvalidMessage,
-                        format!("view {}: {error}", round.view),
-                    );
+                    if !matches!(error, InvalidCut::OmittedCommitment(_)) {
+                        self.report_incident(
+                            leader,
+                            IncidentKind::InvalidMessage,
+                            format!("view {}: {error}", round.view),
+                        );
+                    }
                     self.send_consensus_command(ConsensusCommand::Verified {
                         round,
                         digest,

@@ -45,12 +45,17 @@ impl Authority {
         bodies: Vec<Bytes>,
     ) {
         self.now = now;
+        let is_available = self.is_intake_available();
         self.intake.add_submission(now.monotonic, id, client, bodies, |body| {
-            let is_pending = self.stream.contains_update(body);
+            let is_pending = is_available && self.stream.contains_update(body);
             self.counters.updates_duplicate += u64::from(is_pending);
             is_pending
         });
         self.start_jobs();
+    }
+
+    fn is_intake_available(&self) -> bool {
+        self.is_active() && self.heights.is_ledger_current() && !self.writes.is_disk_full()
     }
 
     pub(super) fn poll_submission_answer(&mut self) -> Option<Action> {
@@ -75,7 +80,7 @@ impl Authority {
         if self.get_intake_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
-        if !self.is_active() || !self.heights.is_ledger_current() || self.writes.is_disk_full() {
+        if !self.is_intake_available() {
             return self.intake.reject_all(&Rejection::Unavailable);
         }
         let has_backlog_capacity = self.has_backlog_capacity();
