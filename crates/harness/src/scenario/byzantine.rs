@@ -61,6 +61,7 @@ pub enum Behavior {
     DelayProposals,
     /// As leader proposes valid cuts without updates, and accuses the honest leaders.
     CensorUpdates,
+    EmptyProposals,
 }
 
 #[derive(Clone, Debug, Deserialize)]

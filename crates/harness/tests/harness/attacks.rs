@@ -147,4 +147,7 @@ define_attack_tests! {
 }
 
 // Not part of `combined`: a leader that withholds its proposals has none to delay or to censor.
-define_attack_tests!(delay_and_censor = &[DelayProposals, CensorUpdates],);
+define_attack_tests! {
+    delay_and_censor = &[DelayProposals, CensorUpdates],
+    delay_and_censor_all = &[DelayProposals, EmptyProposals],
+}

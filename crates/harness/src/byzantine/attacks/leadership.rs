@@ -1,4 +1,4 @@
-//! `delay_proposals` and `censor_updates`: leaders that do harm although their views succeed.
+//! `delay_proposals`, `censor_updates` and `empty_proposals`: leaders that propose and still do harm.
 
 use std::time::Duration;
 
@@ -56,5 +56,26 @@ impl Attack for CensoredUpdates {
             }
             _ => Some(Duration::ZERO),
         }
+    }
+}
+
+/// Keeps acknowledgements from the node. It then proposes empty cuts with old timestamps,
+/// and complains that the honest leaders are down.
+pub struct EmptyProposals;
+
+impl Attack for EmptyProposals {
+    fn intercept_inbound(
+        &mut self,
+        context: &mut Context,
+        _sender: NodeId,
+        message: &Message,
+    ) -> Option<Duration> {
+        if matches!(message, Message::Authority(AuthorityMessage::Have(have)) if !have.digests.is_empty())
+            || matches!(message, Message::Authority(AuthorityMessage::Overdue(_)))
+        {
+            context.count_actions(ActionKind::DroppedMessages, 1);
+            return None;
+        }
+        Some(Duration::ZERO)
     }
 }

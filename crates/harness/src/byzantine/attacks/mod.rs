@@ -33,6 +33,7 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::SwallowUpdates => vec![Box::new(clients::FalseAcceptance)],
         Behavior::DelayProposals => vec![Box::<leadership::DelayedProposals>::default()],
         Behavior::CensorUpdates => vec![Box::new(leadership::CensoredUpdates)],
+        Behavior::EmptyProposals => vec![Box::new(leadership::EmptyProposals)],
         Behavior::WithholdProposals => vec![Box::<withholding::WithheldProposals>::default()],
         Behavior::SelectiveSend => create_server(Box::new(withholding::SelectiveSend)),
         Behavior::WrongBytes => create_wrong_server(Alteration::SignedChange),
