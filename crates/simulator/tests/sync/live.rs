@@ -223,6 +223,25 @@ fn subtrees_survive_the_replacement_of_their_root() {
 }
 
 #[test]
+fn orphan_does_not_wait_for_a_candidate_that_stops_too() {
+    let mut cluster = Cluster::start(16, 7, 1);
+    for id in [authority(0), authority(1), MIRROR] {
+        cluster.stop_node(id);
+        cluster.get_replica(id).zone = "east";
+        cluster.start_node(id);
+    }
+    cluster.run_load(24, 0);
+    let parent = cluster.get_status(MIRROR).feed_parent.unwrap();
+    let candidate = authority((parent == authority(0)).into());
+    cluster.set_fault([candidate], Fault::Silent);
+    cluster.stop_node(parent);
+    cluster.run_until(SECOND, |cluster| cluster.get_status(MIRROR).feed_parent.is_none()).unwrap();
+    cluster.stop_node(candidate);
+    cluster.run_for(200 * MILLISECOND);
+    assert!(cluster.get_status(MIRROR).feed_parent.is_some());
+}
+
+#[test]
 fn zone_whose_authorities_all_turn_faulty_stays_within_the_read_timeout() {
     for delay in [280 * MILLISECOND, 30 * SECOND] {
         let mut cluster = Cluster::start(14, 10, 24);

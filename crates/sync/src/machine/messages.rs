@@ -28,6 +28,10 @@ impl SyncMachine {
         match lane {
             Lane::Control => {
                 self.advertiser.remove_follower(peer);
+                // A request may still wait for a live connection, whose failure causes no event.
+                if self.subscription.parent().is_none() {
+                    self.subscription.remove_upstream_peer(&mut self.context, peer);
+                }
                 if let Some(peer) = self.context.peers.get_mut(peer) {
                     peer.record_disconnect();
                 }
