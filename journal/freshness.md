@@ -38,3 +38,36 @@ These were weighed by argument; only the last was built.
   checkpoint only replies now raise the timeout. Both changes were kept.
 - **Authorities reported their stored height as a watermark.** The corruption scenario saw one fall from
   17 to 4. An authority cannot tell that its disk is old without probing, so it now reports none.
+
+## The latency of a `current` read
+
+Its p99 was 154 ms on 41 machines in one zone, against a target of 150. A read waits for the next probe, for
+a round trip, and for the store if authorities have just signed a checkpoint. `sync.probe_latencies` now shows
+the three. Two waits were avoidable:
+
+- Probes were always 50 ms apart, even for 12 reads a second. Now only reads beyond 20 a second are paced,
+  and the wait's p99 was 7 to 9 ms. A mirror with many more `current` reads still pays up to 50 ms.
+- Each relay packed and hashed a checkpoint before it forwarded the certificate.
+
+Scaled down: 10 authorities and 6 mirrors on one 32-core machine, in three alternating runs. The new build has
+the overload changes of [rate-limits.md](rate-limits.md#beyond-the-peak) too; none was timed alone.
+
+| p99 in ms | before | after |
+|---|---|---|
+| 40,000 updates/s, 10 million accounts | 168, 157, 182 | 116, 124, 107 |
+| 20,000 updates/s, 200,000 accounts, all nodes on 10 cores | 143, 113, 97 | 87, 82, 75 |
+
+## Losing the feed
+
+When a zone's authorities died, its mirrors were `behind` for 2.7 s. A mirror without a parent released its
+children, and all of them then waited up to 2 s for a parent in the zone, which no longer existed. One slow
+relay did the same to its subtree, since all descendants replaced their parents at the same checkpoint. Now
+an orphan keeps its children and subscribes again at once, and they wait longer than it does. In virtual time a
+subtree then loses at most one checkpoint's feed.
+
+Real processes did not confirm a gain. With 10 authorities and 20 mirrors in three zones on one machine, at
+20,000 updates/s, the median mirror fetched 1, 3 and 1 checkpoints as chunks, against 3, 5 and 4 before. But the
+longest time `behind` was worse: 1.59, 1.61 and 1.18 s, against 0.67, 0.67 and 1.58 s. We then found a defect that
+fits the extra second. An orphan that subscribes at once can ask another authority of the dying zone, and it
+waited out the 1 s timeout although that peer had disconnected. A test reproduces this, and it is fixed. The
+comparison was not repeated.

@@ -152,7 +152,9 @@ p99 is 3.6 s in three zones, against a target of 3 s. A similar one takes 1.7 s 
 allow for an honest leader's round trips: about 90 ms across zones, of the 144 ms that it now gets.
 
 Attackers can also fill a cut's bytes from their own saved allowance, which excuses about four cuts.
-The harness does not try that.
+And the rule gives them a new way to suspend honest leaders: withhold up to 66 MB from the next few, more than
+those can pull in time. Requiring only each stream's oldest entries would narrow that. The harness tries neither.
+A review found that a few small commitments sufficed, because a second pull ignored the reporters; that is fixed.
 
 We rejected shuffles by argument, without a trial:
 

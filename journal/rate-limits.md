@@ -83,6 +83,39 @@ with them. A prototype of the first two gave 286 once. The shared machine's nois
 each run that we inspected, an authority with a full downlink fell behind for good and sent 850 to 2,200
 pulls. Bounding unanswered pulls per peer is untried.
 
+## Beyond the peak
+
+On 41 machines goodput fell from 87,600 to 78,000 updates/s when 130,000 were offered. The counters and the
+code showed three costs that grow with the overload:
+
+| cost | change |
+|---|---|
+| The median authority refused 35,000 updates/s, so clients uploaded about ten times the load. Back-off per request does not bound a growing backlog. | A client's submissions share a retry budget. |
+| A full stream also refused requests for receipts, so clients sent accepted updates elsewhere. | A resend of a pending update skips the queue and the signature check. |
+| From 64,000 updates/s a checkpoint exceeded the 8 MiB chunk cache, and each request for receipts read it from disk. | An authority caches one cut of the largest size. |
+
+We did not refuse before parsing: parsing was about 1% of a profile, and a client uploads the body anyway.
+
+Scaled down: 10 authorities and 6 mirrors on one 32-core machine, in three alternating runs. The changes were
+timed only together. Rates are in thousands of updates/s.
+
+| set-up | build | saved near the peak | saved in overload |
+|---|---|---|---|
+| clients share the cores; 70, then 130 offered | before | 53.9, 54.2, 54.3 | 42.2, 46.8, 43.4 |
+| | after | 53.4, 57.9, 56.4 | 44.8, 48.5, 47.0 |
+| nodes alone on 10 cores; 20, then 50 offered | before | 20.6, 21.0, 20.6 | 14.7, 15.2, 17.0 |
+| | after | 19.5, 21.0, 21.1 | 17.6, 21.1, 15.0 |
+| | after, and intake stops 350 ms sooner | 20.6, 20.8, 20.7 | 16.4, 22.2, 13.5 |
+
+Refused uploads fell by about 40%, but goodput is still not flat, and the ranges overlap. Stopping intake
+sooner gained nothing and was not kept. The first set-up was a poor test, since signing the load took the
+nodes' cores. In the second, the cause of the fall is not isolated.
+
+The peak itself is CPU, and mostly signature checks. At 40,000 updates/s an authority's `busy_ms` per second were
+1,310 for those (33 µs per update), 330 for log writes, 170 for builds and 80 for the state machine. In
+overload the machine had 3 idle cores of 32, and no serial stage passed 580. So 100,000 updates/s take 3.3
+such cores for signatures alone, on every authority.
+
 ## Signature batches
 
 CPU time per signature with distinct keys, median of three runs on the shared machine:
