@@ -20,7 +20,8 @@ pub(super) struct Stream {
     /// Each envelope holds its sender's lease.
     send_queue: VecDeque<Envelope>,
     send_queue_cost: usize,
-    /// How much of the first queued frame is transmitted.
+    /// The queued bytes that no segment has taken yet, and those that one has.
+    untransmitted_bytes: usize,
     transmitted_bytes: usize,
     /// When the newest segment will have left the sender.
     pub busy_until: Duration,
@@ -39,6 +40,7 @@ impl Stream {
             limits,
             send_queue: VecDeque::new(),
             send_queue_cost: 0,
+            untransmitted_bytes: 0,
             transmitted_bytes: 0,
             busy_until: Duration::ZERO,
             last_arrival: Duration::ZERO,
@@ -59,6 +61,7 @@ impl Stream {
     pub fn enqueue_frame(&mut self, frame: Envelope) {
         if self.send_queue_cost < self.limits.send_budget {
             self.send_queue_cost += LaneLimits::compute_send_cost(frame.byte_count);
+            self.untransmitted_bytes += frame.byte_count;
             self.send_queue.push_back(frame);
         }
     }
@@ -67,10 +70,10 @@ impl Stream {
         !self.send_queue.is_empty() && self.socket_buffer_bytes < SOCKET_BUFFER_BYTES
     }
 
-    /// Advances through the first queued frame, and returns the size of the segment.
+    /// Returns the size of the next segment. As in TCP, it may span several frames.
     pub fn take_segment(&mut self, max_bytes: usize) -> usize {
-        let frame_bytes = self.send_queue.front().map_or(0, |frame| frame.byte_count);
-        let byte_count = max_bytes.min(frame_bytes - self.transmitted_bytes);
+        let byte_count = max_bytes.min(self.untransmitted_bytes);
+        self.untransmitted_bytes -= byte_count;
         self.transmitted_bytes += byte_count;
         byte_count
     }
@@ -78,9 +81,9 @@ impl Stream {
     /// Dequeues the first frame if all of it is transmitted, and releases its sender's lease.
     pub fn take_transmitted_frame(&mut self) -> Option<Envelope> {
         let frame =
-            self.send_queue.pop_front_if(|frame| frame.byte_count == self.transmitted_bytes)?;
+            self.send_queue.pop_front_if(|frame| frame.byte_count <= self.transmitted_bytes)?;
         self.send_queue_cost -= LaneLimits::compute_send_cost(frame.byte_count);
-        self.transmitted_bytes = 0;
+        self.transmitted_bytes -= frame.byte_count;
         Some(Envelope { lease: Lease::default(), ..frame })
     }
 
