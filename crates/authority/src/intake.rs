@@ -6,12 +6,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use quorumsync_types::{FairQueue, FairQueueLimits, MIN_UPDATE_BYTES, Update};
+use quorumsync_types::{FairQueue, FairQueueLimits, Update};
 
 use crate::{ClientId, Rejection};
 
-const CLIENT_LIMITS: FairQueueLimits =
-    FairQueueLimits { max_items: 16_384, max_cost: 8 << 20, quantum: MIN_UPDATE_BYTES as u64 };
+const CLIENT_LIMITS: FairQueueLimits = FairQueueLimits { max_items: 16_384, max_cost: 8 << 20 };
 /// The bound on all clients' queues together. Beyond either bound, an update is rate limited.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// How long an update waits for a full stream. A client below its fair share is served within it.

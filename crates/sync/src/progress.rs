@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
-use crate::context::Clock;
+use crate::{context::Clock, range::REORDER_WINDOW_BYTES};
 
 /// A replica at most this many checkpoints behind is on the live path, and a server offers
 /// sketches of this many of its latest checkpoints.
@@ -173,8 +173,16 @@ impl Progress {
 
     /// Extrapolates the size of the pending checkpoints to all checkpoints through the target.
     pub fn estimate_missing_bytes(&self) -> u64 {
-        let mean_bytes = self.count_pending_bytes() / self.count_pending_checkpoints().max(1);
-        mean_bytes.saturating_mul(self.target.0 - self.stored.number.0)
+        self.estimate_bytes(self.target.0 - self.stored.number.0)
+    }
+
+    /// Tells whether a replica that has stored checkpoint `number` lags like this one, but so far ahead
+    /// or behind that their reorder windows overlap by less than three quarters.
+    pub fn is_out_of_trade_range(&self, number: CheckpointNumber) -> bool {
+        self.is_lagging()
+            && !is_recent(number, self.target)
+            && self.estimate_bytes(number.0.abs_diff(self.stored.number.0))
+                > REORDER_WINDOW_BYTES / 4
     }
 
     pub fn set_waiting_for_peers(&mut self, is_waiting: bool, now: Duration) {
@@ -235,6 +243,11 @@ impl Progress {
         self.time_left_s = extrapolate(initial_bytes, bytes)
             .filter(|_| is_recent(self.verified.number, self.target))
             .or(extrapolate(initial_count, count));
+    }
+
+    fn estimate_bytes(&self, checkpoint_count: u64) -> u64 {
+        let mean_bytes = self.count_pending_bytes() / self.count_pending_checkpoints().max(1);
+        mean_bytes.saturating_mul(checkpoint_count)
     }
 
     /// The bytes per second, in certified time, at which the pending checkpoints were produced.

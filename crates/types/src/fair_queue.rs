@@ -1,4 +1,7 @@
-//! Deficit round robin over bounded per-sender queues.
+//! Self-clocked fair queueing over bounded per-sender queues.
+//!
+//! A sender's oldest item is due at the virtual time at which it became the oldest, plus its cost. The
+//! virtual time is the due time of the last dequeued item, so an idle sender needs no state.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,8 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 pub struct FairQueueLimits {
     pub max_items: usize,
     pub max_cost: u64,
-    /// The cost that a sender may dequeue per round. Must not be zero.
-    pub quantum: u64,
 }
 
 /// Serves backlogged senders equal cost, whatever the number and size of their items.
@@ -18,20 +19,25 @@ pub struct FairQueue<K, T> {
     /// Holds no empty queue.
     queues: BTreeMap<K, SenderQueue<T>>,
     /// The keys of `queues` in service order.
-    rotation: VecDeque<K>,
+    schedule: BTreeMap<FinishTag, K>,
+    virtual_time: u64,
+    tag_count: u64,
 }
+
+/// A due time, and a sequence number that breaks ties.
+type FinishTag = (u64, u64);
 
 #[derive(Debug)]
 struct SenderQueue<T> {
     items: VecDeque<(u64, T)>,
     total_cost: u64,
-    deficit: u64,
+    tag: FinishTag,
 }
 
 impl<K: Ord + Clone, T> FairQueue<K, T> {
     pub fn new(limits: FairQueueLimits) -> Self {
-        assert!(limits.quantum > 0, "quantum must not be zero");
-        Self { limits, queues: BTreeMap::new(), rotation: VecDeque::new() }
+        let (queues, schedule) = Default::default();
+        Self { limits, queues, schedule, virtual_time: 0, tag_count: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -43,6 +49,10 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
         self.queues.iter().map(|(sender, queue)| (sender, queue.total_cost))
     }
 
+    pub fn count_items(&self, sender: &K) -> usize {
+        self.queues.get(sender).map_or(0, |queue| queue.items.len())
+    }
+
     /// Queues `item`, or returns it if that would exceed a limit of `sender`.
     pub fn push(&mut self, sender: K, cost: u64, item: T) -> Result<(), T> {
         let (item_count, total_cost) =
@@ -50,12 +60,16 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
         if item_count >= self.limits.max_items || cost > self.limits.max_cost - total_cost {
             return Err(item);
         }
-        let queue = self.queues.entry(sender).or_insert_with_key(|sender| {
-            self.rotation.push_back(sender.clone());
-            SenderQueue { items: VecDeque::new(), total_cost: 0, deficit: self.limits.quantum }
+        let queue = self.queues.entry(sender.clone()).or_insert_with(|| SenderQueue {
+            items: VecDeque::new(),
+            total_cost: 0,
+            tag: FinishTag::default(),
         });
         queue.total_cost += cost;
         queue.items.push_back((cost, item));
+        if item_count == 0 {
+            self.reschedule_sender(sender, self.virtual_time);
+        }
         Ok(())
     }
 
@@ -64,41 +78,41 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
     }
 
     /// Dequeues the next item, skipping each sender whose oldest item is not eligible. A skipped
-    /// sender accumulates no credit.
+    /// sender keeps its position, but accumulates no credit for later items.
     pub fn pop_if(&mut self, mut is_eligible: impl FnMut(&K, &T) -> bool) -> Option<(K, T)> {
-        let mut skipped_count = 0;
-        while skipped_count < self.rotation.len() {
-            let sender = self.rotation[0].clone();
-            let queue = self.queues.get_mut(&sender)?;
-            let (cost, item) = &queue.items[0];
-            if !is_eligible(&sender, item) {
-                skipped_count += 1;
-            } else if queue.deficit < *cost {
-                queue.deficit += self.limits.quantum;
-                skipped_count = 0;
-            } else {
-                let (cost, item) = queue.items.pop_front()?;
-                queue.deficit -= cost;
-                queue.total_cost -= cost;
-                if queue.items.is_empty() {
-                    self.queues.remove(&sender);
-                    self.rotation.pop_front();
-                }
-                return Some((sender, item));
-            }
-            self.rotation.rotate_left(1);
-        }
-        None
+        let mut senders = self.schedule.values();
+        let sender =
+            senders.find(|sender| is_eligible(sender, &self.queues[sender].items[0].1))?.clone();
+        let queue = self.queues.get_mut(&sender)?;
+        let (cost, item) = queue.items.pop_front()?;
+        queue.total_cost -= cost;
+        self.virtual_time = self.virtual_time.max(queue.tag.0);
+        self.reschedule_sender(sender.clone(), self.virtual_time);
+        Some((sender, item))
     }
 
-    /// Drops the items of `sender` for which `keep` returns false.
+    /// Drops the items of `sender` for which `keep` returns false. The next item inherits the waiting
+    /// time of a dropped oldest one, or a sender whose items expire would never be served.
     pub fn retain(&mut self, sender: &K, mut keep: impl FnMut(&T) -> bool) {
         let Some(queue) = self.queues.get_mut(sender) else { return };
+        let start_time = queue.tag.0 - queue.items[0].0;
         queue.items.retain(|(_, item)| keep(item));
         queue.total_cost = queue.items.iter().map(|(cost, _)| cost).sum();
-        if queue.items.is_empty() {
-            self.queues.remove(sender);
-            self.rotation.retain(|other| other != sender);
+        if queue.items.front().is_none_or(|(cost, _)| start_time + cost != queue.tag.0) {
+            self.reschedule_sender(sender.clone(), start_time);
+        }
+    }
+
+    /// Tags the oldest item of `sender`, or removes its queue if that is empty.
+    fn reschedule_sender(&mut self, sender: K, start_time: u64) {
+        let Some(queue) = self.queues.get_mut(&sender) else { return };
+        self.schedule.remove(&queue.tag);
+        if let Some((cost, _)) = queue.items.front() {
+            self.tag_count += 1;
+            queue.tag = (start_time + cost, self.tag_count);
+            self.schedule.insert(queue.tag, sender);
+        } else {
+            self.queues.remove(&sender);
         }
     }
 }

@@ -39,11 +39,7 @@ impl Reception {
         let max_cost =
             (MAX_CUT_ENTRIES as u64 + limits.stream_rate.update_count) * RECEIVER_BACKLOG_SECONDS;
         Self {
-            unchecked: FairQueue::new(FairQueueLimits {
-                max_items: MAX_CUT_ENTRIES,
-                max_cost,
-                quantum: 64,
-            }),
+            unchecked: FairQueue::new(FairQueueLimits { max_items: MAX_CUT_ENTRIES, max_cost }),
             awaiting_check: BTreeSet::new(),
             suspects: AuthoritySet::default(),
             running_check_count: 0,

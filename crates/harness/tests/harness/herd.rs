@@ -47,7 +47,23 @@ fn flood_of_thin_zone_links_delays_a_herd_by_a_bounded_factor() {
     let figures = simulate_herd(HerdCase::Flood, &size, 1);
     // Servers that do not pace their replies take 4.5.
     assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 2.5), "{figures:?}");
-    assert!(figures.survivor_current_share.is_some_and(|share| share >= 0.99), "{figures:?}");
+    assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
+}
+
+/// One copy of the manifests for each mirror would take the authorities as long as the floor.
+#[test]
+fn all_mirrors_catch_up_from_few_authorities() {
+    let size = HerdSize {
+        authorities: 4,
+        mirrors: 30,
+        updates_per_s: 640,
+        link_mbit_s: 24,
+        zone_link_multiple: 10,
+        outage_s: 100,
+        chunk_kib: 256,
+    };
+    let figures = simulate_herd(HerdCase::All, &size, 1);
+    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 3.5), "{figures:?}");
 }
 
 #[test]

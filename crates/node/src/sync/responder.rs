@@ -70,9 +70,9 @@ impl Responder {
 
     fn read_reply(&self, request: &DataRequest) -> Result<Option<SyncMessage>, StorageError> {
         Ok(match *request {
-            DataRequest::Window { first, is_short } => self
+            DataRequest::Window { first, length } => self
                 .store
-                .read_window_prefix(first, DataRequest::get_window_length(is_short))?
+                .read_window_prefix(first, length.into())?
                 .map(|window| SyncMessage::Window(Box::new(window))),
             DataRequest::Chunk(position) => self
                 .store

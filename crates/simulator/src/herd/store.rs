@@ -10,8 +10,8 @@ use quorumsync_sync::{
 };
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, DataRequest,
-    Evidence, Identity, ManifestWindow, Message, NodeId, SignedClaim, SyncMessage, UpdatesReply,
-    VerifiedEvidence,
+    Evidence, Identity, MAX_WINDOW_MANIFESTS, ManifestWindow, Message, NodeId, SignedClaim,
+    SyncMessage, UpdatesReply, VerifiedEvidence,
 };
 
 use super::chain::Chain;
@@ -121,9 +121,8 @@ impl<'a> ModelStore<'a> {
         let hash_updates =
             |number| Some(UpdateSet::from_chunks(&chain.get_checkpoint(number)?.chunks));
         Some(match *request {
-            DataRequest::Window { first, is_short } => {
-                let length = DataRequest::get_window_length(is_short);
-                SyncMessage::Window(Box::new(self.read_window(first, length)?))
+            DataRequest::Window { first, length } => {
+                SyncMessage::Window(Box::new(self.read_window(first, length.into())?))
             }
             DataRequest::Chunk(position)
                 if position.checkpoint <= self.executed_through
@@ -156,7 +155,7 @@ impl<'a> ModelStore<'a> {
     }
 
     fn read_window(&self, first: CheckpointNumber, length: usize) -> Option<ManifestWindow> {
-        let max_length = DataRequest::get_window_length(false) as u64;
+        let max_length = MAX_WINDOW_MANIFESTS as u64;
         let ends = self.certified.range(first..).take_while(|last| last.0 - first.0 < max_length);
         let last =
             ends.clone().find(|last| last.0 - first.0 + 1 >= length as u64).or(ends.last())?;

@@ -116,8 +116,12 @@ impl Cluster {
     }
 
     pub fn has_incident(&self, id: NodeId, peer: NodeId, kind: IncidentKind) -> bool {
+        self.count_incidents(id, peer, kind) > 0
+    }
+
+    pub fn count_incidents(&self, id: NodeId, peer: NodeId, kind: IncidentKind) -> usize {
         let incidents = self.get_process(id).evidence.list_incidents();
-        incidents.iter().any(|incident| (incident.peer, incident.kind) == (peer, kind))
+        incidents.iter().filter(|incident| (incident.peer, incident.kind) == (peer, kind)).count()
     }
 
     pub fn set_fault(&mut self, ids: impl IntoIterator<Item = NodeId>, fault: Fault) {

@@ -119,7 +119,7 @@ fn late_acknowledgements_leave_a_mirror_most_of_its_share_of_an_idle_ledger() {
                 cluster.start_node(HONEST);
             }
             let request =
-                DataRequest::Window { first: cluster.chain.get_header().number, is_short: true };
+                DataRequest::Window { first: cluster.chain.get_header().number, length: 16 };
             for id in (1..=ATTACKER_COUNT).flat_map(|id| [mirror(id); 8]) {
                 cluster.send_message(
                     id,

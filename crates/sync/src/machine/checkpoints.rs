@@ -39,6 +39,7 @@ impl SyncMachine {
             return false;
         }
         context.progress.record_verified(window.certificate().header, context.clock.now);
+        self.windows.withdraw_obsolete_requests(context);
         let checkpoints = CertifiedCheckpoint::list_in_window(window);
         self.backlog
             .extend(checkpoints.filter(|checkpoint| checkpoint.manifest().header.number >= next));

@@ -35,6 +35,7 @@ impl SyncMachine {
                 if let Some(peer) = self.context.peers.get_mut(peer) {
                     peer.record_disconnect();
                 }
+                self.downloader.cancel_requests(&mut self.context, peer);
                 // This makes the transport dial again.
                 poll_peer(&mut self.context, peer);
             }
@@ -86,7 +87,18 @@ impl SyncMachine {
             SyncMessage::SketchOffer(_) => return false,
 
             SyncMessage::Request(request) => {
+                // The replies to a flood fill its sender's downlink, which delays the feed.
+                if self.subscription.parent() == Some(peer) && self.server.is_flooding(peer) {
+                    self.subscription.cancel_subscription(context);
+                }
                 return self.server.enqueue_request(context, self.relay.children(), peer, request);
+            }
+            SyncMessage::ChunkRequest(position) => {
+                return self
+                    .handle_message(peer, SyncMessage::Request(DataRequest::Chunk(position)));
+            }
+            SyncMessage::Withdrawal(request) => {
+                self.server.withdraw_request(context, peer, request)
             }
             SyncMessage::AckRequest { lane, nonce } => {
                 context.send_message(peer, SyncMessage::Ack { lane, nonce });
@@ -168,7 +180,6 @@ impl SyncMachine {
             return context.send_message(id, SyncMessage::Poll { follow: false });
         };
         peer.record_holdings(holdings, context.progress.stored.number);
-        peer.available_count = self.downloader.missing.count_available(peer);
     }
 
     fn handle_peers(&mut self, authority: NodeId, mirrors: Vec<(MirrorId, Contact)>) -> bool {
@@ -205,6 +216,12 @@ impl SyncMachine {
     fn handle_refusal(&mut self, peer: NodeId, request: DataRequest) -> bool {
         let context = &mut self.context;
         let (was_outstanding, subject) = match request {
+            DataRequest::Window { first, .. } if self.windows.is_withdrawn(peer) => {
+                return self.windows.cancel_request(peer, first);
+            }
+            DataRequest::Chunk(position) if self.downloader.is_withdrawn(peer, position) => {
+                return self.downloader.abandon_request(context, peer, position);
+            }
             DataRequest::Window { first, .. } => (
                 self.windows.cancel_request(peer, first)
                     || self.repairer.windows.cancel_request(peer, first),

@@ -6,7 +6,8 @@ mod messages;
 use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{
-    BehindCause, CheckpointHeader, CheckpointNumber, NetworkEvent, Now, SyncMessage, SyncStatus,
+    BehindCause, CheckpointHeader, CheckpointNumber, NetworkEvent, NodeId, Now, SyncMessage,
+    SyncStatus,
 };
 
 use crate::{
@@ -180,11 +181,12 @@ impl SyncMachine {
         self.poller.advance(&mut self.context, self.subscription.parent());
         self.advance_downloads();
 
+        let live_peers = self.list_live_peers();
         let context = &mut self.context;
         self.store_queue.advance(context);
         self.relay.advance(context);
         self.advertiser.advance(context, self.relay.get_offered_depth());
-        self.server.advance(context, self.relay.child_count() > 0);
+        self.server.advance(context, live_peers);
         self.evidence.advance(context);
         self.ingress.advance(&mut context.clock);
     }
@@ -232,6 +234,20 @@ impl SyncMachine {
             damaged_item_count: self.repairer.damaged_item_count as u64,
             probe_latencies: self.freshness.compute_latencies(),
             counters: *counters,
+        }
+    }
+
+    /// Lists the peers whose live traffic a congested uplink would delay first. Any f + 1 authorities
+    /// include an honest one.
+    fn list_live_peers(&self) -> Vec<NodeId> {
+        if self.relay.child_count() > 0 {
+            self.relay.children().iter().copied().collect()
+        } else if self.context.is_authority() {
+            let Context { peers, clock, config, .. } = &self.context;
+            let peers = peers.list_usable(clock.now).map(|peer| peer.id);
+            peers.filter(|id| id.is_authority()).take(config.committee.size().div_ceil(3)).collect()
+        } else {
+            Vec::from_iter(self.subscription.parent())
         }
     }
 

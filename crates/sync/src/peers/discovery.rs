@@ -18,6 +18,8 @@ const MAX_INTERVAL: Duration = Duration::from_secs(8);
 const MAX_LAGGING_INTERVAL: Duration = Duration::from_secs(1);
 /// The most peers that one reply adds, so that no single authority chooses them all.
 const MAX_ADDED_PER_REPLY: usize = 12;
+/// The most peers that one reply replaces for being too far ahead or behind.
+const MAX_REGROUPED_PER_REPLY: usize = 3;
 /// How long a mirror must be starved before it resamples its peers. A returning herd is starved
 /// until its connections are open, and resampling then would break up its zone's trade.
 const RESAMPLE_DELAY: Duration = Duration::from_secs(10);
@@ -95,7 +97,10 @@ impl Discovery {
         for (id, contact) in mirrors.into_iter().take(MIRROR_PEER_COUNT) {
             let node = NodeId::Mirror(id);
             let is_new = node != context.node_id() && context.peers.get(node).is_none();
-            if !is_new || context.peers.is_banned(node) || !contact.is_within_limits() {
+            if !is_new
+                || context.peers.is_distrusted(node, context.clock.now)
+                || !contact.is_within_limits()
+            {
                 continue;
             }
             if list_mirror_peers(context).count() >= MIRROR_PEER_COUNT {
@@ -104,7 +109,9 @@ impl Discovery {
                 else {
                     break;
                 };
-                if !is_defunct(context, victim) {
+                let is_regrouped =
+                    removed.len() < MAX_REGROUPED_PER_REPLY && is_out_of_range(context, victim);
+                if !is_defunct(context, victim) && !is_regrouped {
                     let Some(remaining) = rotation_count.checked_sub(1) else { break };
                     rotation_count = remaining;
                 }
@@ -143,6 +150,13 @@ pub(super) fn is_defunct(context: &Context, id: NodeId) -> bool {
         || context.peers.get(id).is_some_and(|peer| peer.is_silent(context.clock.now))
 }
 
+/// Replacing such peers groups the mirrors of one wave, or of one link rate.
+fn is_out_of_range(context: &Context, id: NodeId) -> bool {
+    (context.peers.get(id)).is_some_and(|peer| {
+        peer.is_in_zone && context.progress.is_out_of_trade_range(peer.stored_through)
+    })
+}
+
 /// A silent peer may have a wrong address. Removing it lets a later reply supply the right one.
 fn remove_defunct_peers(context: &mut Context) -> Vec<Peer> {
     let ids: Vec<_> = list_mirror_peers(context)
@@ -152,12 +166,21 @@ fn remove_defunct_peers(context: &mut Context) -> Vec<Peer> {
     ids.into_iter().filter_map(|id| context.peers.remove_peer(id)).collect()
 }
 
-/// Picks the peer to replace: a defunct one, else the one with the most failures, else at random.
+/// Picks the peer to replace: one that is defunct, is out of range or has the most failures, else any.
 fn choose_victim(context: &mut Context, is_protected: impl Fn(NodeId) -> bool) -> Option<NodeId> {
     let now = context.clock.now;
     let candidates: Vec<_> = list_mirror_peers(context)
         .filter(|peer| !is_protected(peer.id))
-        .map(|peer| (peer.id, (is_defunct(context, peer.id), peer.count_failures(now))))
+        .map(|peer| {
+            (
+                peer.id,
+                (
+                    is_defunct(context, peer.id),
+                    is_out_of_range(context, peer.id),
+                    peer.count_failures(now),
+                ),
+            )
+        })
         .collect();
     let victim = candidates.into_iter().max_by_key(|&(_, rank)| (rank, context.rng.next_u32()));
     victim.map(|(id, _)| id)

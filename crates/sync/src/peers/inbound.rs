@@ -67,7 +67,8 @@ fn add_followers(
     let candidates = followers.iter().filter_map(|&node| {
         let NodeId::Mirror(id) = node else { return None };
         let contact = directory.get_contact(id)?;
-        let is_new = context.peers.get(node).is_none() && !context.peers.is_banned(node);
+        let is_new = context.peers.get(node).is_none()
+            && !context.peers.is_distrusted(node, context.clock.now);
         (is_new && contact.zone == context.config.contact.zone).then_some((id, &contact.address))
     });
     for (id, address) in candidates.sample(&mut context.rng, count) {

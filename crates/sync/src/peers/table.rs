@@ -31,8 +31,6 @@ pub(crate) struct Peer {
     pub is_in_zone: bool,
     /// Whether the peer chose this replica, instead of the reverse.
     pub is_inbound: bool,
-    /// The unrequested chunks that the peer had at its last report.
-    pub available_count: usize,
     /// The chunk requests to the peer that are past their deadlines.
     pub overdue_count: u32,
     /// Whether this replica has asked the peer to push its holdings.
@@ -115,6 +113,10 @@ impl Peer {
         is_new
     }
 
+    pub fn forget_request(&mut self, position: ChunkPosition) {
+        self.requested_chunks.remove(position);
+    }
+
     pub fn record_withholding(&mut self, now: Duration) {
         self.withholding_until = now + WITHHOLDING_RETENTION;
     }
@@ -150,6 +152,8 @@ pub(crate) struct PeerTable {
     peers: Vec<Peer>,
     /// The kinds of evidence held against each offender, whether or not it is a peer.
     offences: BTreeMap<NodeId, BTreeSet<&'static str>>,
+    /// Until when removed peers count as withholding.
+    withholding_until: BTreeMap<NodeId, Duration>,
 }
 
 impl PeerTable {
@@ -162,7 +166,6 @@ impl PeerTable {
                 id,
                 is_in_zone: false,
                 is_inbound: false,
-                available_count: 0,
                 overdue_count: 0,
                 is_followed: false,
                 pruned_through: CheckpointNumber::GENESIS,
@@ -185,7 +188,11 @@ impl PeerTable {
     }
 
     pub fn remove_peer(&mut self, id: NodeId) -> Option<Peer> {
-        Some(self.peers.remove(self.find_index(id).ok()?))
+        let peer = self.peers.remove(self.find_index(id).ok()?);
+        if !peer.withholding_until.is_zero() {
+            self.withholding_until.insert(id, peer.withholding_until);
+        }
+        Some(peer)
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Peer> {
@@ -244,6 +251,13 @@ impl PeerTable {
 
     pub fn is_banned(&self, id: NodeId) -> bool {
         self.offences.contains_key(&id)
+    }
+
+    /// Tells whether `id` is banned or withholding, whether or not it is still a peer.
+    pub fn is_distrusted(&self, id: NodeId, now: Duration) -> bool {
+        let was_withholding = || self.withholding_until.get(&id).is_some_and(|&time| now < time);
+        self.is_banned(id)
+            || self.get(id).map_or_else(was_withholding, |peer| peer.is_withholding(now))
     }
 
     pub fn list_banned(&self) -> Vec<NodeId> {

@@ -55,6 +55,17 @@ struct Request {
     is_overdue: bool,
     /// Whether the chunk may be requested elsewhere.
     has_failed: bool,
+    is_withdrawn: bool,
+}
+
+impl Request {
+    /// The request stays outstanding until `peer` answers or refuses it.
+    fn withdraw_from(&mut self, context: &mut Context, peer: NodeId) {
+        if !mem::replace(&mut self.is_withdrawn, true) {
+            let request = DataRequest::Chunk(self.expected.position());
+            context.send_message(peer, SyncMessage::Withdrawal(request));
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -63,8 +74,8 @@ pub(crate) struct Downloader {
     requests: BTreeMap<(NodeId, ChunkPosition), Request>,
     sources: BTreeMap<NodeId, Source>,
     limit: ByteLimit,
-    /// The bytes in flight, by [`Distance`].
-    in_flight_bytes: [u64; 3],
+    /// The bytes in flight, by [`Tier`].
+    in_flight_bytes: [u64; Tier::COUNT],
     requests_since_remote: u32,
     timeouts: Timeouts,
 }
@@ -76,7 +87,7 @@ impl Default for Downloader {
             requests: BTreeMap::new(),
             sources: BTreeMap::new(),
             limit: ByteLimit::new(TOTAL_LIMIT),
-            in_flight_bytes: [0; 3],
+            in_flight_bytes: [0; Tier::COUNT],
             requests_since_remote: 0,
             timeouts: Timeouts::default(),
         }
@@ -115,6 +126,7 @@ impl Downloader {
             }
         };
         let source = self.sources.entry(peer).or_default();
+        source.is_connected = true;
         let is_prompt = source.record_latency(latency, context.clock.now);
         source.limit.record_reply(cost, is_prompt);
         self.limit.record_reply(cost, is_prompt);
@@ -122,12 +134,39 @@ impl Downloader {
         let peak_rate = context.progress.peak_bytes_per_second;
         self.limit.raise_limit(peak_rate * TARGET_QUEUE_DELAY.as_millis() as u64 / 1000);
         self.timeouts.get_mut(kind).record_latency(latency);
+        let has_duplicates = self.missing.has_failed(position);
         let is_needed = self.missing.remove_chunk(position);
         if is_needed {
             context.progress.record_chunk_bytes(byte_count);
         }
         self.cancel_request(context, peer, position);
+        if has_duplicates {
+            self.withdraw_requests(context, position);
+        }
         is_needed.then_some(chunk)
+    }
+
+    fn withdraw_requests(&mut self, context: &mut Context, position: ChunkPosition) {
+        for (&(peer, _), request) in self.requests.iter_mut().filter(|(key, _)| key.1 == position) {
+            request.withdraw_from(context, peer);
+        }
+    }
+
+    pub fn is_withdrawn(&self, peer: NodeId, position: ChunkPosition) -> bool {
+        self.requests.get(&(peer, position)).is_some_and(|request| request.is_withdrawn)
+    }
+
+    /// Cancels a request, and counts its age as a latency of `peer`. Returns whether it was outstanding.
+    pub fn abandon_request(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        position: ChunkPosition,
+    ) -> bool {
+        let Some(request) = self.requests.get(&(peer, position)) else { return false };
+        let elapsed = context.clock.measure_since(request.sent_at);
+        self.sources.entry(peer).or_default().record_latency(elapsed, context.clock.now);
+        self.cancel_request(context, peer, position)
     }
 
     /// Returns whether the request was outstanding.
@@ -157,6 +196,7 @@ impl Downloader {
         for (peer, position) in keys {
             self.cancel_request(context, peer, position);
         }
+        self.sources.entry(peer).and_modify(|source| source.is_connected = false);
     }
 
     pub fn remove_source(&mut self, context: &mut Context, peer: NodeId) {
@@ -174,8 +214,8 @@ impl Downloader {
         for ((peer, position), was_overdue, kind, sent_at) in expired {
             if was_overdue {
                 let elapsed = context.clock.measure_since(sent_at);
-                self.sources.entry(peer).or_default().record_latency(elapsed, context.clock.now);
-                self.cancel_request(context, peer, position);
+                self.abandon_request(context, peer, position);
+                context.send_message(peer, SyncMessage::Withdrawal(DataRequest::Chunk(position)));
                 let detail = format_args!("no reply for {position} within {elapsed:.1?}");
                 context.penalize_peer(peer, IncidentKind::Refusal, detail);
             } else {
@@ -193,6 +233,10 @@ impl Downloader {
         let has_other_work = context.progress.is_lagging()
             && self.missing.count_unrequested() > OTHER_WORK_FACTOR * self.requests.len();
         for (&(peer, position), request) in &mut self.requests {
+            // A busy mirror then refuses, and so is not mistaken for a withholding one.
+            if request.is_overdue && !peer.is_authority() {
+                request.withdraw_from(context, peer);
+            }
             let is_withheld = request.is_overdue
                 && context.clock.is_due(request.deadline - ABANDON_DELAY + WITHHOLDING_DELAY);
             if is_withheld && let Some(peer) = context.peers.get_mut(peer) {
@@ -200,7 +244,8 @@ impl Downloader {
             }
             // The queue of a busy authority can outlast the rest of the download.
             let mut is_overtaken = || {
-                request.kind.is_remote()
+                (request.kind.tier == Tier::Authority
+                    || request.kind.tier == Tier::OtherZone && !has_other_work)
                     && !request.has_failed
                     && context.progress.is_lagging()
                     && context
@@ -212,7 +257,7 @@ impl Downloader {
                             && peer.has_chunk(position)
                     })
             };
-            if (is_withheld || !has_other_work && (request.is_overdue || is_overtaken()))
+            if (is_withheld || request.is_overdue && !has_other_work || is_overtaken())
                 && !mem::replace(&mut request.has_failed, true)
             {
                 self.missing.mark_failed(position);
@@ -224,10 +269,7 @@ impl Downloader {
     pub fn send_requests(&mut self, context: &mut Context, feed_parent: Option<NodeId>) {
         let oldest = self.missing.get_oldest_unrequested().filter(|_| self.limit.has_capacity());
         let Some(oldest) = oldest else { return };
-        let (now, policy) = (
-            context.clock.now,
-            SourcePolicy::new(context, oldest, feed_parent, self.limit.limit()),
-        );
+        let (now, policy) = (context.clock.now, SourcePolicy::new(context, oldest, feed_parent));
         self.limit.raise_limit(policy.compute_min_total_limit(&context.progress));
         let candidates = context.peers.list_usable(now).filter_map(|peer| {
             let cost = self.estimate_cost(&policy, &context.progress, peer, now)?;
@@ -240,7 +282,7 @@ impl Downloader {
             let Some(peer) = context.peers.get(id) else { continue };
             let kind = RequestKind::new(peer, &context.progress);
             // An earlier request of this round may have ended the turn of remote peers.
-            if policy.compute_turn(peer, self.requests_since_remote) <= turn {
+            if policy.compute_turn(peer, self.requests_since_remote, now) <= turn {
                 let position = self.choose_chunk(context, &policy, id);
                 let expected = position.and_then(|position| self.missing.mark_requested(position));
                 let Some(expected) = expected else { continue };
@@ -261,9 +303,9 @@ impl Downloader {
         id: NodeId,
     ) -> Option<ChunkPosition> {
         let peer = context.peers.get(id)?;
-        let distance = RequestKind::new(peer, &context.progress).distance;
+        let tier = Tier::new(peer, &context.progress);
         let remote_limit = policy.compute_remote_limit(peer, &context.progress, self.limit.limit());
-        if !peer.is_local_mirror() && self.in_flight_bytes[distance as usize] >= remote_limit {
+        if !peer.is_local_mirror() && self.in_flight_bytes[tier as usize] >= remote_limit {
             return None;
         }
         if policy.prefers_random_chunk(peer, &context.progress) {
@@ -281,13 +323,13 @@ impl Downloader {
         policy: &SourcePolicy,
         id: NodeId,
     ) -> Option<ChunkPosition> {
-        let Context { peers, clock, rng, .. } = context;
+        let Context { peers, progress, clock, rng, .. } = context;
         let source = peers.get(id)?;
-        let (available, tier) = (self.missing.view_available(source), policy.get_tier(source));
+        let (available, tier) = (self.missing.view_available(source), Tier::new(source, progress));
         let cheaper_sources = (peers.list_usable(clock.now)).filter(|peer| {
             peer.overdue_count == 0
                 && peer.id != id
-                && policy.get_tier(peer) < tier.max(Tier::Leader)
+                && Tier::new(peer, progress) < tier.max(Tier::Leader)
         });
         let available_count = available.count_positions() as f64;
         let mut draws = std::iter::from_fn(|| {
@@ -296,7 +338,7 @@ impl Downloader {
         let mut first_draws = draws.by_ref().take(RANDOM_DRAW_COUNT - 1);
         let new_chunk = first_draws
             .find(|&position| !cheaper_sources.clone().any(|peer| peer.has_chunk(position)));
-        new_chunk.or_else(|| draws.next())
+        new_chunk.or_else(|| draws.next().filter(|_| policy.allows_duplicate(tier)))
     }
 
     /// Ranks one more request to `peer`, or returns `None` if it is not to be asked.
@@ -312,12 +354,12 @@ impl Downloader {
             return None;
         }
         let factor = policy
-            .get_cost_factor(peer, now)?
+            .get_cost_factor(peer, Tier::new(peer, progress), now)?
             .saturating_mul(peer.count_failures(now).saturating_add(1));
         let latency =
             self.timeouts.estimate_latency(RequestKind::new(peer, progress), peer, source, now);
         Some((
-            policy.compute_turn(peer, self.requests_since_remote),
+            policy.compute_turn(peer, self.requests_since_remote, now),
             latency.saturating_mul(factor),
         ))
     }
@@ -332,11 +374,16 @@ impl Downloader {
         let position = expected.position();
         let cost = u64::from(expected.descriptor().byte_count).max(MIN_REQUEST_COST);
         let source = self.sources.entry(peer).or_default();
+        let message = if source.is_connected {
+            SyncMessage::ChunkRequest(position)
+        } else {
+            SyncMessage::Request(DataRequest::Chunk(position))
+        };
         source.request_count += 1;
         source.limit.acquire_bytes(cost);
         self.limit.acquire_bytes(cost);
-        self.in_flight_bytes[kind.distance as usize] += cost;
-        if kind.is_remote() {
+        self.in_flight_bytes[kind.tier as usize] += cost;
+        if kind.tier >= Tier::OtherZone {
             self.requests_since_remote = 0;
         } else if context.progress.is_lagging() {
             self.requests_since_remote = self.requests_since_remote.saturating_add(1);
@@ -355,9 +402,10 @@ impl Downloader {
             kind,
             is_overdue: false,
             has_failed: false,
+            is_withdrawn: false,
         };
         self.requests.insert((peer, position), request);
-        context.send_message(peer, SyncMessage::Request(DataRequest::Chunk(position)));
+        context.send_message(peer, message);
     }
 
     /// Makes a request overdue, unless it already is.
@@ -372,6 +420,6 @@ impl Downloader {
         }
         source.limit.release_bytes(request.cost);
         self.limit.release_bytes(request.cost);
-        self.in_flight_bytes[request.kind.distance as usize] -= request.cost;
+        self.in_flight_bytes[request.kind.tier as usize] -= request.cost;
     }
 }

@@ -1,6 +1,8 @@
 //! Request limits and deadlines that adapt to the link, from 1 Mbit/s to many Gbit/s.
 
-use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, time::Duration};
+
+use quorumsync_types::Samples;
 
 const SAMPLE_COUNT: usize = 15;
 const INITIAL_LATENCY: Duration = Duration::from_millis(200);
@@ -17,8 +19,9 @@ pub(super) const ABANDON_DELAY: Duration = Duration::from_secs(8);
 /// It uses their median: slow peers deliver few replies, so they cannot stretch the timeout by
 /// answering just in time, as they could with a mean and a variance.
 #[derive(Debug)]
-pub(crate) struct TimeoutEstimator {
-    samples: VecDeque<Duration>,
+pub(super) struct TimeoutEstimator {
+    samples: Samples<SAMPLE_COUNT>,
+    /// Cached, because every scheduling decision reads it.
     median: Duration,
     doubling_count: u32,
     doubled_at: Duration,
@@ -27,7 +30,7 @@ pub(crate) struct TimeoutEstimator {
 impl Default for TimeoutEstimator {
     fn default() -> Self {
         Self {
-            samples: VecDeque::new(),
+            samples: Samples::default(),
             median: INITIAL_LATENCY,
             doubling_count: 0,
             doubled_at: Duration::ZERO,
@@ -41,7 +44,7 @@ impl TimeoutEstimator {
     }
 
     pub fn has_samples(&self) -> bool {
-        !self.samples.is_empty()
+        self.samples.count_samples() > 0
     }
 
     /// Doubles with each timeout since the last reply.
@@ -55,10 +58,10 @@ impl TimeoutEstimator {
 
     /// The timeout while reads wait for the data. Only replies raise it, so silent peers cannot.
     pub fn compute_live_timeout(&self) -> Duration {
-        if self.samples.is_empty() {
-            INITIAL_LATENCY + TIMEOUT_MARGIN
-        } else {
+        if self.has_samples() {
             self.compute_base_timeout()
+        } else {
+            INITIAL_LATENCY + TIMEOUT_MARGIN
         }
     }
 
@@ -67,12 +70,8 @@ impl TimeoutEstimator {
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
-        if self.samples.len() == SAMPLE_COUNT {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(latency);
-        let mut samples = Vec::from(self.samples.clone());
-        self.median = *samples.select_nth_unstable(self.samples.len() / 2).1;
+        self.samples.add_sample(latency);
+        self.median = self.samples.compute_percentile(50);
         self.doubling_count = 0;
     }
 

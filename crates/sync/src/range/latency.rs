@@ -2,7 +2,10 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use super::flow_control::{ByteLimit, TimeoutEstimator};
+use super::{
+    flow_control::{ByteLimit, TimeoutEstimator},
+    source_selection::Tier,
+};
 use crate::{peers::Peer, progress::Progress};
 
 const PEER_LIMIT: RangeInclusive<u64> = 128 << 10..=16 << 20;
@@ -21,6 +24,8 @@ const MEASUREMENT_RETENTION: Duration = Duration::from_secs(2);
 pub(super) struct Source {
     pub limit: ByteLimit,
     pub request_count: u32,
+    /// Whether a reply has shown that the bulk lane is open.
+    pub is_connected: bool,
     /// A moving average of the latency per request in flight.
     service_time: Option<Duration>,
     measured_at: Duration,
@@ -32,6 +37,7 @@ impl Default for Source {
         Self {
             limit: ByteLimit::new(PEER_LIMIT),
             request_count: 0,
+            is_connected: false,
             service_time: None,
             measured_at: Duration::ZERO,
             base_latency: MAX_BASE_LATENCY,
@@ -50,42 +56,26 @@ impl Source {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Distance {
-    LocalMirror,
-    OtherZone,
-    Authority,
-}
-
 /// Each kind has its own deadlines: a thin link between zones, busy authorities or the queues of a
 /// long download must not stretch those of other requests.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RequestKind {
-    pub distance: Distance,
-    is_lagging: bool,
+    pub tier: Tier,
+    pub is_lagging: bool,
 }
 
 impl RequestKind {
     pub fn new(peer: &Peer, progress: &Progress) -> Self {
-        let distance = match peer.is_in_zone {
-            _ if peer.id.is_authority() => Distance::Authority,
-            true => Distance::LocalMirror,
-            false => Distance::OtherZone,
-        };
-        Self { distance, is_lagging: progress.is_lagging() }
-    }
-
-    pub fn is_remote(self) -> bool {
-        self.distance != Distance::LocalMirror
+        Self { tier: Tier::new(peer, progress), is_lagging: progress.is_lagging() }
     }
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Timeouts([[TimeoutEstimator; 2]; 3]);
+pub(super) struct Timeouts([[TimeoutEstimator; 2]; Tier::COUNT]);
 
 impl Timeouts {
     pub fn get_mut(&mut self, kind: RequestKind) -> &mut TimeoutEstimator {
-        &mut self.0[kind.distance as usize][usize::from(kind.is_lagging)]
+        &mut self.0[kind.tier as usize][usize::from(kind.is_lagging)]
     }
 
     pub fn compute_timeout(&self, kind: RequestKind) -> Duration {
@@ -112,7 +102,7 @@ impl Timeouts {
         let Some(source) = source else { return unmeasured() };
         let latency = source.service_time.unwrap_or_else(unmeasured) * (source.request_count + 1);
         let is_outdated = kind.is_lagging
-            && !kind.is_remote()
+            && kind.tier == Tier::Local
             && source.request_count == 0
             && source.measured_at + MEASUREMENT_RETENTION <= now
             && !peer.is_withholding(now);
@@ -122,10 +112,7 @@ impl Timeouts {
     /// All mirrors share the authorities, so one that was not tried is as busy as those that were.
     fn estimate_unmeasured_latency(&self, kind: RequestKind) -> Duration {
         let local = self.get_local(kind);
-        if kind.distance == Distance::Authority
-            && local.has_samples()
-            && self.get(kind).has_samples()
-        {
+        if kind.tier == Tier::Authority && local.has_samples() && self.get(kind).has_samples() {
             self.get(kind).median()
         } else {
             local.median().min(MAX_UNMEASURED_LATENCY) * self.get(kind).get_back_off_factor()
@@ -137,10 +124,10 @@ impl Timeouts {
     }
 
     fn get_local(&self, kind: RequestKind) -> &TimeoutEstimator {
-        self.get(RequestKind { distance: Distance::LocalMirror, ..kind })
+        self.get(RequestKind { tier: Tier::Local, ..kind })
     }
 
     fn get(&self, kind: RequestKind) -> &TimeoutEstimator {
-        &self.0[kind.distance as usize][usize::from(kind.is_lagging)]
+        &self.0[kind.tier as usize][usize::from(kind.is_lagging)]
     }
 }

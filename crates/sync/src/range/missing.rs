@@ -63,16 +63,16 @@ impl MissingChunks {
         }
     }
 
+    pub(super) fn has_failed(&self, position: ChunkPosition) -> bool {
+        self.chunks.get(&position).is_some_and(|chunk| chunk.has_failed)
+    }
+
     pub(super) fn count_unrequested(&self) -> usize {
         self.unrequested.view_all().count_positions()
     }
 
     pub(super) fn get_oldest_unrequested(&self) -> Option<&MissingChunk> {
         self.chunks.get(&self.unrequested.view_all().find_oldest()?)
-    }
-
-    pub fn count_available(&self, peer: &Peer) -> usize {
-        self.view_available(peer).count_positions()
     }
 
     /// Views the unrequested chunks that `peer` advertises.

@@ -8,7 +8,6 @@ mod source_selection;
 mod windows;
 
 pub(crate) use downloader::Downloader;
-pub(crate) use flow_control::TimeoutEstimator;
 pub(crate) use missing::MissingChunks;
 pub(crate) use source_selection::AUTHORITY_DELAY;
 pub(crate) use windows::WindowFetcher;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{CheckpointNumber, NodeId};
+use quorumsync_types::NodeId;
 
 use super::missing::MissingChunk;
 use crate::{
@@ -17,8 +17,6 @@ use crate::{
 /// How long a mirror waits for another mirror to obtain new data before it asks an authority.
 pub(crate) const AUTHORITY_DELAY: Duration = Duration::from_millis(150);
 
-/// A lagging peer is a leader if it has this many chunks to offer, plus twice those in flight.
-const MIN_LEAD_CHUNK_COUNT: u64 = 16;
 /// All uplinks of a herd are busy, so fewer requests than this cannot fill a downlink.
 const MIN_HERD_REQUEST_COUNT: u64 = 12;
 /// The requests that a mirror and its lagging peers together may always have open in other zones.
@@ -42,6 +40,22 @@ pub(super) enum Tier {
 }
 
 impl Tier {
+    pub const COUNT: usize = Self::Authority as usize + 1;
+
+    pub fn new(peer: &Peer, progress: &Progress) -> Self {
+        if peer.id.is_authority() {
+            Self::Authority
+        } else if !peer.is_in_zone {
+            Self::OtherZone
+        } else if peer.stored_through > progress.stored.number
+            && progress.is_out_of_trade_range(peer.stored_through)
+        {
+            Self::Leader
+        } else {
+            Self::Local
+        }
+    }
+
     /// A source is chosen over a local one only if it is expected to be this many times faster.
     fn get_cost_factor(self) -> u32 {
         match self {
@@ -74,17 +88,10 @@ pub(super) struct SourcePolicy {
     is_urgent: bool,
     is_starved: bool,
     feed_parent: Option<NodeId>,
-    target: CheckpointNumber,
-    lead_chunk_count: u64,
 }
 
 impl SourcePolicy {
-    pub fn new(
-        context: &mut Context,
-        oldest: &MissingChunk,
-        feed_parent: Option<NodeId>,
-        total_limit: u64,
-    ) -> Self {
+    pub fn new(context: &mut Context, oldest: &MissingChunk, feed_parent: Option<NodeId>) -> Self {
         let (progress, now) = (&context.progress, context.clock.now);
         let mirrors = context.peers.list_usable(now).filter(|peer| !peer.id.is_authority());
         let local_mirrors = mirrors.clone().filter(|peer| peer.is_in_zone);
@@ -116,15 +123,12 @@ impl SourcePolicy {
             is_urgent,
             is_starved: progress.is_starved,
             feed_parent,
-            target: progress.target(),
-            lead_chunk_count: MIN_LEAD_CHUNK_COUNT
-                + 2 * total_limit / progress.compute_mean_chunk_bytes().max(1),
         }
     }
 
     /// Returns how much `peer`'s expected latency weighs, or `None` if it must not be asked.
-    pub fn get_cost_factor(&self, peer: &Peer, now: Duration) -> Option<u32> {
-        match self.get_tier(peer) {
+    pub fn get_cost_factor(&self, peer: &Peer, tier: Tier, now: Duration) -> Option<u32> {
+        match tier {
             _ if self.is_zone_sufficient && peer.is_withholding(now) => None,
             _ if self.is_urgent => Some(1),
             Tier::OtherZone | Tier::Authority if self.is_zone_sufficient => None,
@@ -136,28 +140,20 @@ impl SourcePolicy {
         }
     }
 
-    pub fn get_tier(&self, peer: &Peer) -> Tier {
-        if peer.id.is_authority() {
-            Tier::Authority
-        } else if !peer.is_in_zone {
-            Tier::OtherZone
-        } else if peer.available_count as u64 > self.lead_chunk_count
-            && !is_recent(peer.stored_through, self.target)
-        {
-            Tier::Leader
-        } else {
-            Tier::Local
-        }
+    /// Tells whether `tier` may be asked for a chunk that a cheaper source advertises.
+    pub fn allows_duplicate(&self, tier: Tier) -> bool {
+        tier < Tier::Authority || self.is_starved || self.is_urgent
     }
 
     pub fn compute_min_total_limit(&self, progress: &Progress) -> u64 {
         self.herd_size.min(MIN_HERD_REQUEST_COUNT) * progress.compute_mean_chunk_bytes()
     }
 
-    pub fn compute_turn(&self, peer: &Peer, requests_since_remote: u32) -> Turn {
+    pub fn compute_turn(&self, peer: &Peer, requests_since_remote: u32, now: Duration) -> Turn {
         let is_waiting = self.is_starved || self.is_urgent;
         let min_period = if is_waiting { 0 } else { MIN_REMOTE_PERIOD.min(self.herd_size / 2) };
         match requests_since_remote {
+            _ if peer.is_withholding(now) => Turn::Last,
             _ if peer.is_local_mirror() => Turn::Normal,
             MAX_REMOTE_PERIOD.. => Turn::First,
             count if u64::from(count) < min_period => Turn::Last,
@@ -172,13 +168,17 @@ impl SourcePolicy {
         } else {
             total_limit.max(MIN_HERD_IMPORT_COUNT * progress.compute_mean_chunk_bytes())
         };
-        if self.is_starved { total_limit } else { herd_limit / (1 + self.herd_size) }
+        if self.is_starved {
+            total_limit / (1 + self.herd_size.min(1))
+        } else {
+            herd_limit / (1 + self.herd_size)
+        }
     }
 
     /// Tells whether to ask `peer` for a random chunk instead of the oldest: it is a scarce source
     /// that the whole herd shares.
     pub fn prefers_random_chunk(&self, peer: &Peer, progress: &Progress) -> bool {
-        if self.get_tier(peer) == Tier::Local {
+        if Tier::new(peer, progress) == Tier::Local {
             self.herd_size > 2 * self.complete_count
                 && is_recent(peer.stored_through, progress.verified.number)
         } else {

@@ -1,10 +1,12 @@
 //! Requests one manifest window at a time, from a further peer whenever the last one is slow.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use quorumsync_types::{
-    CUT_INTERVAL, CheckpointNumber, DataRequest, IncidentKind, NodeId, SyncMessage,
+    CUT_INTERVAL, CheckpointNumber, DataRequest, IncidentKind, MAX_WINDOW_MANIFESTS, NodeId,
+    SyncMessage,
 };
+use rand::RngExt;
 
 use super::flow_control::{ABANDON_DELAY, TimeoutEstimator};
 use crate::{context::Context, peers::Peer, progress::is_recent};
@@ -12,6 +14,12 @@ use crate::{context::Context, peers::Peer, progress::is_recent};
 /// Windows are large, so parallel requests slow each other down on a thin link. The timeout is
 /// multiplied by their number, up to this.
 const MAX_TIMEOUT_FACTOR: u32 = 4;
+/// A short window is a quick way to start, and to find out that a server does not answer.
+const SHORT_LENGTH: u16 = 16;
+/// Windows grow in steps, so that the chunks of one keep the link busy while the next loads.
+const GROWTH_FACTOR: u16 = 4;
+/// The longest wait before an authority is asked, for each peer that lacks the same window.
+const AUTHORITY_DELAY_PER_PEER: Duration = Duration::from_millis(30);
 /// Fixed, so that slow peers cannot stretch it. A later reply is still accepted.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -20,10 +28,25 @@ struct Request {
     first: CheckpointNumber,
     /// The newest checkpoint that was known to exist.
     target: CheckpointNumber,
+    /// The newest manifest that the peer advertised.
+    advertised_through: CheckpointNumber,
     sent_at: Duration,
     deadline: Duration,
-    is_long: bool,
+    length: u16,
     is_overdue: bool,
+    is_withdrawn: bool,
+}
+
+impl Request {
+    fn to_data_request(&self) -> DataRequest {
+        DataRequest::Window { first: self.first, length: self.length }
+    }
+
+    fn withdraw_from(&mut self, context: &mut Context, peer: NodeId) {
+        if !mem::replace(&mut self.is_withdrawn, true) {
+            context.send_message(peer, SyncMessage::Withdrawal(self.to_data_request()));
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -32,9 +55,11 @@ pub(crate) struct WindowFetcher {
     requests: BTreeMap<NodeId, Request>,
     /// The needed checkpoint, and when a peer first advertised it.
     advertised: Option<(CheckpointNumber, Duration)>,
-    /// Whether the last reply filled a short window, so that there is work while a long one loads.
-    is_backlog_long: bool,
-    /// The checkpoint after the last reply, if that reply did not fill a short window.
+    /// The needed checkpoint, and when an authority may be asked for it.
+    authority_due: Option<(CheckpointNumber, Duration)>,
+    /// The next window's length, unless that window is to be short.
+    long_length: Option<u16>,
+    /// The checkpoint after the last reply, if that reply should have included it.
     truncated_at: Option<CheckpointNumber>,
     long_timeout: TimeoutEstimator,
 }
@@ -50,27 +75,59 @@ impl WindowFetcher {
         self.expire_requests(context);
         let Some(first) = first else { return };
         // A full window may have ended the backlog, and the rest must not wait for long timeouts.
-        self.is_backlog_long &= !is_recent(first, context.progress.target());
-        let parallel = self.requests.values().filter(|request| request.first == first);
-        if parallel.clone().any(|request| !request.is_overdue) {
+        if is_recent(first, context.progress.target()) {
+            self.long_length = None;
+        }
+        let parallel = self.requests.iter().filter(|(_, request)| request.first == first);
+        let is_awaited = parallel.clone().any(|(_, request)| !request.is_overdue);
+        // An authority's queue may hold many requests, so a mirror is soon asked too.
+        let allows_mirror = parallel.clone().all(|(id, request)| {
+            request.is_overdue
+                || id.is_authority() && context.clock.is_due(request.sent_at + SHORT_TIMEOUT)
+        });
+        if !allows_mirror {
             return;
         }
         let timeout_factor = (parallel.count() as u32 + 1).min(MAX_TIMEOUT_FACTOR);
-        let Some(peer) = self.choose_peer(context, first, delay) else { return };
-        let is_long = self.is_backlog_long;
-        let timeout = if is_long {
+        let allows_authority = !is_awaited && self.is_authority_due(context, first);
+        let Some(peer) = self.choose_peer(context, first, delay, allows_authority) else { return };
+        let length = self.long_length.unwrap_or(SHORT_LENGTH);
+        let timeout = if length > SHORT_LENGTH {
             self.long_timeout.compute_timeout() * timeout_factor
         } else {
             SHORT_TIMEOUT
         };
         let deadline = context.clock.schedule_after(timeout);
         let (sent_at, target) = (context.clock.now, context.progress.target());
-        self.requests
-            .insert(peer, Request { first, target, sent_at, deadline, is_long, is_overdue: false });
-        context.send_message(
-            peer,
-            SyncMessage::Request(DataRequest::Window { first, is_short: !is_long }),
-        );
+        let advertised_through =
+            context.peers.get(peer).map_or(first, |peer| peer.manifests_through);
+        let request = Request {
+            first,
+            target,
+            advertised_through,
+            sent_at,
+            deadline,
+            length,
+            is_overdue: false,
+            is_withdrawn: false,
+        };
+        context.send_message(peer, SyncMessage::Request(request.to_data_request()));
+        self.requests.insert(peer, request);
+    }
+
+    /// Withdraws the requests for windows that are at least half verified. A peer that trickles
+    /// manifests so cannot keep this replica from reaching the head of another's queue.
+    pub fn withdraw_obsolete_requests(&mut self, context: &mut Context) {
+        for (&peer, request) in &mut self.requests {
+            let middle = CheckpointNumber(request.first.0 + u64::from(request.length) / 2);
+            if context.progress.verified.number >= middle.min(request.target).max(request.first) {
+                request.withdraw_from(context, peer);
+            }
+        }
+    }
+
+    pub fn is_withdrawn(&self, peer: NodeId) -> bool {
+        self.requests.get(&peer).is_some_and(|request| request.is_withdrawn)
     }
 
     /// Tells whether the window from `first` was requested and has not arrived.
@@ -87,15 +144,20 @@ impl WindowFetcher {
         manifest_count: usize,
     ) -> bool {
         let Some(request) = self.take_request(peer, first) else { return false };
-        self.is_backlog_long = manifest_count >= DataRequest::get_window_length(true);
-        self.truncated_at =
-            (!self.is_backlog_long).then(|| CheckpointNumber(first.0 + manifest_count as u64));
+        let is_truncated = manifest_count < SHORT_LENGTH.into();
+        let next = CheckpointNumber(first.0 + manifest_count as u64);
+        let has_omitted =
+            next <= request.advertised_through || !is_recent(next, context.progress.target());
+        self.truncated_at = (is_truncated && has_omitted).then_some(next);
         let latency = context.clock.measure_since(request.sent_at);
-        if request.is_long {
+        if request.length > SHORT_LENGTH {
             self.long_timeout.record_latency(latency);
         }
+        self.long_length = (!is_truncated)
+            .then(|| (request.length * GROWTH_FACTOR).min(MAX_WINDOW_MANIFESTS as u16));
         // Replies that are short and just in time would keep the gap open without any timeout.
-        if self.truncated_at.is_some_and(|next| next < request.target)
+        if is_truncated
+            && next < request.target
             && latency * 2 > CUT_INTERVAL * manifest_count as u32
             && let Some(peer) = context.peers.get_mut(peer)
         {
@@ -123,14 +185,16 @@ impl WindowFetcher {
         context: &mut Context,
         first: CheckpointNumber,
         delay: Duration,
+        allows_authority: bool,
     ) -> Option<NodeId> {
         let now = context.clock.now;
         let is_eligible = |peer: &Peer| {
             (peer.pruned_through.next()..=peer.manifests_through).contains(&first)
                 && !self.requests.contains_key(&peer.id)
+                && (allows_authority || !peer.id.is_authority())
         };
-        let is_retry = (!self.is_backlog_long && self.is_waiting_for(first))
-            || (self.truncated_at == Some(first) && !is_recent(first, context.progress.target()));
+        let is_retry = (self.long_length.is_none() && self.is_waiting_for(first))
+            || self.truncated_at == Some(first);
         // Retries alternate between authorities and mirrors, or a herd would pile up on busy authorities.
         let waiting = self.requests.iter().filter(|(_, request)| request.first == first);
         let is_mirror_next =
@@ -144,9 +208,29 @@ impl WindowFetcher {
         context.clock.is_due(advertised_at + delay).then_some(peer)
     }
 
+    /// A whole herd needs each window at the same time, and one copy for each member would take seconds
+    /// of the authorities' capacity. So each waits a random time, which is rarely short, and most obtain
+    /// the window from a mirror meanwhile.
+    fn is_authority_due(&mut self, context: &mut Context, first: CheckpointNumber) -> bool {
+        let Context { peers, progress, clock, rng, .. } = context;
+        if is_recent(first, progress.target()) {
+            return true;
+        }
+        self.authority_due.take_if(|(number, _)| *number != first);
+        let (_, due_at) = *self.authority_due.get_or_insert_with(|| {
+            let herd = (peers.list_usable(clock.now))
+                .filter(|peer| !peer.id.is_authority() && peer.manifests_through < first);
+            let max_delay = AUTHORITY_DELAY_PER_PEER * herd.count() as u32;
+            (first, clock.now + max_delay.mul_f64(rng.random::<f64>().sqrt()))
+        });
+        clock.is_due(due_at)
+    }
+
     fn expire_requests(&mut self, context: &mut Context) {
         self.requests.retain(|&id, request| {
-            if !request.is_overdue && context.clock.is_due(request.deadline) {
+            let is_silent =
+                context.peers.get(id).is_none_or(|peer| peer.is_silent(context.clock.now));
+            if !request.is_overdue && (is_silent || context.clock.is_due(request.deadline)) {
                 request.is_overdue = true;
                 if let Some(peer) = context.peers.get_mut(id) {
                     peer.record_failure(context.clock.now);
@@ -154,6 +238,7 @@ impl WindowFetcher {
             }
             let is_abandoned = context.clock.is_due(request.deadline + ABANDON_DELAY);
             if is_abandoned {
+                request.withdraw_from(context, id);
                 let detail = format_args!("no reply for the window from {}", request.first);
                 context.penalize_peer(id, IncidentKind::Refusal, detail);
             }

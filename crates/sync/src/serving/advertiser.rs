@@ -27,8 +27,8 @@ pub(crate) struct Advertiser {
     /// Chunks beyond `stored_through` that followers know of.
     announced_chunks: BTreeSet<ChunkPosition>,
     new_chunks: Vec<ChunkPosition>,
-    /// The `stored_through` and feed depth of the last push.
-    pushed: (CheckpointNumber, Option<u8>),
+    /// The `stored_through`, the `manifests_through` if lagging, and the feed depth of the last push.
+    pushed: (CheckpointNumber, Option<CheckpointNumber>, Option<u8>),
     push_timer: Timer,
 }
 
@@ -73,9 +73,10 @@ impl Advertiser {
     }
 
     pub fn advance(&mut self, context: &mut Context, feed_depth: Option<u8>) {
-        let current = (context.progress.stored.number, feed_depth);
-        let interval =
-            if context.progress.is_lagging() { LAGGING_PUSH_INTERVAL } else { PUSH_INTERVAL };
+        let is_lagging = context.progress.is_lagging();
+        let manifests_through = is_lagging.then_some(self.manifests_through);
+        let current = (context.progress.stored.number, manifests_through, feed_depth);
+        let interval = if is_lagging { LAGGING_PUSH_INTERVAL } else { PUSH_INTERVAL };
         if (current != self.pushed || !self.new_chunks.is_empty())
             && self.push_timer.try_fire(&mut context.clock, interval)
         {

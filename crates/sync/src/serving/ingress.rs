@@ -87,14 +87,18 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::SnapshotPart { .. }
         | SyncMessage::Refusal(_)
         | SyncMessage::Feed(_) => return 1,
-        SyncMessage::Request(_) | SyncMessage::AckRequest { .. } | SyncMessage::Ack { .. } => 1,
+        SyncMessage::Request(_)
+        | SyncMessage::ChunkRequest(_)
+        | SyncMessage::AckRequest { .. }
+        | SyncMessage::Ack { .. } => 1,
         SyncMessage::Evidence(_) => EVIDENCE_COST,
         SyncMessage::Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }) => {
             FREQUENT_MESSAGE_COST + holdings.new_chunks.len() as u64 / 4
         }
-        SyncMessage::Poll { .. } | SyncMessage::Unsubscribe | SyncMessage::SketchOffer(_) => {
-            FREQUENT_MESSAGE_COST
-        }
+        SyncMessage::Poll { .. }
+        | SyncMessage::Withdrawal(_)
+        | SyncMessage::Unsubscribe
+        | SyncMessage::SketchOffer(_) => FREQUENT_MESSAGE_COST,
         SyncMessage::Register(_)
         | SyncMessage::PeersRequest { .. }
         | SyncMessage::Peers(_)

@@ -3,7 +3,8 @@
 mod advertiser;
 mod congestion;
 mod ingress;
-mod request_queue;
+mod live_delay;
+mod request_marks;
 mod server;
 
 pub(crate) use advertiser::Advertiser;

@@ -4,27 +4,28 @@
 //! replies are unsent, so one that reads slowly holds a bounded amount of memory.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
-    DataRequest, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, Message, NodeId, SyncMessage, TokenBucket,
+    CheckpointHeader, DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES,
+    MAX_UPDATE_BYTES, MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage, TokenBucket,
 };
 
-use super::{
-    FlowId,
-    congestion::CongestionWindow,
-    request_queue::{QueuedRequest, RequestQueue},
-};
+use super::{FlowId, congestion::CongestionWindow, request_marks::RequestMarks};
 use crate::{
     Action, Job, ReplyTicket, SyncConfig,
-    context::{Context, Timer},
+    context::{Clock, Context, Timer},
     peers::Peer,
     progress::{Progress, is_recent},
 };
 
+/// Twice what an honest peer has outstanding on one lane. Further requests are dropped.
+const FLOW_LIMITS: FairQueueLimits = FairQueueLimits { max_items: 1024, max_cost: 256 << 20 };
+/// The weight of a preferred request, relative to any other.
+const PREFERRED_WEIGHT: u64 = 16;
 const MAX_RUNNING_JOBS: usize = 8;
 /// The estimated bytes of one peer's replies, per lane, that may be in a job or a send queue.
 const MAX_UNSENT_BYTES: u64 = 3 << 20;
@@ -52,17 +53,29 @@ struct Quota {
 }
 
 #[derive(Debug)]
+struct QueuedRequest {
+    request: DataRequest,
+    /// The estimated bytes of the reply.
+    cost: u64,
+    is_preferred: bool,
+    /// Whether the reply corrects a child's feed, and so is live traffic itself.
+    is_feed: bool,
+}
+
+#[derive(Debug)]
 pub(crate) struct Server {
     /// Requests of authorities, and the reconciliation of feed children. They get half of the bytes,
     /// however many mirrors ask.
-    priority_queue: RequestQueue,
-    shared_queue: RequestQueue,
+    priority_queue: FairQueue<FlowId, QueuedRequest>,
+    shared_queue: FairQueue<FlowId, QueuedRequest>,
     /// The cost served from `priority_queue` less that from `shared_queue`, within [`MAX_COST`].
     priority_excess: i64,
     running_job_count: usize,
+    /// Holds no zero.
     unsent_bytes: BTreeMap<FlowId, u64>,
     quotas: BTreeMap<NodeId, Quota>,
     quota_timer: Timer,
+    request_marks: BTreeMap<NodeId, RequestMarks>,
     budget: Option<TokenBucket>,
     window: CongestionWindow,
     /// The trades since the last reply without preference, and when trading counts as idle.
@@ -73,16 +86,17 @@ pub(crate) struct Server {
 impl Server {
     pub fn new(config: &SyncConfig) -> Self {
         Self {
-            priority_queue: RequestQueue::default(),
-            shared_queue: RequestQueue::default(),
+            priority_queue: FairQueue::new(FLOW_LIMITS),
+            shared_queue: FairQueue::new(FLOW_LIMITS),
             priority_excess: 0,
             trade_count: 0,
             trade_idle_at: Duration::ZERO,
-            window: CongestionWindow::default(),
+            window: CongestionWindow::new(),
             running_job_count: 0,
             unsent_bytes: BTreeMap::new(),
             quotas: BTreeMap::new(),
             quota_timer: Timer::default(),
+            request_marks: BTreeMap::new(),
             budget: config
                 .served_bytes_per_second
                 .map(|rate| TokenBucket::new(rate.get(), rate.get() / 10)),
@@ -105,39 +119,67 @@ impl Server {
         let cost = estimate_reply_bytes(&request, &context.progress).clamp(MIN_COST, MAX_COST);
         let flow = FlowId { peer, lane: request.lane() };
         let Context { peers, progress, clock, .. } = context;
-        // Corrections of a child's feed are live traffic themselves.
-        let is_feed = flow.lane == Lane::Live && feed_children.contains(&peer);
+        let is_history = matches!(request, DataRequest::Window { first, .. } if !is_recent(first, progress.target()));
+        let is_feed = flow.lane == Lane::Live && !is_history && feed_children.contains(&peer);
         let has_priority = (peer.is_authority() || is_feed) && !peers.is_banned(peer);
         let queue = if has_priority { &mut self.priority_queue } else { &mut self.shared_queue };
         let is_moderate = match request {
             // An honest node has one request for a window open with each server.
             DataRequest::Window { .. } => {
-                queue.count_requests(flow) == 0
-                    && self.unsent_bytes.get(&flow).is_none_or(|&bytes| bytes == 0)
+                queue.count_items(&flow) == 0 && !self.unsent_bytes.contains_key(&flow)
             }
-            _ => queue.count_requests(flow) < MAX_PREFERRED_BACKLOG,
+            _ => queue.count_items(&flow) < MAX_PREFERRED_BACKLOG,
         };
-        let is_preferred = !peers.is_banned(peer)
+        let marks = self.request_marks.entry(peer).or_default();
+        let is_new = marks.record_request(&request);
+        if marks.is_flooding()
+            && let Some(peer) = peers.get_mut(peer)
+        {
+            peer.record_failure(clock.now);
+        }
+        let is_preferred = is_new
+            && !marks.is_flooding()
+            && !peers.is_distrusted(peer, clock.now)
             && peers.get_mut(peer).map_or(is_moderate, |peer| {
-                (is_moderate || flow.lane == Lane::Bulk)
-                    && check_need(peer, &request, progress)
-                    && !peer.is_withholding(clock.now)
+                (is_moderate || flow.lane == Lane::Bulk) && check_need(peer, &request, progress)
             });
-        // A lagging mirror has no live traffic to protect, and its herd needs all of its uplink.
-        let is_trade = is_preferred
-            && progress.is_lagging()
-            && peers.get(peer).is_some_and(Peer::is_local_mirror)
-            && !context.is_authority();
-        queue.push_request(
-            flow,
-            QueuedRequest { request, cost, is_preferred, is_paced: !is_feed && !is_trade },
-        )
+        let share_cost = match request {
+            DataRequest::Chunk(_) => compute_mean_chunk_bytes(&progress.verified).max(MIN_COST),
+            _ => cost,
+        };
+        let weighted_cost = if is_preferred { share_cost / PREFERRED_WEIGHT } else { share_cost };
+        let request = QueuedRequest { request, cost, is_preferred, is_feed };
+        queue.push(flow, weighted_cost, request).is_ok()
+    }
+
+    pub fn is_flooding(&self, peer: NodeId) -> bool {
+        self.request_marks.get(&peer).is_some_and(RequestMarks::is_flooding)
+    }
+
+    /// Refuses `request` if it is still queued.
+    pub fn withdraw_request(&mut self, context: &mut Context, peer: NodeId, request: DataRequest) {
+        let flow = FlowId { peer, lane: request.lane() };
+        let was_queued =
+            [&mut self.priority_queue, &mut self.shared_queue].into_iter().any(|queue| {
+                let request_count = queue.count_items(&flow);
+                queue.retain(&flow, |queued| queued.request != request);
+                queue.count_items(&flow) < request_count
+            });
+        if was_queued {
+            if let (DataRequest::Chunk(position), Some(peer)) =
+                (&request, context.peers.get_mut(peer))
+            {
+                peer.forget_request(*position);
+            }
+            context.send_message(peer, SyncMessage::Refusal(request));
+        }
     }
 
     pub fn cancel_requests(&mut self, flow: FlowId) {
-        self.priority_queue.remove_requests(flow);
-        self.shared_queue.remove_requests(flow);
+        self.priority_queue.retain(&flow, |_| false);
+        self.shared_queue.retain(&flow, |_| false);
         self.window.forget_transfers(flow);
+        self.request_marks.remove(&flow.peer);
     }
 
     /// Returns whether the acknowledgement was expected.
@@ -145,15 +187,17 @@ impl Server {
         self.window.handle_ack(flow, nonce, now)
     }
 
-    pub fn advance(&mut self, context: &mut Context, has_feed: bool) {
-        self.window.advance(context, has_feed);
+    /// Replies yield to the live traffic that this node exchanges with `live_peers`.
+    pub fn advance(&mut self, context: &mut Context, live_peers: Vec<NodeId>) {
+        self.window.live_delay.set_peers(live_peers);
+        self.window.advance(context);
         if self.quota_timer.try_fire(&mut context.clock, QUOTA_PERIOD) {
             self.quotas.clear();
         }
         while self.running_job_count < MAX_RUNNING_JOBS
             && !(self.priority_queue.is_empty() && self.shared_queue.is_empty())
             && self.budget.as_ref().is_none_or(|budget| context.clock.is_due(budget.ready_at()))
-            && let Some((flow, QueuedRequest { request, cost, is_preferred, is_paced })) =
+            && let Some((flow, QueuedRequest { request, cost, is_preferred, is_feed })) =
                 self.dequeue_request(context)
         {
             self.running_job_count += 1;
@@ -163,12 +207,13 @@ impl Server {
             *self.unsent_bytes.entry(flow).or_default() += cost;
             if !is_preferred {
                 self.trade_count = 0;
-            } else if !is_paced && context.progress.is_lagging() {
+            } else if context.progress.is_lagging() && !context.is_authority() {
                 self.trade_count = self.trade_count.saturating_add(1);
                 self.trade_idle_at = context.clock.now + TRADE_IDLE_TIMEOUT;
             }
+            let is_paced = !is_feed && (!is_preferred || self.window.live_delay.has_peers());
             if is_paced {
-                self.window.reserve_reply(context, flow, cost);
+                self.window.reserve_bytes(cost);
             }
             let ticket = ReplyTicket { peer: flow.peer, lane: flow.lane, cost, is_paced };
             context.start_job(Job::Serve(ticket, request));
@@ -192,10 +237,10 @@ impl Server {
             budget.charge(now, cost);
         }
         if ticket.is_paced {
-            self.window.release_bytes(get_flow(&ticket), ticket.cost);
+            self.window.release_bytes(ticket.cost);
             // A refusal is no larger than its request.
             if !matches!(reply, Message::Sync(SyncMessage::Refusal(_))) {
-                self.window.record_reply(get_flow(&ticket), cost);
+                self.window.record_reply(context, get_flow(&ticket), cost);
             }
         }
         let quota = self.quotas.entry(ticket.peer).or_insert_with(|| Quota {
@@ -210,29 +255,47 @@ impl Server {
     }
 
     pub fn handle_sent(&mut self, ticket: ReplyTicket) {
-        self.unsent_bytes.entry(get_flow(&ticket)).and_modify(|bytes| *bytes -= ticket.cost);
+        if let Entry::Occupied(mut entry) = self.unsent_bytes.entry(get_flow(&ticket)) {
+            *entry.get_mut() -= ticket.cost;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
     }
 
     fn dequeue_request(&mut self, context: &mut Context) -> Option<(FlowId, QueuedRequest)> {
-        let trade_pause = if self.trade_count < TRADES_PER_OTHER_REPLY {
-            self.trade_idle_at
-        } else {
-            Duration::ZERO
-        };
         let mut queues = [(&mut self.priority_queue, 1), (&mut self.shared_queue, -1)];
         if self.priority_excess > 0 {
             queues.reverse();
         }
         queues.into_iter().find_map(|(queue, sign)| {
-            let competitor_count = queue.count_peers().saturating_sub(1);
-            let (flow, request) = queue.pop_request(|flow, request| {
-                let resume_time = (!request.is_preferred).then(|| {
-                    self.window.compute_resume_time(flow, competitor_count).max(trade_pause)
-                });
-                (!request.is_paced || self.window.admits_flow(context, flow, resume_time))
-                    && self.unsent_bytes.get(&flow).is_none_or(|&bytes| bytes < MAX_UNSENT_BYTES)
+            let peer_count = count_peers(queue);
+            let (flow, request) = queue.pop_if(|&flow, request| {
+                let (is_authority, clock) = (context.is_authority(), &mut context.clock);
+                let unsent_bytes = self.unsent_bytes.get(&flow).copied().unwrap_or(0);
+                let has_yielded = |clock: &mut Clock| {
+                    // A flooder also competes with the traffic that this node cannot see.
+                    let is_flooding =
+                        self.request_marks.get(&flow.peer).is_some_and(RequestMarks::is_flooding);
+                    let competitor_count = peer_count - usize::from(!is_flooding);
+                    (self.trade_count >= TRADES_PER_OTHER_REPLY || clock.is_due(self.trade_idle_at))
+                        && self.window.is_path_clear(
+                            clock,
+                            flow,
+                            unsent_bytes > 0,
+                            competitor_count,
+                        )
+                };
+                let fits_window =
+                    self.window.has_capacity() && (request.is_preferred || has_yielded(clock));
+                let has_min_rate =
+                    (request.is_preferred || is_authority) && self.running_job_count == 0;
+                (request.is_feed
+                    || fits_window
+                    || has_min_rate && self.window.is_min_rate_due(clock, flow))
+                    && unsent_bytes < MAX_UNSENT_BYTES
                     && (self.quotas.get(&flow.peer))
-                        .is_none_or(|quota| context.clock.is_due(quota.excess.ready_at()))
+                        .is_none_or(|quota| clock.is_due(quota.excess.ready_at()))
             })?;
             self.priority_excess = (self.priority_excess + sign * request.cost as i64)
                 .clamp(-(MAX_COST as i64), MAX_COST as i64);
@@ -258,6 +321,11 @@ fn check_need(peer: &mut Peer, request: &DataRequest, progress: &Progress) -> bo
     }
 }
 
+fn count_peers(queue: &FairQueue<FlowId, QueuedRequest>) -> usize {
+    let mut previous = None;
+    queue.senders().filter(|(flow, _)| previous.replace(flow.peer) != Some(flow.peer)).count()
+}
+
 fn get_flow(ticket: &ReplyTicket) -> FlowId {
     FlowId { peer: ticket.peer, lane: ticket.lane }
 }
@@ -265,9 +333,9 @@ fn get_flow(ticket: &ReplyTicket) -> FlowId {
 /// Estimates a reply's size without reading the disk, erring on the high side.
 fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
     match request {
-        DataRequest::Window { first, is_short } => {
+        DataRequest::Window { first, length } => {
             let manifest_count = progress.verified.number.next().0.saturating_sub(first.0);
-            manifest_count.min(DataRequest::get_window_length(*is_short) as u64)
+            manifest_count.min(MAX_WINDOW_MANIFESTS.min((*length).into()) as u64)
                 * ESTIMATED_MANIFEST_BYTES
         }
         DataRequest::Chunk(_)
@@ -280,6 +348,10 @@ fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
         DataRequest::DigestList { .. } => MAX_COST,
         DataRequest::Updates { digests, .. } => (digests.len() * MAX_UPDATE_BYTES) as u64,
     }
+}
+
+fn compute_mean_chunk_bytes(header: &CheckpointHeader) -> u64 {
+    header.cumulative_byte_count / header.cumulative_chunk_count.max(1)
 }
 
 fn estimate_ledger_bytes(progress: &Progress) -> u64 {

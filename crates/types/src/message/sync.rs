@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointNumber, ChunkPosition, CommitmentDigest, Domain, Evidence, Lane,
-    MAX_WINDOW_MANIFESTS, ManifestWindow, MirrorId, NodeId, Signable, Signed, SignedClaim,
-    SnapshotOffer, SnapshotPart, Update, UpdateDigest,
+    CheckpointNumber, ChunkPosition, CommitmentDigest, Domain, Evidence, Lane, ManifestWindow,
+    MirrorId, NodeId, Signable, Signed, SignedClaim, SnapshotOffer, SnapshotPart, Update,
+    UpdateDigest,
 };
 
 /// A message between two replicas, of either role.
@@ -64,7 +64,7 @@ pub enum SyncMessage {
     /// A feed parent has corrected its own guess, and can serve sketches before it has stored.
     SketchOffer(CheckpointNumber),
 
-    /// Follows replies on `lane`. The nonce keeps the recipient from acknowledging them unread.
+    /// Follows data on `lane`. The nonce keeps the recipient from acknowledging it unread.
     AckRequest {
         lane: Lane,
         nonce: u64,
@@ -73,6 +73,11 @@ pub enum SyncMessage {
         lane: Lane,
         nonce: u64,
     },
+    /// Withdraws a request. If that is still queued, the server answers it with a `Refusal`.
+    Withdrawal(DataRequest),
+    /// A `Request` for a chunk that does not wait behind the sender's own replies, because it uses the
+    /// control lane. The bulk lane must be open for the reply.
+    ChunkRequest(ChunkPosition),
 }
 
 impl SyncMessage {
@@ -85,6 +90,8 @@ impl SyncMessage {
             | Self::Poll { .. }
             | Self::PollReply(_)
             | Self::Holdings(_)
+            | Self::ChunkRequest(_)
+            | Self::Withdrawal(_)
             | Self::Ack { .. } => Lane::Control,
             Self::AckRequest { lane, .. } => *lane,
             Self::Request(request) | Self::Refusal(request) => request.lane(),
@@ -145,10 +152,10 @@ pub struct PollReply {
 /// A request that the server answers from its disk, in fair order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DataRequest {
-    /// See [`Self::get_window_length`].
+    /// The reply ends at the first certificate after `length` manifests, within [`crate::MAX_WINDOW_MANIFESTS`].
     Window {
         first: CheckpointNumber,
-        is_short: bool,
+        length: u16,
     },
     Chunk(ChunkPosition),
     Sketch {
@@ -178,12 +185,6 @@ impl DataRequest {
     pub const MAX_PULLED_UPDATES: usize = 512;
     /// The most updates of a checkpoint whose digest list is served.
     pub const MAX_LISTED_DIGESTS: usize = 1 << 17;
-
-    /// A window reply ends at the first certificate after this many manifests. A short window is a
-    /// quick way to start, and to find out that a server does not answer.
-    pub const fn get_window_length(is_short: bool) -> usize {
-        if is_short { 16 } else { MAX_WINDOW_MANIFESTS }
-    }
 
     pub fn lane(&self) -> Lane {
         match self {

@@ -19,8 +19,7 @@ fn charge_beyond_the_burst_delays_the_next() {
 
 #[test]
 fn fair_queue_serves_equal_cost_whatever_the_item_size() {
-    let mut queue =
-        FairQueue::new(FairQueueLimits { max_items: 10_000, max_cost: 10_000, quantum: 10 });
+    let mut queue = FairQueue::new(FairQueueLimits { max_items: 10_000, max_cost: 10_000 });
     for (sender, cost) in [1, 7, 50].into_iter().enumerate() {
         while queue.push(sender, cost, cost).is_ok() {}
     }
@@ -33,8 +32,19 @@ fn fair_queue_serves_equal_cost_whatever_the_item_size() {
 }
 
 #[test]
+fn new_senders_do_not_starve_a_backlogged_one() {
+    let mut queue = FairQueue::new(FairQueueLimits { max_items: 100, max_cost: 1000 });
+    while queue.push(0, 10, ()).is_ok() {}
+    for sender in 1..=100 {
+        assert_eq!(queue.push(sender, 10, ()), Ok(()));
+        while queue.pop().is_some_and(|(served, ())| served != sender) {}
+    }
+    assert_eq!(queue.count_items(&0), 0);
+}
+
+#[test]
 fn full_or_ineligible_sender_does_not_block_another() {
-    let mut queue = FairQueue::new(FairQueueLimits { max_items: 1, max_cost: 100, quantum: 1 });
+    let mut queue = FairQueue::new(FairQueueLimits { max_items: 1, max_cost: 100 });
     assert_eq!(
         [
             queue.push('a', 1, 1),

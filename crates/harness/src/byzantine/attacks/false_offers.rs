@@ -21,8 +21,12 @@ impl Attack for FalseOffers {
         _: NodeId,
         message: &Message,
     ) -> Option<Duration> {
-        let is_early = matches!(message, Message::Sync(SyncMessage::Request(request))
-            if get_requested_checkpoint(request) > Some(context.stored_through));
+        let checkpoint = match message {
+            Message::Sync(SyncMessage::Request(request)) => get_requested_checkpoint(request),
+            Message::Sync(SyncMessage::ChunkRequest(position)) => Some(position.checkpoint),
+            _ => None,
+        };
+        let is_early = checkpoint > Some(context.stored_through);
         Some(if is_early { EARLY_REQUEST_DELAY } else { Duration::ZERO })
     }
 

@@ -64,7 +64,9 @@ fn is_same_kind(left: &Message, right: &Message) -> bool {
 
 /// Requests pass unchanged, so that the node keeps up and has new messages to replay.
 fn is_request(message: &Message) -> bool {
-    use SyncMessage::{PeersRequest, Poll, Register, Request, Subscribe, Unsubscribe};
+    use SyncMessage::{
+        ChunkRequest, PeersRequest, Poll, Register, Request, Subscribe, Unsubscribe,
+    };
     matches!(
         message,
         Message::Probe { .. }
@@ -74,6 +76,7 @@ fn is_request(message: &Message) -> bool {
                     | PeersRequest { .. }
                     | Poll { .. }
                     | Request(_)
+                    | ChunkRequest(_)
                     | Subscribe
                     | Unsubscribe
             )

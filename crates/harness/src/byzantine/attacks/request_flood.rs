@@ -47,7 +47,7 @@ impl RequestFlood {
                 return Message::Authority(AuthorityMessage::Pull(PullTarget::Commitment(digest)));
             }
             (3, true, None) => return Message::Sync(SyncMessage::PeersRequest { zone: None }),
-            (4, ..) => DataRequest::Window { first: any, is_short: false },
+            (4, ..) => DataRequest::Window { first: any, length: u16::MAX },
             (5 | 6, ..) => DataRequest::Sketch { checkpoint: recent, cell_count },
             _ => DataRequest::Chunk(ChunkPosition { checkpoint: any, index: 0 }),
         };
