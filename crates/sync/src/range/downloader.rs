@@ -22,7 +22,7 @@ use super::{
     MissingChunks,
     flow_control::{ABANDON_DELAY, ByteLimit},
     latency::{RequestKind, Source, TARGET_QUEUE_DELAY, Timeouts},
-    source_selection::{SourcePolicy, Tier, Turn},
+    source_selection::{SourcePolicy, Tier, Turn, is_offered_in_zone},
 };
 use crate::{
     ExpectedChunk,
@@ -156,7 +156,7 @@ impl Downloader {
         self.requests.get(&(peer, position)).is_some_and(|request| request.is_withdrawn)
     }
 
-    /// Cancels a request, and counts its age as a latency of `peer`. Returns whether it was outstanding.
+    /// Cancels a request, and counts twice its age as a latency of `peer`. Returns whether it was outstanding.
     pub fn abandon_request(
         &mut self,
         context: &mut Context,
@@ -164,8 +164,8 @@ impl Downloader {
         position: ChunkPosition,
     ) -> bool {
         let Some(request) = self.requests.get(&(peer, position)) else { return false };
-        let elapsed = context.clock.measure_since(request.sent_at);
-        self.sources.entry(peer).or_default().record_latency(elapsed, context.clock.now);
+        let latency = 2 * context.clock.measure_since(request.sent_at);
+        self.sources.entry(peer).or_default().record_latency(latency, context.clock.now);
         self.cancel_request(context, peer, position)
     }
 
@@ -247,15 +247,10 @@ impl Downloader {
                 (request.kind.tier == Tier::Authority
                     || request.kind.tier == Tier::OtherZone && !has_other_work)
                     && !request.has_failed
-                    && context.progress.is_lagging()
                     && context
                         .clock
                         .is_due(request.sent_at + 2 * self.timeouts.get_local_median(request.kind))
-                    && context.peers.list_usable(context.clock.now).any(|peer| {
-                        peer.is_local_mirror()
-                            && peer.overdue_count == 0
-                            && peer.has_chunk(position)
-                    })
+                    && is_offered_in_zone(context, position)
             };
             if (is_withheld || request.is_overdue && !has_other_work || is_overtaken())
                 && !mem::replace(&mut request.has_failed, true)
@@ -283,7 +278,10 @@ impl Downloader {
             let kind = RequestKind::new(peer, &context.progress);
             // An earlier request of this round may have ended the turn of remote peers.
             if policy.compute_turn(peer, self.requests_since_remote, now) <= turn {
-                let position = self.choose_chunk(context, &policy, id);
+                let position = self.choose_chunk(context, &policy, id).filter(|&position| {
+                    let chunk = self.missing.get_mut(position);
+                    chunk.is_some_and(|chunk| policy.allows_import(context, kind.tier, chunk))
+                });
                 let expected = position.and_then(|position| self.missing.mark_requested(position));
                 let Some(expected) = expected else { continue };
                 self.send_request(context, id, kind, expected);

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use quorumsync_types::NodeId;
+use quorumsync_types::{ChunkPosition, NodeId};
+use rand::{Rng, RngExt};
 
 use super::missing::MissingChunk;
 use crate::{
@@ -27,6 +28,24 @@ const MIN_HERD_IMPORT_COUNT: u64 = 36;
 const MAX_REMOTE_PERIOD: u32 = 32;
 /// In a large herd at most one in this many does, while any peer in the zone can take a request.
 const MIN_REMOTE_PERIOD: u64 = 16;
+
+const MAX_IMPORT_DELAY: Duration = Duration::from_millis(400);
+
+/// Returns a delay that is rarely short, so that few members of a herd act before the first succeeds.
+pub(super) fn draw_herd_delay(rng: &mut impl Rng, max_delay: Duration) -> Duration {
+    max_delay.mul_f64(rng.random::<f64>().sqrt())
+}
+
+/// Tells whether a responsive mirror in the zone advertises the chunk.
+pub(super) fn is_offered_in_zone(context: &Context, position: ChunkPosition) -> bool {
+    let now = context.clock.now;
+    context.peers.list_usable(now).any(|peer| {
+        peer.is_local_mirror()
+            && peer.overdue_count == 0
+            && !peer.is_withholding(now)
+            && peer.has_chunk(position)
+    })
+}
 
 /// How scarce a source's bandwidth is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,7 +118,7 @@ impl SourcePolicy {
         let supplies_oldest = |peer: &Peer| peer.overdue_count == 0 && has_oldest(peer);
         let is_in_herd = |peer: &&Peer| {
             if progress.is_lagging() {
-                !is_recent(peer.stored_through, progress.verified.number)
+                !is_recent(peer.stored_through, progress.verified.number) || !has_oldest(peer)
             } else {
                 peer.is_followed && !has_oldest(peer)
             }
@@ -140,6 +159,28 @@ impl SourcePolicy {
         }
     }
 
+    /// Near the latest checkpoint a herd has more members than missing chunks, so all would import the
+    /// same ones. Each therefore waits a random time, and then imports only what its zone still lacks.
+    pub fn allows_import(
+        &self,
+        context: &mut Context,
+        tier: Tier,
+        chunk: &mut MissingChunk,
+    ) -> bool {
+        let position = chunk.expected.position();
+        if tier < Tier::OtherZone
+            || self.herd_size < MIN_HERD_REQUEST_COUNT
+            || !is_recent(position.checkpoint, context.progress.target())
+        {
+            return true;
+        }
+        let import_at = *chunk.import_at.get_or_insert_with(|| {
+            chunk.added_at + draw_herd_delay(&mut context.rng, MAX_IMPORT_DELAY)
+        });
+        context.clock.is_due(import_at)
+            && (chunk.has_failed && self.is_starved || !is_offered_in_zone(context, position))
+    }
+
     /// Tells whether `tier` may be asked for a chunk that a cheaper source advertises.
     pub fn allows_duplicate(&self, tier: Tier) -> bool {
         tier < Tier::Authority || self.is_starved || self.is_urgent
@@ -168,7 +209,10 @@ impl SourcePolicy {
         } else {
             total_limit.max(MIN_HERD_IMPORT_COUNT * progress.compute_mean_chunk_bytes())
         };
-        if self.is_starved {
+        // Only authorities are known to be mostly honest. Were other zones asked for as much, a starved herd
+        // would fetch every chunk once per member, and so stay starved.
+        if self.is_starved && peer.id.is_authority() && progress.count_pending_bytes() > total_limit
+        {
             total_limit / (1 + self.herd_size.min(1))
         } else {
             herd_limit / (1 + self.herd_size)

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{Lane, SyncMessage};
+use quorumsync_types::{Lane, NodeId, SyncMessage};
 use rand::Rng;
 
 use super::{
@@ -54,14 +54,21 @@ impl Transfer {
 #[derive(Debug, Default)]
 struct PathDelay {
     base_latency: BaseLatency,
+    latency: Duration,
     excess_delay: Duration,
     unit_count: u32,
     acknowledged_at: Duration,
 }
 
+impl PathDelay {
+    fn compute_resume_time(&self, delay: Duration) -> Duration {
+        self.acknowledged_at + (delay * PAUSE_FACTOR).min(ACK_LOSS_TIMEOUT) * self.unit_count
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct CongestionWindow {
-    pub live_delay: LiveDelay,
+    live_delay: LiveDelay,
     window_bytes: u64,
     in_flight_bytes: u64,
     /// The highest `in_flight_bytes` since the last sample of `live_delay`.
@@ -78,13 +85,18 @@ pub(super) struct CongestionWindow {
 }
 
 impl CongestionWindow {
-    pub fn new() -> Self {
-        Self { window_bytes: INITIAL_WINDOW_BYTES, ..Self::default() }
+    /// The window is unlimited on a node without live traffic.
+    pub fn is_limited(&self) -> bool {
+        self.live_delay.has_peers()
     }
 
-    /// The window is unlimited on a node without live traffic.
-    pub fn has_capacity(&self) -> bool {
-        self.in_flight_bytes < self.window_bytes || !self.live_delay.has_peers()
+    pub fn count_unacknowledged_bytes(&self, is_counted: impl Fn(NodeId) -> bool) -> u64 {
+        let transfers = self.transfers.iter().filter(|transfer| is_counted(transfer.flow.peer));
+        transfers.map(|transfer| transfer.byte_count).sum()
+    }
+
+    pub fn has_capacity(&self, ignored_bytes: u64) -> bool {
+        self.in_flight_bytes < self.window_bytes + ignored_bytes || !self.is_limited()
     }
 
     /// Tells whether this node is below its minimum rate, and `flow` has acknowledged every reply. Peers
@@ -112,9 +124,16 @@ impl CongestionWindow {
             let oldest = self.transfers.iter().find(|transfer| transfer.flow == flow);
             return oldest.is_none_or(|transfer| clock.measure_since(transfer.sent_at) <= limit);
         }
-        let pause = path.excess_delay * PAUSE_FACTOR * competitor_count as u32;
         is_idle
-            && clock.is_due(path.acknowledged_at + pause.min(ACK_LOSS_TIMEOUT) * path.unit_count)
+            && clock.is_due(path.compute_resume_time(path.excess_delay * competitor_count as u32))
+    }
+
+    /// The same for a flooder, whose whole latency counts as delay: its base latency was probably
+    /// measured during its own flood.
+    pub fn has_flooder_paused(&self, clock: &mut Clock, flow: FlowId, peer_count: usize) -> bool {
+        self.paths.get(&flow).is_none_or(|path| {
+            clock.is_due(path.compute_resume_time(path.latency * peer_count as u32))
+        }) && self.is_acknowledged(flow)
     }
 
     /// Reserves the estimated size of a reply whose job starts.
@@ -129,8 +148,7 @@ impl CongestionWindow {
 
     /// Counts a reply until it is acknowledged. The caller releases its reservation.
     pub fn record_reply(&mut self, context: &Context, flow: FlowId, byte_count: u64) {
-        let live_rate =
-            context.progress.live_bytes_per_second.max(context.config.parameters.stream_byte_rate);
+        let live_rate = get_live_rate(context);
         let divisor = if context.is_authority() { 1 } else { MIRROR_MIN_RATE_DIVISOR };
         let duration = Duration::from_micros(byte_count * 1_000_000 / live_rate) * divisor;
         self.min_rate_due_at =
@@ -139,7 +157,12 @@ impl CongestionWindow {
         *self.unmarked_bytes.entry(flow).or_default() += byte_count;
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, context: &mut Context, live_peers: Vec<NodeId>) {
+        // A mirror that joins the feed still trades a few checkpoints, so it starts with room for two.
+        if !self.is_limited() {
+            self.window_bytes = INITIAL_WINDOW_BYTES.max(get_live_rate(context) / 2);
+        }
+        self.live_delay.set_peers(live_peers);
         let is_urgent = 4 * self.unmarked_bytes.values().sum::<u64>() >= self.window_bytes;
         if !self.unmarked_bytes.is_empty()
             && (is_urgent || self.ack_timer.try_fire(&mut context.clock, ACK_INTERVAL))
@@ -167,8 +190,8 @@ impl CongestionWindow {
         };
         self.release_bytes(transfer.byte_count);
         let path = self.paths.entry(flow).or_default();
-        path.excess_delay =
-            path.base_latency.record_latency(now.saturating_sub(transfer.sent_at), now);
+        path.latency = now.saturating_sub(transfer.sent_at);
+        path.excess_delay = path.base_latency.record_latency(path.latency, now);
         (path.unit_count, path.acknowledged_at) = (transfer.count_units(), now);
         true
     }
@@ -208,4 +231,8 @@ impl CongestionWindow {
             !is_removed
         });
     }
+}
+
+fn get_live_rate(context: &Context) -> u64 {
+    context.progress.live_bytes_per_second.max(context.config.parameters.stream_byte_rate)
 }

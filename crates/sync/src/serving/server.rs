@@ -91,7 +91,7 @@ impl Server {
             priority_excess: 0,
             trade_count: 0,
             trade_idle_at: Duration::ZERO,
-            window: CongestionWindow::new(),
+            window: CongestionWindow::default(),
             running_job_count: 0,
             unsent_bytes: BTreeMap::new(),
             quotas: BTreeMap::new(),
@@ -189,8 +189,7 @@ impl Server {
 
     /// Replies yield to the live traffic that this node exchanges with `live_peers`.
     pub fn advance(&mut self, context: &mut Context, live_peers: Vec<NodeId>) {
-        self.window.live_delay.set_peers(live_peers);
-        self.window.advance(context);
+        self.window.advance(context, live_peers);
         if self.quota_timer.try_fire(&mut context.clock, QUOTA_PERIOD) {
             self.quotas.clear();
         }
@@ -211,7 +210,7 @@ impl Server {
                 self.trade_count = self.trade_count.saturating_add(1);
                 self.trade_idle_at = context.clock.now + TRADE_IDLE_TIMEOUT;
             }
-            let is_paced = !is_feed && (!is_preferred || self.window.live_delay.has_peers());
+            let is_paced = !is_feed && (!is_preferred || self.window.is_limited());
             if is_paced {
                 self.window.reserve_bytes(cost);
             }
@@ -264,6 +263,9 @@ impl Server {
     }
 
     fn dequeue_request(&mut self, context: &mut Context) -> Option<(FlowId, QueuedRequest)> {
+        let is_flooding =
+            |peer| self.request_marks.get(&peer).is_some_and(RequestMarks::is_flooding);
+        let flood_bytes = self.window.count_unacknowledged_bytes(is_flooding);
         let mut queues = [(&mut self.priority_queue, 1), (&mut self.shared_queue, -1)];
         if self.priority_excess > 0 {
             queues.reverse();
@@ -274,20 +276,22 @@ impl Server {
                 let (is_authority, clock) = (context.is_authority(), &mut context.clock);
                 let unsent_bytes = self.unsent_bytes.get(&flow).copied().unwrap_or(0);
                 let has_yielded = |clock: &mut Clock| {
-                    // A flooder also competes with the traffic that this node cannot see.
-                    let is_flooding =
-                        self.request_marks.get(&flow.peer).is_some_and(RequestMarks::is_flooding);
-                    let competitor_count = peer_count - usize::from(!is_flooding);
-                    (self.trade_count >= TRADES_PER_OTHER_REPLY || clock.is_due(self.trade_idle_at))
-                        && self.window.is_path_clear(
-                            clock,
-                            flow,
-                            unsent_bytes > 0,
-                            competitor_count,
-                        )
+                    if self.trade_count < TRADES_PER_OTHER_REPLY
+                        && !clock.is_due(self.trade_idle_at)
+                    {
+                        false
+                    } else if is_flooding(flow.peer) {
+                        unsent_bytes == 0 && self.window.has_flooder_paused(clock, flow, peer_count)
+                    } else {
+                        self.window.is_path_clear(clock, flow, unsent_bytes > 0, peer_count - 1)
+                    }
                 };
-                let fits_window =
-                    self.window.has_capacity() && (request.is_preferred || has_yielded(clock));
+                // A flooder's downlink is full, so one reply to it would block the others for long.
+                let fits_window = if request.is_preferred {
+                    self.window.has_capacity(flood_bytes)
+                } else {
+                    self.window.has_capacity(0) && has_yielded(clock)
+                };
                 let has_min_rate =
                     (request.is_preferred || is_authority) && self.running_job_count == 0;
                 (request.is_feed
