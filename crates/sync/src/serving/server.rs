@@ -58,6 +58,8 @@ struct QueuedRequest {
     /// The estimated bytes of the reply.
     cost: u64,
     is_preferred: bool,
+    /// Whether the sender's earlier requests show that it does not need the reply.
+    is_needless: bool,
     /// Whether the reply corrects a child's feed, and so is live traffic itself.
     is_feed: bool,
 }
@@ -131,14 +133,13 @@ impl Server {
             _ => queue.count_items(&flow) < MAX_PREFERRED_BACKLOG,
         };
         let marks = self.request_marks.entry(peer).or_default();
-        let is_new = marks.record_request(&request);
+        let is_needless = !marks.record_request(&request) || marks.is_flooding();
         if marks.is_flooding()
             && let Some(peer) = peers.get_mut(peer)
         {
             peer.record_failure(clock.now);
         }
-        let is_preferred = is_new
-            && !marks.is_flooding()
+        let is_preferred = !is_needless
             && !peers.is_distrusted(peer, clock.now)
             && peers.get_mut(peer).map_or(is_moderate, |peer| {
                 (is_moderate || flow.lane == Lane::Bulk) && check_need(peer, &request, progress)
@@ -148,7 +149,7 @@ impl Server {
             _ => cost,
         };
         let weighted_cost = if is_preferred { share_cost / PREFERRED_WEIGHT } else { share_cost };
-        let request = QueuedRequest { request, cost, is_preferred, is_feed };
+        let request = QueuedRequest { request, cost, is_preferred, is_needless, is_feed };
         queue.push(flow, weighted_cost, request).is_ok()
     }
 
@@ -196,7 +197,7 @@ impl Server {
         while self.running_job_count < MAX_RUNNING_JOBS
             && !(self.priority_queue.is_empty() && self.shared_queue.is_empty())
             && self.budget.as_ref().is_none_or(|budget| context.clock.is_due(budget.ready_at()))
-            && let Some((flow, QueuedRequest { request, cost, is_preferred, is_feed })) =
+            && let Some((flow, QueuedRequest { request, cost, is_preferred, is_feed, .. })) =
                 self.dequeue_request(context)
         {
             self.running_job_count += 1;
@@ -280,7 +281,7 @@ impl Server {
                         && !clock.is_due(self.trade_idle_at)
                     {
                         false
-                    } else if is_flooding(flow.peer) {
+                    } else if request.is_needless {
                         unsent_bytes == 0 && self.window.has_flooder_paused(clock, flow, peer_count)
                     } else {
                         self.window.is_path_clear(clock, flow, unsent_bytes > 0, peer_count - 1)
