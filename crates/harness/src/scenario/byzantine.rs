@@ -59,8 +59,9 @@ pub enum Behavior {
     Equivocate,
     /// As leader proposes just before the timeout.
     DelayProposals,
-    /// As leader proposes valid cuts without updates, and accuses the honest leaders.
+    /// As leader, orders each commitment only just before voters require it.
     CensorUpdates,
+    /// As leader proposes valid cuts without updates, and accuses the honest leaders.
     EmptyProposals,
 }
 
