@@ -57,7 +57,7 @@ pub(crate) struct WindowFetcher {
     requests: BTreeMap<NodeId, Request>,
     /// The needed checkpoint, and when a peer first advertised it.
     advertised: Option<(CheckpointNumber, Duration)>,
-    /// The needed checkpoint, and when an authority may be asked for it.
+    /// The checkpoint that was needed when the wait for an authority began, and when that wait ends.
     authority_due: Option<(CheckpointNumber, Duration)>,
     /// The next window's length, unless that window is to be short.
     long_length: Option<u16>,
@@ -115,6 +115,7 @@ impl WindowFetcher {
         };
         context.send_message(peer, SyncMessage::Request(request.to_data_request()));
         self.requests.insert(peer, request);
+        self.authority_due.take_if(|(number, _)| peer.is_authority() && *number != first);
     }
 
     /// Withdraws the requests for windows that are at least half verified. A peer that trickles
@@ -218,7 +219,10 @@ impl WindowFetcher {
         if is_recent(first, progress.target()) {
             return true;
         }
-        self.authority_due.take_if(|(number, _)| *number != first);
+        // Peers that deliver too little must not restart the wait with each reply.
+        self.authority_due.take_if(|(number, _)| {
+            !progress.is_starved && number.0.abs_diff(first.0) >= SHORT_LENGTH.into()
+        });
         let (_, due_at) = *self.authority_due.get_or_insert_with(|| {
             let herd = (peers.list_usable(clock.now))
                 .filter(|peer| !peer.id.is_authority() && peer.manifests_through < first);
