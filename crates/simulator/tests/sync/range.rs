@@ -96,6 +96,18 @@ fn authorities_supply_a_mirror_whose_peers_are_all_faulty() {
 }
 
 #[test]
+fn trickling_mirror_among_seemingly_lagging_ones_cannot_hide_the_authorities() {
+    let mut cluster = Cluster::start(10, 4, 13);
+    cluster.stop_node(LAGGING);
+    cluster.create_history(2000, 1);
+    cluster.run_for(3 * SECOND);
+    cluster.set_fault((2..13).map(mirror), Fault::FalseHeight(0));
+    cluster.set_fault([mirror(1)], Fault::TrickleManifests);
+    cluster.start_node(LAGGING);
+    cluster.wait_until_current(LAGGING, 10 * SECOND);
+}
+
+#[test]
 fn empty_checkpoints_sync_in_seconds_and_penalize_no_peer() {
     let mut cluster = Cluster::start(5, 1, 1);
     cluster.stop_node(LAGGING);
