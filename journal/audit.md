@@ -17,7 +17,8 @@ On 12 million updates and 32 cores, `quorumsync verify` was stopped unfinished a
 |---|---|
 | check it only now and then, as a mirror does | Rejected: a quorum could have certified a false root in between, and proofs against it would verify. |
 | several copies of the state, each checking every k-th root | Not tried. It costs 80 MB per copy and hashes more pages. |
-| **hash the changed pages on all cores** | Chosen. Nodes leave it off, as their cores have other work. |
+| hash each checkpoint's changed pages on all cores | The first choice; see the last section. |
+| **check a batch of roots, one subtree per task** | Chosen. |
 
 Certificates, payloads and row encoding are now ordered parallel maps, each on its own threads, so the
 short tasks of the state root never queue behind a batch of signatures. Order and packing are checked with
@@ -44,3 +45,18 @@ Its largest cost is now the update digests, at 36%. In `verify`, curve arithmeti
 
 We left admission serial at first, as it is two look-ups per update. Both miss the cache: they were over
 half of the remaining serial time, which would have been 7 s for 12 million updates.
+
+## Roots in batches
+
+`verify` still took 25 s for 12 million updates, with 310 CPU-seconds, so 20 of 32 cores were idle. In the
+profile, signatures took about 12 µs per update, BLAKE3 5.5 and the kernel 4.2, much of it in switching
+threads. Each checkpoint forked and joined twice, on cores that signature threads occupied, and rehashed
+16 KiB for each changed page.
+
+Now a batch of about 100 checkpoints executes first. Each 1 KiB leaf of the balance column is then rolled
+back through its postings, and each parent merges its children's lists of versions. Every root is still
+checked, with one fork and join per batch and no second copy of the state. Admission is serial again: it
+reads decoded IDs and signers instead of the chunks, and prefetches the keys.
+
+With both changes, 6 million updates took 5.2 and 4.8 s and 120 CPU-seconds, which is 0.83 instead of
+2.1 µs per update. At 20 CPU-µs per update, 32 cores need at least 7.5 s for 12 million.

@@ -111,7 +111,7 @@ a receive budget of 16 MiB, eight reads per task, 16 MiB as the smallest write, 
 
 A server must sign only what it verified, so that a bad disk cannot frame it. The first design read that as
 "hash before every reply". But a claim names a position and a digest, not bytes, and it is evidence only if
-that digest is not the certified one. The CRC is computed while the chunk is verified, and covers the bytes,
+that digest is not the certified one. The CRC is stored when the chunk is verified, and covers the bytes,
 the position and the digest. Damaged bytes that pass it, one time in 2^32, arrive under a true claim: the
 receiver rejects them and backs off, and the scrub, which still hashes, repairs them. A false claim needs
 a damaged digest that passes both the manifest's CRC and this one. On any mismatch the server hashes.
@@ -134,13 +134,95 @@ a connection closes after 256 GiB instead of updating its key.
 - The first touch of a page can fault in the hypervisor too. On the 8-core machine that took up to 1,800 ns
   per update, and made its end-to-end times useless.
 
-## Result
+### Result
 
 The median of three alternating runs rose from the baseline's 787,000 to 1,388,000 updates/s, which is 1.3
 times libtorrent's best run. **The target of 2 times is missed**: it allows the replica 463 ns per update, and
-its best run took 550. Runs directly after the history was generated were mostly slower than their
-repetitions, probably from hypervisor page faults; that machine was not profiled. What limits four cores to
-2.15 million was not isolated. [docs/performance.md](../docs/performance.md) has all figures.
+its best run took 550. [docs/performance.md](../docs/performance.md) has all figures.
+
+## Third pass: profiles on the idle machine
+
+All figures here come from the 32-core Zen 3 virtual machine, with mimalloc and before this pass's changes.
+
+### Where the time goes
+
+One `perf` run of 6 million updates with one core per side, in ns per update:
+
+| Work | Replica | Source |
+|---|---|---|
+| BLAKE3 of chunks and state | 152 | |
+| AES-GCM | 58 | 79 |
+| Kernel copies: socket, page cache | 49 | 84 |
+| `memmove`, `memset` | 31 | 34 |
+| CRC-32 | 29 | 24 |
+| Decoding and execution | 41 | |
+| Building and sorting runs | 28 | |
+| Signing | | 19 |
+| Soft interrupts, timers, wake-ups | 74 | 69 |
+| Other kernel code, no symbol above 9 | 68 | 89 |
+| Other user code, no symbol above 4 | 49 | 50 |
+| Sum | 579 | 448 |
+
+The replica's 57 ns of `handle_softirqs` were absent from another run with a similar total. Sampling at
+1,000 Hz may have aliased with the timer tick. Ten times PostgreSQL's rate allows 345 ns, and the rows for
+BLAKE3, AES-GCM, kernel copies, execution and runs alone are 328.
+
+### Why a first run is slower
+
+With 12 million updates the first run took 8.52 s and the next three 6.77, 6.88 and 6.28 s. Dirty memory
+was the same before the first two, so write-back is not the cause. Two symbols differ, and both touch fresh
+pages: the copy of runs into the page cache (81 against 4 ns) and `clear_page_erms` (58 against 2). That is
+133 of the 142 ns between the runs, and fits faults in the hypervisor, which a guest cannot see. The
+benchmark now discards one run, as the other systems' does, and reports its time. **This changes the method,
+and is no gain of the product.**
+
+### The serial stage with four cores
+
+Wall time inside each stage in one run, in ns per update, of 468 elapsed after start-up:
+
+| Stage | Source | Replica |
+|---|---|---|
+| Connection task | **420** | 293 |
+| Sync task, which hashes | 39 | 309 |
+| Chunk reads, in parallel; store jobs | 182 | 173 |
+| Chunk flusher | | 178 |
+
+The disk was busy about 40% of the time. Start-up took 0.10 s with four cores and 0.14 s with one, and the
+final commit under 0.2 s. With one core, each of the nine snapshot commits cost about 55 ms of download.
+
+### Variants
+
+Seconds for 6 million updates, in three alternating rounds. **No variant gains beyond the range of the
+unchanged code.** Three runs cannot resolve 5% on this machine; many short runs would have been better.
+
+| Variant | One core | Four cores | Kept |
+|---|---|---|---|
+| Unchanged | 3.39, 3.40, 4.35 | 3.18, 2.87, 2.55 | |
+| Writes of 1 MiB, `TCP_NOTSENT_LOWAT` of 2 MiB | | 3.05, 2.43, 2.51 | yes |
+| The same, with leases released per MiB | 3.40, 4.04, 3.32 | | |
+| No CRC on the replica | 3.73, 4.12, 4.11 | | yes |
+| Send leases released per MiB | | 3.38, 2.71, 2.80 | no |
+| Chunks read without a blocking task; on one core with the previous row | 3.66, 4.36, 4.19 | 3.21, 2.61, 2.97 | no |
+| 8 MiB unsent, 32 reads at once | | 3.02, 2.76, 3.15 | no |
+| Larger store batches and receive budget | 3.72, 3.68, 3.37 | 3.06, 2.86, 2.96 | no |
+| Runs written directly; `as_of` p99 rises from 0.5 to 3.2 ms | 3.85, 3.92, 3.90 | | no |
+| Half as many commits and snapshots | 5.33, 5.55, 5.57 | | no |
+| Fat LTO, one codegen unit | 3.85, 3.75, 3.34 | | no |
+| jemalloc | 4.18, 5.42, 5.01 | 3.30, 3.28, 3.46 | no |
+| jemalloc with huge pages and four arenas | 3.38, 4.38, 3.89 | 2.93, 2.75, 3.39 | with one arena, for its memory |
+
+- The larger writes won each round, and lowered the source's median CPU time from 665 to 567 ns, and from
+  452 to 387 on one core. A slow reader can now hold 2 MiB of kernel memory instead of 256 KiB.
+- A reply now carries the chunk's CRC, which the receiver stores unchecked. This rests on the profile's 29 ns
+  alone: its median end to end was worse. A wrong CRC makes the node hash that chunk when it serves it from
+  disk, and can spread to other mirrors while the chunk is cached. It cannot cause a false claim.
+- Another thread now encrypts a connection's next batch during a write, which takes about 110 ns out of the
+  serial stage. **This change was not timed.**
+- With fewer commits the replica idled, probably because the reorder window ran out before each commit.
+- io_uring was not built: `fio` wrote 1.98 GB/s with one synchronous 4 MiB write at a time, and 1.67 to 1.84
+  with 4 or 16 in flight. Several connections per peer were not built either.
+- On the 8-core machine, TCP uses BBR without the `fq` queueing discipline, and about 60 ns of the source
+  are lock releases and timer interrupts under `tcp_write_xmit`, probably for pacing. CUBIC was not timed.
 
 ## What is left
 
