@@ -151,11 +151,7 @@ At full size with 1,280 KiB chunks, the median mirror downloaded 20 Mbit/s at 26
 Without pacing the rate decayed too, more slowly: 209 Mbit/s at 26 s, and 5 for the slowest tenth. With
 real chunks and a 60 s outage, the rate reached 830 Mbit/s after 13 s. None of the three ran to its end.
 
-The suspected cause is the authorities' queues. Starved mirrors ask all of them, one chunk from each of 600
-is a minute of an authority's budget, and a reply that arrives after its request was abandoned is wasted.
-Retried manifest windows of 2 MB add to that. Asking for short windows on retries and outside the zone did
-not help (slow: 5.5 and never; not run at full size), and was dropped. Not tried: refusing requests that
-have waited for seconds, and a limit on a starved mirror's open requests to authorities.
+We suspected the authorities' queues of chunk requests. The cause was manifests: see the second pass.
 
 ## Real processes on one machine
 
@@ -178,12 +174,86 @@ It failed in three runs on an overloaded machine, so it is not shown that their 
 **`reconciliation-blowup` could not work.** A mirror requests the 721 kB sketch only for a checkpoint larger
 than that, and it fails only beyond about 12,700 differences. Checkpoints had 1,500 updates; they now have 4,500.
 
+## Second pass
+
+"Half" is 40 + 300 and "medium" 10 + 160 here, both with a 300 s outage and 1,280 KiB chunks. We counted each
+second's bytes by kind, and printed the state of the slowest mirror. Ranges are the worst mirror over three seeds.
+
+### What capacity allows
+
+If 60 of the 300 upload nothing but download at full speed, 240 uplinks and 20 links' worth of imports give
+each mirror 87% of a link: 1.17 x floor. If they are refused service, 1.0. Waves and mixed links have enough
+uplink in each group for 1.0, provided that the groups ahead do not supply those behind. When all return, 27
+authorities send 2.7 links' worth, so at most 63% of their bytes may be duplicates or manifests.
+
+### Causes
+
+- **All return.** From the second to the seventh second, about three quarters of the authorities' bytes were
+  manifest windows, and a tenth were new chunks. Each mirror fetched each 2 MB window from an authority, with retries.
+- **Wrong data.** The slowest mirrors counted 30 to 43 of about 45 peers as withholding. A busy honest mirror
+  answered late, lost its preference, was answered late in turn, and so marked the other as well.
+- **The simulator.** Each small frame took a whole round of a busy link, so control messages queued without limit on a
+  mirror with a full uplink. Segments now span frames, as in TCP. This changes the model, so part of the gain at full size
+  is not the product's. The table below has the old product on the corrected model.
+
+| change | its own result |
+|---|---|
+| the congestion window follows the live lane's delay; requests can be withdrawn (one step) | half, all: trade in the third second 6 to 33 GB/s |
+| overdue requests to mirrors are withdrawn | medium, wrong data: 1.15-1.25 without any withdrawal, 1.12-1.26 with; median 1.04-1.06 to 1.01-1.04 |
+| a random wait before asking an authority for a window; windows of 16, 64 and 256 | slow, all: 2.95 to 2.5-3.1, no clear gain. With 1.2 kB cuts, growth by 4 instead of 2: 1.6-1.7 to 1.2-1.4 |
+| leaders are defined by checkpoint offset, not by offered chunks | one seed: wrong data 1.28 to 1.12, drip 1.30 to 1.19, with withholders asked last. Stragglers had avoided all peers but each other |
+| no leaders at all (dropped) | mixed links 1.57 |
+| that offset from 512 to 256 MiB | waves 1.20-1.21 to 1.06-1.08; mixed links 1.33-1.53 to 1.30-1.33 |
+| peers beyond the offset are replaced (at 512 MiB) | waves 1.23-1.29 to 1.20-1.21; mixed links **worse**, 1.31-1.36 to 1.33-1.53 |
+| withholding is remembered after a peer is replaced | drip 1.25-1.27 to 1.17-1.23 |
+| withholders are asked last | drip 1.20-1.24 to 1.17-1.23 |
+| chunk requests use the control lane, not the queue of the sender's own replies | slow, zone 1.26-1.29 to 1.21-1.26; none at medium |
+| 96 MiB in flight (dropped) | mixed links 1.19-1.22, but waves 1.33-1.39 |
+| flooders are recognized by requests that go backward, and dropped as feed parents | thin, flood: survivors at 100% in 1 of 4 seeds, then 6 of 6 |
+
+We did not build the acknowledgement that reports the client's queue: a client cannot tell its own queue from
+a slow server, and a liar could open the window with it. No gain, and dropped: uniform draws of imports, short
+windows for flooders, a longer wait for slow windows, and the wait for windows from other zones too.
+
+| medium | old | new, at the 512 MiB offset |
+|---|---|---|
+| zone; sources die | 1.00-1.01 | 0.98-1.00 |
+| drip | 1.16-1.19 | 1.17-1.23 |
+| wrong data | 1.23-1.40 | 1.12-1.26 |
+| waves | 1.18-1.23 | 1.20-1.21 |
+| mixed links | 1.29-1.34 | 1.33-1.53 |
+| flood | 1.14-1.24 | **never**; 1.01 and 1.08 after the fix below |
+
+**The new window broke the flood case.** The herd reached the last 8 checkpoints and stayed there. Five guesses
+failed: a larger first window, a smaller share of imports for starved mirrors, a longer pause for flooders, a random wait
+before imports, and leaving flooders' bytes out of the window. They remain in the code, and none has a measured gain of
+its own. A trace then showed flooders taking 408 chunks a second across zones, against the herd's 125, all with preference. Spread
+over 60 servers, the flood looked moderate to each; the old window had hidden that by shrinking on any delay. An old chunk
+after a recent sketch is now needless. We should have traced first.
+
+### Real processes
+
+`scenarios/herd/`, all eight at once beside simulations on a 32-core machine, old and new alternately. The outages
+were 40 s shorter than in the files, except in `thin-links`. "New" precedes the 256 MiB offset and the flood fix.
+
+| scenario | old | new |
+|---|---|---|
+| all | 1.48, 1.17, 1.16 | 1.32, 1.20, 1.26 |
+| drip | 1.31, 1.46, 1.28 | 1.18, 1.18, 1.20 |
+| flood | 1.49, 1.32, 1.16 | 1.12, 1.08, 1.09 |
+| mixed links | 1.43, 1.23, 1.20 | 1.27, 1.01, 1.23 |
+| sources die | 1.13, 1.11, 1.12 | 1.07, 1.05, 1.05 |
+| thin links | 1.48, 1.20, 1.28 | 1.22, 1.11, 1.09 |
+| thin links, survivors current | 99.83, 98.67, 98.34% | 100, 100, 99.83% |
+| waves | 1.23, 1.23, 1.17 | 1.07, 1.05, 1.05 |
+| wrong data | 1.83, 1.20, 1.31 | 1.10, 1.13, 1.14 |
+
+Three runs of `thin-links` and `drip` on an overloaded eight-core machine never became current.
+
 ## Unsolved
 
-- **All mirrors return,** and the two cases that pacing slowed: see above.
-- **The tail.** The median mirror is within 1.2 in most cases, and the slowest is 0.1 to 0.5 above it. All
-  uplinks are needed, and a mirror that is behind has little that others lack.
-- **Floods of thin zone links** take 2.2 x floor, and survivors answered 96 to 100% of reads over four seeds.
-  The test of this case required 100% with the small cuts, and now requires 99%.
-- **A flooder that poses as a lagging mirror** keeps its preference. No behavior does that yet, and none
-  acknowledges late.
+- **All mirrors return.** About 60% of the authorities' bytes are still duplicate chunks, close to the limit. With 3 honest
+  authorities on 24 Mbit/s and 8 KiB cuts, 30 mirrors take 2.7 to 3.5 x floor (5.5 before).
+- **Floods of thin zone links** take 2.0 to 2.7 x floor.
+- **Attackers that adapt.** No behavior poses as a lagging mirror, reconnects to clear its marks, or refuses on withdrawal.
+- `commitment-replay` was not examined or rerun in this pass.

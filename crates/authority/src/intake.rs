@@ -104,7 +104,7 @@ impl Intake {
         Ok(())
     }
 
-    /// Dequeues by deficit round robin over the clients. The caller must resolve the slot.
+    /// Dequeues by fair queueing over the clients. The caller must resolve the slot.
     pub fn pop_update(&mut self) -> Option<(ResultSlot, Update)> {
         let (_, QueuedUpdate { slot, update, .. }) = self.queue.pop()?;
         self.queued_byte_count -= update.bytes().len();

@@ -20,7 +20,7 @@ const MAX_RUNNING_CHECKS: usize = 4;
 /// A check takes commitments until it has this many signatures, which is about 10 ms of work.
 const SIGNATURES_PER_CHECK: u64 = 512;
 
-/// The second rate-limit layer: deficit round robin over senders, by signature count.
+/// The second rate-limit layer: fair queueing over senders, by signature count.
 pub(super) struct Reception {
     /// By sender and whether the commitment was pulled, so that a pull never waits behind a stream.
     unchecked: FairQueue<(AuthorityIndex, bool), (ReceivedCommitment, Lease)>,
