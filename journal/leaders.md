@@ -156,6 +156,10 @@ And the rule gives them a new way to suspend honest leaders: withhold up to 66 M
 those can pull in time. Requiring only each stream's oldest entries would narrow that. The harness tries neither.
 A review found that a few small commitments sufficed, because a second pull ignored the reporters; that is fixed.
 
+On 41 machines in three zones, the consecutive censors' p99 fell from 9.5 s to 1.9 s. Seven behaviors by the same
+leaders gave 6.2 s, with a pause of 3.7 s between checkpoints, at a quarter of the rate on overloaded two-core
+machines. The report of a run at the full rate was lost.
+
 We rejected shuffles by argument, without a trial:
 
 - A seed from a cut can be ground by that cut's leader. One order in 3 x 10^8 lines up any given 13, and

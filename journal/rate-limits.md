@@ -116,6 +116,17 @@ The peak itself is CPU, and mostly signature checks. At 40,000 updates/s an auth
 overload the machine had 3 idle cores of 32, and no serial stage passed 580. So 100,000 updates/s take 3.3
 such cores for signatures alone, on every authority.
 
+## The peak on separate machines
+
+With those changes, 41 eight-core machines saved 79,500 updates/s at 100,000 offered and 62,300 at 130,000,
+against 87,600 and 78,000 before. Each is one run on other machines, and the allocator changed too, so it is not
+known whether the code became slower. The changes certainly did not flatten goodput.
+
+From 80,000 to 130,000 offered, the median machine's user time stayed near 3.5 cores while its system time rose
+from 1.8 to 2.6. Signature checks were busy for 3,500 ms per second, log writes for 620 and the state machine for
+390, including waits for a core. The median mirror fetched 36 checkpoints as chunks instead of from its feed,
+most of them in overload, and so probably received many bytes twice. Which of these takes the lost fifth is open.
+
 ## Signature batches
 
 CPU time per signature with distinct keys, median of three runs on the shared machine:
