@@ -231,6 +231,24 @@ its own. A trace then showed flooders taking 408 chunks a second across zones, a
 over 60 servers, the flood looked moderate to each; the old window had hidden that by shrinking on any delay. An old chunk
 after a recent sketch is now needless. We should have traced first.
 
+### Full size
+
+One seed each. The first column used the uncorrected simulator.
+
+| case | before | at the 512 MiB offset, before the flood fix | final |
+|---|---|---|---|
+| zone | 1.13 | | 1.01 |
+| waves | 1.38 | 1.05 | 1.04 |
+| wrong data | 1.65 | | 1.19 |
+| mixed links | 1.60 | 1.22 | **1.32** |
+| drip | 1.29 | 1.21 | **1.34** |
+| all | stalled | 1.25, just missed | stopped at 39 s for lack of CPU time, at a median of 859 Mbit/s |
+| flood | 1.33 | | stopped at 49 s, at 982 Mbit/s |
+| sources die | 1.15 | | stopped at 43 s |
+
+The medians of mixed links and drip did not get worse, only the slowest mirror. Whether that is chance or the smaller
+offset, which makes a straggler treat more peers as leaders, is not known.
+
 ### Real processes
 
 `scenarios/herd/`, all eight at once beside simulations on a 32-core machine, old and new alternately. The outages
