@@ -242,9 +242,9 @@ One seed each. The first column used the uncorrected simulator.
 | wrong data | 1.65 | | 1.19 |
 | mixed links | 1.60 | 1.22 | **1.32** |
 | drip | 1.29 | 1.21 | **1.34** |
-| all | stalled | 1.25, just missed | stopped at 39 s for lack of CPU time, at a median of 859 Mbit/s |
-| flood | 1.33 | | stopped at 49 s, at 982 Mbit/s |
-| sources die | 1.15 | | stopped at 43 s |
+| all | stalled | 1.25, just missed | 1.23 |
+| flood | 1.33 | | 1.17 |
+| sources die | 1.15 | | 1.01 |
 
 The medians of mixed links and drip did not get worse, only the slowest mirror. Whether that is chance or the smaller
 offset, which makes a straggler treat more peers as leaders, is not known.
@@ -266,6 +266,9 @@ were 40 s shorter than in the files, except in `thin-links`. "New" precedes the 
 | waves | 1.23, 1.23, 1.17 | 1.07, 1.05, 1.05 |
 | wrong data | 1.83, 1.20, 1.31 | 1.10, 1.13, 1.14 |
 
+At `77c88d8`, one run each on an eight-core machine, the three shipped scenarios passed: `restart-herd` at 1.02 (1.14
+before), `reconciliation-blowup` in 4.2 s, and `commitment-replay` at 0.98 times the silent phase at both rates.
+
 Three runs of `thin-links` and `drip` on an overloaded eight-core machine never became current.
 
 ## Unsolved
@@ -274,4 +277,3 @@ Three runs of `thin-links` and `drip` on an overloaded eight-core machine never 
   authorities on 24 Mbit/s and 8 KiB cuts, 30 mirrors take 2.7 to 3.5 x floor (5.5 before).
 - **Floods of thin zone links** take 2.0 to 2.7 x floor.
 - **Attackers that adapt.** No behavior poses as a lagging mirror, reconnects to clear its marks, or refuses on withdrawal.
-- `commitment-replay` was not examined or rerun in this pass.
