@@ -60,3 +60,4 @@ reads decoded IDs and signers instead of the chunks, and prefetches the keys.
 
 With both changes, 6 million updates took 5.2 and 4.8 s and 120 CPU-seconds, which is 0.83 instead of
 2.1 µs per update. At 20 CPU-µs per update, 32 cores need at least 7.5 s for 12 million.
+[Performance](../docs/performance.md) has the runs at that size.

@@ -142,7 +142,8 @@ its best run took 550. [docs/performance.md](../docs/performance.md) has all fig
 
 ## Third pass: profiles on the idle machine
 
-All figures here come from the 32-core Zen 3 virtual machine, with mimalloc and before this pass's changes.
+All figures here come from the 32-core Zen 3 virtual machine. Those before "Each change alone" were measured
+with mimalloc and without this pass's changes.
 
 ### Where the time goes
 
@@ -174,7 +175,8 @@ was the same before the first two, so write-back is not the cause. Two symbols d
 pages: the copy of runs into the page cache (81 against 4 ns) and `clear_page_erms` (58 against 2). That is
 133 of the 142 ns between the runs, and fits faults in the hypervisor, which a guest cannot see. The
 benchmark now discards one run, as the other systems' does, and reports its time. **This changes the method,
-and is no gain of the product.**
+and is no gain of the product.** In the final comparison, whose histories were generated minutes earlier, the
+warm-up run was clearly slower in only one round of three.
 
 ### The serial stage with four cores
 
@@ -213,16 +215,64 @@ unchanged code.** Three runs cannot resolve 5% on this machine; many short runs 
 
 - The larger writes won each round, and lowered the source's median CPU time from 665 to 567 ns, and from
   452 to 387 on one core. A slow reader can now hold 2 MiB of kernel memory instead of 256 KiB.
-- A reply now carries the chunk's CRC, which the receiver stores unchecked. This rests on the profile's 29 ns
-  alone: its median end to end was worse. A wrong CRC makes the node hash that chunk when it serves it from
+- A reply now carries the chunk's CRC, which the receiver stores unchecked. It was kept for the profile's 29 ns,
+  although its median here was worse. A wrong CRC makes the node hash that chunk when it serves it from
   disk, and can spread to other mirrors while the chunk is cached. It cannot cause a false claim.
 - Another thread now encrypts a connection's next batch during a write, which takes about 110 ns out of the
-  serial stage. **This change was not timed.**
+  serial stage.
 - With fewer commits the replica idled, probably because the reorder window ran out before each commit.
 - io_uring was not built: `fio` wrote 1.98 GB/s with one synchronous 4 MiB write at a time, and 1.67 to 1.84
   with 4 or 16 in flight. Several connections per peer were not built either.
 - On the 8-core machine, TCP uses BBR without the `fq` queueing discipline, and about 60 ns of the source
-  are lock releases and timer interrupts under `tcp_write_xmit`, probably for pacing. CUBIC was not timed.
+  are lock releases and timer interrupts under `tcp_write_xmit`, probably for pacing.
+
+### Each change alone
+
+The final code with one change reverted at a time: 2.7 million updates, in elapsed ns per update after
+start-up, as the median and range of six alternating rounds on one core and seven on four. The first
+four-core round was slow for every variant.
+
+| Reverted | One core | Four cores |
+|---|---|---|
+| Nothing | 565 (508 to 626) | 340 (323 to 455) |
+| Nothing, as a control | 556 (516 to 669) | |
+| The whole send path: 1 MiB writes and the next two rows | 526 (499 to 548) | 411 (394 to 550) |
+| Encryption on another thread | 562 (523 to 674) | 363 (345 to 505) |
+| `TCP_NOTSENT_LOWAT` of 2 MiB | | 376 (361 to 508) |
+| The sender's CRC | 635 (592 to 682) | 365 (340 to 440) |
+| Snapshots and fsyncs on another thread | | 374 (366 to 483) |
+| Receiving into the final, aligned buffer | 720 (624 to 783) | |
+| One commit per five runs | 655 (624 to 692) | |
+| Radix sort | 648 (585 to 753) | |
+| Prefetching balances | 628 (568 to 736) | |
+| Serving against a CRC; the source's CPU time rises from 404 to 550 | 609 (585 to 657) | |
+| A frame shares its chunk | 596 (528 to 659) | |
+| Not adopted: CUBIC instead of the host's BBR | 544 (525 to 579) | 329 (320 to 418) |
+| Not adopted: half as many snapshots | 626 (533 to 664) | |
+
+The send path is a trade-off. It saves 17% with four cores, where it won six rounds of seven, and probably
+costs 7% with one, where it lost five of six. The source's connection task fell from 420 to 251 ns. The
+longest stage is now the replica's sync task at 268, followed by its connection task at 252.
+
+The final profile, of 12 million updates on one core while the host was contended, in ns per update:
+
+| Work | Replica | Source |
+|---|---|---|
+| BLAKE3 | 191 | |
+| AES-GCM | 79 | 106 |
+| Kernel copies | 72 | 102 |
+| `memmove`, `memset` | 34 | 36 |
+| CRC-32 | 3 | 31 |
+| Decoding and execution | 69 | |
+| Building and sorting runs | 35 | |
+| Signing | | 18 |
+| Other kernel code | 102 | 149 |
+| Other user code | 69 | 68 |
+| Sum | 654 | 510 |
+
+Decoding rose from 8 to 30 ns, probably because it now takes the cache misses that the CRC took. Hashing
+before decoding may avoid them, and was not compared. One core reaches 1.5 times libtorrent's best run, so
+**the target of 2 is still missed**, and this pass shows no gain there.
 
 ## What is left
 
