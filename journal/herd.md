@@ -5,7 +5,8 @@ rate that they can receive. To stay within 1.25 x floor, every mirror must downl
 link, so on average every uplink must be used as well.
 
 All ratios are (time to current - 2 s) / floor, simulated with `bench herd`, one seed each. "Medium" is
-the size of the table in docs/performance.md. Most changes were measured in groups; a gain of one change
+13 authorities and 160 mirrors, of which 80 return from a 300 s outage.
+Most changes were measured in groups; a gain of one change
 alone is stated only where it was measured.
 
 ## The simulation
