@@ -7,8 +7,8 @@ use quorumsync_simulator::{HostIndex, Network, NetworkConditions, NetworkStep, P
 use quorumsync_sync::{Action, Command, Completion, Job};
 use quorumsync_transport::LaneLimits;
 use quorumsync_types::{
-    CheckpointNumber, Envelope, FeedBatch, IncidentKind, Lease, Message, NetworkEvent, NodeId,
-    SyncCounters, SyncStatus, encoded_len,
+    CheckpointNumber, Envelope, FeedBatch, Incident, IncidentKind, Lease, Message, NetworkEvent,
+    NodeId, SyncCounters, SyncStatus, encoded_len,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -116,12 +116,17 @@ impl Cluster {
     }
 
     pub fn has_incident(&self, id: NodeId, peer: NodeId, kind: IncidentKind) -> bool {
-        self.count_incidents(id, peer, kind) > 0
+        self.find_latest_incident(id, peer, kind).is_some()
     }
 
-    pub fn count_incidents(&self, id: NodeId, peer: NodeId, kind: IncidentKind) -> usize {
+    pub fn find_latest_incident(
+        &self,
+        id: NodeId,
+        peer: NodeId,
+        kind: IncidentKind,
+    ) -> Option<Incident> {
         let incidents = self.get_process(id).evidence.list_incidents();
-        incidents.iter().filter(|incident| (incident.peer, incident.kind) == (peer, kind)).count()
+        incidents.into_iter().find(|incident| (incident.peer, incident.kind) == (peer, kind))
     }
 
     pub fn set_fault(&mut self, ids: impl IntoIterator<Item = NodeId>, fault: Fault) {

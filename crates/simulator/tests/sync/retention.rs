@@ -25,15 +25,15 @@ fn create_pruned_cluster(seed: u64) -> Cluster {
 #[test]
 fn a_mirror_older_than_its_peers_retention_finds_the_range_elsewhere() {
     let mut cluster = create_pruned_cluster(1);
-    let count_refusals = |cluster: &Cluster| {
-        [1, 2].map(|id| cluster.count_incidents(NEW, mirror(id), IncidentKind::Refusal))
+    let find_refusals = |cluster: &Cluster| {
+        [1, 2].map(|id| cluster.find_latest_incident(NEW, mirror(id), IncidentKind::Refusal))
     };
     // Subscriptions may have timed out during the partition.
-    let initial_counts = count_refusals(&cluster);
+    let initial_refusals = find_refusals(&cluster);
     cluster.get_replica(NEW).partition_side = 0;
     cluster.wait_until_current(NEW, 30 * SECOND);
     assert_eq!(cluster.get_status(NEW).oldest_checkpoint, None);
-    assert_eq!(count_refusals(&cluster), initial_counts);
+    assert_eq!(find_refusals(&cluster), initial_refusals);
 }
 
 #[test]
