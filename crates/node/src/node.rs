@@ -20,6 +20,7 @@ use crate::{
     http::{self, HttpServer},
     routing::EventRouter,
     sync,
+    task::propagate_panic,
 };
 
 /// A node whose settings, genesis and key agree with each other. Its key decides its role.
@@ -159,8 +160,7 @@ impl Node {
         tasks.spawn(authority_task);
         tasks.spawn(http_task);
         tasks.spawn(reload_task.map(Ok));
-        let first_result = tasks.join_next().await.expect("the set is not empty");
-        first_result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        propagate_panic(tasks.join_next().await.expect("the set is not empty")).await
     }
 }
 

@@ -2,12 +2,21 @@
 
 use std::{panic::resume_unwind, time::Duration};
 
-use tokio::task::JoinError;
+use tokio::{
+    task::JoinError,
+    time::{Interval, MissedTickBehavior, interval},
+};
 
 /// The most network events between two advances of a machine.
 pub(crate) const MAX_EVENT_BATCH: usize = 64;
-/// How often a driver publishes its machine's status.
-pub(crate) const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Ticks whenever a driver is to publish its machine's status.
+pub(crate) fn create_status_timer() -> Interval {
+    let mut timer = interval(STATUS_INTERVAL);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    timer
+}
 
 /// A blocking task is cancelled only when the runtime shuts down, which drops the driver too.
 pub(crate) async fn propagate_panic<T>(result: Result<T, JoinError>) -> T {

@@ -1,6 +1,6 @@
 //! Runs the authority machine on tokio. It makes no decisions.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, sync::Arc};
 
 use quorumsync_authority::{
     Action, Authority, AuthorityConfig, Completion, SubmissionId, SubmissionResults,
@@ -26,13 +26,13 @@ use crate::{
     clock::{read_clock, sleep_until},
     files::read_accounts,
     sync::SyncHandle,
-    task::{MAX_EVENT_BATCH, STATUS_INTERVAL, propagate_panic},
+    task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
 };
 
 /// Further callers of [`AuthorityHandle::submit`] wait. The machine takes each submission at once.
 const MAX_QUEUED_SUBMISSIONS: usize = 256;
 
-/// Creates the authority task. The future runs until storage or consensus fails, or `events` closes.
+/// Creates the authority task. The future runs until storage or consensus fails.
 pub fn start(
     context: Arc<NodeContext>,
     sync: SyncHandle,
@@ -62,7 +62,6 @@ pub fn start(
         jobs: JoinSet::new(),
         busy_times: Arc::default(),
         status,
-        status_due_at: Duration::ZERO,
     };
     Ok((AuthorityHandle { submissions: submission_sender, status: status_receiver }, driver.run()))
 }
@@ -102,7 +101,6 @@ struct Driver {
     jobs: JoinSet<Result<Completion, StorageError>>,
     busy_times: Arc<BusyTimeRecorder>,
     status: watch::Sender<AuthorityStatus>,
-    status_due_at: Duration,
 }
 
 impl Driver {
@@ -110,16 +108,13 @@ impl Driver {
         let mut stored_through = self.sync.watch_stored_through();
         // Sync may have stored more since the machine read the store.
         stored_through.mark_changed();
-        let mut events = Vec::new();
+        let (mut events, mut status_timer) = (Vec::new(), create_status_timer());
         self.advance_machine();
         loop {
             let machine = &mut self.machine;
             let now;
             tokio::select! {
-                event_count = self.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
-                    if event_count == 0 {
-                        return Ok(());
-                    }
+                1.. = self.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
                     now = read_clock();
                     events.drain(..).for_each(|event| machine.handle_network_event(now, event));
                 }
@@ -139,6 +134,10 @@ impl Driver {
                     now = read_clock();
                     let number = *stored_through.borrow_and_update();
                     machine.handle_stored_through(now, number);
+                }
+                _ = status_timer.tick() => {
+                    now = read_clock();
+                    self.publish_status();
                 }
                 () = sleep_until(machine.get_deadline()) => now = read_clock(),
             }
@@ -162,11 +161,11 @@ impl Driver {
         while let Some(action) = self.machine.poll_action() {
             self.perform_action(action);
         }
-        if now.monotonic >= self.status_due_at {
-            self.status_due_at = now.monotonic + STATUS_INTERVAL;
-            let busy_ms = self.busy_times.get_totals();
-            self.status.send_replace(AuthorityStatus { busy_ms, ..self.machine.get_status() });
-        }
+    }
+
+    fn publish_status(&self) {
+        let busy_ms = self.busy_times.get_totals();
+        self.status.send_replace(AuthorityStatus { busy_ms, ..self.machine.get_status() });
     }
 
     fn perform_action(&mut self, action: Action) {

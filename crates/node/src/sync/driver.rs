@@ -1,6 +1,6 @@
 //! Runs the sync machine on tokio. It makes no decisions.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use quorumsync_storage::{FlushTarget, StorageError, StoreFlusher, StoreWriter};
 use quorumsync_sync::{Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine};
@@ -15,13 +15,13 @@ use super::{SyncExecutor, SyncHandle, skip_recoverable};
 use crate::{
     NodeContext, NodeError,
     clock::{read_clock, sleep_until},
-    task::{MAX_EVENT_BATCH, STATUS_INTERVAL, propagate_panic},
+    task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
 };
 
 /// Waking a thread costs about as much as reading a cached chunk, so reads share a task.
 const CHUNK_READS_PER_TASK: usize = 4;
 
-/// Creates the sync task. The future runs until storage fails or `events` closes.
+/// Creates the sync task. The future runs until storage fails.
 pub fn start(
     context: &NodeContext,
     writer: StoreWriter,
@@ -55,7 +55,6 @@ pub fn start(
         jobs: JoinSet::new(),
         flushes: JoinSet::new(),
         is_flushing: Default::default(),
-        status_due_at: Duration::ZERO,
     };
     (handle, driver.run())
 }
@@ -97,20 +96,17 @@ struct Driver {
     /// At most one per target. They overlap disk writes with the execution in a store job.
     flushes: JoinSet<Result<FlushTarget, StorageError>>,
     is_flushing: [bool; FlushTarget::ALL.len()],
-    status_due_at: Duration,
 }
 
 impl Driver {
     async fn run(mut self) -> Result<(), NodeError> {
         let (mut events, mut tickets) = (Vec::new(), Vec::new());
+        let mut status_timer = create_status_timer();
         loop {
             self.advance_machine();
             let machine = &mut self.machine;
             tokio::select! {
-                event_count = self.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
-                    if event_count == 0 {
-                        return Ok(());
-                    }
+                1.. = self.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
                     let now = read_clock();
                     events.drain(..).for_each(|event| machine.handle_event(now, event));
                     self.start_flushes();
@@ -134,6 +130,7 @@ impl Driver {
                 Some(result) = self.flushes.join_next() => {
                     self.is_flushing[propagate_panic(result).await? as usize] = false;
                 }
+                _ = status_timer.tick() => self.handle.publish_status(machine.get_status()),
                 () = sleep_until(machine.get_deadline()) => {}
             }
         }
@@ -142,13 +139,8 @@ impl Driver {
     fn advance_machine(&mut self) {
         // A relay forwards a certificate before it spends milliseconds on the checkpoint.
         self.perform_actions();
-        let now = read_clock();
-        self.machine.advance(now);
+        self.machine.advance(read_clock());
         self.perform_actions();
-        if now.monotonic >= self.status_due_at {
-            self.status_due_at = now.monotonic + STATUS_INTERVAL;
-            self.handle.publish_status(self.machine.get_status());
-        }
         self.handle.publish_progress(&self.machine);
     }
 
