@@ -136,6 +136,8 @@ impl NodeClient {
         committee: &Committee,
     ) -> Result<UpdateReply, ClientError> {
         let reply = self.get_update(id, consistency.with_proof()).await?;
+        // A mirror of another ledger truthfully reports a saved update of this one as expired.
+        committee.check_ledger_id(reply.context.ledger_id)?;
         if reply.status == UpdateStatus::Saved || reply.update.is_some() {
             let saved = reply.verify(committee)?;
             let is_in_range =

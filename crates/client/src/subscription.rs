@@ -1,9 +1,11 @@
 //! A checkpoint stream that outlives its connections.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
+use bytes::BytesMut;
 use quorumsync_types::{Committee, InvalidData, require_match};
 use reqwest::Response;
+use tokio_util::codec::{Decoder, LinesCodec};
 
 use crate::{
     ClientError, NodeClient,
@@ -21,7 +23,14 @@ pub struct Subscription {
     committee: Arc<Committee>,
     /// `from` is the next checkpoint to yield.
     query: StreamQuery,
-    connection: Option<LineReader>,
+    connection: Option<Connection>,
+}
+
+#[derive(Debug)]
+struct Connection {
+    response: Response,
+    buffer: BytesMut,
+    codec: LinesCodec,
 }
 
 impl Subscription {
@@ -50,17 +59,30 @@ impl Subscription {
         }
     }
 
-    async fn read_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
-        let connection = match &mut self.connection {
+    /// A line that the end of the connection truncates is discarded.
+    async fn read_event(&mut self) -> Result<StreamEvent, ClientError> {
+        let Connection { response, buffer, codec } = match &mut self.connection {
             Some(connection) => connection,
-            none => none.insert(LineReader::new(self.mirror.open_stream(&self.query).await?)),
+            none => none.insert(Connection {
+                response: self.mirror.open_stream(&self.query).await?,
+                buffer: BytesMut::new(),
+                codec: LinesCodec::new_with_max_length(MAX_LINE_BYTES),
+            }),
         };
-        let event = serde_json::from_slice(&connection.read_line().await?);
-        let checkpoint =
-            match event.map_err(|error| InvalidData::malformed("stream event", error))? {
-                StreamEvent::Checkpoint(checkpoint) => checkpoint,
-                StreamEvent::Error(error) => return Err(error.into()),
-            };
+        loop {
+            match codec.decode(buffer).map_err(reject_event)? {
+                Some(line) => return serde_json::from_str(&line).map_err(reject_event),
+                None => buffer
+                    .extend_from_slice(&response.chunk().await?.ok_or(ClientError::StreamClosed)?),
+            }
+        }
+    }
+
+    async fn read_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
+        let checkpoint = match self.read_event().await? {
+            StreamEvent::Checkpoint(checkpoint) => checkpoint,
+            StreamEvent::Error(error) => return Err(error.into()),
+        };
         let number = checkpoint.context.checkpoint;
         self.committee.check_ledger_id(checkpoint.context.ledger_id)?;
         require_match(number.0 == self.query.from, "the stream's position", number)?;
@@ -71,29 +93,6 @@ impl Subscription {
     }
 }
 
-#[derive(Debug)]
-struct LineReader {
-    response: Response,
-    partial_line: Vec<u8>,
-    unscanned: bytes::Bytes,
-}
-
-impl LineReader {
-    fn new(response: Response) -> Self {
-        Self { response, partial_line: Vec::new(), unscanned: bytes::Bytes::new() }
-    }
-
-    async fn read_line(&mut self) -> Result<Vec<u8>, ClientError> {
-        while self.partial_line.len() <= MAX_LINE_BYTES {
-            let newline = self.unscanned.iter().position(|&byte| byte == b'\n');
-            let length = newline.map_or(self.unscanned.len(), |index| index + 1);
-            self.partial_line.extend_from_slice(&self.unscanned.split_to(length));
-            if newline.is_some() {
-                return Ok(std::mem::take(&mut self.partial_line));
-            }
-            self.unscanned = self.response.chunk().await?.ok_or(ClientError::StreamClosed)?;
-        }
-        Err(InvalidData::malformed("stream event", format!("longer than {MAX_LINE_BYTES} bytes"))
-            .into())
-    }
+fn reject_event(cause: impl Display) -> ClientError {
+    InvalidData::malformed("stream event", cause).into()
 }

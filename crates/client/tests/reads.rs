@@ -1,0 +1,77 @@
+use std::sync::Arc;
+
+use axum::{Json, Router, extract::Query, routing::get};
+use quorumsync_client::{ClientError, NodeClient, Subscription, api::*};
+use quorumsync_types::{testing::TestLedger, *};
+use tokio::net::TcpListener;
+
+async fn start_mirror(router: Router) -> NodeClient {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    NodeClient::new(url.parse().unwrap()).unwrap()
+}
+
+fn create_committee(seed: u64) -> Arc<Committee> {
+    TestLedger::new(seed, 1, 2).committee
+}
+
+/// Returns a context of the ledger with seed 1.
+fn create_context(number: u64) -> ReadContext {
+    let genesis = TestLedger::new(1, 1, 2).genesis.to_header();
+    let header = CheckpointHeader { number: CheckpointNumber(number), ..genesis };
+    ReadContext::new(&header, ConsistencyLabel::AsOf)
+}
+
+fn encode_line(number: u64) -> String {
+    let checkpoint =
+        CheckpointUpdates { context: create_context(number), updates: Vec::new(), proof: None };
+    serde_json::to_string(&StreamEvent::Checkpoint(checkpoint)).unwrap() + "\n"
+}
+
+/// Subscribes to a mirror whose whole reply to the parameter `from` is `create_body(from)`.
+async fn create_subscription(create_body: fn(u64) -> String) -> Subscription {
+    let handle_request = async move |Query(query): Query<StreamQuery>| create_body(query.from);
+    let mirror = start_mirror(Router::new().route("/v1/checkpoints/stream", get(handle_request)));
+    let query = StreamQuery { from: 1, accounts: None, proof: true };
+    Subscription::new(mirror.await, create_committee(1), query)
+}
+
+#[tokio::test]
+async fn subscription_resumes_after_a_connection_ends_within_a_line() {
+    let mut subscription = create_subscription(|from| {
+        encode_line(from) + &encode_line(from + 1) + &encode_line(from + 2)[..40]
+    })
+    .await;
+    for number in 1..=5 {
+        assert_eq!(subscription.receive_checkpoint().await.unwrap().context.checkpoint.0, number);
+    }
+}
+
+#[tokio::test]
+async fn subscription_rejects_a_gap_a_repeat_and_a_malformed_line() {
+    let bodies: [fn(u64) -> String; 3] = [
+        |from| encode_line(from) + &encode_line(from + 2),
+        |from| encode_line(from) + &encode_line(from),
+        |from| encode_line(from) + "{\n",
+    ];
+    for create_body in bodies {
+        let mut subscription = create_subscription(create_body).await;
+        subscription.receive_checkpoint().await.unwrap();
+        let result = subscription.receive_checkpoint().await;
+        assert!(matches!(result, Err(ClientError::Verification(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn expiry_from_a_mirror_of_another_ledger_is_rejected() {
+    let status = UpdateStatus::Expired;
+    let reply = UpdateReply { context: create_context(1), status, update: None, proof: None };
+    let mirror = start_mirror(Router::new().route("/v1/updates/{id}", get(Json(reply)))).await;
+    let id = UpdateId { expires_at_ms: 1, payer: AccountId(0), nonce: 0 };
+    let get_update = async |seed| {
+        mirror.get_verified_update(id, Consistency::Current, &create_committee(seed)).await
+    };
+    assert_eq!(get_update(1).await.unwrap().status, status);
+    assert!(matches!(get_update(2).await, Err(ClientError::Verification(_))));
+}
