@@ -1,6 +1,6 @@
 //! Small herds on virtual time, where every figure is exactly repeatable.
 
-use quorumsync_harness::bench::herd::{HerdCase, HerdSize, simulate_herd};
+use quorumsync_harness::bench::herd::{HerdCase, HerdFigures, HerdSize, simulate_herd};
 
 const SIZE: HerdSize = HerdSize {
     authorities: 4,
@@ -12,24 +12,29 @@ const SIZE: HerdSize = HerdSize {
     chunk_kib: 1280,
 };
 
+/// Requires that the herd is current within `max_floor_ratio`, and that any survivors stay current.
+#[track_caller]
+fn assert_catch_up(case: HerdCase, size: &HerdSize, max_floor_ratio: f64) -> HerdFigures {
+    let figures = simulate_herd(case, size, 1);
+    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < max_floor_ratio), "{figures:?}");
+    let expected_share = (case != HerdCase::All).then_some(1.0);
+    assert_eq!(figures.survivor_current_share, expected_share, "{figures:?}");
+    figures
+}
+
 #[test]
 fn herd_trades_chunks_and_leaves_survivors_current() {
     for case in [HerdCase::Zone, HerdCase::Drip] {
-        let figures = simulate_herd(case, &SIZE, 1);
         // Without trade, ten mirrors behind four links would need at least 2.5 times the floor.
-        assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 1.75), "{figures:?}");
+        let figures = assert_catch_up(case, &SIZE, 1.75);
         assert!(figures.cross_zone_byte_share.is_some_and(|share| share < 0.4), "{figures:?}");
-        assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
     }
 }
 
 #[test]
 fn herd_catches_up_while_mirrors_flood_the_zone_links() {
     let size = HerdSize { zone_link_multiple: 1, ..SIZE };
-    let figures = simulate_herd(HerdCase::Flood, &size, 1);
-    let target_ratio = HerdCase::Flood.get_target_ratio();
-    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < target_ratio), "{figures:?}");
-    assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
+    assert_catch_up(HerdCase::Flood, &size, HerdCase::Flood.get_target_ratio());
 }
 
 /// The herd alone needs most of its two inbound links here, so the usual targets are missed.
@@ -44,10 +49,8 @@ fn flood_of_thin_zone_links_delays_a_herd_by_a_bounded_factor() {
         outage_s: 120,
         chunk_kib: 256,
     };
-    let figures = simulate_herd(HerdCase::Flood, &size, 1);
     // Servers that do not pace their replies take 4.5.
-    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 2.5), "{figures:?}");
-    assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
+    assert_catch_up(HerdCase::Flood, &size, 2.5);
 }
 
 /// One copy of the manifests for each mirror would take the authorities as long as the floor.
@@ -62,8 +65,7 @@ fn all_mirrors_catch_up_from_few_authorities() {
         outage_s: 100,
         chunk_kib: 256,
     };
-    let figures = simulate_herd(HerdCase::All, &size, 1);
-    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < 3.5), "{figures:?}");
+    assert_catch_up(HerdCase::All, &size, 3.5);
 }
 
 #[test]

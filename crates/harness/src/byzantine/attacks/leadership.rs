@@ -34,48 +34,33 @@ impl Attack for DelayedProposals {
     }
 }
 
-/// Delays acknowledgements to the node, which then proposes each commitment just before voters
-/// would require it, with old timestamps. It also omits all complaints.
-pub struct CensoredUpdates;
-
-impl Attack for CensoredUpdates {
-    fn intercept_inbound(
-        &mut self,
-        context: &mut Context,
-        _sender: NodeId,
-        message: &Message,
-    ) -> Option<Duration> {
-        match message {
-            Message::Authority(AuthorityMessage::Have(_)) => {
-                context.count_actions(ActionKind::DelayedMessages, 1);
-                Some(OVERDUE_AGE + INCLUSION_GRACE_PERIOD - context.proposal_delay)
-            }
-            Message::Authority(AuthorityMessage::Overdue(_) | AuthorityMessage::Complaint(_)) => {
-                context.count_actions(ActionKind::DroppedMessages, 1);
-                None
-            }
-            _ => Some(Duration::ZERO),
-        }
-    }
+/// Keeps acknowledgements from the node, whose cuts then lack commitments and have old timestamps.
+pub enum Censorship {
+    /// The node proposes each commitment just before voters would require it, and omits complaints.
+    UntilOverdue,
+    /// The node proposes empty cuts, and complains that the honest leaders are down.
+    Permanent,
 }
 
-/// Keeps acknowledgements from the node. It then proposes empty cuts with old timestamps,
-/// and complains that the honest leaders are down.
-pub struct EmptyProposals;
-
-impl Attack for EmptyProposals {
+impl Attack for Censorship {
     fn intercept_inbound(
         &mut self,
         context: &mut Context,
         _sender: NodeId,
         message: &Message,
     ) -> Option<Duration> {
-        if matches!(message, Message::Authority(AuthorityMessage::Have(have)) if !have.digests.is_empty())
-            || matches!(message, Message::Authority(AuthorityMessage::Overdue(_)))
-        {
-            context.count_actions(ActionKind::DroppedMessages, 1);
-            return None;
-        }
-        Some(Duration::ZERO)
+        let Message::Authority(message) = message else { return Some(Duration::ZERO) };
+        let delay = match (self, message) {
+            (Self::UntilOverdue, AuthorityMessage::Have(_)) => {
+                Some(OVERDUE_AGE + INCLUSION_GRACE_PERIOD - context.proposal_delay)
+            }
+            (Self::Permanent, AuthorityMessage::Have(have)) if !have.digests.is_empty() => None,
+            (Self::UntilOverdue, AuthorityMessage::Complaint(_))
+            | (_, AuthorityMessage::Overdue(_)) => None,
+            _ => return Some(Duration::ZERO),
+        };
+        let kind = delay.map_or(ActionKind::DroppedMessages, |_| ActionKind::DelayedMessages);
+        context.count_actions(kind, 1);
+        delay
     }
 }
