@@ -1,6 +1,8 @@
 use std::{
     io::{BufRead, BufReader},
+    net::SocketAddr,
     process::{Child, Command, ExitStatus, Stdio},
+    time::Duration,
 };
 
 use quorumsync::testnet::Layout;
@@ -12,12 +14,23 @@ use tempfile::TempDir;
 
 pub const AUTHORITY: NodeId = NodeId::Authority(AuthorityIndex(0));
 pub const MIRROR: NodeId = NodeId::Mirror(MirrorId(0));
+pub const NEW_MIRROR: NodeId = NodeId::Mirror(MirrorId(1));
+/// Bounds each wait for a condition.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// A mirror waits a second before it answers `behind`.
 const MAX_BEHIND_COUNT: usize = 60;
 
 pub fn create_command(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quorumsync"));
     command.args(arguments.split(' '));
+    command
+}
+
+/// The node is killed when its process handle is dropped.
+pub fn create_node_command(layout: &Layout, node: NodeId) -> tokio::process::Command {
+    let arguments = if node.is_authority() { "authority --settings" } else { "mirror --settings" };
+    let mut command = tokio::process::Command::from(create_command(arguments));
+    command.arg(layout.get_settings_path(node)).kill_on_drop(true);
     command
 }
 
@@ -49,11 +62,12 @@ impl Cluster {
         cluster
     }
 
+    pub fn get_layout(&self) -> Layout {
+        Layout::open(self.directory.path(), self.ledger.clone())
+    }
+
     pub fn load_settings(&self, node: NodeId) -> Settings {
-        Settings::load(
-            &Layout::open(self.directory.path(), self.ledger.clone()).get_settings_path(node),
-        )
-        .unwrap()
+        Settings::load(&self.get_layout().get_settings_path(node)).unwrap()
     }
 
     pub fn get_url(&self, node: NodeId) -> Url {
@@ -117,4 +131,19 @@ pub async fn retry_while_behind<T>(read: impl AsyncFn() -> Result<T, ClientError
         }
     }
     panic!("the mirror stayed behind");
+}
+
+/// Returns `None` if the node does not reply.
+pub async fn fetch_status_code(http_address: SocketAddr, route: &str) -> Option<u16> {
+    let reply = reqwest::get(format!("http://{http_address}/{route}")).await;
+    reply.ok().map(|reply| reply.status().as_u16())
+}
+
+pub async fn wait_until_ready(http_address: SocketAddr) {
+    let poll_readiness = async {
+        while fetch_status_code(http_address, "readyz").await != Some(200) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_readiness).await.expect("the node did not become ready");
 }

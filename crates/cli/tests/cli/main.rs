@@ -1,9 +1,11 @@
 mod audit;
 mod bad_input;
 mod commands;
+mod failed_fsync;
 mod fixture;
 mod genesis;
 mod history;
+mod partition;
 mod reads;
 mod retention;
 mod settings;

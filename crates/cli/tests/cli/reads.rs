@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use quorumsync_client::{ClientError, SubmitError, api::*};
+use quorumsync_client::{Client, ClientError, Receipt, SubmitError, api::*};
 use quorumsync_node::raise_open_file_limit;
 use quorumsync_types::{testing::INITIAL_BALANCE, *};
 use tokio::{sync::watch, task::JoinSet, time::timeout};
@@ -67,14 +67,28 @@ async fn every_kind_of_read_reflects_a_saved_transfer() {
     assert!(progress.stored_through >= saved_at);
 }
 
+/// Transfers 1 to account 2. As a user would, it signs a new update after one has expired.
+async fn save_transfer_with_short_ttl(cluster: &Cluster, client: &Client) -> (Update, Receipt) {
+    for ttl_ms in [10_000, 30_000, 90_000] {
+        let id = UpdateId { expires_at_ms: read_unix_ms() + ttl_ms, ..create_update_id(1, 0) };
+        let update = cluster.ledger.sign_update(id, create_transfer(2, 1), b"");
+        match client.submit(std::slice::from_ref(&update)).await.remove(0) {
+            Err(SubmitError::Rejected(error)) if error.code == ErrorCode::Expired => {
+                assert!(read_unix_ms() >= id.expires_at_ms, "update {id} expired early");
+            }
+            result => return (update, result.unwrap()),
+        }
+    }
+    panic!("every update expired before it was saved");
+}
+
 #[tokio::test]
 async fn update_id_is_saved_once_and_keeps_its_receipt_after_expiry() {
     let cluster = Cluster::start();
     let (client, mirror) = (cluster.create_client(), cluster.connect_to(MIRROR));
-    let id = UpdateId { expires_at_ms: read_unix_ms() + 10_000, ..create_update_id(1, 0) };
-    let [first, second] =
-        [1, 2].map(|amount| [cluster.ledger.sign_update(id, create_transfer(2, amount), b"")]);
-    let receipt = client.submit(&first).await.remove(0).unwrap();
+    let (first, receipt) = save_transfer_with_short_ttl(&cluster, &client).await;
+    let id = receipt.id;
+    let second = [cluster.ledger.sign_update(id, create_transfer(2, 2), b"")];
     assert!(
         matches!(&client.submit(&second).await[0], Err(SubmitError::Conflict(saved)) if saved.digest == receipt.digest)
     );
@@ -94,7 +108,7 @@ async fn update_id_is_saved_once_and_keeps_its_receipt_after_expiry() {
     };
     let authority = cluster.connect_to(AUTHORITY);
     retry_while_behind(|| authority.get_checkpoint(expired_at)).await;
-    let reply = authority.post_updates(vec![first[0].bytes().clone()], false).await.unwrap();
+    let reply = authority.post_updates(vec![first.bytes().clone()], false).await.unwrap();
     assert_eq!(
         reply.results,
         [SubmitResult::Saved { id, checkpoint: receipt.checkpoint, outcome: Outcome::Applied }]

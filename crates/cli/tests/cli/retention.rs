@@ -7,28 +7,16 @@ use quorumsync_client::{Client, ClientError, NodeClient, Url, api::*};
 use quorumsync_node::{Node, Settings, StorageSettings};
 use quorumsync_types::{testing::*, *};
 use tempfile::TempDir;
-use tokio::process::{Child, Command};
 
 use crate::fixture::{
-    AUTHORITY, MIRROR, create_command, create_transfer, retry_while_behind, run_command,
+    AUTHORITY, MIRROR, NEW_MIRROR, TIMEOUT, create_command, create_node_command, create_transfer,
+    retry_while_behind, run_command,
 };
-
-const PRUNING_TIMEOUT: Duration = Duration::from_secs(120);
-const NEW_MIRROR: NodeId = NodeId::Mirror(MirrorId(1));
-
-fn start_node(layout: &Layout, node: NodeId) -> Child {
-    let arguments = if node.is_authority() { "authority --settings" } else { "mirror --settings" };
-    Command::from(create_command(arguments))
-        .arg(layout.get_settings_path(node))
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap()
-}
 
 /// Waits until `mirror` answers without checkpoint `number`, and returns its oldest checkpoint.
 async fn wait_until_pruned(mirror: &NodeClient, number: CheckpointNumber) -> CheckpointNumber {
     let started_at = Instant::now();
-    while started_at.elapsed() < PRUNING_TIMEOUT {
+    while started_at.elapsed() < TIMEOUT {
         if let Ok(reply) = mirror.get_balance(AccountId(2), Consistency::Current).await
             && let Some(oldest) = reply.context.oldest_checkpoint.filter(|&oldest| oldest > number)
         {
@@ -36,7 +24,7 @@ async fn wait_until_pruned(mirror: &NodeClient, number: CheckpointNumber) -> Che
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    panic!("the mirror still holds checkpoint {number} after {PRUNING_TIMEOUT:?}");
+    panic!("the mirror still holds checkpoint {number} after {TIMEOUT:?}");
 }
 
 #[tokio::test]
@@ -65,7 +53,7 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
         (MIRROR, write_node(1, MIRROR, 1, false)),
         (NEW_MIRROR, write_node(2, NEW_MIRROR, 0, true)),
     ];
-    let _authority = start_node(&layout, AUTHORITY);
+    let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
     let save_transfer = async |nonce| {
         let update = ledger.sign_update(
             crate::fixture::create_update_id(1, nonce),
@@ -78,11 +66,13 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
 
     let mut processes = Vec::new();
     for (node, url) in &mirrors {
-        let (mirror, mut process) =
-            (NodeClient::new(url.clone()).unwrap(), start_node(&layout, *node));
+        let (mirror, mut process) = (
+            NodeClient::new(url.clone()).unwrap(),
+            create_node_command(&layout, *node).spawn().unwrap(),
+        );
         let oldest = wait_until_pruned(&mirror, old.checkpoint).await;
         process.kill().await.unwrap();
-        processes.push(start_node(&layout, *node));
+        processes.push(create_node_command(&layout, *node).spawn().unwrap());
         assert!(wait_until_pruned(&mirror, CheckpointNumber::GENESIS).await >= oldest);
 
         let reply = retry_while_behind(|| {

@@ -1,7 +1,7 @@
 //! Scenarios on real processes.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
 use quorumsync_client::create_http_builder;
@@ -70,30 +70,23 @@ fn flooding_stream_is_held_to_its_rate() {
 }
 
 #[test]
-fn partitioned_mirror_is_live_but_not_ready() {
-    let sandbox = Sandbox::new();
-    let fault = "fault = [{at_s = 2, action = 'partition', authorities = '0', mirrors = '0'}]";
-    sandbox.write_scenario(&format!("{SMALL_SCENARIO}duration_s = 120\n{fault}"));
-    let mut harness = sandbox.start_harness("--work-dir .");
-    wait_until(|| sandbox.get_path("report.json").exists());
-    let settings = Settings::load(&sandbox.get_path("cluster/mirror-0/settings.toml")).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let http = create_http_builder().no_proxy().build().unwrap();
-    let fetch_status = |path: &str| {
-        let request = http.get(format!("http://{}/{path}", settings.http_address));
-        runtime.block_on(async { request.send().await }).ok().map(|reply| reply.status().as_u16())
-    };
-    wait_until(|| fetch_status("readyz") == Some(200));
-    wait_until(|| fetch_status("readyz") == Some(503));
-    assert_eq!(fetch_status("livez"), Some(200));
-    harness.kill().unwrap();
-    harness.wait().unwrap();
-}
-
-#[test]
 fn one_authority_runs_without_mirrors_or_load() {
     let scenario = "name = 'empty'\nduration_s = 1\ncluster = {authorities = 1, mirrors = 0}";
     Sandbox::new().run_harness(&format!("{scenario}\nload = {{rate = 0}}"), 0);
+}
+
+/// Returns the first of `port_count` consecutive ports, which the operating system cannot allocate.
+fn find_free_ports(port_count: u16) -> u16 {
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
+    candidates.find(|&first| (first..first + port_count).all(is_free)).unwrap()
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn is_ready(http_address: SocketAddr) -> bool {
+    let http = create_http_builder().no_proxy().build().unwrap();
+    let reply = http.get(format!("http://{http_address}/readyz")).send().await;
+    reply.is_ok_and(|reply| reply.status().is_success())
 }
 
 #[test]
@@ -107,20 +100,33 @@ fn hosts_run_one_scenario_together() {
         expect = [{{metric = 'saved_share', min = 1}},
                   {{metric = 'authority_egress_max_mbit_s', min = 0.01}}]"
     ));
-    // The hosts need consecutive ports, which the operating system does not allocate.
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut candidates = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
-    let base_port = candidates.find(|&first| (first..first + 32).all(is_free)).unwrap();
-    let start_s = read_unix_ms() / 1000 + 12;
-    let hosts = [0, 1, 2].map(|index| {
-        sandbox.start_harness(&format!(
-            "--hosts 127.0.0.1,127.0.0.2,127.0.0.3 --host-index {index} --start-at {start_s} \
-             --base-port {base_port} --work-dir host-{index}"
-        ))
-    });
-    for host in hosts {
-        sandbox.wait_for_harness(host, 0);
+    // --start-at precedes any knowledge of how long the start-up takes. Only a cluster that misses
+    // it, and then does become ready, gets a later one.
+    for start_delay_s in [12, 48, 192] {
+        let (base_port, start_s) = (find_free_ports(32), read_unix_ms() / 1000 + start_delay_s);
+        let [mut first_host, other_hosts @ ..] = [0, 1, 2].map(|index| {
+            sandbox.start_harness(&format!(
+                "--hosts 127.0.0.1,127.0.0.2,127.0.0.3 --host-index {index} --start-at {start_s} \
+                 --base-port {base_port} --work-dir {start_s}/host-{index}"
+            ))
+        });
+        let is_set_up = first_host.wait().unwrap().code() != Some(2);
+        let output = sandbox.wait_for_harness(first_host, if is_set_up { 0 } else { 2 });
+        if is_set_up {
+            for host in other_hosts {
+                sandbox.wait_for_harness(host, 0);
+            }
+            return;
+        }
+        assert!(output.contains("are not ready by the start of the load"), "{output}");
+        let path = sandbox.get_path(&format!("{start_s}/host-1/cluster/mirror-0/settings.toml"));
+        wait_until(|| Settings::load(&path).is_ok_and(|settings| is_ready(settings.http_address)));
+        for mut host in other_hosts {
+            host.kill().unwrap();
+            host.wait().unwrap();
+        }
     }
+    panic!("the cluster missed every start time");
 }
 
 #[test]
