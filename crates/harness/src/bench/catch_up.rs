@@ -51,6 +51,9 @@ pub struct CatchUpArguments {
     /// Keep the generated history here, so that later runs with the same sizes and seed reuse it.
     #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
+    /// Only fill --cache-dir, so that several histories can be generated in parallel.
+    #[arg(long, requires = "cache_dir")]
+    generate_only: bool,
     /// Time the first catch-up. By default an untimed one precedes it, with a replica of its own,
     /// because a virtual machine's first use of its memory and disk is slower.
     #[arg(long)]
@@ -94,10 +97,13 @@ pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
     let layout = Layout::create(work_directory.path(), ledger)?;
 
     let history = History::load_or_generate(
-        &Workload::new(layout.ledger(), arguments.seed)?,
+        &Workload::new(layout.ledger(), arguments.seed),
         [arguments.history, arguments.updates.get()],
         arguments.cache_dir.as_deref().unwrap_or(work_directory.path()),
     )?;
+    if arguments.generate_only {
+        return Ok(());
+    }
     let _port_reservations = set_up_network(&layout, &history)?;
 
     let mut warm_up_elapsed_s = None;

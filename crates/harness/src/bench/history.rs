@@ -9,16 +9,16 @@ use indicatif::ProgressIterator;
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_node::files::{read_json, write_json};
 use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, StoreWriter, open_store};
-use quorumsync_types::testing::{INITIAL_BALANCE, TestLedger};
+use quorumsync_types::testing::{INITIAL_BALANCE, LedgerModel, TestLedger};
 use quorumsync_types::{
     AccountId, Allowance, CheckpointNumber, ClockReading, CommitmentDigest, Cut, CutEntry,
     MIN_UPDATE_BYTES, ManifestWindow, Operation, Outcome, Update, UpdateId,
 };
-use rand::RngExt;
-use rand_distr::Zipf;
+use rand::{Rng, RngExt};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::clients::distributions::AccountDistribution;
 use crate::disk::clear_directory;
 use crate::random::create_rng;
 
@@ -30,8 +30,7 @@ const TTL_MS: u64 = 120_000;
 /// The checkpoints that may wait between two stages of the generator.
 const PIPELINE_DEPTH: usize = 32;
 const SAMPLED_ACCOUNT_COUNT: usize = 1_000;
-/// A prime that scatters the popular accounts over the whole balance column.
-const RANK_MULTIPLIER: u128 = (1 << 61) - 1;
+const ZIPF_EXPONENT: f64 = 1.0;
 
 /// The balances of [`ExpectedAnswers::accounts`] at one checkpoint.
 #[derive(Default, Serialize, Deserialize)]
@@ -55,7 +54,7 @@ pub(super) struct ExpectedAnswers {
 pub(super) struct Workload<'a> {
     ledger: &'a TestLedger,
     seed: u64,
-    ranks: Zipf<f64>,
+    accounts: AccountDistribution,
 }
 
 /// Two data directories: the replica's with the shared updates, and the source's with the backlog too.
@@ -129,19 +128,20 @@ fn build_checkpoints(
     checkpoints: mpsc::SyncSender<BuiltCheckpoint>,
 ) -> Result<ExpectedAnswers> {
     let accounts = workload.ledger.create_accounts();
-    let mut balances = accounts.balances.clone();
+    let mut model = LedgerModel::new(&workload.ledger.genesis);
     let mut builder = CheckpointBuilder::from_genesis(&workload.ledger.genesis, accounts)?;
     let mut rng = create_rng(workload.seed, "sampled accounts");
     let accounts = (0..SAMPLED_ACCOUNT_COUNT).map(|_| workload.draw_account(&mut rng)).collect();
     let mut expected = ExpectedAnswers { accounts, ..Default::default() };
     for (cut, updates) in cuts {
-        let outcomes: Vec<_> =
-            updates.iter().map(|update| apply_transfer(&mut balances, update)).collect();
+        let outcomes: Vec<_> = (updates.iter().map(Update::view))
+            .map(|update| model.execute_operation(update.id.payer, update.operation))
+            .collect();
         let index = rng.random_range(0..updates.len());
         expected.updates.push((cut.number, index as u32, updates[index].id(), outcomes[index]));
-        expected.latest = expected.sample_balances(cut.number, &balances);
+        expected.latest = expected.sample_balances(cut.number, model.get_balances());
         if builder.get_header().cumulative_update_count <= early_count {
-            expected.early = expected.sample_balances(cut.number, &balances);
+            expected.early = expected.sample_balances(cut.number, model.get_balances());
         }
         let checkpoint = builder.build(cut, updates);
         let (admitted_count, update_count) = (checkpoint.outcomes.len(), outcomes.len());
@@ -187,18 +187,6 @@ fn store_checkpoints(
     Ok(())
 }
 
-pub(super) fn apply_transfer(balances: &mut [u64], update: &Update) -> Outcome {
-    let payer = update.id().payer.0 as usize;
-    match update.view().operation {
-        Operation::Transfer { payee, amount } if amount <= balances[payer] => {
-            balances[payer] -= amount;
-            balances[payee.0 as usize] += amount;
-            Outcome::Applied
-        }
-        _ => Outcome::InsufficientFunds,
-    }
-}
-
 impl ExpectedAnswers {
     fn sample_balances(
         &self,
@@ -212,13 +200,13 @@ impl ExpectedAnswers {
 }
 
 impl<'a> Workload<'a> {
-    pub(super) fn new(ledger: &'a TestLedger, seed: u64) -> Result<Self> {
-        Ok(Self { ledger, seed, ranks: Zipf::new(ledger.genesis.account_count as f64, 1.0)? })
+    pub(super) fn new(ledger: &'a TestLedger, seed: u64) -> Self {
+        let accounts = AccountDistribution::new(ledger.genesis.account_count, ZIPF_EXPONENT);
+        Self { ledger, seed, accounts }
     }
 
-    fn draw_account(&self, rng: &mut impl RngExt) -> AccountId {
-        let rank = rng.sample(self.ranks) as u128;
-        AccountId((rank * RANK_MULTIPLIER % u128::from(self.ledger.genesis.account_count)) as u64)
+    fn draw_account(&self, rng: &mut impl Rng) -> AccountId {
+        self.accounts.draw_account(0.0, rng)
     }
 
     /// Signs one transfer with an incompressible memo for each of `nonces`.

@@ -33,12 +33,17 @@ pub struct AccountDistribution {
 }
 
 impl AccountDistribution {
-    pub fn new(load: &Load) -> Self {
+    /// The popular accounts never change.
+    pub fn new(account_count: u64, exponent: f64) -> Self {
         Self {
-            ranks: ZipfIndex::new(load.accounts, load.zipf),
-            account_count: load.accounts,
-            hot_set_shift_s: load.hot_set_shift_s,
+            ranks: ZipfIndex::new(account_count, exponent),
+            account_count,
+            hot_set_shift_s: None,
         }
+    }
+
+    pub fn from_load(load: &Load) -> Self {
+        Self { hot_set_shift_s: load.hot_set_shift_s, ..Self::new(load.accounts, load.zipf) }
     }
 
     pub fn draw_account(&self, time_s: f64, rng: &mut impl Rng) -> AccountId {

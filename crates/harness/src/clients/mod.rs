@@ -1,6 +1,6 @@
 //! Drives a running cluster through its public HTTP API, and fills the [`Record`].
 
-mod distributions;
+pub(crate) mod distributions;
 mod evidence;
 mod history;
 mod load;

@@ -20,7 +20,7 @@ const MAX_STALENESS: Duration = Duration::from_secs(1);
 /// Returns once every query has a reply or has timed out.
 pub async fn run_queries(recorder: Arc<Recorder>, mirror: NodeId) {
     let scenario = &recorder.scenario;
-    let accounts = AccountDistribution::new(&scenario.load);
+    let accounts = AccountDistribution::from_load(&scenario.load);
     let kinds =
         WeightedIndex::new(scenario.queries.mix.to_weights()).expect("the scenario is validated");
     let mut rng = create_rng(scenario.seed, &format!("queries to {mirror}"));

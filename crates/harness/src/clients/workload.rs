@@ -85,7 +85,7 @@ impl Workload {
             start_unix_ms,
             rng: create_rng(scenario.seed, "updates"),
             arrival_times_s: arrival_times_s.peekable(),
-            accounts: AccountDistribution::new(&load),
+            accounts: AccountDistribution::from_load(&load),
             authorities: ZipfIndex::new(scenario.cluster.authorities.into(), load.authority_zipf),
             sizes: WeightedIndex::new(load.sizes.iter().map(|&(_, share)| share))
                 .expect("the scenario is validated"),

@@ -1,6 +1,5 @@
 //! Certified checkpoints, and the balances to expect after them.
 
-use anyhow::Result;
 use quorumsync_ledger::testing::TestChain;
 use quorumsync_types::testing::{LedgerModel, TestLedger};
 use quorumsync_types::{CheckpointNumber, Cut, Update, VerifiedChunk, VerifiedWindow};
@@ -29,8 +28,8 @@ impl Chain {
     }
 
     /// Returns the next checkpoint's cut, which has one entry, and new updates for it.
-    pub fn create_updates(&mut self, update_count: usize) -> Result<(Cut, Vec<Update>)> {
-        let workload = Workload::new(&self.ledger, self.seed)?;
+    pub fn create_updates(&mut self, update_count: usize) -> (Cut, Vec<Update>) {
+        let workload = Workload::new(&self.ledger, self.seed);
         let cut = workload.create_cut(self.get_height().next(), 1);
         let nonces: Vec<_> = (self.next_nonce..).take(update_count).collect();
         self.next_nonce += update_count as u64;
@@ -38,7 +37,7 @@ impl Chain {
         let updates = batches
             .flat_map_iter(|nonces| workload.sign_transfers(cut.timestamp_ms, nonces))
             .collect();
-        Ok((cut, updates))
+        (cut, updates)
     }
 
     pub fn certify_updates(

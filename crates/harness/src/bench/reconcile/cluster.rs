@@ -97,7 +97,7 @@ impl Cluster {
         checkpoint_updates: usize,
     ) -> Result<Measurement> {
         // Chunks of an earlier checkpoint open the bulk connection and its request window.
-        let (cut, updates) = self.chain.create_updates(checkpoint_updates)?;
+        let (cut, updates) = self.chain.create_updates(checkpoint_updates);
         self.time_checkpoint(cut, updates).await?;
         let before = self.read_counters().await?;
         let (cut, updates) = match kind {
@@ -127,7 +127,7 @@ impl Cluster {
         lost_count: usize,
         extra_count: usize,
     ) -> Result<(Cut, Vec<Update>)> {
-        let (mut cut, mut updates) = self.chain.create_updates(update_count + extra_count)?;
+        let (mut cut, mut updates) = self.chain.create_updates(update_count + extra_count);
         updates.shuffle(&mut create_rng(self.seed, "lost updates"));
         let published = if self.method == Method::Chunks { &[] } else { &updates[lost_count..] };
         for batch in published.chunks(UPDATES_PER_CHECKPOINT) {
@@ -149,13 +149,13 @@ impl Cluster {
     ) -> Result<(Cut, Vec<Update>)> {
         self.source.hide_checkpoints_after(Some(self.chain.get_height()));
         while update_count > UPDATES_PER_CHECKPOINT {
-            let (cut, updates) = self.chain.create_updates(UPDATES_PER_CHECKPOINT)?;
+            let (cut, updates) = self.chain.create_updates(UPDATES_PER_CHECKPOINT);
             let (window, chunks) = self.chain.certify_updates(cut, updates);
             self.source.handle.store_checkpoint(window, chunks);
             self.wait_for_source().await?;
             update_count -= UPDATES_PER_CHECKPOINT;
         }
-        self.chain.create_updates(update_count)
+        Ok(self.chain.create_updates(update_count))
     }
 
     /// Certifies a checkpoint. Returns the time and the bytes until the mirror answers from it.
