@@ -3,11 +3,12 @@ groups:
   - name: quorumsync
     rules:
       - alert: QuorumsyncLedgerHalted
-        expr: max(changes(quorumsync_authority_certified_through[1m])) == 0
+        # The median, because a faulty authority can report false progress.
+        expr: (quantile(0.5, changes(quorumsync_authority_certified_through[1m])) or vector(0)) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "No authority has certified a checkpoint for a minute."
+          summary: "No checkpoint was certified for a minute."
           runbook: docs/runbook.md#lost-quorum
 
       - alert: QuorumsyncQuorumAtRisk
