@@ -15,6 +15,7 @@ from base64 import b64decode
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import httpx
 
@@ -37,6 +38,15 @@ CREATE TABLE IF NOT EXISTS deposits (
 """
 
 logger = logging.getLogger("deposits")
+
+
+class Cursor(NamedTuple):
+    """An account's balance at the last credited checkpoint."""
+
+    ledger_id: bytes
+    account: int
+    checkpoint: int
+    balance: int
 
 
 class Mirror:
@@ -83,8 +93,9 @@ def check_status(response: httpx.Response) -> httpx.Response:
     raise ConnectionError(message) if is_transient else ValueError(message)
 
 
-def credit_deposits(database: sqlite3.Connection, mirror: Mirror, account: int) -> None:
+def credit_deposits(database: sqlite3.Connection, mirror: Mirror, opening: Cursor) -> None:
     """Credit all deposits from the cursor through the mirror's latest checkpoint, or none."""
+    account = opening.account
     header, proven_balance = mirror.get_balance(account)
     age_s = time.time() - header.timestamp_ms / 1000
     if age_s > MAX_CHECKPOINT_AGE_S:
@@ -93,8 +104,8 @@ def credit_deposits(database: sqlite3.Connection, mirror: Mirror, account: int) 
     with database:
         # The write lock precedes the read, so that a second process cannot use the same cursor.
         database.execute("BEGIN IMMEDIATE")
-        row = database.execute("SELECT checkpoint, balance FROM cursor").fetchone()
-        checkpoints, balance = range(row[0] + 1, header.number + 1), int(row[1])
+        cursor = read_cursor(database, opening)
+        checkpoints, balance = range(cursor.checkpoint + 1, header.number + 1), cursor.balance
         if not checkpoints:
             return
         deposit_count = 0
@@ -114,23 +125,20 @@ def credit_deposits(database: sqlite3.Connection, mirror: Mirror, account: int) 
             f"{proven_balance} is proven: the mirror omitted one, or --opening-balance is wrong",
         )
         database.execute(
-            "UPDATE cursor SET checkpoint = ?, balance = ?", (header.number, str(balance))
+            "REPLACE INTO cursor VALUES (0, ?, ?, ?, ?)",
+            (opening.ledger_id, account, header.number, str(balance)),
         )
     if deposit_count:
         logger.info("credited %d deposit(s) through checkpoint %d", deposit_count, header.number)
 
 
-def open_database(arguments: argparse.Namespace, ledger_id: bytes) -> sqlite3.Connection:
-    database = sqlite3.connect(arguments.database, timeout=60, isolation_level=None)
-    database.executescript(SCHEMA)
-    owner = (ledger_id, arguments.account)
-    database.execute(
-        "INSERT OR IGNORE INTO cursor VALUES (0, ?, ?, ?, ?)",
-        (*owner, arguments.opening_checkpoint, str(arguments.opening_balance)),
-    )
-    if database.execute("SELECT ledger_id, account FROM cursor").fetchone() != owner:
-        raise ValueError(f"--database {arguments.database} belongs to another ledger or account")
-    return database
+def read_cursor(database: sqlite3.Connection, opening: Cursor) -> Cursor:
+    """Return `opening` until a round has succeeded, so that a wrong one is never stored."""
+    row = database.execute("SELECT ledger_id, account, checkpoint, balance FROM cursor").fetchone()
+    ledger_id, account, checkpoint, balance = row or opening
+    if (ledger_id, account) != (opening.ledger_id, opening.account):
+        raise ValueError(f"--database belongs to account {account} of ledger {ledger_id.hex()}")
+    return Cursor(ledger_id, account, checkpoint, int(balance))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -140,7 +148,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--account", type=int, required=True, help="the deposit account")
     parser.add_argument("--database", default="deposits.db", help="default: %(default)s")
     parser.add_argument("--once", action="store_true", help="exit after one successful round")
-    opening = parser.add_argument_group("where a new database starts; ignored by an existing one")
+    opening = parser.add_argument_group("where to start; ignored once a round has succeeded")
     opening.add_argument("--opening-checkpoint", type=int, default=0, help="default: 0, genesis")
     opening.add_argument("--opening-balance", type=int, default=0, help="the balance at that point")
     return parser.parse_args()
@@ -149,10 +157,17 @@ def parse_arguments() -> argparse.Namespace:
 def follow_account(arguments: argparse.Namespace) -> None:
     verifier = Verifier(json.loads(arguments.genesis.read_bytes()))
     mirror = Mirror(arguments.mirror, verifier)
-    database = open_database(arguments, verifier.ledger_id)
+    opening = Cursor(
+        verifier.ledger_id,
+        arguments.account,
+        arguments.opening_checkpoint,
+        arguments.opening_balance,
+    )
+    database = sqlite3.connect(arguments.database, timeout=60, isolation_level=None)
+    database.executescript(SCHEMA)
     while True:
         try:
-            credit_deposits(database, mirror, arguments.account)
+            credit_deposits(database, mirror, opening)
             if arguments.once:
                 return
         except (httpx.TransportError, ConnectionError) as error:

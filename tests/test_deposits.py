@@ -106,6 +106,15 @@ def test_only_applied_incoming_transfers_are_credited(cluster: Cluster, tmp_path
     assert exchange.read_amounts() == [30]
 
 
+def test_wrong_opening_balance_can_be_corrected(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = Exchange(cluster, 7, tmp_path / "deposits.db")
+    exchange.send_deposit(1)
+    command = [*exchange.build_command(), "--once"]
+    assert subprocess.run([*command, "--opening-balance=0"], timeout=TIMEOUT_S).returncode == 1
+    run_command(*command)
+    assert exchange.read_amounts() == [1]
+
+
 def test_stream_that_ends_after_a_deposit_is_repeated(cluster: Cluster, tmp_path: Path) -> None:
     exchange = Exchange(cluster, 3, tmp_path / "deposits.db")
     exchange.send_deposit(1)
