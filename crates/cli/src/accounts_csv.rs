@@ -1,12 +1,13 @@
 //! The CSV file of genesis accounts.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::{error::Error, fs::File, os::unix::fs::FileExt, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder};
-use quorumsync_types::GenesisAccounts;
+use quorumsync_types::{GenesisAccounts, PublicKey};
+use rayon::prelude::*;
 
-use crate::commands::parse_public_key;
+use crate::public_key::validate_public_key;
 
 /// Reads the columns `account`, `public_key` and `balance`, and ignores any others. Rows may be in
 /// any order, and must number the accounts from 0 without a gap.
@@ -32,9 +33,9 @@ pub fn read_accounts_csv(path: &Path, delimiter: u8) -> Result<GenesisAccounts> 
             header.len()
         );
         Ok((
-            account.parse_field(record, |text| Ok(text.parse::<usize>()?))?,
-            balance.parse_field(record, |text| Ok(text.parse::<u64>()?))?,
-            key.parse_field(record, parse_public_key)?,
+            account.parse_field::<usize>(record)?,
+            balance.parse_field::<u64>(record)?,
+            key.parse_field::<PublicKey>(record)?,
         ))
     };
     let mut rows = Vec::new();
@@ -42,6 +43,10 @@ pub fn read_accounts_csv(path: &Path, delimiter: u8) -> Result<GenesisAccounts> 
         rows.push(parse_row(&record).with_context(|| describe_position(&reader))?);
     }
     ensure!(!rows.is_empty(), "the file has a header, but no account");
+    rows.par_iter().try_for_each(|&(account, _, key)| {
+        validate_public_key(key)
+            .with_context(|| format!("account {account}: invalid public_key {key}"))
+    })?;
     rows.sort_unstable_by_key(|&(account, ..)| account);
 
     let mut accounts = GenesisAccounts::default();
@@ -98,8 +103,11 @@ impl Column {
         Ok(Self { name, index })
     }
 
-    fn parse_field<T>(&self, record: &ByteRecord, parse: fn(&str) -> Result<T>) -> Result<T> {
+    fn parse_field<T: FromStr<Err: Error + Send + Sync + 'static>>(
+        &self,
+        record: &ByteRecord,
+    ) -> Result<T> {
         let text = String::from_utf8_lossy(record.get(self.index).unwrap_or_default());
-        parse(text.trim()).with_context(|| format!("invalid {} {text:?}", self.name))
+        text.trim().parse().with_context(|| format!("invalid {} {text:?}", self.name))
     }
 }

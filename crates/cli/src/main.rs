@@ -1,10 +1,15 @@
 //! The `quorumsync` command.
 
+// `println!` panics on a closed pipe or a full disk.
+#![deny(clippy::print_stdout)]
+
 mod accounts_csv;
 mod allocator;
 mod audit;
 mod commands;
+mod node_url;
 mod opened_account;
+mod public_key;
 
 use std::{
     io::{self, IsTerminal},

@@ -30,8 +30,9 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 
 /// A client of one node. It does not retry. Clones share their connections.
 ///
-/// In a URL of the form `https://TOKEN@host`, the user name is sent as a bearer token. Tokens are
-/// per node, so that a faulty authority never learns one that works elsewhere.
+/// In a URL of the form `https://TOKEN@host` or `https://USER:TOKEN@host`, the token is sent as a
+/// bearer token. Tokens are per node, so that a faulty authority never learns one that works
+/// elsewhere.
 #[derive(Clone, Debug)]
 pub struct NodeClient {
     http: reqwest::Client,
@@ -194,10 +195,10 @@ impl NodeClient {
 }
 
 fn take_authorization(url: &mut Url) -> Option<HeaderValue> {
-    let token = Some(url.username()).filter(|token| !token.is_empty())?;
+    let token = url.password().or(Some(url.username())).filter(|token| !token.is_empty())?;
     let mut value = HeaderValue::try_from(format!("Bearer {token}")).ok()?;
     value.set_sensitive(true);
-    url.set_username("").ok().map(|()| value)
+    url.set_password(None).and(url.set_username("")).ok().map(|()| value)
 }
 
 async fn send_request(request: RequestBuilder) -> Result<Response, ClientError> {

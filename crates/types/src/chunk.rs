@@ -19,18 +19,8 @@ pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
 const OFFSET_BYTES: usize = size_of::<u32>();
 
 /// Names one chunk of the ledger. The derived order is the order in the log.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct ChunkPosition {
     pub checkpoint: CheckpointNumber,
     pub index: u32,
@@ -43,17 +33,8 @@ impl fmt::Display for ChunkPosition {
 }
 
 /// One entry of a checkpoint's chunk list.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    bytemuck::Pod,
-    bytemuck::Zeroable
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, bytemuck::Pod, bytemuck::Zeroable)]
 #[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 #[repr(C)]
 pub struct ChunkDescriptor {

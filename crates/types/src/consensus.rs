@@ -8,19 +8,8 @@ use bytes::Bytes;
 use crate::{AuthorityIndex, CutDigest};
 
 /// A position in consensus, ordered by epoch and then by view. View 0 is the epoch's genesis.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Round {
     pub epoch: u64,
     pub view: u64,

@@ -160,12 +160,20 @@ impl GenesisAccounts {
 
     /// Reads the balance column alone and verifies it against `genesis`.
     pub fn read_balances(genesis: &Genesis, mut reader: impl Read) -> io::Result<Vec<u64>> {
-        let ledger_id = LedgerId::deserialize_reader(&mut reader)?;
+        let mut ledger_id = LedgerId::default();
+        read_field(&mut reader, "ledger ID", &mut ledger_id.0)?;
         genesis.to_committee().check_ledger_id(ledger_id).map_err(io::Error::other)?;
         read_column(genesis, reader, "balance column", |balances| {
             compute_balances_root(balances) == genesis.balances_root
         })
     }
+}
+
+fn read_field(reader: &mut impl Read, field: &str, buffer: &mut [u8]) -> io::Result<()> {
+    reader.read_exact(buffer).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => io::Error::other(format!("its {field} is truncated")),
+        _ => error,
+    })
 }
 
 fn read_column<T: Pod>(
@@ -175,7 +183,7 @@ fn read_column<T: Pod>(
     is_valid: impl Fn(&[T]) -> bool,
 ) -> io::Result<Vec<T>> {
     let mut column = bytemuck::zeroed_vec(genesis.account_count as usize);
-    reader.read_exact(bytemuck::cast_slice_mut(&mut column))?;
+    read_field(&mut reader, field, bytemuck::cast_slice_mut(&mut column))?;
     crate::require_match(is_valid(&column), field, CheckpointNumber::GENESIS)
         .map_err(io::Error::other)?;
     Ok(column)

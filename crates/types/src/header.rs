@@ -12,18 +12,8 @@ use crate::{
 const _: () = assert!(cfg!(target_endian = "little"), "formats require a little-endian target");
 
 /// What a quorum certifies. Through `parent_digest` it covers every update since genesis.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct CheckpointHeader {
     pub format_version: u16,
     pub ledger_id: LedgerId,

@@ -177,18 +177,8 @@ impl AuthorityIndex {
 }
 
 /// An authenticated peer, written `authority-3` or `mirror-17`.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub enum NodeId {
     Authority(AuthorityIndex),
     Mirror(MirrorId),
@@ -247,18 +237,8 @@ serialize_as_string!(NodeId);
 
 /// Names a payment; at most one update is ever saved under it. Written
 /// `<expires_at_ms>-<payer>-<nonce>`. The derived order is the order of execution.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct UpdateId {
     pub expires_at_ms: u64,
     pub payer: AccountId,

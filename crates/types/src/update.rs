@@ -30,21 +30,17 @@ pub enum Operation {
 }
 
 /// The result of executing a saved update. Only `Applied` changes state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
     Deserialize,
     bytemuck::NoUninit,
     bytemuck::CheckedBitPattern,
-    utoipa::ToSchema
+    utoipa::ToSchema,
+    strum::Display
 )]
-#[derive(strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 #[repr(u8)]

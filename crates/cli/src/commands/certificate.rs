@@ -1,10 +1,15 @@
 //! `certificate`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    io::{Write, stdout},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, ensure};
 use quorumsync_node::files::{access_file, read_genesis, read_json, read_key, write_json};
 use quorumsync_types::{LedgerId, MirrorCertificate, MirrorId, PublicKey, Revocation, SecretKey};
+
+use crate::public_key::parse_public_key;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -13,7 +18,7 @@ pub enum Command {
         #[command(flatten)]
         subject: Subject,
         /// The mirror's public key
-        #[arg(long, value_parser = super::parse_public_key)]
+        #[arg(long, value_parser = parse_public_key)]
         public_key: PublicKey,
         /// The certificate file, which must not exist
         #[arg(long, value_name = "FILE")]
@@ -65,19 +70,21 @@ impl Command {
                     &output,
                     &MirrorCertificate::issue(id, public_key, &operator_key, ledger_id),
                 )?;
-                println!("wrote the certificate of mirror-{id} to {}", output.display());
+                writeln!(stdout(), "wrote the certificate of mirror-{id} to {}", output.display())?;
             }
             Self::Revoke { list, .. } => {
                 add_revocation(&list, Revocation::issue(id, &operator_key, ledger_id))?;
-                println!("revoked mirror-{id}; give {} to every node", list.display());
+                writeln!(stdout(), "revoked mirror-{id}; give {} to every node", list.display())?;
             }
         }
         Ok(())
     }
 }
 
-/// Replaces the list atomically, because a node may read it at any time.
+/// Replaces the list atomically, because a node may read it at any time. If `path` is a symbolic
+/// link, nodes read its target, so that is replaced.
 fn add_revocation(path: &Path, revocation: Revocation) -> Result<()> {
+    let path = &access_file(path, || Ok(path.canonicalize()?))?;
     let mut revocations: Vec<Revocation> = read_json(path)?;
     if !revocations.contains(&revocation) {
         revocations.push(revocation);

@@ -12,6 +12,8 @@ use quorumsync_node::files::{access_file, read_genesis};
 use quorumsync_types::{Digest, Domain, Evidence};
 use walkdir::{DirEntry, WalkDir};
 
+use crate::node_url::NodeUrlParser;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Verify evidence files offline, against genesis alone
@@ -26,7 +28,7 @@ pub enum Command {
     /// List the evidence and incidents that a running node holds
     List {
         /// The node's URL
-        #[arg(env = "QUORUMSYNC_MIRROR", hide_env_values = true, value_parser = super::parse_node_url)]
+        #[arg(env = "QUORUMSYNC_MIRROR", hide_env_values = true, value_parser = NodeUrlParser)]
         url: Url,
         /// Also save each proof as a file in this directory
         #[arg(long, value_name = "DIRECTORY")]
@@ -47,26 +49,27 @@ impl Command {
 
 fn list_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let entries = paths.iter().flat_map(|path| WalkDir::new(path).sort_by_file_name());
-    let entries = entries.collect::<Result<Vec<_>, _>>()?;
+    let entries = entries.collect::<Result<Vec<_>, _>>().map_err(anyhow::Error::msg)?;
     Ok(entries.into_iter().map(DirEntry::into_path).filter(|path| !path.is_dir()).collect())
 }
 
 fn verify_files(paths: &[PathBuf], genesis_path: &Path) -> Result<()> {
     let committee = read_genesis(genesis_path)?.to_committee();
     if paths.is_empty() {
-        println!("no evidence files");
+        writeln!(stdout(), "no evidence files")?;
     }
     let mut invalid_count = 0;
     for path in paths {
         match access_file(path, || Ok(Evidence::verify_file(&fs::read(path)?, &committee)?)) {
-            Ok(evidence) => println!(
+            Ok(evidence) => writeln!(
+                stdout(),
                 "{}: valid proof of {} by {}",
                 path.display(),
                 evidence.kind(),
                 evidence.offender()
-            ),
+            )?,
             Err(error) => {
-                println!("{error}");
+                writeln!(stdout(), "{error}")?;
                 invalid_count += 1;
             }
         }

@@ -1,20 +1,30 @@
 //! `genesis`.
 
-use std::path::PathBuf;
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, bail};
 use quorumsync_node::files;
 use quorumsync_types::{AccountId, Genesis, Parameters, PublicKey, read_unix_ms};
 
-use crate::accounts_csv::read_accounts_csv;
+use crate::{accounts_csv::read_accounts_csv, public_key::parse_public_key};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The authorities' public keys, separated by commas; their order fixes their indexes
-    #[arg(long, value_name = "PUBLIC_KEYS", value_parser = super::parse_public_key, value_delimiter = ',', num_args = 1.., required = true)]
+    #[arg(
+        long,
+        value_name = "PUBLIC_KEYS",
+        value_parser = parse_public_key,
+        value_delimiter = ',',
+        num_args = 1..,
+        required = true
+    )]
     authority_keys: Vec<PublicKey>,
     /// The public key that issues and revokes mirror certificates
-    #[arg(long, value_name = "PUBLIC_KEY", value_parser = super::parse_public_key)]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
     operator_key: PublicKey,
     /// A CSV file with the columns account, public_key and balance
     #[arg(long, value_name = "FILE")]
@@ -48,14 +58,15 @@ impl Arguments {
         )?;
         files::write_genesis(&self.output_directory, &genesis, &accounts)?;
         let committee = genesis.to_committee();
-        println!("ledger {}", committee.ledger_id());
-        println!(
+        writeln!(stdout(), "ledger {}", committee.ledger_id())?;
+        writeln!(
+            stdout(),
             "{} authorities, of which {} may be faulty; {} accounts; supply {}",
             committee.size(),
             committee.max_faulty(),
             genesis.account_count,
             genesis.supply
-        );
+        )?;
         Ok(())
     }
 }

@@ -1,10 +1,13 @@
 //! `key`.
 
-use std::path::PathBuf;
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use quorumsync_node::files::{read_key, write_key};
-use quorumsync_types::{PublicKey, SecretKey};
+use quorumsync_types::SecretKey;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -30,15 +33,7 @@ impl Command {
             }
             Self::Public { file } => read_key(&file)?,
         };
-        println!("{}", key.public_key());
+        writeln!(stdout(), "{}", key.public_key())?;
         Ok(())
     }
-}
-
-/// Rejects the all-zero key, which people use as a placeholder. It is a point of small order, so
-/// under ZIP 215 the all-zero signature is valid for it and any message.
-pub fn parse_public_key(text: &str) -> Result<PublicKey> {
-    let key = text.parse()?;
-    ensure!(key != PublicKey::default(), "anyone can sign for the all-zero key");
-    Ok(key)
 }

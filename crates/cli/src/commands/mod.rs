@@ -15,11 +15,9 @@ mod verify;
 
 use std::io::Write;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Subcommand;
-pub use key::parse_public_key;
 pub use node::get_exit_code;
-use quorumsync_client::Url;
 use quorumsync_types::{AccountId, UpdateId};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -101,14 +99,6 @@ impl Command {
             Self::Unfence(arguments) => arguments.unfence(),
         }
     }
-}
-
-fn parse_node_url(text: &str) -> Result<Url> {
-    ensure!(
-        text.starts_with("http://") || text.starts_with("https://"),
-        "a node's URL must start with http:// or https://"
-    );
-    Ok(text.parse()?)
 }
 
 fn print_json(value: &impl serde::Serialize) -> Result<()> {

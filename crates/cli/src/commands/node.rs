@@ -1,6 +1,10 @@
 //! `init`, `authority`, `mirror` and `unfence`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+    process::ExitCode,
+};
 
 use anyhow::{Result, ensure};
 use quorumsync_node::{Node, NodeError, authority};
@@ -32,11 +36,12 @@ impl Arguments {
     pub fn initialize(&self) -> Result<()> {
         let node = Node::load(&self.settings)?;
         node.initialize()?;
-        println!(
+        writeln!(
+            stdout(),
             "Initialized {} for {}",
             node.settings.data_directory.display(),
             node.identity.node_id()
-        );
+        )?;
         Ok(())
     }
 
@@ -48,7 +53,7 @@ impl Arguments {
     pub fn unfence(&self) -> Result<()> {
         let node = self.load_node(Role::Authority)?;
         authority::unfence(&node.open_data_directory()?)?;
-        println!("{} votes from its next start", node.identity.node_id());
+        writeln!(stdout(), "{} votes from its next start", node.identity.node_id())?;
         Ok(())
     }
 

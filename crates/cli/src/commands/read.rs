@@ -15,15 +15,26 @@ use quorumsync_node::files::read_genesis;
 use quorumsync_types::{AccountId, CheckpointNumber, Committee, Outcome, UpdateId};
 
 use super::print_json;
-use crate::opened_account::find_opened_account;
+use crate::{node_url::NodeUrlParser, opened_account::find_opened_account};
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The mirror's URL
-    #[arg(long, env = "QUORUMSYNC_MIRROR", hide_env_values = true, value_parser = super::parse_node_url, value_name = "URL")]
+    #[arg(
+        long,
+        env = "QUORUMSYNC_MIRROR",
+        hide_env_values = true,
+        value_parser = NodeUrlParser,
+        value_name = "URL"
+    )]
     mirror: Url,
     /// Accept an answer that was the latest this long ago, such as 500ms
-    #[arg(long, group = "consistency", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(
+        long,
+        group = "consistency",
+        value_name = "DURATION",
+        value_parser = humantime::parse_duration
+    )]
     max_staleness: Option<Duration>,
     /// Accept an answer at this checkpoint or any later one
     #[arg(long, group = "consistency", value_name = "CHECKPOINT")]
@@ -54,7 +65,7 @@ impl Options {
         if self.json {
             return print_json(&reply);
         }
-        print_context(&reply.context, self.verify);
+        print_context(&reply.context, self.verify)?;
         for entry in reply.balances {
             let balance = entry.balance.with_context(|| {
                 format!(
@@ -78,23 +89,30 @@ impl Options {
             return print_json(&reply);
         }
         // The proof covers a saved update, but neither an absence nor the reply's checkpoint.
-        print_context(&reply.context, false);
+        print_context(&reply.context, false)?;
         let Some(update) = reply.update else {
             let suffix =
                 if self.verify { " (not verified, since absence has no proof)" } else { "" };
             match reply.status {
-                UpdateStatus::Expired => println!("expired{suffix}: it will never be saved"),
-                _ => println!("not found{suffix}: it may still be saved"),
+                UpdateStatus::Expired => {
+                    writeln!(stdout(), "expired{suffix}: it will never be saved")?
+                }
+                _ => writeln!(stdout(), "not found{suffix}: it may still be saved")?,
             }
             return Ok(());
         };
         let suffix = if self.verify { " (verified)" } else { "" };
-        println!("saved in checkpoint {}{suffix}: {}", update.checkpoint, update.outcome);
+        writeln!(
+            stdout(),
+            "saved in checkpoint {}{suffix}: {}",
+            update.checkpoint,
+            update.outcome
+        )?;
         if let (Some(committee), OperationRecord::OpenAccount { .. }, Outcome::Applied) =
             (committee, update.operation, update.outcome)
         {
             let account = find_opened_account(&mirror, &committee, update.checkpoint, id).await?;
-            println!("opened account {account}");
+            writeln!(stdout(), "opened account {account}")?;
         }
         Ok(())
     }
@@ -113,7 +131,8 @@ impl Options {
     }
 }
 
-fn print_context(context: &ReadContext, is_verified: bool) {
+fn print_context(context: &ReadContext, is_verified: bool) -> Result<()> {
     let suffix = if is_verified { ", verified" } else { "" };
-    println!("checkpoint {} ({}{suffix})", context.checkpoint, context.consistency);
+    writeln!(stdout(), "checkpoint {} ({}{suffix})", context.checkpoint, context.consistency)?;
+    Ok(())
 }

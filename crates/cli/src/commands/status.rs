@@ -11,6 +11,7 @@ use quorumsync_types::{AuthorityPhase, BehindCause, SyncStatus};
 use serde_json::json;
 
 use super::{print_json, run_until_signal};
+use crate::node_url::NodeUrlParser;
 
 /// A node that hangs must not hide the others.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,7 +25,7 @@ pub struct Arguments {
     #[arg(
         env = "QUORUMSYNC_NODES",
         hide_env_values = true,
-        value_parser = super::parse_node_url,
+        value_parser = NodeUrlParser,
         value_name = "URL",
         value_delimiter = ',',
         required = true

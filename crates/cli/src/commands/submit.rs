@@ -1,6 +1,10 @@
 //! `submit`.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumsync_client::{Client, DEFAULT_TTL, NodeClient, Receipt, RetryPolicy, Url};
@@ -12,8 +16,9 @@ use quorumsync_types::{
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::print_json;
-use crate::opened_account::find_opened_account;
+use crate::{
+    node_url::NodeUrlParser, opened_account::find_opened_account, public_key::parse_public_key,
+};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -29,7 +34,7 @@ pub struct Arguments {
     #[arg(long)]
     amount: Option<u64>,
     /// Open an account for this public key instead; the payer must be the registrar
-    #[arg(long, value_name = "PUBLIC_KEY", value_parser = super::parse_public_key)]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
     open_account: Option<PublicKey>,
     /// Text that is saved with the update
     #[arg(long, default_value = "")]
@@ -48,7 +53,7 @@ pub struct Arguments {
         long,
         env = "QUORUMSYNC_AUTHORITIES",
         hide_env_values = true,
-        value_parser = super::parse_node_url,
+        value_parser = NodeUrlParser,
         value_name = "URLS",
         value_delimiter = ',',
         required = true
@@ -106,11 +111,10 @@ impl Arguments {
             reply["opened_account"] = json!(account);
             text += &format!("\nopened account {account}");
         }
-        if self.json {
-            print_json(&reply)?;
-        } else {
-            println!("{text}");
-        }
+        let output = if self.json { format!("{reply:#}") } else { text.clone() };
+        // A bare I/O error would read as a failed payment.
+        writeln!(stdout(), "{output}")
+            .map_err(|error| anyhow!("{text}; cannot print the receipt: {error}"))?;
         ensure!(outcome == Outcome::Applied, "the update is saved, but had no effect: {outcome}");
         Ok(())
     }

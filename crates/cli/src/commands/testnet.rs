@@ -1,6 +1,7 @@
 //! `testnet`.
 
 use std::{
+    io::{Write, stdout},
     net::Ipv4Addr,
     path::{Path, PathBuf},
     time::Duration,
@@ -23,13 +24,21 @@ const ENVIRONMENT_FILE: &str = "environment.sh";
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number of authorities
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=MAX_AUTHORITIES as i64))]
+    #[arg(
+        long,
+        default_value_t = 4,
+        value_parser = clap::value_parser!(u16).range(1..=MAX_AUTHORITIES as i64)
+    )]
     authorities: u16,
     /// The number of mirrors
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=5_000))]
     mirrors: u32,
     /// The number of genesis accounts, each with a balance of 1,000,000,000
-    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(2..=100_000_000))]
+    #[arg(
+        long,
+        default_value_t = 10_000,
+        value_parser = clap::value_parser!(u64).range(2..=100_000_000)
+    )]
     accounts: u64,
     /// Submit this many random transfers per second
     #[arg(long, default_value_t = 0, value_name = "RATE")]
@@ -64,7 +73,7 @@ impl Arguments {
         )?;
         let serve = async {
             wait_until_ready(authority_urls.iter().chain(&mirror_urls)).await?;
-            print_instructions(&directory, &layout, &authority_urls, &mirror_urls);
+            print_instructions(&directory, &layout, &authority_urls, &mirror_urls)?;
             let client = Client::new(&layout.ledger().genesis, authority_urls.clone())?;
             generate_load(layout.ledger(), &client, self.load).await
         };
@@ -147,15 +156,16 @@ fn print_instructions(
     layout: &Layout,
     authority_urls: &[Url],
     mirror_urls: &[Url],
-) {
-    println!("Ledger {}", layout.ledger().committee.ledger_id());
-    println!("Keys, data and logs are in {}\n", directory.display());
+) -> std::io::Result<()> {
+    writeln!(stdout(), "Ledger {}", layout.ledger().committee.ledger_id())?;
+    writeln!(stdout(), "Keys, data and logs are in {}\n", directory.display())?;
     for (role, urls) in [("authority", authority_urls), ("mirror", mirror_urls)] {
         for (index, url) in urls.iter().enumerate() {
-            println!("  {:<14} {url}", format!("{role}-{index}"));
+            writeln!(stdout(), "  {:<14} {url}", format!("{role}-{index}"))?;
         }
     }
-    println!(
+    writeln!(
+        stdout(),
         "
 In another terminal:
 
@@ -170,5 +180,5 @@ Ready. Press Ctrl-C to stop.",
         mirror = mirror_urls[0],
         environment = quote_path(&directory.join(ENVIRONMENT_FILE)),
         key = quote_path(&directory.join("account-0.key")),
-    );
+    )
 }

@@ -1,5 +1,7 @@
 //! `verify`.
 
+use std::io::{Write, stdout};
+
 use anyhow::Result;
 use quorumsync_node::files::read_accounts;
 use quorumsync_types::CheckpointNumber;
@@ -21,11 +23,18 @@ impl Arguments {
         let (log, last) = self.source.open_log(self.through)?;
         let header =
             verify_log(&log, read_accounts(&self.source.get_accounts_path(), &log.genesis)?, last)?;
-        println!("verified through checkpoint {last} with digest {}", header.compute_digest());
-        println!(
+        writeln!(
+            stdout(),
+            "verified through checkpoint {last} with digest {}",
+            header.compute_digest()
+        )?;
+        writeln!(
+            stdout(),
             "{} updates, {} accounts, supply {}",
-            header.cumulative_update_count, header.account_count, log.genesis.supply
-        );
+            header.cumulative_update_count,
+            header.account_count,
+            log.genesis.supply
+        )?;
         Ok(())
     }
 }

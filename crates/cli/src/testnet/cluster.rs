@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::Ipv4Addr,
     path::PathBuf,
     process::Stdio,
 };
@@ -13,30 +13,14 @@ use futures::future::select_all;
 use quorumsync_client::Url;
 use quorumsync_node::{Node, Settings};
 use quorumsync_types::{MirrorId, NodeId};
-use tokio::{
-    net::TcpSocket,
-    process::{Child, Command},
-};
+use tokio::process::{Child, Command};
 
-use super::Layout;
-
-/// Binds a loopback port without listening on it. While the socket lives, the operating system
-/// assigns the port to nobody else, but a node can listen on it.
-pub fn reserve_port() -> io::Result<TcpSocket> {
-    reserve_port_on(Ipv4Addr::LOCALHOST)
-}
-
-fn reserve_port_on(host: Ipv4Addr) -> io::Result<TcpSocket> {
-    let socket = TcpSocket::new_v4()?;
-    socket.set_reuseaddr(true)?;
-    socket.bind((host, 0).into())?;
-    Ok(socket)
-}
+use super::{Layout, ReservedPorts};
 
 /// One process per node, each running the current executable.
 pub struct Testnet {
     nodes: Vec<NodeProcess>,
-    _reserved_ports: Vec<TcpSocket>,
+    _reserved_ports: ReservedPorts,
 }
 
 struct NodeProcess {
@@ -49,32 +33,23 @@ struct NodeProcess {
 impl Testnet {
     /// Writes, initializes and starts every authority of `layout`, and `mirror_count` mirrors.
     pub fn start(layout: &Layout, mirror_count: u32, host: Ipv4Addr) -> Result<Self> {
-        let mut reserved_ports = Vec::new();
-        let mut reserve_address = || -> io::Result<SocketAddr> {
-            reserved_ports.push_mut(reserve_port_on(host)?).local_addr()
-        };
+        let mut ports = ReservedPorts::new(host);
         let committee = &layout.ledger().committee;
         let ids = committee
             .indexes()
             .map(NodeId::from)
             .chain((0..mirror_count).map(|id| MirrorId(id).into()));
-        let addresses = ids
-            .map(|id| Ok((id, reserve_address()?, reserve_address()?)))
-            .collect::<io::Result<Vec<_>>>()?;
-        let authority_addresses: Vec<_> = addresses[..committee.size()]
+        let nodes: Vec<_> =
+            ids.map(|id| Ok((id, ports.create_settings()?))).collect::<Result<_>>()?;
+        let authority_addresses: Vec<_> = nodes[..committee.size()]
             .iter()
-            .map(|(_, peer_address, _)| peer_address.to_string())
+            .map(|(_, settings)| settings.get_advertised_address())
             .collect();
-        let nodes = addresses.into_iter().map(|(id, peer_address, http_address)| {
-            let settings = Settings {
-                peer_address,
-                http_address,
-                authority_addresses: authority_addresses.clone(),
-                ..Settings::default()
-            };
+        let nodes = nodes.into_iter().map(|(id, mut settings)| {
+            settings.authority_addresses = authority_addresses.clone();
             NodeProcess::start(layout, id, settings)
         });
-        Ok(Self { nodes: nodes.collect::<Result<_>>()?, _reserved_ports: reserved_ports })
+        Ok(Self { nodes: nodes.collect::<Result<_>>()?, _reserved_ports: ports })
     }
 
     pub fn list_authority_urls(&self) -> Vec<Url> {

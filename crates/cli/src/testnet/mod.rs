@@ -3,7 +3,9 @@
 mod cluster;
 mod layout;
 mod load;
+mod ports;
 
 pub use cluster::*;
 pub use layout::*;
 pub use load::*;
+pub use ports::*;

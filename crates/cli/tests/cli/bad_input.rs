@@ -1,9 +1,12 @@
 use std::{io::Write, net::TcpStream};
 
-use quorumsync_client::api::*;
+use quorumsync::testnet::ReservedPorts;
+use quorumsync_client::{Client, api::*};
 use quorumsync_types::{testing::TestLedger, *};
 
-use crate::fixture::{AUTHORITY, Cluster, MIRROR, create_transfer, create_update_id};
+use crate::fixture::{
+    AUTHORITY, Cluster, MIRROR, create_command, create_transfer, create_update_id,
+};
 
 #[tokio::test]
 async fn bad_requests_and_frames_get_errors_and_do_not_affect_valid_updates() {
@@ -82,4 +85,22 @@ async fn bad_requests_and_frames_get_errors_and_do_not_affect_valid_updates() {
             .collect::<Vec<_>>(),
         expected
     );
+}
+
+#[test]
+fn errors_do_not_show_the_token_of_a_url() {
+    let mut ports = ReservedPorts::default();
+    let address = ports.reserve_address().unwrap().to_string();
+    for prefix in ["secret", "htps://secret", "http://secret", "http://user:secret"] {
+        let output = create_command(&format!("status {prefix}@{address}")).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(text.contains(&address) && !text.contains("secret"), "{text}");
+    }
+}
+
+#[test]
+fn an_authority_url_cannot_occur_twice() {
+    let urls = ["http://token@127.0.0.1:1", "http://127.0.0.1:1/"].map(|url| url.parse().unwrap());
+    let error = Client::new(&TestLedger::new(1, 4, 2).genesis, urls.into()).unwrap_err();
+    assert!(error.to_string().ends_with("http://127.0.0.1:1/ occurs twice"), "{error}");
 }

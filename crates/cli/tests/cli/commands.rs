@@ -2,7 +2,7 @@ use std::{fs, net::TcpStream};
 
 use quorumsync_types::*;
 
-use crate::fixture::{AUTHORITY, Cluster, MIRROR, create_update_id};
+use crate::fixture::{AUTHORITY, Cluster, MIRROR, create_update_id, run_command};
 
 #[test]
 fn commands_work_against_a_testnet_that_stops_on_interrupt() {
@@ -27,6 +27,10 @@ fn commands_work_against_a_testnet_that_stops_on_interrupt() {
     let error =
         cluster.run_command("submit --key account-2.key --from 0 --to 1 --amount 1").unwrap_err();
     assert!(error.contains("not the key of payer 0"), "{error}");
+    let mut command =
+        cluster.create_command("submit --key account-0.key --from 0 --to 1 --amount 1");
+    let error = run_command(command.stdout(fs::File::create("/dev/full").unwrap())).unwrap_err();
+    assert!(error.contains("applied; cannot print the receipt"), "{error}");
 
     let output = cluster
         .run_command(&format!("status {} {}", cluster.get_url(AUTHORITY), cluster.get_url(MIRROR)))

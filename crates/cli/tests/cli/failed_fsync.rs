@@ -4,14 +4,15 @@ use std::{
     process::{Command, Stdio},
 };
 
-use quorumsync::testnet::{Layout, generate_load, reserve_port};
+use quorumsync::testnet::{Layout, generate_load};
 use quorumsync_client::Client;
-use quorumsync_node::{Node, Settings};
 use quorumsync_types::testing::TestLedger;
 use tempfile::TempDir;
 use tokio::time::timeout;
 
-use crate::fixture::{AUTHORITY, MIRROR, TIMEOUT, create_node_command, wait_until_ready};
+use crate::fixture::{
+    AUTHORITY, MIRROR, TIMEOUT, create_node_command, initialize_nodes, wait_until_ready,
+};
 
 fn compile_preload_library(output_directory: &Path) -> PathBuf {
     let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/failed_fsync.c");
@@ -36,27 +37,17 @@ async fn one_failed_fsync_of_any_log_stops_the_node_with_status_74() {
     ] {
         let directory = root.path().join(format!("{failing_node}-{log_name}"));
         let layout = Layout::create(&directory, ledger.clone()).unwrap();
-        let ports = [(); 4].map(|()| reserve_port().unwrap());
-        let addresses = ports.each_ref().map(|port| port.local_addr().unwrap());
+        let ([authority_url, mirror_url], _ports) =
+            initialize_nodes(&layout, [AUTHORITY, MIRROR].map(|node| (node, Default::default())));
         let [failing_process, _other_process] = [failing_node, other_node].map(|node| {
-            let first_index = if node == AUTHORITY { 0 } else { 2 };
-            let settings = Settings {
-                peer_address: addresses[first_index],
-                http_address: addresses[first_index + 1],
-                authority_addresses: vec![addresses[0].to_string()],
-                ..Settings::default()
-            };
-            Node::load(&layout.write_node(node, settings).unwrap()).unwrap().initialize().unwrap();
             let mut command = create_node_command(&layout, node);
             command.env("LD_PRELOAD", &library_path).stderr(Stdio::piped()).spawn().unwrap()
         });
-        let [_, authority_address, _, mirror_address] = addresses;
-        wait_until_ready(mirror_address).await;
+        wait_until_ready(&mirror_url).await;
 
         let log_directory = layout.get_data_directory(failing_node).join(log_name);
         fs::write(log_directory.join("fail-fsync"), "").unwrap();
-        let url = format!("http://{authority_address}").parse().unwrap();
-        let client = Client::new(&ledger.genesis, vec![url]).unwrap();
+        let client = Client::new(&ledger.genesis, vec![authority_url]).unwrap();
         let output = tokio::select! {
             output = timeout(TIMEOUT, failing_process.wait_with_output()) => output,
             never = generate_load(&ledger, &client, 20) => never,

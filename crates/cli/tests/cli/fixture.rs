@@ -1,13 +1,12 @@
 use std::{
     io::{BufRead, BufReader},
-    net::SocketAddr,
     process::{Child, Command, ExitStatus, Stdio},
     time::Duration,
 };
 
-use quorumsync::testnet::Layout;
+use quorumsync::testnet::{Layout, ReservedPorts};
 use quorumsync_client::{Client, ClientError, NodeClient, Url, api::ErrorCode};
-use quorumsync_node::Settings;
+use quorumsync_node::{Node, Settings, StorageSettings};
 use quorumsync_types::{testing::TestLedger, *};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -83,14 +82,18 @@ impl Cluster {
         Client::new(&self.ledger.genesis, urls.collect()).unwrap()
     }
 
+    pub fn create_command(&self, arguments: &str) -> Command {
+        let mut command = create_command(arguments);
+        command
+            .current_dir(&self.directory)
+            .env("QUORUMSYNC_GENESIS", "genesis.json")
+            .env("QUORUMSYNC_AUTHORITIES", self.get_url(AUTHORITY).as_str())
+            .env("QUORUMSYNC_MIRROR", self.get_url(MIRROR).as_str());
+        command
+    }
+
     pub fn run_command(&self, arguments: &str) -> Result<String, String> {
-        run_command(
-            create_command(arguments)
-                .current_dir(&self.directory)
-                .env("QUORUMSYNC_GENESIS", "genesis.json")
-                .env("QUORUMSYNC_AUTHORITIES", self.get_url(AUTHORITY).as_str())
-                .env("QUORUMSYNC_MIRROR", self.get_url(MIRROR).as_str()),
-        )
+        run_command(&mut self.create_command(arguments))
     }
 
     /// Like [`Self::run_command`], but repeats a read that the mirror refuses as `behind`.
@@ -115,6 +118,24 @@ impl Drop for Cluster {
     }
 }
 
+/// Initializes `nodes`, of which the first is the only authority, and returns their URLs.
+pub fn initialize_nodes<const N: usize>(
+    layout: &Layout,
+    nodes: [(NodeId, StorageSettings); N],
+) -> ([Url; N], ReservedPorts) {
+    let (mut ports, mut authority_address) = (ReservedPorts::default(), None);
+    let urls = nodes.map(|(node, storage)| {
+        let settings = ports.create_settings().unwrap();
+        let url = format!("http://{}", settings.http_address);
+        let authority_addresses =
+            vec![authority_address.get_or_insert(settings.peer_address).to_string()];
+        let path = layout.write_node(node, Settings { authority_addresses, storage, ..settings });
+        Node::load(&path.unwrap()).unwrap().initialize().unwrap();
+        url.parse().unwrap()
+    });
+    (urls, ports)
+}
+
 pub fn create_update_id(payer: u64, nonce: u64) -> UpdateId {
     UpdateId { expires_at_ms: read_unix_ms() + 120_000, payer: AccountId(payer), nonce }
 }
@@ -134,14 +155,14 @@ pub async fn retry_while_behind<T>(read: impl AsyncFn() -> Result<T, ClientError
 }
 
 /// Returns `None` if the node does not reply.
-pub async fn fetch_status_code(http_address: SocketAddr, route: &str) -> Option<u16> {
-    let reply = reqwest::get(format!("http://{http_address}/{route}")).await;
+pub async fn fetch_status_code(url: &Url, route: &str) -> Option<u16> {
+    let reply = reqwest::get(url.join(route).unwrap()).await;
     reply.ok().map(|reply| reply.status().as_u16())
 }
 
-pub async fn wait_until_ready(http_address: SocketAddr) {
+pub async fn wait_until_ready(url: &Url) {
     let poll_readiness = async {
-        while fetch_status_code(http_address, "readyz").await != Some(200) {
+        while fetch_status_code(url, "readyz").await != Some(200) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };

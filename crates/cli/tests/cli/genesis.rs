@@ -36,6 +36,7 @@ fn bad_accounts_fail_with_the_cause() {
         ("\r\n,,\r\n0,KEY,x\r\n", "line 4: invalid balance"),
         ("", "no account"),
         ("0,abc,1", "invalid public_key \"abc\""),
+        (&format!("0,{:0<64},1", "02"), "not an Ed25519 curve point"),
         ("0,KEY,1\n0,KEY,1", "account 0 occurs twice"),
         ("0,KEY,1\n2,KEY,1", "account 1 is missing"),
         ("0,KEY,1\n1,KEY,18446744073709551615", "exceeds 2^64 - 1"),
@@ -49,10 +50,12 @@ fn bad_accounts_fail_with_the_cause() {
 }
 
 #[test]
-fn all_zero_key_is_rejected_because_anyone_can_sign_for_it() {
-    let key = PublicKey::default();
-    let digest = SigningDigest::new(Domain::new("sign-update"), LedgerId::default(), b"any");
-    assert_eq!(key.verify(digest, &Signature::default()), Ok(()));
-    let error = create_genesis(&format!("account,public_key,balance\n0,{key},1")).unwrap_err();
-    assert!(error.contains("anyone can sign for the all-zero key"), "{error}");
+fn keys_of_small_order_are_rejected_because_anyone_can_sign_for_them() {
+    for first_byte in ["00", "01"] {
+        let key: PublicKey = format!("{first_byte:0<64}").parse().unwrap();
+        let digest = SigningDigest::new(Domain::new("sign-update"), LedgerId::default(), b"any");
+        assert_eq!(key.verify(digest, &Signature::default()), Ok(()));
+        let error = create_genesis(&format!("account,public_key,balance\n0,{key},1")).unwrap_err();
+        assert!(error.contains("anyone can sign for it"), "{error}");
+    }
 }

@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use futures::{StreamExt, future::join_all, stream};
-use quorumsync::testnet::reserve_port;
+use quorumsync::testnet::ReservedPorts;
 use quorumsync_node::Settings;
 use tokio::{
     io::copy_bidirectional,
@@ -33,20 +33,18 @@ async fn partitioned_mirror_is_live_but_not_ready() {
         let target = std::mem::replace(address, listener.local_addr().unwrap().to_string());
         proxies.push(run_proxy(listener, target.parse().unwrap()));
     }
-    let ports = [(); 2].map(|()| reserve_port().unwrap());
-    let [peer_address, http_address] = ports.each_ref().map(|port| port.local_addr().unwrap());
-    let settings =
-        Settings { peer_address, http_address, authority_addresses, ..Settings::default() };
+    let mut ports = ReservedPorts::default();
+    let settings = Settings { authority_addresses, ..ports.create_settings().unwrap() };
     cluster.get_layout().write_node(NEW_MIRROR, settings).unwrap();
     let _mirror = create_node_command(&cluster.get_layout(), NEW_MIRROR).spawn().unwrap();
 
-    let mut proxies = join_all(proxies);
+    let (mut proxies, url) = (join_all(proxies), cluster.get_url(NEW_MIRROR));
     for _ in 0..2 {
         tokio::select! {
-            () = wait_until_ready(http_address) => {}
+            () = wait_until_ready(&url) => {}
             _ = &mut proxies => unreachable!(),
         }
-        assert_eq!(fetch_status_code(http_address, "readyz").await, Some(503));
-        assert_eq!(fetch_status_code(http_address, "livez").await, Some(200));
+        assert_eq!(fetch_status_code(&url, "readyz").await, Some(503));
+        assert_eq!(fetch_status_code(&url, "livez").await, Some(200));
     }
 }

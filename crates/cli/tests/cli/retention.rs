@@ -2,15 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use quorumsync::testnet::{Layout, reserve_port};
-use quorumsync_client::{Client, ClientError, NodeClient, Url, api::*};
-use quorumsync_node::{Node, Settings, StorageSettings};
+use quorumsync::testnet::Layout;
+use quorumsync_client::{Client, ClientError, NodeClient, api::*};
+use quorumsync_node::StorageSettings;
 use quorumsync_types::{testing::*, *};
 use tempfile::TempDir;
 
 use crate::fixture::{
     AUTHORITY, MIRROR, NEW_MIRROR, TIMEOUT, create_command, create_node_command, create_transfer,
-    retry_while_behind, run_command,
+    initialize_nodes, retry_while_behind, run_command,
 };
 
 /// Waits until `mirror` answers without checkpoint `number`, and returns its oldest checkpoint.
@@ -31,28 +31,14 @@ async fn wait_until_pruned(mirror: &NodeClient, number: CheckpointNumber) -> Che
 async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_that_history() {
     let (directory, ledger) = (TempDir::new().unwrap(), TestLedger::new(5, 1, 100));
     let layout = Layout::create(directory.path(), ledger.clone()).unwrap();
-    let ports: [_; 6] = std::array::from_fn(|_| reserve_port().unwrap());
-    let get_address = |index: usize| ports[index].local_addr().unwrap();
-    let write_node = |index, node, retention_s: u32, start_from_snapshot| -> Url {
-        let settings = Settings {
-            peer_address: get_address(index),
-            http_address: get_address(index + 3),
-            authority_addresses: vec![get_address(0).to_string()],
-            storage: StorageSettings {
-                retention_s: retention_s.try_into().ok(),
-                start_from_snapshot,
-                index_run_kib: 128,
-            },
-            ..Settings::default()
-        };
-        Node::load(&layout.write_node(node, settings).unwrap()).unwrap().initialize().unwrap();
-        format!("http://{}", get_address(index + 3)).parse().unwrap()
-    };
-    let client = Client::new(&ledger.genesis, vec![write_node(0, AUTHORITY, 0, false)]).unwrap();
-    let mirrors = [
-        (MIRROR, write_node(1, MIRROR, 1, false)),
-        (NEW_MIRROR, write_node(2, NEW_MIRROR, 0, true)),
+    let storage = StorageSettings { index_run_kib: 128, ..StorageSettings::default() };
+    let nodes = [
+        (AUTHORITY, storage.clone()),
+        (MIRROR, StorageSettings { retention_s: 1.try_into().ok(), ..storage }),
+        (NEW_MIRROR, StorageSettings { start_from_snapshot: true, ..storage }),
     ];
+    let ([authority_url, mirror_urls @ ..], _ports) = initialize_nodes(&layout, nodes);
+    let client = Client::new(&ledger.genesis, vec![authority_url]).unwrap();
     let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
     let save_transfer = async |nonce| {
         let update = ledger.sign_update(
@@ -65,14 +51,14 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
     let old = save_transfer(0).await;
 
     let mut processes = Vec::new();
-    for (node, url) in &mirrors {
+    for (node, url) in [MIRROR, NEW_MIRROR].into_iter().zip(&mirror_urls) {
         let (mirror, mut process) = (
             NodeClient::new(url.clone()).unwrap(),
-            create_node_command(&layout, *node).spawn().unwrap(),
+            create_node_command(&layout, node).spawn().unwrap(),
         );
         let oldest = wait_until_pruned(&mirror, old.checkpoint).await;
         process.kill().await.unwrap();
-        processes.push(create_node_command(&layout, *node).spawn().unwrap());
+        processes.push(create_node_command(&layout, node).spawn().unwrap());
         assert!(wait_until_pruned(&mirror, CheckpointNumber::GENESIS).await >= oldest);
 
         let reply = retry_while_behind(|| {
@@ -98,7 +84,7 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
             );
         }
     }
-    let (new, mirror) = (save_transfer(1).await, NodeClient::new(mirrors[1].1.clone()).unwrap());
+    let (new, mirror) = (save_transfer(1).await, NodeClient::new(mirror_urls[1].clone()).unwrap());
     let reply =
         retry_while_behind(|| mirror.get_update(new.id, Consistency::Current.with_proof())).await;
     assert_eq!(reply.verify(&ledger.committee).unwrap().checkpoint, new.checkpoint);

@@ -1,12 +1,12 @@
 use std::{
     fs,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
 use quorumsync::testnet::Layout;
-use quorumsync_node::Settings;
-use quorumsync_types::testing::TestLedger;
+use quorumsync_node::{Settings, files};
+use quorumsync_types::{testing::TestLedger, *};
 use tempfile::TempDir;
 
 use crate::fixture::{AUTHORITY, create_command, run_command};
@@ -66,4 +66,20 @@ fn data_directory_of_another_ledger_fails_with_both_ids() {
         ledgers.iter().all(|ledger| error.contains(&ledger.committee.ledger_id().to_string())),
         "{error}"
     );
+}
+
+#[test]
+fn revocation_through_a_symbolic_link_reaches_its_target() {
+    let (directory, ledger) = (TempDir::new().unwrap(), TestLedger::new(1, 1, 2));
+    let (key, path) = (SecretKey::generate(), directory.path());
+    let genesis = Genesis { operator_key: key.public_key(), ..Genesis::clone(&ledger.genesis) };
+    files::write_json(&path.join("genesis.json"), &genesis).unwrap();
+    files::write_key(&path.join("operator.key"), &key).unwrap();
+    fs::write(path.join("list.json"), "[]").unwrap();
+    symlink("list.json", path.join("link")).unwrap();
+    let arguments =
+        "certificate revoke --genesis genesis.json --key operator.key --id 7 --list link";
+    run_command(create_command(arguments).current_dir(path)).unwrap();
+    let [revocation]: [Revocation; 1] = files::read_json(&path.join("list.json")).unwrap();
+    assert_eq!(revocation.verify(&genesis.to_committee()), Ok(MirrorId(7)));
 }

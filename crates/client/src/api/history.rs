@@ -28,19 +28,8 @@ pub struct HistoryQuery {
 }
 
 /// A position in the ledger's order of updates, `<checkpoint>-<index>`. It is valid on any mirror.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Serialize,
-    Deserialize,
-    ToSchema
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(into = "String", try_from = "String")]
 #[schema(value_type = String, pattern = "^[0-9]{1,19}-[0-9]{1,9}$")]
 pub struct HistoryCursor(pub (CheckpointNumber, u32));

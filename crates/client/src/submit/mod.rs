@@ -5,7 +5,7 @@ mod retry_budget;
 mod schedule;
 mod suspects;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -68,15 +68,24 @@ impl Client {
         if authority_urls.is_empty() {
             return Err(ApiError::invalid_field("authority_urls", "the list is empty").into());
         }
+        let authorities: Arc<[_]> = (authority_urls.into_iter())
+            .map(|url| NodeClient::with_http_client(url, http.clone()))
+            .collect();
+        // A rejection is final once enough URLs have sent it, so no authority may count twice.
+        let mut distinct_urls = HashSet::new();
+        if let Some(url) =
+            authorities.iter().map(NodeClient::url).find(|&url| !distinct_urls.insert(url))
+        {
+            return Err(
+                ApiError::invalid_field("authority_urls", format!("{url} occurs twice")).into()
+            );
+        }
         Ok(Self {
             committee: Arc::new(genesis.to_committee()),
             max_ttl_ms: genesis.parameters.max_ttl_ms,
             suspects: Arc::default(),
             retry_budget: Arc::default(),
-            authorities: authority_urls
-                .into_iter()
-                .map(|url| NodeClient::with_http_client(url, http.clone()))
-                .collect(),
+            authorities,
             policy: RetryPolicy::default(),
         })
     }

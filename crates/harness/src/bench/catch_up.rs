@@ -6,12 +6,11 @@ use std::path::{self, Path, PathBuf};
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, ensure};
-use quorumsync::testnet::{Layout, reserve_port};
+use quorumsync::testnet::{Layout, ReservedPorts};
 use quorumsync_node::Settings;
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{Contact, MirrorId};
 use serde::Serialize;
-use tokio::net::TcpSocket;
 
 use super::authorities::MockAuthority;
 use super::history::{History, UPDATE_BYTES, Workload};
@@ -124,15 +123,9 @@ pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
 }
 
 /// Starts the mock authorities and writes both mirrors' settings. Returns their reserved ports.
-fn set_up_network(layout: &Layout, history: &History) -> Result<Vec<TcpSocket>> {
-    let mut reservations = Vec::new();
-    let mut create_settings = || -> Result<Settings> {
-        let sockets = [reserve_port()?, reserve_port()?];
-        let (peer_address, http_address) = (sockets[0].local_addr()?, sockets[1].local_addr()?);
-        reservations.extend(sockets);
-        Ok(Settings { peer_address, http_address, ..Settings::default() })
-    };
-    let (source, replica) = (create_settings()?, create_settings()?);
+fn set_up_network(layout: &Layout, history: &History) -> Result<ReservedPorts> {
+    let mut ports = ReservedPorts::default();
+    let (source, replica) = (ports.create_settings()?, ports.create_settings()?);
     let source = Settings { data_directory: path::absolute(&history.source_directory)?, ..source };
     let height = history.expected.latest.checkpoint;
     let contact = Contact { address: source.get_advertised_address(), zone: source.zone.clone() };
@@ -144,7 +137,7 @@ fn set_up_network(layout: &Layout, history: &History) -> Result<Vec<TcpSocket>> 
             Settings { authority_addresses: addresses.clone(), ..settings },
         )?;
     }
-    Ok(reservations)
+    Ok(ports)
 }
 
 async fn measure_catch_up(

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
-use quorumsync::testnet::reserve_port;
+use quorumsync::testnet::ReservedPorts;
 use quorumsync_client::Url;
 use quorumsync_node::Settings;
 use quorumsync_types::NodeId;
-use tokio::net::TcpSocket;
 
 use crate::proxy::{Endpoint, ListenerKind, Route};
 use crate::scenario::{Action, Network, Scenario};
@@ -39,21 +38,17 @@ pub struct Topology {
     listen_address: Ipv4Addr,
     /// What the proxy emulates. `None` if the nodes connect directly.
     pub proxied_network: Option<Network>,
-    _port_reservations: Vec<TcpSocket>,
+    _reserved_ports: ReservedPorts,
 }
 
 impl Topology {
-    /// Takes ports from the operating system. Each stays bound, without listening, for the whole
-    /// run: a node can still listen on it, but no other program gets it while the node is down.
+    /// Takes ports from the operating system, and keeps them reserved while their nodes are down.
     pub fn for_one_machine(scenario: &Scenario, network: Network) -> Result<Self> {
-        let mut reservations = Vec::new();
+        let mut ports = ReservedPorts::default();
         let topology = Self::assign_addresses(scenario, network, &[LOOPBACK.to_string()], || {
-            let socket = reserve_port().context("cannot reserve a port")?;
-            let port = socket.local_addr()?.port();
-            reservations.push(socket);
-            Ok(port)
+            Ok(ports.reserve_address().context("cannot reserve a port")?.port())
         })?;
-        Ok(Self { _port_reservations: reservations, ..topology })
+        Ok(Self { _reserved_ports: ports, ..topology })
     }
 
     /// Uses consecutive ports from `base_port`, so that every host derives the same addresses.
@@ -106,7 +101,7 @@ impl Topology {
             local_host_index: 0,
             listen_address: LOOPBACK,
             proxied_network: needs_proxy(scenario, network).then_some(network),
-            _port_reservations: Vec::new(),
+            _reserved_ports: ReservedPorts::default(),
         })
     }
 

@@ -74,18 +74,8 @@ fn decode_chunk_head(prefix: &[u8]) -> Option<(ChunkReply, Range<usize>)> {
 }
 
 /// A class of traffic with its own connection, so that it never waits behind another class.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub enum Lane {
     /// Votes, probes and other small, urgent messages.
     Control,

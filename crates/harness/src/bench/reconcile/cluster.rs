@@ -5,14 +5,14 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use quorumsync::testnet::{Layout, reserve_port};
+use quorumsync::testnet::{Layout, ReservedPorts};
 use quorumsync_client::api::{Amount, Consistency, ErrorCode};
 use quorumsync_node::Settings;
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{AccountId, Cut, MirrorId, NodeId, SyncCounters, SyncStatus, Update};
 use rand::seq::SliceRandom;
 use tempfile::TempDir;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -40,7 +40,7 @@ pub(super) struct Cluster {
     mirror: Mirror,
 
     _proxy_task: JoinSet<io::Result<()>>,
-    _port_reservations: [TcpSocket; 2],
+    _reserved_ports: ReservedPorts,
     _directory: TempDir,
 }
 
@@ -51,13 +51,10 @@ impl Cluster {
         let layout = Layout::create(directory.path(), TestLedger::new(seed, 1, ACCOUNT_COUNT))?;
         let source = Source::start(&layout, method)?;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-        let ports = [reserve_port()?, reserve_port()?];
-        let (peer_address, http_address) = (ports[0].local_addr()?, ports[1].local_addr()?);
+        let mut ports = ReservedPorts::default();
+        let settings @ Settings { peer_address, .. } = ports.create_settings()?;
         let authority_addresses = vec![listener.local_addr()?.to_string()];
-        layout.write_node(
-            MIRROR,
-            Settings { peer_address, http_address, authority_addresses, ..Settings::default() },
-        )?;
+        layout.write_node(MIRROR, Settings { authority_addresses, ..settings })?;
         let endpoints = vec![
             Endpoint {
                 node: SOURCE,
@@ -83,7 +80,7 @@ impl Cluster {
             chain: Chain::new(layout.ledger().clone(), seed),
             mirror: Mirror::start(&layout, MIRROR, None)?,
             _proxy_task: JoinSet::from_iter([proxy_task]),
-            _port_reservations: ports,
+            _reserved_ports: ports,
             _directory: directory,
         };
         cluster.wait_for_status(|status| status.feed_parent.is_some()).await?;
