@@ -71,7 +71,7 @@ class Cluster:
         self.start_nodes(*AUTHORITIES, MIRROR)
 
     def get_address(self, node: str) -> str:
-        return str(tomllib.loads(self._get_settings_path(node).read_text())["http_address"])
+        return str(tomllib.loads(self.get_settings_path(node).read_text())["http_address"])
 
     def get_url(self, node: str) -> str:
         return f"http://{self.get_address(node)}"
@@ -79,7 +79,7 @@ class Cluster:
     def start_nodes(self, *nodes: str) -> None:
         for node in nodes:
             role = node.split("-")[0]
-            process = start_process("quorumsync", role, "--settings", self._get_settings_path(node))
+            process = start_process("quorumsync", role, "--settings", self.get_settings_path(node))
             self._processes[node] = self._cleanup.enter_context(process)
         wait_until(
             lambda: all(httpx.get(f"{self.get_url(node)}/readyz").is_success for node in nodes),
@@ -108,5 +108,5 @@ class Cluster:
         result = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S)
         assert "saved in checkpoint" in result.stdout
 
-    def _get_settings_path(self, node: str) -> Path:
+    def get_settings_path(self, node: str) -> Path:
         return self._directory / node / "settings.toml"

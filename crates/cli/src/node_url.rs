@@ -17,7 +17,7 @@ impl TypedValueParser for NodeUrlParser {
         let url = Url::parse(&text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         url.ok_or_else(|| {
             let address = text.rsplit('@').next().unwrap_or_default();
-            let message = format!("node URL {address:?} is not http[s]://[TOKEN@]HOST:PORT");
+            let message = format!("the URL of {address:?} must be http[s]://[TOKEN@]HOST:PORT");
             command.clone().error(ErrorKind::InvalidValue, message)
         })
     }

@@ -14,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     NodeContext, NodeError, Settings, TlsSettings,
-    files::{access_file, read_json, read_secret},
+    files::{access_file, read_json, read_secret, read_text},
 };
 
 /// Shorter tokens could be guessed.
@@ -71,15 +71,18 @@ fn load_tls_acceptor(
     TlsSettings { certificate, key }: &TlsSettings,
 ) -> Result<TlsAcceptor, NodeError> {
     let chain = access_file(certificate, || {
-        let chain = CertificateDer::pem_file_iter(certificate)?.collect::<Result<Vec<_>, _>>()?;
+        let chain = CertificateDer::pem_slice_iter(read_text(certificate)?.as_bytes())
+            .collect::<Result<Vec<_>, _>>()?;
         if chain.is_empty() { Err("the file has no PEM certificate".into()) } else { Ok(chain) }
     })?;
     access_file(key, || {
-        let key = PrivateKeyDer::from_pem_slice(read_secret(key)?.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(read_secret(key)?.as_bytes())
+            .map_err(|error| format!("expected an unencrypted PEM private key: {error}"))?;
         let config = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, key)?;
+            .with_single_cert(chain, key)
+            .map_err(|error| format!("unusable with {}: {error}", certificate.display()))?;
         Ok(Arc::new(config).into())
     })
 }

@@ -113,14 +113,16 @@ impl Settings {
                 format!("{:?} is not 1 to {MAX_ZONE_BYTES} bytes long", self.zone),
             ));
         }
+        // A node would create a directory named `~`, and start there as if it had lost its disk.
+        if self.data_directory.starts_with("~") {
+            let detail = format!("the ~ in {:?} is not expanded", self.data_directory);
+            return Err(InvalidData::malformed("data_directory", detail));
+        }
         if self.certificate.is_some()
-            && self.advertised_address.is_none()
-            && self.peer_address.ip().is_unspecified()
+            && let Ok(address) = self.get_advertised_address().parse::<SocketAddr>()
+            && address.ip().is_unspecified()
         {
-            let detail = format!(
-                "required, because peers cannot connect to peer_address {}",
-                self.peer_address
-            );
+            let detail = format!("peers cannot connect to {address}; set this mirror's host:port");
             return Err(InvalidData::malformed("advertised_address", detail));
         }
         let is_secured = self.http.tokens.is_some() && self.http.tls.is_some();
@@ -159,7 +161,7 @@ fn validate_address(field: &'static str, address: &str) -> Result<(), InvalidDat
     match address.rsplit_once(':') {
         Some((host, port))
             if !host.is_empty()
-                && !host.contains('/')
+                && !host.contains(['/', ' ', ','])
                 && port.parse::<u16>().is_ok()
                 && address.len() <= MAX_ADDRESS_BYTES =>
         {

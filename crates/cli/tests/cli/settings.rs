@@ -34,6 +34,14 @@ fn bad_settings_fail_with_the_field_and_value() {
         ("127.0.0.1:7400", "7400", "peer_address"),
         ("127.0.0.1:0", "example", "authority_addresses: \"example\" is not host:port"),
         ("\"127.0.0.1:0\"", "", "0 entries, but genesis has 1 authorities"),
+        ("127.0.0.1:0", "a:1,b:1", "\"a:1,b:1\" is not host:port"),
+        ("\"data\"", "'~/data'", "data_directory: the ~ in \"~/data\" is not expanded"),
+        (
+            "127.0.0.1:7400\"",
+            "0.0.0.0:7400\"\ncertificate = 'unread'",
+            "invalid advertised_address",
+        ),
+        ("127.0.0.1:7480", "0.0.0.0:7480", "0.0.0.0:7480 is beyond loopback"),
         ("genesis.json", "missing.json", "missing.json: No such file"),
     ] {
         fs::write(&path, valid.replace(from, to)).unwrap();

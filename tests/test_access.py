@@ -1,0 +1,82 @@
+"""A mirror with TLS and tokens admits only its clients, also across reloads."""
+
+import os
+import signal
+import ssl
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import httpx
+import pytest
+
+from support import MIRROR, TIMEOUT_S, Cluster, run_command, start_process, wait_until
+
+OLD_TOKEN, NEW_TOKEN = "a" * 16, "b" * 16
+
+
+def write_windows_text(path: Path, text: str) -> None:
+    path.write_text(text, encoding="utf-8-sig", newline="\r\n")
+    path.chmod(0o600)
+
+
+@dataclass
+class SecuredMirror:
+    http: httpx.Client
+    process_id: int
+    directory: Path
+
+    def fetch_status_code(self, route: str, token: str | None = None) -> int:
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        return self.http.get(route, headers=headers).status_code
+
+    def reload_tokens(self, text: str, expected_message: str) -> None:
+        write_windows_text(self.directory / "tokens.txt", text)
+        os.kill(self.process_id, signal.SIGHUP)
+        log_path = self.directory / "node.log"
+        wait_until(lambda: expected_message in log_path.read_text(), "the reload is logged")
+
+
+@pytest.fixture
+def mirror(cluster: Cluster, tmp_path: Path) -> Iterator[SecuredMirror]:
+    tokens, certificate, key = (tmp_path / name for name in ("tokens.txt", "tls.crt", "tls.key"))
+    address = cluster.get_address(MIRROR)
+    run_command(
+        *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=mirror"),
+        *("-addext", f"subjectAltName=IP:{address.split(':')[0]}"),
+        *("-keyout", key, "-out", certificate),
+    )
+    context = ssl.create_default_context(cadata=certificate.read_text())
+    write_windows_text(tokens, f"# Clients\n\n{OLD_TOKEN} # alice\n")
+    for path in certificate, key:
+        write_windows_text(path, path.read_text())
+    table = f"[http]\ntokens = '{tokens}'\ntls = {{certificate = '{certificate}', key = '{key}'}}"
+    original_path = cluster.get_settings_path(MIRROR)
+    settings_path = original_path.with_name("secured.toml")
+    settings_path.write_text(original_path.read_text().replace("[http]", table))
+    with (
+        cluster.kill_nodes(MIRROR),
+        (tmp_path / "node.log").open("w") as log,
+        start_process("quorumsync", "mirror", "--settings", settings_path, stderr=log) as process,
+        httpx.Client(base_url=f"https://{address}", verify=context, timeout=TIMEOUT_S) as http,
+    ):
+        wait_until(lambda: http.get("/readyz").is_success, "the mirror is ready")
+        yield SecuredMirror(http, process.pid, tmp_path)
+
+
+def test_only_health_checks_need_no_token(mirror: SecuredMirror) -> None:
+    document = mirror.http.get("/openapi.json", headers={"Authorization": f"Bearer {OLD_TOKEN}"})
+    for route in [*document.json()["paths"], "/openapi.json"]:
+        expected = 200 if route in ("/livez", "/readyz") else 401
+        for token in None, NEW_TOKEN:
+            assert mirror.fetch_status_code(route, token) == expected, route
+
+
+def test_reload_replaces_the_tokens_unless_one_is_invalid(mirror: SecuredMirror) -> None:
+    for text, message, expected in [
+        (f"{NEW_TOKEN}\nshort\n", "line 2: a token needs", [200, 401]),
+        (NEW_TOKEN, "reloaded tokens", [401, 200]),
+    ]:
+        mirror.reload_tokens(text, message)
+        codes = [mirror.fetch_status_code("/v1/status", token) for token in (OLD_TOKEN, NEW_TOKEN)]
+        assert codes == expected
