@@ -13,6 +13,7 @@ const BUCKET_MS: u64 = 1024;
 /// Account keys and the duplicate filter, as of the last checkpoint that a builder processed.
 pub(crate) struct Admission {
     max_ttl_ms: u64,
+    timestamp_ms: u64,
     keys: Vec<PublicKey>,
     /// The admitted IDs that have not expired, by expiry bucket. An expired ID needs no entry,
     /// because timestamps only rise.
@@ -20,8 +21,8 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub(crate) fn new(max_ttl_ms: u64, keys: Vec<PublicKey>) -> Self {
-        Self { max_ttl_ms, keys, admitted_ids: BTreeMap::new() }
+    pub(crate) fn new(max_ttl_ms: u64, timestamp_ms: u64, keys: Vec<PublicKey>) -> Self {
+        Self { max_ttl_ms, timestamp_ms, keys, admitted_ids: BTreeMap::new() }
     }
 
     /// Returns the `candidates` that the next checkpoint admits at `timestamp_ms`, in execution
@@ -61,6 +62,7 @@ impl Admission {
 
     /// Records `ids` as admitted, and discards the buckets that have expired at `timestamp_ms`.
     pub(crate) fn record_ids(&mut self, timestamp_ms: u64, ids: &[UpdateId]) {
+        self.timestamp_ms = timestamp_ms;
         for id in ids.iter().filter(|id| id.expires_at_ms > timestamp_ms) {
             self.admitted_ids.entry(id.expires_at_ms / BUCKET_MS).or_default().insert(*id);
         }
@@ -104,5 +106,11 @@ impl AdmissionView {
     /// Tells whether a checkpoint has admitted `id`. The answer is exact unless `id` has expired.
     pub fn is_admitted(&self, id: &UpdateId) -> bool {
         self.0.read().is_admitted(id)
+    }
+
+    /// Tells whether `id` is certainly in no checkpoint so far. It is `false` for an expired ID.
+    pub fn is_absent(&self, id: &UpdateId) -> bool {
+        let admission = self.0.read();
+        id.expires_at_ms > admission.timestamp_ms && !admission.is_admitted(id)
     }
 }

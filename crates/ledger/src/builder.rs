@@ -45,7 +45,8 @@ impl CheckpointBuilder {
         header: CheckpointHeader,
         state: LedgerState,
     ) -> Self {
-        let mut admission = Admission::new(genesis.parameters.max_ttl_ms, genesis_keys);
+        let mut admission =
+            Admission::new(genesis.parameters.max_ttl_ms, header.timestamp_ms, genesis_keys);
         admission.record_keys(header.account_count, state.get_opened_keys());
         Self { header, state, admission: Arc::new(RwLock::new(admission)) }
     }

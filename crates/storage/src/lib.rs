@@ -26,6 +26,6 @@ pub use state_file::{StateFile, Stored};
 pub use store::{
     Archive, Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, Payload, SavedUpdate,
     ServedChunk, StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation,
-    UpdateSearch, open_store,
+    UpdateLookup, UpdateSearch, open_store,
 };
 pub use wal::{Wal, WalPosition, WalRecord, WalRecovery};

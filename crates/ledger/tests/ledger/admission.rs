@@ -29,6 +29,7 @@ fn an_id_is_admitted_once_at_every_timestamp() {
         .step_by(100)
         .map(|expiry_ms| fixture.sign_transfer(make_id(expiry_ms, 1, 0), 2, 1))
         .collect();
+    assert!(fixture.builder.get_admission_view().is_absent(&updates[0].id()));
     assert_eq!(list_updates(&fixture.build_at(1, &[&updates[..], &updates].concat())), updates);
     assert!(fixture.builder.get_admission_view().is_admitted(&updates[0].id()));
     for elapsed_ms in 2..6_000 {
@@ -39,6 +40,7 @@ fn an_id_is_admitted_once_at_every_timestamp() {
         !updates.iter().any(|update| view.is_admitted(&update.id())),
         "expired IDs are discarded"
     );
+    assert!(!updates.iter().any(|update| view.is_absent(&update.id())));
 }
 
 #[test]

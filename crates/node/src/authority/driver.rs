@@ -48,9 +48,10 @@ pub fn start(
     let (submission_sender, submissions) = mpsc::channel(MAX_QUEUED_SUBMISSIONS);
     let (status, status_receiver) = watch::channel(machine.get_status());
     let authorities = context.committee.indexes().map(NodeId::from);
+    let executor = Arc::new(executor);
     let driver = Driver {
         machine,
-        executor: Arc::new(executor),
+        executor: executor.clone(),
         consensus: spawn_consensus_thread(consensus).map_err(NodeError::Runtime)?,
         sync,
         outbound: context.outbound.clone(),
@@ -63,7 +64,10 @@ pub fn start(
         busy_times: Arc::default(),
         status,
     };
-    Ok((AuthorityHandle { submissions: submission_sender, status: status_receiver }, driver.run()))
+    Ok((
+        AuthorityHandle { submissions: submission_sender, status: status_receiver, executor },
+        driver.run(),
+    ))
 }
 
 fn create_executor_and_machine(

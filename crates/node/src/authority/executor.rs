@@ -62,6 +62,11 @@ impl AuthorityExecutor {
         Ok((executor, Authority::new(config, recovered, now)))
     }
 
+    /// Returns `None` until the first replay.
+    pub(super) fn get_admission_view(&self) -> Option<&AdmissionView> {
+        self.admission.get()
+    }
+
     /// Fails only if the node must stop.
     pub fn execute(&self, job: Job) -> Result<Completion, StorageError> {
         let get_admission = || self.admission.get().expect(PRECONDITION);

@@ -1,15 +1,21 @@
 //! How the HTTP server uses the authority task.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use quorumsync_authority::{ClientId, Rejection, SubmissionResults};
-use quorumsync_types::AuthorityStatus;
+use quorumsync_storage::UpdateLookup;
+use quorumsync_types::{AuthorityStatus, CheckpointNumber, UpdateId};
 use tokio::sync::{mpsc, oneshot, watch};
+
+use super::AuthorityExecutor;
 
 /// Submits updates to the authority machine, and reads its published status. Cloning is cheap.
 #[derive(Clone)]
 pub struct AuthorityHandle {
     pub(super) submissions: mpsc::Sender<Submission>,
     pub(super) status: watch::Receiver<AuthorityStatus>,
+    pub(super) executor: Arc<AuthorityExecutor>,
 }
 
 pub(super) struct Submission {
@@ -26,6 +32,15 @@ impl AuthorityHandle {
         // A stopped task drops `reply`, which the next line reports.
         drop(self.submissions.send(Submission { client, bodies, reply }).await);
         results.await.unwrap_or_else(|_| vec![Err(Rejection::Unavailable); update_count])
+    }
+
+    /// Excludes from the search for `id` the checkpoints for which the duplicate filter rules it out.
+    pub fn create_lookup(&self, id: UpdateId) -> UpdateLookup {
+        // Read first, so that the filter covers at least these checkpoints.
+        let built_through = self.status.borrow().built_through;
+        let is_absent = self.executor.get_admission_view().is_some_and(|view| view.is_absent(&id));
+        let absent_through = if is_absent { built_through } else { CheckpointNumber::GENESIS };
+        UpdateLookup { id, absent_through }
     }
 
     /// The result may be a tenth of a second old.

@@ -9,8 +9,8 @@ use quorumsync_client::api::{
     ApiError, Base64, ErrorCode, MAX_UPDATES_PER_REQUEST, SubmitQuery, SubmitReply, SubmitRequest,
     SubmitResult,
 };
-use quorumsync_storage::SavedUpdate;
-use quorumsync_types::{CheckpointNumber, UpdateId, UpdateView};
+use quorumsync_storage::{SavedUpdate, UpdateLookup};
+use quorumsync_types::{CheckpointNumber, UpdateView};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -53,7 +53,7 @@ pub(super) async fn post_updates(
     let is_refused =
         |verdict: &_| matches!(verdict, Err(Rejection::RateLimited | Rejection::Unavailable));
     let should_wait = query.wait && !verdicts.iter().any(is_refused);
-    let mut submission = Submission::new(bodies, verdicts);
+    let mut submission = Submission::new(&authority, bodies, verdicts);
     let deadline = Instant::now() + RECEIPT_TIMEOUT;
     loop {
         let searched_through = submission.find_saved_updates(&caller).await?;
@@ -71,20 +71,24 @@ pub(super) async fn post_updates(
 struct Submission {
     bodies: Vec<Bytes>,
     results: Vec<SubmitResult>,
-    /// The request index and ID of each update that the store may yet show as saved.
-    unsaved: Vec<(usize, UpdateId)>,
+    /// The request index and lookup of each update that the store may yet show as saved.
+    unsaved: Vec<(usize, UpdateLookup)>,
     /// The indexes of the saved updates within their checkpoints.
     saved: BTreeMap<CheckpointNumber, Vec<u32>>,
 }
 
 impl Submission {
-    fn new(bodies: Vec<Bytes>, verdicts: Vec<Result<(), Rejection>>) -> Self {
+    fn new(
+        authority: &AuthorityHandle,
+        bodies: Vec<Bytes>,
+        verdicts: Vec<Result<(), Rejection>>,
+    ) -> Self {
         let (mut results, mut unsaved) = (Vec::new(), Vec::new());
         for (index, (body, verdict)) in bodies.iter().zip(verdicts).enumerate() {
             let id = UpdateView::parse(body).map(|update| update.id).map_err(Rejection::Malformed);
             // A client that resends a saved update late must not hear that it expired.
             if let (Ok(id), Ok(()) | Err(Rejection::Expired { .. })) = (&id, &verdict) {
-                unsaved.push((index, *id));
+                unsaved.push((index, authority.create_lookup(*id)));
             }
             results.push(match verdict.and(id) {
                 Ok(id) => SubmitResult::Accepted { id },
@@ -96,9 +100,9 @@ impl Submission {
 
     /// Records the updates that the store holds, and returns the last checkpoint that it searched.
     async fn find_saved_updates(&mut self, caller: &Caller) -> HttpResult<CheckpointNumber> {
-        let ids: Vec<_> = self.unsaved.iter().map(|&(_, id)| id).collect();
-        let search = caller.read_store(move |store| store.find_updates(&ids)).await?;
-        for ((index, id), found) in
+        let lookups: Vec<_> = self.unsaved.iter().map(|&(_, lookup)| lookup).collect();
+        let search = caller.read_store(move |store| store.look_up_updates(&lookups)).await?;
+        for ((index, UpdateLookup { id, .. }), found) in
             std::mem::take(&mut self.unsaved).into_iter().zip(search.updates)
         {
             match found {
@@ -106,7 +110,8 @@ impl Submission {
                 None if id.expires_at_ms > search.header.timestamp_ms => {
                     // Intake runs ahead of the store, so only the store can declare an expiry.
                     self.results[index] = SubmitResult::Accepted { id };
-                    self.unsaved.push((index, id));
+                    let absent_through = search.header.number;
+                    self.unsaved.push((index, UpdateLookup { id, absent_through }));
                 }
                 None => {
                     let rejection = Rejection::Expired {

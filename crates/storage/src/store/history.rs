@@ -8,7 +8,9 @@ use quorumsync_types::{
     UpdateView, VerifiedChunk,
 };
 
-use super::{Balances, StoreReader, UpdateLocation, chunk_log::ChunkSlot, index::IndexView};
+use super::{
+    Balances, StoreReader, UpdateLocation, UpdateLookup, chunk_log::ChunkSlot, index::IndexView,
+};
 use crate::{StorageError, error::Result};
 
 /// An update is verified by hashing its whole chunk, so this bounds the cost of a page.
@@ -86,20 +88,28 @@ impl StoreReader {
     /// Finds the saved updates with `ids`, reading each chunk once. It fails if an ID is not found
     /// and a pruned checkpoint could have admitted it.
     pub fn find_updates(&self, ids: &[UpdateId]) -> Result<UpdateSearch> {
+        let to_lookup = |&id| UpdateLookup { id, absent_through: CheckpointNumber::GENESIS };
+        self.look_up_updates(&Vec::from_iter(ids.iter().map(to_lookup)))
+    }
+
+    /// Like [`Self::find_updates`], but skips the checkpoints that each lookup excludes.
+    pub fn look_up_updates(&self, lookups: &[UpdateLookup]) -> Result<UpdateSearch> {
         let index = self.get_index();
         let max_ttl_ms = self.shared.genesis.parameters.max_ttl_ms;
-        let mut candidates = index.find_candidates(&self.shared.run_files, ids, max_ttl_ms)?;
+        let mut candidates = index.find_candidates(&self.shared.run_files, lookups, max_ttl_ms)?;
         candidates.sort_unstable();
         let mut cursor = UpdateCursor::new(self, &index);
-        let mut updates = vec![None; ids.len()];
+        let mut updates = vec![None; lookups.len()];
         for (location, id_index) in candidates {
             let saved = cursor.read_update(location)?;
-            if saved.update.id() == ids[id_index] {
+            if saved.update.id() == lookups[id_index].id {
                 updates[id_index] = Some(saved);
             }
         }
-        let mut missing = ids.iter().zip(&updates).filter(|(_, saved)| saved.is_none());
-        if missing.any(|(id, _)| id.expires_at_ms <= index.base.timestamp_ms + max_ttl_ms) {
+        let mut missing = lookups.iter().zip(&updates).filter(|(_, saved)| saved.is_none());
+        if missing
+            .any(|(lookup, _)| lookup.id.expires_at_ms <= index.base.timestamp_ms + max_ttl_ms)
+        {
             index.check_retained(index.base.number)?;
         }
         Ok(UpdateSearch { header: index.header, updates })

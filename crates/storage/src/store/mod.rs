@@ -29,7 +29,7 @@ pub use chunk_log::ServedChunk;
 pub use damage::Damage;
 pub use flusher::{FlushTarget, StoreFlusher};
 pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
-pub use index::UpdateLocation;
+pub use index::{UpdateLocation, UpdateLookup};
 use quorumsync_types::Genesis;
 pub use reader::{Balances, StoreReader};
 pub use writer::StoreWriter;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use quorumsync_ledger::{CheckpointBuilder, LedgerError};
 use quorumsync_storage::{
     Corruption, DataDirectory, DiskFileSystem, FlushTarget, MemoryFileSystem, StorageError,
-    UpdateLocation,
+    UpdateLocation, UpdateLookup,
 };
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, ChunkPosition, Digest, ManifestWindow, UpdateId,
@@ -218,4 +218,21 @@ fn updates_of_accounts_match_their_histories_and_need_no_other_chunk() {
     let idle_accounts = [AccountId(account_count)].into();
     assert_eq!(node.reader.read_updates(large, Some(&idle_accounts)).unwrap(), []);
     assert!(matches!(read_all(large), Err(StorageError::Unavailable { .. })));
+}
+
+#[test]
+fn lookup_finds_later_updates_and_reads_no_excluded_run() {
+    let (history, disk) = (History::generate(5, Shape::SMALL), MemoryFileSystem::new(5));
+    let Node { reader, .. } = Node::open_synced(&disk, &history);
+    let look_up = |id, absent_through| {
+        reader.look_up_updates(&[UpdateLookup { id, absent_through }]).map(|search| search.updates)
+    };
+    for saved in &history.updates {
+        let previous = CheckpointNumber(saved.checkpoint.0 - 1);
+        assert_eq!(look_up(saved.update.id(), previous).unwrap(), [Some(saved.clone())]);
+    }
+    disk.list_files().iter().for_each(|path| disk.corrupt_file(path, Corruption::Delete).unwrap());
+    let absent = UpdateId { nonce: u64::MAX, ..history.updates[0].update.id() };
+    assert_eq!(look_up(absent, history.get_last_number()).unwrap(), [None]);
+    assert!(look_up(absent, CheckpointNumber::GENESIS).is_err());
 }

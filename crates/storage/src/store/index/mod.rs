@@ -32,6 +32,15 @@ pub struct UpdateLocation {
     pub index: u32,
 }
 
+/// An ID to search for.
+#[derive(Clone, Copy, Debug)]
+pub struct UpdateLookup {
+    pub id: UpdateId,
+    /// The caller knows that no checkpoint through this one holds `id`. Each run that is left to
+    /// search costs a disk read.
+    pub absent_through: CheckpointNumber,
+}
+
 /// An update that involves a given account.
 pub(super) struct AccountPosting {
     pub(super) location: UpdateLocation,
@@ -142,21 +151,21 @@ impl IndexView {
         Ok((postings, next))
     }
 
-    /// Returns pairs of a location and an index into `ids`, among which is every saved one of
-    /// `ids`. Runs hold hashes of IDs, so the caller compares each with the update in the log.
+    /// Returns pairs of a location and an index into `lookups`, among which is every saved one of
+    /// them. Runs hold hashes of IDs, so the caller compares each with the update in the log.
     pub(super) fn find_candidates(
         &self,
         run_files: &RunFiles,
-        ids: &[UpdateId],
+        lookups: &[UpdateLookup],
         max_ttl_ms: u64,
     ) -> Result<Vec<(UpdateLocation, usize)>> {
         let mut candidates = Vec::new();
-        for (id_index, id) in ids.iter().enumerate() {
+        for (id_index, UpdateLookup { id, absent_through }) in lookups.iter().enumerate() {
             // Only a checkpoint with one of these timestamps can have admitted the update.
             let (min_timestamp_ms, end_timestamp_ms) =
                 (id.expires_at_ms.saturating_sub(max_ttl_ms), id.expires_at_ms);
             let mut recent = self
-                .recent
+                .get_recent_from(absent_through.next())
                 .iter()
                 .rev()
                 .take_while(|checkpoint| checkpoint.timestamp_ms >= min_timestamp_ms);
@@ -164,8 +173,9 @@ impl IndexView {
                 candidates.push((location, id_index));
                 continue;
             }
-            let runs = &self.runs
-                [self.runs.partition_point(|run| run.span.max_timestamp_ms < min_timestamp_ms)..];
+            let runs = self.get_runs_from(absent_through.next());
+            let runs =
+                &runs[runs.partition_point(|run| run.span.max_timestamp_ms < min_timestamp_ms)..];
             for run in runs.iter().take_while(|run| run.span.min_timestamp_ms < end_timestamp_ms) {
                 let locations = run_files.open_run(run)?.find_candidates(id)?;
                 candidates.extend(locations.into_iter().map(|location| (location, id_index)));
