@@ -28,4 +28,4 @@ pub use store::{
     ServedChunk, StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation,
     UpdateLookup, UpdateSearch, open_store,
 };
-pub use wal::{Wal, WalPosition, WalRecord, WalRecovery};
+pub use wal::{Wal, WalRecord, WalRecovery};

@@ -28,8 +28,8 @@ pub(crate) struct RecordCodec {
 }
 
 impl RecordCodec {
-    /// Appends a record to `output` and returns its encoded length.
-    pub(crate) fn encode_record(self, output: &mut Vec<u8>, tag: u64, payload: &[u8]) -> usize {
+    /// Appends a record to `output`.
+    pub(crate) fn encode_record(self, output: &mut Vec<u8>, tag: u64, payload: &[u8]) {
         let start = output.len();
         let length = u32::try_from(payload.len()).expect("a record payload is smaller than 4 GiB");
         output.push(MARKER);
@@ -38,7 +38,6 @@ impl RecordCodec {
         output.extend(crc32fast::hash(payload).to_le_bytes());
         output.extend(self.hash_header(&output[start..]).to_le_bytes());
         output.extend_from_slice(payload);
-        output.len() - start
     }
 
     /// Decodes the record that begins at `offset` of `input`, if it is intact.

@@ -20,11 +20,6 @@ impl Committee {
         self.ledger_id
     }
 
-    /// The key that signs mirror certificates.
-    pub fn operator_key(&self) -> PublicKey {
-        self.operator_key
-    }
-
     /// The authorities' keys, by index.
     pub fn keys(&self) -> &[PublicKey] {
         &self.keys

@@ -54,7 +54,8 @@ impl IdCache {
             let decoded = list_decoded(&checkpoint.chunks).expect("built chunks parse");
             let ids: Vec<_> = decoded.iter().flat_map(|chunk| &chunk.ids).copied().collect();
             let payload = encode(&(header.compute_digest(), ids));
-            let segment = self.wal.append(&payload).segment;
+            self.wal.append(&payload);
+            let segment = self.wal.get_active_segment();
             self.unsynced_byte_count += payload.len();
             if self.segment_starts.back().is_none_or(|&(last, _)| last < segment) {
                 self.segment_starts.push_back((segment, header.timestamp_ms));

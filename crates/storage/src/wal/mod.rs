@@ -8,10 +8,9 @@
 
 mod recovery;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 pub use recovery::{WalRecord, WalRecovery};
 
 use crate::{
@@ -28,14 +27,6 @@ const SEGMENT_EXTENSION: &str = "wal";
 const SEGMENT_HEADER_SIZE: usize = ENVELOPE_OVERHEAD + 12;
 const MAX_SEGMENT_SIZE: usize = 16 << 20;
 const HEAD_KIND: FileKind = *b"QSWH";
-
-/// The location of a record. Positions compare in append order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct WalPosition {
-    pub segment: u64,
-    offset: usize,
-    length: usize,
-}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SegmentHeader {
@@ -65,8 +56,7 @@ pub struct Wal {
     directory: DataDirectory,
     name: String,
     head: Head,
-    /// Every segment that is not pruned; `None` if its header is damaged.
-    codecs: BTreeMap<u64, Option<RecordCodec>>,
+    unpruned_segments: BTreeSet<u64>,
     /// Segments that were replaced as the active one and still have unsynced records.
     sealed: VecDeque<OpenSegment>,
     active: OpenSegment,
@@ -76,23 +66,24 @@ impl Wal {
     /// Opens or creates the log in the subdirectory `name`. The returned records are durable.
     /// Appends go to a new segment, so a torn tail is never overwritten.
     pub fn open(directory: &DataDirectory, name: &str) -> Result<(Self, WalRecovery)> {
-        let (recovery, head, mut codecs) = recovery::recover_log(directory, name)?;
+        let (recovery, head, mut unpruned_segments) = recovery::recover_log(directory, name)?;
         let active = OpenSegment::new(directory, head.last_segment + 1, head.last_length);
-        codecs.insert(active.number, Some(active.codec));
+        unpruned_segments.insert(active.number);
         let (directory, name) = (directory.clone(), name.into());
-        Ok((Self { directory, name, head, codecs, sealed: VecDeque::new(), active }, recovery))
+        Ok((
+            Self { directory, name, head, unpruned_segments, sealed: VecDeque::new(), active },
+            recovery,
+        ))
     }
 
     /// Buffers a record in memory until [`Wal::sync`]. The caller bounds the unsynced bytes.
-    pub fn append(&mut self, payload: &[u8]) -> WalPosition {
+    pub fn append(&mut self, payload: &[u8]) {
         if self.active.get_length() >= MAX_SEGMENT_SIZE {
             self.start_segment();
         }
         let segment = &mut self.active;
-        let offset = segment.get_length();
         let tag = segment.synced_length as u64;
-        let length = segment.codec.encode_record(&mut segment.unsynced, tag, payload);
-        WalPosition { segment: segment.number, offset, length }
+        segment.codec.encode_record(&mut segment.unsynced, tag, payload);
     }
 
     /// Makes every appended record durable. On a full disk the records stay buffered, and a later
@@ -112,28 +103,6 @@ impl Wal {
         ignore_disk_full(self.write_head().map(drop))
     }
 
-    /// Reads a record, synced or not; `None` if it is pruned or damaged.
-    pub fn read(&self, position: WalPosition) -> Result<Option<Bytes>> {
-        let Some(&Some(codec)) = self.codecs.get(&position.segment) else {
-            return Ok(None);
-        };
-        let decode_payload = |bytes: &[u8], offset| {
-            let record = codec.decode_record(bytes, offset)?;
-            Some(Bytes::copy_from_slice(record.payload))
-        };
-        for segment in self.sealed.iter().chain([&self.active]) {
-            if segment.number == position.segment && position.offset >= segment.synced_length {
-                return Ok(decode_payload(
-                    &segment.unsynced,
-                    position.offset - segment.synced_length,
-                ));
-            }
-        }
-        let path = format_segment_path(&self.name, position.segment);
-        let bytes = self.directory.read_range(&path, position.offset as u64, position.length)?;
-        Ok(bytes.and_then(|bytes| decode_payload(&bytes, 0)))
-    }
-
     /// Returns the segment that received the latest append.
     pub fn get_active_segment(&self) -> u64 {
         self.active.number
@@ -143,7 +112,7 @@ impl Wal {
     pub fn start_segment(&mut self) -> u64 {
         let previous_length = self.active.get_length() as u64;
         let next = OpenSegment::new(&self.directory, self.active.number + 1, previous_length);
-        self.codecs.insert(next.number, Some(next.codec));
+        self.unpruned_segments.insert(next.number);
         self.sealed.push_back(std::mem::replace(&mut self.active, next));
         self.active.number
     }
@@ -152,7 +121,7 @@ impl Wal {
     /// records that the caller appended again in order to keep them are safe.
     pub fn prune_before(&mut self, segment: u64) -> Result<()> {
         let first_segment = segment.min(self.active.number);
-        if self.codecs.range(..first_segment).next().is_none() {
+        if self.unpruned_segments.range(..first_segment).next().is_none() {
             return Ok(());
         }
         self.sync()?;
@@ -160,11 +129,9 @@ impl Wal {
         self.head.first_segment = self.head.first_segment.max(first_segment);
         self.write_head()?.sync()?;
         self.directory.sync_directory(&self.name)?;
-        while let Some(entry) =
-            self.codecs.first_entry().filter(|entry| *entry.key() < first_segment)
-        {
-            self.directory.remove_file(&format_segment_path(&self.name, *entry.key()))?;
-            entry.remove();
+        while let Some(&number) = self.unpruned_segments.range(..first_segment).next() {
+            self.directory.remove_file(&format_segment_path(&self.name, number))?;
+            self.unpruned_segments.remove(&number);
         }
         self.directory.sync_directory(&self.name)
     }

@@ -1,18 +1,18 @@
 //! Reads a write-ahead log at start-up.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
 use super::{
     HEAD_KIND, Head, SEGMENT_EXTENSION, SEGMENT_HEADER_SIZE, SEGMENT_KIND, SegmentHeader,
-    WalPosition, format_head_path, format_segment_path,
+    format_head_path, format_segment_path,
 };
 use crate::{DataDirectory, directory::parse_numbered_names, error::Result, record::RecordCodec};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WalRecord {
-    pub position: WalPosition,
+    pub segment: u64,
     pub payload: Bytes,
 }
 
@@ -26,18 +26,15 @@ pub struct WalRecovery {
     pub is_damaged: bool,
 }
 
-type Codecs = BTreeMap<u64, Option<RecordCodec>>;
-
-/// Returns the records, the log's true extent, and each segment's codec.
+/// Returns the records, the log's true extent, and the numbers of its segments.
 pub(super) fn recover_log(
     directory: &DataDirectory,
     name: &str,
-) -> Result<(WalRecovery, Head, Codecs)> {
+) -> Result<(WalRecovery, Head, BTreeSet<u64>)> {
     let numbers = parse_numbered_names(&directory.open_subdirectory(name)?, SEGMENT_EXTENSION);
     let stored_head = read_head(directory, name, &numbers)?;
     let last_segment = stored_head.last_segment.max(numbers.last().copied().unwrap_or(0));
     let mut head = Head { last_segment, ..stored_head };
-    let mut codecs: Codecs = numbers.iter().map(|&number| (number, None)).collect();
     let mut recovery = WalRecovery::default();
     // A crashed process may have left records that are readable but not yet durable.
     directory.sync_file(&format_segment_path(name, last_segment))?;
@@ -53,9 +50,8 @@ pub(super) fn recover_log(
         bytes.truncate(sealed_length.map_or(usize::MAX, |length| length as usize));
         let synced_length = sealed_length.or(head_length).unwrap_or(0) as usize;
         head.last_length = recovery.add_segment(number, codec, &bytes, synced_length) as u64;
-        codecs.insert(number, codec);
     }
-    Ok((recovery, head, codecs))
+    Ok((recovery, head, (head.first_segment..=last_segment).chain(numbers).collect()))
 }
 
 impl WalRecovery {
@@ -84,10 +80,8 @@ impl WalRecovery {
                 self.is_damaged = true;
             }
             end = record.range.end;
-            let position =
-                WalPosition { segment, offset: record.range.start, length: record.range.len() };
             self.records
-                .push(WalRecord { position, payload: Bytes::copy_from_slice(record.payload) });
+                .push(WalRecord { segment, payload: Bytes::copy_from_slice(record.payload) });
         }
         self.is_damaged |= end < synced_length;
         end.max(synced_length)

@@ -30,8 +30,9 @@ impl Model {
                 2..5 => self.sync_wal(wal)?,
                 _ => {
                     let payload = vec![random.random(); random.random_range(0..1_500)];
+                    wal.append(&payload);
                     self.records.push(WalRecord {
-                        position: wal.append(&payload),
+                        segment: wal.get_active_segment(),
                         payload: payload.into(),
                     });
                 }
@@ -41,20 +42,13 @@ impl Model {
     }
 
     fn sync_wal(&mut self, wal: &mut Wal) -> Result<()> {
-        for record in self.select_unpruned(&self.records) {
-            assert_eq!(wal.read(record.position)?, Some(record.payload));
-        }
         wal.sync()?;
         self.synced_count = self.records.len();
         Ok(())
     }
 
     fn select_unpruned(&self, records: &[WalRecord]) -> Vec<WalRecord> {
-        records
-            .iter()
-            .filter(|record| record.position.segment >= self.first_segment)
-            .cloned()
-            .collect()
+        records.iter().filter(|record| record.segment >= self.first_segment).cloned().collect()
     }
 
     fn check_and_adopt(&mut self, recovery: WalRecovery) {
