@@ -59,15 +59,15 @@ impl SliceProof {
         ranges: &[Range<usize>],
         get_subtree_hash: impl Fn(Range<usize>) -> ChainingValue,
     ) -> Self {
-        let mut nodes = Vec::new();
+        let mut sorted_ranges = ranges.to_vec();
+        sorted_ranges.sort_unstable_by_key(|range| range.start);
+        let (mut remaining, mut nodes) = (sorted_ranges.iter().peekable(), Vec::new());
         let mut stack = Vec::from([Range { start: 0, end: input.len() }]);
         while let Some(subtree) = stack.pop() {
+            // Subtrees come in the order of their starts, so no later one overlaps these ranges.
+            while remaining.next_if(|range| range.end <= subtree.start).is_some() {}
             let is_root = nodes.is_empty();
-            if !is_root
-                && !ranges
-                    .iter()
-                    .any(|range| range.start < subtree.end && subtree.start < range.end)
-            {
+            if !is_root && remaining.peek().is_none_or(|range| range.start >= subtree.end) {
                 nodes.push(Node::Pruned(get_subtree_hash(subtree)));
             } else if let Some([left, right]) = split_subtree(&subtree) {
                 nodes.push(Node::Parent);
