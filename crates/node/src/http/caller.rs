@@ -31,6 +31,8 @@ use super::{
 const MAX_QUEUED_READS: usize = 2_048;
 /// Each stream buffers one checkpoint, so this bounds their memory.
 const MAX_STREAMS: usize = 256;
+/// The most checkpoints that one client's streams read ahead, which bounds their memory too.
+const MAX_READ_AHEAD: usize = 7;
 const MAX_TOTAL_BODY_BYTES: usize = 256 << 20;
 /// Covers the upload and the wait for receipts.
 const BODY_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -39,6 +41,7 @@ const READ_QUEUE_COUNT: usize = 64;
 pub(super) struct ClientLimits {
     body_bytes: FairLimit<ClientId>,
     streams: FairLimit<ClientId>,
+    read_ahead: FairLimit<ClientId>,
     queued_reads: FairLimit<ClientId>,
     /// Stochastic fair queueing: a client's reads wait in the queue that it hashes to, and each
     /// queue lets only a few compete for `running_reads`.
@@ -54,6 +57,8 @@ impl ClientLimits {
         Self {
             body_bytes: FairLimit::new(MAX_TOTAL_BODY_BYTES),
             streams: FairLimit::new(MAX_STREAMS),
+            // One client gets half, which with a stream's own read occupies every core.
+            read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(core_count - 1)),
             queued_reads: FairLimit::new(MAX_QUEUED_READS),
             read_queues: std::array::from_fn(|_| Semaphore::new(core_count)),
             queue_hasher: RandomState::new(),
@@ -94,6 +99,10 @@ where
 impl Caller {
     pub fn acquire_stream_permit(&self) -> HttpResult<Permit<ClientId>> {
         self.acquire_permit(&self.limits.streams, 1, "streams")
+    }
+
+    pub fn try_acquire_read_ahead_permit(&self) -> Option<Permit<ClientId>> {
+        self.limits.read_ahead.try_acquire(self.client, 1)
     }
 
     /// Runs `read` on a blocking thread, in turn with the reads of other clients.

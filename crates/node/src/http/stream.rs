@@ -1,6 +1,11 @@
 //! The checkpoint stream route.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{body::Body, http::header::CONTENT_TYPE, response::IntoResponse};
 use futures::{StreamExt, future, stream};
@@ -11,6 +16,7 @@ use quorumsync_client::api::{
 };
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{AccountId, CheckpointNumber};
+use tokio::task::JoinHandle;
 
 use super::{
     caller::Caller, error::HttpResult, extract::Query, fair_limit::Permit, updates::create_record,
@@ -49,13 +55,11 @@ pub(super) async fn stream_checkpoints(
     });
     // Read before the reply starts, so that a failure has its own status code.
     let first_line = source.read_line(first).await?;
-    let later_lines = stream::unfold(Some((source, first.next())), async |position| {
-        let (source, number) = position?;
-        // After a timeout, `read_line` reports the cause.
-        let _ = tokio::time::timeout(STALL_TIMEOUT, source.caller.sync.wait_for_watermark(number))
-            .await;
-        Some(match source.read_line(number).await {
-            Ok(line) => (line, Some((source, number.next()))),
+    let cursor = LineCursor { source, next: first.next(), read_ahead: VecDeque::new() };
+    let later_lines = stream::unfold(Some(cursor), async |cursor| {
+        let mut cursor = cursor?;
+        Some(match cursor.take_line().await {
+            Ok(line) => (line, Some(cursor)),
             Err(error) => (encode_line(&StreamEvent::Error(error.0)), None),
         })
     });
@@ -64,6 +68,50 @@ pub(super) async fn stream_checkpoints(
         [(CONTENT_TYPE, "application/x-ndjson")],
         Body::from_stream(lines.map(Ok::<_, Infallible>)),
     ))
+}
+
+/// The position of a stream. While the client is behind, it prepares several lines in parallel.
+struct LineCursor {
+    source: Arc<EventSource>,
+    next: CheckpointNumber,
+    /// The lines from `next` on.
+    read_ahead: VecDeque<PendingLine>,
+}
+
+struct PendingLine {
+    /// A task, because a future that a slow client leaves unpolled would hold up other reads.
+    task: JoinHandle<HttpResult<Vec<u8>>>,
+    _permit: Permit<ClientId>,
+}
+
+impl LineCursor {
+    async fn take_line(&mut self) -> HttpResult<Vec<u8>> {
+        let number = self.next;
+        self.next = number.next();
+        let task = self.read_ahead.pop_front().map(|line| line.task);
+        self.start_read_ahead();
+        // The cause of an early failure may have passed, so that read is repeated.
+        if let Some(task) = task
+            && let Ok(Ok(line)) = task.await
+        {
+            return Ok(line);
+        }
+        // After a timeout, `read_line` reports the cause.
+        let watermark = self.source.caller.sync.wait_for_watermark(number);
+        let _ = tokio::time::timeout(STALL_TIMEOUT, watermark).await;
+        self.source.read_line(number).await
+    }
+
+    fn start_read_ahead(&mut self) {
+        let caller = &self.source.caller;
+        let first = self.next.0 + self.read_ahead.len() as u64;
+        for number in (first..=caller.context.store.get_stored_through().0).map(CheckpointNumber) {
+            let Some(permit) = caller.try_acquire_read_ahead_permit() else { break };
+            let source = self.source.clone();
+            let task = tokio::spawn(async move { source.read_line(number).await });
+            self.read_ahead.push_back(PendingLine { task, _permit: permit });
+        }
+    }
 }
 
 struct EventSource {
