@@ -14,7 +14,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use serde::Serialize;
+use quorumsync_node::files::read_json;
+use serde::{Deserialize, Serialize};
 
 use self::cluster::Cluster;
 use crate::scenario::Network;
@@ -49,12 +50,15 @@ pub struct ReconcileArguments {
     /// Write the results to this file.
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// Measure nothing, and take the results from a file that --json wrote.
+    #[arg(long, value_name = "FILE", requires = "plot")]
+    from_json: Option<PathBuf>,
     /// Plot time and bytes to this SVG file.
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 enum GapKind {
@@ -63,7 +67,7 @@ enum GapKind {
     Missing,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 enum Method {
@@ -91,7 +95,7 @@ impl GapKind {
 }
 
 /// One run. The counts are increments of the mirror's own counters.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Measurement {
     kind: GapKind,
     gap: usize,
@@ -106,7 +110,7 @@ struct Measurement {
     checkpoints_from_chunks: u64,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct ResultRow {
     #[serde(flatten)]
     median: Measurement,
@@ -114,6 +118,15 @@ struct ResultRow {
 }
 
 pub(super) async fn run_reconcile(arguments: &ReconcileArguments) -> Result<()> {
+    let rows = match &arguments.from_json {
+        Some(path) => read_json(path)?,
+        None => measure_gaps(arguments).await?,
+    };
+    write_output(arguments.json.as_ref(), || Ok(serde_json::to_string_pretty(&rows)?))?;
+    write_output(arguments.plot.as_ref(), || plot::render_plot(&rows))
+}
+
+async fn measure_gaps(arguments: &ReconcileArguments) -> Result<Vec<ResultRow>> {
     let gaps = arguments.list_gaps()?;
     let network = Network {
         node_mbit_s: Some(arguments.link_mbit_s.get() as f64),
@@ -135,8 +148,7 @@ pub(super) async fn run_reconcile(arguments: &ReconcileArguments) -> Result<()> 
         }
         rows.extend(runs.into_iter().map(summarize_runs).inspect(print_row));
     }
-    write_output(arguments.json.as_ref(), || Ok(serde_json::to_string_pretty(&rows)?))?;
-    write_output(arguments.plot.as_ref(), || plot::render_plot(&rows))
+    Ok(rows)
 }
 
 impl ReconcileArguments {
