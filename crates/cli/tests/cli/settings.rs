@@ -52,6 +52,8 @@ fn bad_settings_fail_with_the_field_and_value() {
     fs::write(&path, format!("\u{feff}{}", valid.replace('\n', "\r\n"))).unwrap();
     run_with_settings("init", &path).unwrap();
     assert!(run_with_settings("init", &path).unwrap_err().contains("already in use"));
+    fs::remove_file(path.with_file_name("data/identity")).unwrap();
+    assert!(run_with_settings("init", &path).unwrap_err().contains("already in use"));
     assert!(run_with_settings("mirror", &path).unwrap_err().contains("belongs to authority-0"));
     fs::set_permissions(path.with_file_name("node.key"), PermissionsExt::from_mode(0o644)).unwrap();
     assert!(run_with_settings("init", &path).unwrap_err().contains("mode 600, not 644"));

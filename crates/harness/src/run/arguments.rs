@@ -33,7 +33,7 @@ pub struct RunArguments {
     /// The first of the ports used with --hosts: two for each host and three for each node.
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u16).range(1..))]
     pub base_port: u16,
-    /// Leave the scenario's [network] to the real network.
+    /// Leave the scenario's `[network]` to the real network.
     #[arg(long)]
     pub external_network: bool,
     /// The measured rate of a node's link, for catch_up_floor_ratio [default: node_mbit_s].
