@@ -30,6 +30,7 @@ mod pull;
 mod recent;
 mod stream;
 mod timings;
+mod window;
 
 pub use action::{Action, BuildJob, Completion, Job};
 pub use check::{CheckedCommitments, CheckedSubmissions, CommitmentCheck, SubmissionCheck};

@@ -47,6 +47,10 @@ impl OwnStream {
         self.open_time
     }
 
+    pub fn count_open_updates(&self) -> u64 {
+        self.open_updates.len() as u64
+    }
+
     pub fn contains_update(&self, body: &[u8]) -> bool {
         self.pending_bodies.contains(body)
     }

@@ -24,6 +24,8 @@ pub(crate) struct ReceivedCommitment {
     pub claim: Option<Box<SignedClaim>>,
     /// Whether an earlier commitment from `sender` failed its check.
     pub is_suspect: bool,
+    /// Whether a quorum has verified the signatures of the updates that the commitment names.
+    pub is_attested: bool,
 }
 
 /// What a failed check shows.
@@ -103,9 +105,11 @@ fn parse_commitment(
     })?;
     check_totals(&received.entry, &updates).map_err(to_invalid_message)?;
     checks.push(commitment.to_signature_check(committee).map_err(to_invalid_message)?);
-    checks.extend(
-        updates.iter().map(|update| update.view().to_signature_check(committee.ledger_id())),
-    );
+    if !received.is_attested {
+        checks.extend(
+            updates.iter().map(|update| update.view().to_signature_check(committee.ledger_id())),
+        );
+    }
     let digests = commitment.body.update_digests.iter();
     Ok(digests.zip(updates).map(|(&digest, update)| CheckedUpdate { digest, update }).collect())
 }

@@ -94,6 +94,7 @@ impl Authority {
     fn record_holder(&mut self, digest: CommitmentDigest, holder: AuthorityIndex) {
         if self.pool.add_holder(self.now.monotonic, digest, holder) {
             self.timings.record_milestone(self.now.monotonic, &digest, Milestone::Available);
+            self.record_replication(&digest);
             self.publish_to_feed(digest);
         }
     }

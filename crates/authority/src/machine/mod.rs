@@ -48,6 +48,7 @@ use crate::{
     recent::RecentUpdates,
     stream::OwnStream,
     timings::StageTimings,
+    window::CongestionWindow,
 };
 
 /// The period of everything that is repeated until it takes effect.
@@ -89,6 +90,7 @@ pub struct Authority {
     intake: Intake,
     intake_schedule: IntakeSchedule,
     stream: OwnStream,
+    window: CongestionWindow,
     reception: Reception,
     haves: HaveQueue,
     pacing: Pacing,
@@ -138,6 +140,7 @@ impl Authority {
             intake: Intake::new(),
             intake_schedule: IntakeSchedule::default(),
             stream: OwnStream::new(limits, rng.random()),
+            window: CongestionWindow::default(),
             reception: Reception::new(&limits),
             haves: HaveQueue::default(),
             pacing: Pacing::new(now.monotonic, &limits, size),

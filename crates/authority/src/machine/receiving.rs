@@ -16,7 +16,8 @@ use crate::{
     pool::Retention,
 };
 
-const MAX_RUNNING_CHECKS: usize = 4;
+/// 100,000 updates/s keep three to five threads busy, depending on how long they wait for a core.
+const MAX_RUNNING_CHECKS: usize = 8;
 /// A check takes commitments until it has this many signatures, which is about 10 ms of work.
 const SIGNATURES_PER_CHECK: u64 = 512;
 
@@ -88,7 +89,8 @@ impl Authority {
         let is_valid_size =
             self.limits.allows_commitment(&entry) && self.committee.get_key(entry.owner).is_ok();
         let is_suspect = self.reception.suspects.contains(sender);
-        let received = ReceivedCommitment { sender, entry, batch, claim, is_suspect };
+        let received =
+            ReceivedCommitment { sender, entry, batch, claim, is_suspect, is_attested: false };
         let is_queued = is_expected
             && can_check
             && is_valid_size
@@ -121,6 +123,13 @@ impl Authority {
         }
     }
 
+    /// Whether a quorum has acknowledged or ordered the commitment. The committee runs at the pace
+    /// of its fastest quorum, and the others keep up only because they need not repeat its work.
+    fn is_attested(&self, entry: &CutEntry) -> bool {
+        self.pool.get_unmatched_holders(&entry.digest).len() >= self.committee.quorum()
+            || self.chain.find_ordered(entry).is_some()
+    }
+
     pub(super) fn start_commitment_checks(&mut self) {
         let now = self.now.monotonic;
         // What a vote or a build is missing may be in the queue.
@@ -134,7 +143,9 @@ impl Authority {
                 && let Some((_, (received, _lease))) = self.reception.unchecked.pop()
             {
                 signature_count += count_signatures(&received.entry);
-                commitments.push(received);
+                let is_attested = self.is_attested(&received.entry);
+                self.counters.commitments_attested += u64::from(is_attested);
+                commitments.push(ReceivedCommitment { is_attested, ..received });
             }
             self.reception.running_check_count += 1;
             self.actions

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{AuthorityMessage, CommitmentBatch, Now, UpdateDigest};
+use quorumsync_types::{AuthorityMessage, CommitmentBatch, CommitmentDigest, Now, UpdateDigest};
 
 use super::Authority;
 use crate::{
@@ -84,11 +84,13 @@ impl Authority {
             return self.intake.reject_all(&Rejection::Unavailable);
         }
         let has_backlog_capacity = self.has_backlog_capacity();
+        let free_count = self.window.compute_free_count(self.count_updates_in_flight());
         let mut budget = self.stream.get_budget().clone();
         let mut updates = Vec::new();
         while has_backlog_capacity
             && budget.is_ready(now)
             && updates.len() < MAX_UPDATES_PER_CHECK
+            && (updates.len() as u64) < free_count
             && let Some((slot, update)) = self.intake.pop_update()
         {
             budget.charge(now, Cost::from_update(update.bytes()));
@@ -106,6 +108,26 @@ impl Authority {
             schedule.is_check_running = true;
             self.actions
                 .push_back(Action::Execute(Job::CheckSubmissions(SubmissionCheck(updates))));
+        }
+    }
+
+    fn count_updates_in_flight(&self) -> u64 {
+        let unacknowledged =
+            self.pool.iter_unordered(self.index).filter(|held| held.available_time.is_none());
+        unacknowledged.map(|held| u64::from(held.entry.update_count)).sum::<u64>()
+            + self.stream.count_open_updates()
+    }
+
+    /// Adjusts the window if the commitment `digest`, which has just become available, is this stream's.
+    pub(super) fn record_replication(&mut self, digest: &CommitmentDigest) {
+        if let Some(held) = self.pool.get(digest).filter(|held| held.entry.owner == self.index) {
+            let update_count = u64::from(held.entry.update_count);
+            self.window.record_replication(
+                update_count,
+                update_count + self.count_updates_in_flight(),
+                self.now.monotonic - held.arrival_time,
+                self.pacing.get_have_interval(false),
+            );
         }
     }
 

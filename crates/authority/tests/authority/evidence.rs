@@ -97,3 +97,21 @@ fn vote_for_an_uncertified_header_is_relayed_and_completes_a_proof_elsewhere() {
     other.receive_from(1, AuthorityMessage::CheckpointVote(relayed));
     assert_eq!(list_proofs(&other), [(3, "conflicting_headers")]);
 }
+
+#[test]
+fn only_a_quorum_of_acknowledgements_replaces_the_check_of_update_signatures() {
+    let mut node = Node::new();
+    let forged_update = node.peers.create_forged_update();
+    let forged = node.peers.commit_updates(1, &[forged_update]);
+    let (valid, altered) =
+        (node.peers.create_commitment(3, 1), create_altered_batch(&mut node.peers));
+    let mut unsigned = Arc::unwrap_or_clone(node.peers.create_commitment(3, 1));
+    unsigned.commitment.signature = valid.commitment.signature;
+    let batches = [valid, altered, unsigned.into(), forged];
+    (1..=2).for_each(|sender| node.receive_have(sender, &batches));
+    node.receive_have(3, &batches[..3]);
+    batches.iter().for_each(|batch| node.receive_commitment(batch));
+    assert_eq!(batches.map(|batch| node.has_acknowledged(&batch)), [true, false, false, false]);
+    assert_eq!(node.get_status().counters.commitments_attested, 3);
+    assert_eq!(list_proofs(&node), [(1, "invalid_update")]);
+}

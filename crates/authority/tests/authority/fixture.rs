@@ -71,13 +71,17 @@ pub struct Node {
 impl Node {
     /// Returns an active member of a committee of four that has stored checkpoint 1.
     pub fn new() -> Self {
+        Self::with_peers(Peers::new(4))
+    }
+
+    pub fn with_peers(peers: Peers) -> Self {
         let state = RecoveredState {
             signing_state: Some(SigningState::new(FenceState::Clear)),
             ..RecoveredState::default()
         };
         let now = Now { monotonic: Duration::from_secs(100), unix_ms: START_MS };
         let mut node =
-            Self::start(Peers::new(4), Disk { state, store: Vec::new(), generation_start: 0 }, now);
+            Self::start(peers, Disk { state, store: Vec::new(), generation_start: 0 }, now);
         node.pass_start_check();
         node.store_checkpoint(&[]);
         node.actions.clear();

@@ -207,3 +207,19 @@ fn owner_without_allowance_cannot_suppress_a_resend() {
     (1..=3).for_each(|sender| node.receive_have(sender, &batches[2..]));
     assert!(resend_update(&mut node, &batches[2]));
 }
+
+#[test]
+fn updates_in_flight_shrink_while_replication_queues_and_grow_when_it_recovers() {
+    let mut node = Node::with_peers(Peers::with_stream_rate(4, 10_000));
+    let mut run_round_trip = |delay_ms| {
+        node.actions.clear();
+        let updates = node.peers.create_updates(1000);
+        node.submit_updates(1, &updates);
+        node.advance_ms(delay_ms);
+        let batches = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.clone());
+        (1..=2).for_each(|sender| node.receive_have(sender, &batches));
+        count_committed_updates(&node)
+    };
+    let counts = [150, 600, 600, 150, 150, 150].map(&mut run_round_trip);
+    assert!(matches!(counts, [1000, 1000, 600, 512, 513..1000, 1000]), "{counts:?}");
+}

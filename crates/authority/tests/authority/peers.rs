@@ -38,7 +38,11 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(authority_count: u16) -> Self {
-        let parameters = Parameters::with_stream_rate(STREAM_RATE);
+        Self::with_stream_rate(authority_count, STREAM_RATE)
+    }
+
+    pub fn with_stream_rate(authority_count: u16, stream_rate: u64) -> Self {
+        let parameters = Parameters::with_stream_rate(stream_rate);
         let ledger = TestLedger::with_parameters(1, authority_count, 4, parameters).unwrap();
         Self {
             limits: Limits::new(&ledger.genesis),

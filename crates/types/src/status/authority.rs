@@ -104,6 +104,8 @@ pub struct AuthorityCounters {
     /// Peers' commitments that were invalid, already known, or over their owner's cap.
     pub commitments_dropped: u64,
     pub commitments_resent: u64,
+    /// Commitments whose updates' signatures were not checked, because a quorum had done so.
+    pub commitments_attested: u64,
     /// Commitments of any stream that stayed unordered for 0.4 s after a quorum acknowledged them.
     pub commitments_overdue: u64,
     /// Messages that were delayed because their sender was over its rate.
