@@ -77,6 +77,25 @@ stretched the timeouts. Herds of 50 and 60 did not relapse.
 - On an idle eight-core machine at that commit, `restart-herd` (1.14) and `reconciliation-blowup` passed.
   `commitment-replay` missed its 5%: 10.4 s when silent, and 1.16 and 1.36 times that under replay.
 
+### One returning mirror
+
+Every run of `reconciliation-blowup` on separate machines, in order, at `77c88d8`. Only the returning mirror's
+link was capped.
+
+| processes, load, outage | result |
+|---|---|
+| 640 on 20 machines, 5,000/s, 150 s | **Failed**, with no report. The mirror's status was current after 14.9 s (floor 13.4 s). The sketch phase, at 13,000/s, overloaded the machines. Then 296 mirrors stayed behind, very probably because 38 of them filled each disk. |
+| 640 on 41 machines, 5,000/s, 70 s | It ended in time, but we lost its report. |
+| 640 on 20 machines, 1,000/s, 600 s | 63.8 s, or 1.15. The machines were 80 to 95% busy: ordering paused for up to 3.4 s, the mirror once stored nothing for 5.4 s, and survivors were 98.4% current. |
+| 4 + 3, 20,000/s, 600 s | **122 s**. We stopped the checker before its report. The cause is unknown, and the next two runs did not reproduce it. |
+| 4 + 3, the same bytes in 4 KiB updates, 80 s | 10.8 s, or 1.23, at 880 Mbit/s. `iperf3` carried 511 Mbit/s on that path with one connection, and 915 with two. |
+| 4 + 3, 20,000/s, 600 s | 70.4 s, or **1.32**, at 790 Mbit/s. The authorities' machines were overloaded, and 1.6% of the updates were unsaved when the run ended. |
+
+In the last three, the mirror had only two mirrors as sources, both 50 ms away. We first suspected the servers'
+congestion window. But the kernel reported both connections as limited by their 4 MiB send buffers for 62% of the
+time. `SO_SNDBUF` would not help: `net.core.wmem_max` caps it, and it turns autotuning off. Several connections per
+peer would, but a third source does the same, so the sizing notes state the limit instead.
+
 ## Pacing
 
 With a fifth of the mirrors flooding requests, a herd was still behind at 127 s. Replies all entered their
