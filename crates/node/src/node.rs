@@ -7,7 +7,6 @@ use quorumsync_authority::Limits;
 use quorumsync_storage::{DataDirectory, DiskFileSystem, EvidenceStore, open_store};
 use quorumsync_transport::{Transport, TransportConfig};
 use quorumsync_types::{Committee, Credential, Genesis, Identity, InvalidData};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::{mpsc::unbounded_channel, watch},
@@ -18,6 +17,7 @@ use crate::{
     access::{AccessPolicy, reload_policy},
     authority, files,
     http::{self, HttpServer},
+    process_limits,
     routing::EventRouter,
     sync,
     task::propagate_panic,
@@ -94,9 +94,9 @@ impl Node {
     pub async fn run(self, mut middleware: impl Middleware) -> Result<(), NodeError> {
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
         let access_policy = AccessPolicy::load(&self.settings, &self.committee)?;
-        let max_open_files = raise_open_file_limit();
+        let max_open_files = process_limits::raise_open_file_limit();
         #[cfg(target_os = "linux")]
-        limit_huge_pages(&self.genesis);
+        process_limits::limit_huge_pages(self.genesis.account_count);
         let directory = self.open_data_directory()?;
         let Self { settings, genesis, committee, identity } = self;
         let load_genesis_balances = files::create_balance_loader(&settings.accounts, &genesis);
@@ -173,27 +173,6 @@ impl Node {
         tasks.spawn(reload_task.map(Ok));
         propagate_panic(tasks.join_next().await.expect("the set is not empty")).await
     }
-}
-
-/// Huge pages speed up random access to a large balance column, but cost each process about 100 MiB.
-/// A column that fits in the cache gains little from them. See journal/catch-up.md.
-#[cfg(target_os = "linux")]
-fn limit_huge_pages(genesis: &Genesis) {
-    const MAX_SMALL_ACCOUNT_COUNT: u64 = 1 << 20;
-    if genesis.account_count <= MAX_SMALL_ACCOUNT_COUNT
-        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
-    {
-        tracing::debug!(%error, "cannot disable transparent huge pages");
-    }
-}
-
-/// Raises the soft limit on open files to the hard limit, and returns the limit in force.
-pub fn raise_open_file_limit() -> usize {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-    getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize
 }
 
 fn load_identity(settings: &Settings, committee: &Committee) -> Result<Identity, NodeError> {

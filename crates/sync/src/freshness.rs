@@ -39,7 +39,7 @@ struct Probe {
 
 /// One authority's replies. Probes are named by their send times.
 #[derive(Clone, Debug, Default)]
-struct Responder {
+struct AuthorityReplies {
     answered_probe: Option<Duration>,
     /// The height in the reply to `answered_probe`.
     height: CheckpointNumber,
@@ -49,7 +49,7 @@ struct Responder {
     pending: VecDeque<(Duration, CheckpointNumber)>,
 }
 
-impl Responder {
+impl AuthorityReplies {
     fn record_reply(&mut self, probe: Duration, height: CheckpointNumber) {
         (self.answered_probe, self.height) = (Some(probe), height);
         while self.pending.pop_back_if(|(_, pending)| *pending >= height).is_some() {}
@@ -71,7 +71,7 @@ impl Responder {
 #[derive(Debug)]
 pub(crate) struct Freshness {
     probes: VecDeque<Probe>,
-    responders: Vec<Responder>,
+    responders: Vec<AuthorityReplies>,
     /// A read waits for a probe that is sent after this time.
     requested_after: Option<Duration>,
     /// When a read first needed a later probe than the newest.
@@ -93,7 +93,7 @@ impl Freshness {
     pub fn new(authority_count: usize) -> Self {
         Self {
             probes: VecDeque::new(),
-            responders: vec![Responder::default(); authority_count],
+            responders: vec![AuthorityReplies::default(); authority_count],
             requested_after: None,
             waiting_since: None,
             unpaced_reads: TokenBucket::new(UNPACED_READS_PER_SECOND, UNPACED_READ_BURST),
@@ -204,7 +204,11 @@ impl Freshness {
     }
 
     /// Returns the greatest value that `count` responders reach.
-    fn select_highest<T: Ord + Copy>(&self, count: usize, get: impl Fn(&Responder) -> T) -> T {
+    fn select_highest<T: Ord + Copy>(
+        &self,
+        count: usize,
+        get: impl Fn(&AuthorityReplies) -> T,
+    ) -> T {
         let mut values: Vec<T> = self.responders.iter().map(get).collect();
         *values.select_nth_unstable(self.responders.len() - count).1
     }

@@ -187,6 +187,7 @@ impl Table<'_> {
         }
         let has_bound = expectation.min.is_some() || expectation.max.is_some();
         self.require("max", has_bound, "an expectation needs min, max or both")?;
+        self.require_range("min", expectation.min, f64::NEG_INFINITY, f64::INFINITY)?;
         let min = expectation.min.unwrap_or(f64::NEG_INFINITY);
         self.require_range("max", expectation.max, min, f64::INFINITY)
     }

@@ -36,6 +36,7 @@ fn errors_name_the_field_and_the_value() {
         ("fault = [{at_s = 1, action = 'kill', mirrors = '1-0'}]", "invalid selection \"1-0\""),
         ("fault = [{at_s = 1, action = 'wipe_disk', mirrors = '1'}]", "mirror-1 is not stopped"),
         ("expect = [{metric = 'saved_share'}]", "needs min, max or both"),
+        ("expect = [{metric = 'saved_share', min = nan}]", "NaN is outside the range"),
         ("zone = [{name = 'a', mirrors = 'all'}, {name = 'b', mirrors = '1'}]", "already in zone"),
     ] {
         let message = parse_scenario(lines).expect_err(lines).to_string();
