@@ -57,15 +57,19 @@ pub fn create_balance_loader(
     }
 }
 
-/// Creates `directory`, and in it `genesis.json` and `accounts.bin`. Fails if either file exists.
+/// Creates `directory`, and in it `genesis.json` and `accounts.bin`. Writes neither if one exists.
 pub fn write_genesis(
     directory: &Path,
     genesis: &Genesis,
     accounts: &GenesisAccounts,
 ) -> Result<(), NodeError> {
     access_file(directory, || Ok(fs::create_dir_all(directory)?))?;
+    let accounts_path = directory.join("accounts.bin");
+    if accounts_path.exists() {
+        return access_file(&accounts_path, || Err("File exists".into()));
+    }
     write_json(&directory.join("genesis.json"), genesis)?;
-    create_file(&directory.join("accounts.bin"), 0o644, |file| accounts.write(genesis, file))
+    create_file(&accounts_path, 0o644, |file| accounts.write(genesis, file))
 }
 
 /// Like [`read_text`], but refuses a file that others than its owner can access.
@@ -94,7 +98,7 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), NodeError> {
     create_file(path, 0o600, |file| writeln!(file, "{}", hex::encode(key.to_seed())))
 }
 
-/// Creates a new file with `mode`, fills it through `write`, and syncs it.
+/// Creates a new file with `mode`, fills it through `write`, and syncs it and its directory.
 pub fn create_file(
     path: &Path,
     mode: u32,
@@ -103,6 +107,33 @@ pub fn create_file(
     access_file(path, || {
         let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
         write(&mut file)?;
-        Ok(file.sync_all()?)
+        file.sync_all()?;
+        Ok(open_parent_directory(path)?.sync_all()?)
     })
+}
+
+/// Replaces a JSON file atomically and durably by what `edit` makes of it. If `path` is a symbolic
+/// link, its target is replaced.
+pub fn edit_json<T: Serialize + DeserializeOwned>(
+    path: &Path,
+    edit: impl FnOnce(&mut T),
+) -> Result<(), NodeError> {
+    access_file(path, || {
+        let path = path.canonicalize()?;
+        let directory = open_parent_directory(&path)?;
+        // Concurrent edits would otherwise overwrite each other.
+        directory.lock()?;
+        let mut value = serde_json::from_str(&read_text(&path)?)?;
+        edit(&mut value);
+        let temporary_path = path.with_added_extension("tmp");
+        let mut file = File::create(&temporary_path)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(&value)?)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)?;
+        Ok(directory.sync_all()?)
+    })
+}
+
+fn open_parent_directory(path: &Path) -> std::io::Result<File> {
+    File::open(path.with_file_name("."))
 }

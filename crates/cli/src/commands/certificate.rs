@@ -2,11 +2,11 @@
 
 use std::{
     io::{Write, stdout},
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use anyhow::{Result, ensure};
-use quorumsync_node::files::{access_file, read_genesis, read_json, read_key, write_json};
+use quorumsync_node::files::{edit_json, read_genesis, read_key, write_json};
 use quorumsync_types::{LedgerId, MirrorCertificate, MirrorId, PublicKey, Revocation, SecretKey};
 
 use crate::public_key::parse_public_key;
@@ -73,23 +73,15 @@ impl Command {
                 writeln!(stdout(), "wrote the certificate of mirror-{id} to {}", output.display())?;
             }
             Self::Revoke { list, .. } => {
-                add_revocation(&list, Revocation::issue(id, &operator_key, ledger_id))?;
+                let revocation = Revocation::issue(id, &operator_key, ledger_id);
+                edit_json(&list, |revocations: &mut Vec<Revocation>| {
+                    if !revocations.contains(&revocation) {
+                        revocations.push(revocation);
+                    }
+                })?;
                 writeln!(stdout(), "revoked mirror-{id}; give {} to every node", list.display())?;
             }
         }
         Ok(())
     }
-}
-
-/// Replaces the list atomically, because a node may read it at any time. If `path` is a symbolic
-/// link, nodes read its target, so that is replaced.
-fn add_revocation(path: &Path, revocation: Revocation) -> Result<()> {
-    let path = &access_file(path, || Ok(path.canonicalize()?))?;
-    let mut revocations: Vec<Revocation> = read_json(path)?;
-    if !revocations.contains(&revocation) {
-        revocations.push(revocation);
-    }
-    let temporary_path = path.with_added_extension("tmp");
-    write_json(&temporary_path, &revocations)?;
-    Ok(access_file(path, || Ok(std::fs::rename(temporary_path, path)?))?)
 }

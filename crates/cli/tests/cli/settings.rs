@@ -79,17 +79,26 @@ fn data_directory_of_another_ledger_fails_with_both_ids() {
 }
 
 #[test]
-fn revocation_through_a_symbolic_link_reaches_its_target() {
+fn revocation_reaches_the_target_of_a_symbolic_link_after_an_interrupted_one() {
     let (directory, ledger) = (TempDir::new().unwrap(), TestLedger::new(1, 1, 2));
     let (key, path) = (SecretKey::generate(), directory.path());
     let genesis = Genesis { operator_key: key.public_key(), ..Genesis::clone(&ledger.genesis) };
     files::write_json(&path.join("genesis.json"), &genesis).unwrap();
     files::write_key(&path.join("operator.key"), &key).unwrap();
     fs::write(path.join("list.json"), "[]").unwrap();
+    fs::write(path.join("list.json.tmp"), "[{").unwrap();
     symlink("list.json", path.join("link")).unwrap();
     let arguments =
         "certificate revoke --genesis genesis.json --key operator.key --id 7 --list link";
     run_command(create_command(arguments).current_dir(path)).unwrap();
     let [revocation]: [Revocation; 1] = files::read_json(&path.join("list.json")).unwrap();
     assert_eq!(revocation.verify(&genesis.to_committee()), Ok(MirrorId(7)));
+}
+
+#[test]
+fn genesis_is_not_written_beside_existing_accounts() {
+    let (directory, ledger) = (TempDir::new().unwrap(), TestLedger::new(1, 1, 2));
+    fs::write(directory.path().join("accounts.bin"), "other").unwrap();
+    files::write_genesis(directory.path(), &ledger.genesis, &ledger.create_accounts()).unwrap_err();
+    assert!(!directory.path().join("genesis.json").exists());
 }
