@@ -101,7 +101,7 @@ impl Submission {
     /// Records the updates that the store holds, and returns the last checkpoint that it searched.
     async fn find_saved_updates(&mut self, caller: &Caller) -> HttpResult<CheckpointNumber> {
         let lookups: Vec<_> = self.unsaved.iter().map(|&(_, lookup)| lookup).collect();
-        let search = caller.read_store(move |store| store.look_up_updates(&lookups)).await?;
+        let search = caller.read_store(move |store| store.find_updates_after(&lookups)).await?;
         for ((index, UpdateLookup { id, .. }), found) in
             std::mem::take(&mut self.unsaved).into_iter().zip(search.updates)
         {

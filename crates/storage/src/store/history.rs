@@ -89,11 +89,11 @@ impl StoreReader {
     /// and a pruned checkpoint could have admitted it.
     pub fn find_updates(&self, ids: &[UpdateId]) -> Result<UpdateSearch> {
         let to_lookup = |&id| UpdateLookup { id, absent_through: CheckpointNumber::GENESIS };
-        self.look_up_updates(&Vec::from_iter(ids.iter().map(to_lookup)))
+        self.find_updates_after(&Vec::from_iter(ids.iter().map(to_lookup)))
     }
 
     /// Like [`Self::find_updates`], but skips the checkpoints that each lookup excludes.
-    pub fn look_up_updates(&self, lookups: &[UpdateLookup]) -> Result<UpdateSearch> {
+    pub fn find_updates_after(&self, lookups: &[UpdateLookup]) -> Result<UpdateSearch> {
         let index = self.get_index();
         let max_ttl_ms = self.shared.genesis.parameters.max_ttl_ms;
         let mut candidates = index.find_candidates(&self.shared.run_files, lookups, max_ttl_ms)?;

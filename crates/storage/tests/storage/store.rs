@@ -225,7 +225,9 @@ fn lookup_finds_later_updates_and_reads_no_excluded_run() {
     let (history, disk) = (History::generate(5, Shape::SMALL), MemoryFileSystem::new(5));
     let Node { reader, .. } = Node::open_synced(&disk, &history);
     let look_up = |id, absent_through| {
-        reader.look_up_updates(&[UpdateLookup { id, absent_through }]).map(|search| search.updates)
+        reader
+            .find_updates_after(&[UpdateLookup { id, absent_through }])
+            .map(|search| search.updates)
     };
     for saved in &history.updates {
         let previous = CheckpointNumber(saved.checkpoint.0 - 1);
