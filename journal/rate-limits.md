@@ -125,7 +125,40 @@ known whether the code became slower. The changes certainly did not flatten good
 From 80,000 to 130,000 offered, the median machine's user time stayed near 3.5 cores while its system time rose
 from 1.8 to 2.6. Signature checks were busy for 3,500 ms per second, log writes for 620 and the state machine for
 390, including waits for a core. The median mirror fetched 36 checkpoints as chunks instead of from its feed,
-most of them in overload, and so probably received many bytes twice. Which of these takes the lost fifth is open.
+most of them in overload, and so probably received many bytes twice.
+
+## What took the lost fifth
+
+A profile of four overloaded authorities on two cores, and that run's counters, showed four causes.
+
+| cause | evidence | change |
+|---|---|---|
+| A request that waited for receipts looked up each update, at every checkpoint, in the index of the last minute. Each index run costs an open and a read, and a minute at 80,000 updates/s has about 19. So the cost grew with rate, run time and latency, mostly as system time. | 8.5% of the profile, before any run was on disk | The duplicate filter rules out the past, and each search resumes where the last ended. |
+| Intake was on or off, with a burst of one second of every stream. The backlog delayed votes, and clients resent. | Unordered data rose from 16 to 70 MB; 12 epochs in 15 s | A delay-based congestion window per stream |
+| Authorities outside the fastest quorum fell behind, and then fetched the same updates again as chunks. | Up to 526 MB on one authority | They skip the signatures that a quorum has checked. |
+| At most four checks ran at once. | Busy for 3.5 s per second, with 1.2 cores idle | Eight |
+
+Scaled down: 7 authorities and 2 mirrors on 12 cores, clients on 4 more, two such clusters at once, three alternating
+rounds. 35,000 updates/s were offered for 10 s and then 55,000 for 25 s. Thousands saved per second:
+
+| build | 35 offered | 55 offered, seconds 2 to 12 | 55 offered, last 13 s | resent updates per authority |
+|---|---|---|---|---|
+| before | 34.6, 30.5, 28.8 | 33.4, 36.9, 21.4 | 29.1, 23.3, 20.9 | 92, 98, 95 |
+| before, with eight jemalloc arenas | 33.3, 31.9, 29.2 | 32.4, 35.5, 21.3 | 27.9, 24.7, 21.8 | 98, 103, 100 |
+| the first change | 33.6, 28.7, 33.0 | 25.6, 25.3, 26.3 | 32.6, 28.8, 28.0 | 106, 117, 117 |
+| all four | 34.0, 31.1, 32.5 | 30.6, 26.9, 28.6 | 33.3, 30.6, 29.1 | 43, 70, 62 |
+
+The host was contended: the virtual cores waited 12, 118 and 199 s in the rounds of the first two rows, and 195 to
+225 s in those of the others, and the load ran up to 5 s late. So only rows that ran together compare well. The arena
+count makes no difference. The last three changes together gain 6 to 8% over the whole overload; they were not timed
+apart. Under equal contention, the first gains 29% in the one round that had it. Over the whole overload, goodput with all
+four is 5 to 11% below that at 35,000 offered, against 4 to 27% before.
+
+Skipping signatures after f + 1 acknowledgements would be safe too, and with assigned verifiers could halve their cost.
+We did not build it: f + 1 colluders could then forge payments, which today takes a quorum.
+
+The window's first version kept the lowest delay for ever, so a path that became 340 ms slower held a stream at 512
+updates per round trip.
 
 ## Signature batches
 

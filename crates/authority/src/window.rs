@@ -9,17 +9,20 @@ use std::time::Duration;
 const MIN_UPDATE_COUNT: u64 = 512;
 /// The queueing delay at which the window is steady.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// If replication stays late at the smallest window for this long, the path itself has become slower.
+const BASE_DELAY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Limits the stream's updates in flight: those that no quorum has acknowledged yet.
 pub(crate) struct CongestionWindow {
     update_count: u64,
     /// The shortest replication so far, which estimates the delay without queues.
     base_delay: Duration,
+    late_since: Option<Duration>,
 }
 
 impl Default for CongestionWindow {
     fn default() -> Self {
-        Self { update_count: u64::MAX, base_delay: Duration::MAX }
+        Self { update_count: u64::MAX, base_delay: Duration::MAX, late_since: None }
     }
 }
 
@@ -33,6 +36,7 @@ impl CongestionWindow {
     /// the target scales the window by target / delay, and one below it at most doubles the window.
     pub fn record_replication(
         &mut self,
+        now: Duration,
         acknowledged_count: u64,
         in_flight_count: u64,
         delay: Duration,
@@ -47,5 +51,32 @@ impl CongestionWindow {
         } else {
             self.update_count.min(in_flight_count).saturating_sub(step).max(MIN_UPDATE_COUNT)
         };
+        let is_late_at_minimum = delay > target && self.update_count == MIN_UPDATE_COUNT;
+        self.late_since = is_late_at_minimum.then(|| self.late_since.unwrap_or(now));
+        if self.late_since.is_some_and(|time| time + BASE_DELAY_TIMEOUT <= now) {
+            self.base_delay = delay;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    #[test]
+    fn window_grows_again_on_a_path_that_stays_slower() {
+        let mut window = CongestionWindow::default();
+        let mut run_replications = |seconds: Range<u64>, delay_ms| {
+            let delay = Duration::from_millis(delay_ms);
+            for now in seconds.map(Duration::from_secs) {
+                window.record_replication(now, 500, 500, delay, Duration::ZERO);
+            }
+            window.compute_free_count(0)
+        };
+        run_replications(0..1, 10);
+        assert_eq!(run_replications(1..12, 400), MIN_UPDATE_COUNT);
+        assert!(run_replications(12..16, 400) > 2 * MIN_UPDATE_COUNT);
     }
 }

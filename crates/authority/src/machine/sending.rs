@@ -123,6 +123,7 @@ impl Authority {
         if let Some(held) = self.pool.get(digest).filter(|held| held.entry.owner == self.index) {
             let update_count = u64::from(held.entry.update_count);
             self.window.record_replication(
+                self.now.monotonic,
                 update_count,
                 update_count + self.count_updates_in_flight(),
                 self.now.monotonic - held.arrival_time,
