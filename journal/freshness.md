@@ -71,3 +71,26 @@ longest time `behind` was worse: 1.59, 1.61 and 1.18 s, against 0.67, 0.67 and 1
 fits the extra second. An orphan that subscribes at once can ask another authority of the dying zone, and it
 waited out the 1 s timeout although that peer had disconnected. A test reproduces this, and it is fixed. The
 comparison was not repeated.
+
+## A late feed at 60,000 updates/s
+
+On 41 machines mirrors were `behind` for up to 2.7 s. We suspected the pool's size, but no incident named it: 50 were
+late pushes and 32 unanswered reconciliations. The simulator reproduces the lag when one relay's uplink is slow for a
+second. Its subtree gets the manifests elsewhere and asks for chunks. Only that relay advertises them in the zone, so
+it is asked instead of the authorities, and the feed that it then delivers late is discarded.
+
+`measure_lag_below_a_slow_relay_at_60000_updates_per_second`: 8 mirrors on 720 Mbit/s links, two slowdowns with three
+seeds each. The figures are the largest lag of any mirror, in checkpoints of 250 ms; 1 is no lag.
+
+| change | largest lag | kept |
+|---|---|---|
+| none | 4, 4, 6, 5, 6, 6 | |
+| a late feed still completes its checkpoint | 3, 5, 5, 3, 5, 5 | yes, and part of all rows below |
+| wait up to 500 ms for the push of a large checkpoint | 4, 5, 5, 4, 9, 6 | no, though it halves the bytes fetched twice |
+| replace a parent after six poor checkpoints | 3, 5, 7, 4, 4, 4 | no |
+| replace it after two | 4, 5, 5, 4, 6, 6 | no; replacements cascade |
+| treat the parent as withholding | 2, 4, 4, 3, 4, 4 | no; it adds little to the next |
+| count as starved for a second, and so ask authorities | 2, 3, 3, 3, 4, 4 | yes |
+
+The last applies only above 4 MiB per checkpoint, so a poor feed at the design load does not send 600 mirrors to the
+authorities.

@@ -17,6 +17,8 @@ const REQUIRED_RATE_PERCENT: u64 = 125;
 /// How long a replica near the latest checkpoint stays starved. It keeps up as soon as it asks
 /// other sources, which says nothing about the peers that held it back.
 const STARVATION_HOLD: Duration = Duration::from_secs(60);
+/// The same after a loss of the feed, which a new parent ends.
+const FEED_LOSS_HOLD: Duration = Duration::from_secs(1);
 /// With no checkpoint stored for this long while a later one is known, progress has stalled.
 const KNOWN_STALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// The same when no later checkpoint is known. Checkpoints continue on an idle ledger.
@@ -144,6 +146,12 @@ impl Progress {
 
     pub fn record_chunk_bytes(&mut self, byte_count: usize) {
         self.interval.byte_count += byte_count as u64;
+    }
+
+    /// Makes the replica starved at once, since a measurement would outlast the timeout of its reads.
+    pub fn record_feed_loss(&mut self, now: Duration) {
+        self.is_starved = true;
+        self.starved_until = self.starved_until.max(now + FEED_LOSS_HOLD);
     }
 
     /// Tells whether the gap is too large for the live path.

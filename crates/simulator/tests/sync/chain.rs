@@ -39,10 +39,18 @@ impl Chain {
         &mut self,
         batches: Vec<FeedBatch>,
     ) -> (VerifiedWindow, Vec<VerifiedChunk>) {
+        self.certify_groups(batches.into_iter().map(|batch| vec![batch]).collect())
+    }
+
+    /// Builds one checkpoint per group of batches, and certifies the last.
+    pub fn certify_groups(
+        &mut self,
+        groups: Vec<Vec<FeedBatch>>,
+    ) -> (VerifiedWindow, Vec<VerifiedChunk>) {
         let parent = self.get_header();
-        let cuts = (1..).zip(batches).map(|(offset, batch)| {
+        let cuts = (1..).zip(groups).map(|(offset, batches)| {
             let timestamp_ms = parent.timestamp_ms + offset * CHECKPOINT_INTERVAL_MS;
-            let entry = CutEntry {
+            let to_entry = |batch: &FeedBatch| CutEntry {
                 digest: batch.commitment,
                 owner: AuthorityIndex(0),
                 update_count: batch.updates.len() as u32,
@@ -50,7 +58,9 @@ impl Chain {
                 expires_at_ms: parent.timestamp_ms + TTL_MS,
             };
             let number = CheckpointNumber(parent.number.0 + offset);
-            (Cut { number, timestamp_ms, entries: vec![entry], ..Cut::default() }, batch.updates)
+            let entries = batches.iter().map(to_entry).collect();
+            let updates = Vec::from_iter(batches.into_iter().flat_map(|batch| batch.updates));
+            (Cut { number, timestamp_ms, entries, ..Cut::default() }, updates)
         });
         self.checkpoints.certify_cuts(cuts)
     }

@@ -8,7 +8,7 @@ use quorumsync_sync::{Action, Command, Completion, Job};
 use quorumsync_transport::LaneLimits;
 use quorumsync_types::{
     CheckpointNumber, Envelope, FeedBatch, Incident, IncidentKind, Lease, Message, NetworkEvent,
-    NodeId, SyncCounters, SyncStatus, encoded_len,
+    NodeId, SyncCounters, SyncStatus, VerifiedChunk, VerifiedWindow, encoded_len,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -129,6 +129,15 @@ impl Cluster {
         incidents.into_iter().find(|incident| (incident.peer, incident.kind) == (peer, kind))
     }
 
+    /// Returns the mirror with the most children among those that an authority feeds.
+    pub fn find_busiest_root_relay(&self) -> NodeId {
+        let has_root_parent = |&id: &NodeId| {
+            self.get_status(id).feed_parent.is_some_and(|parent| parent.is_authority())
+        };
+        let relays = self.replicas.keys().copied().filter(has_root_parent);
+        relays.max_by_key(|&id| self.get_status(id).feed_child_count).unwrap()
+    }
+
     pub fn set_fault(&mut self, ids: impl IntoIterator<Item = NodeId>, fault: Fault) {
         ids.into_iter().for_each(|id| self.get_replica(id).fault = Some(fault));
     }
@@ -165,6 +174,27 @@ impl Cluster {
     /// Certifies one checkpoint per batch, and hands them to the running authorities.
     pub fn certify_batches(&mut self, batches: Vec<FeedBatch>) {
         let (window, chunks) = self.chain.certify_batches(batches);
+        self.store_checkpoints(window, chunks);
+    }
+
+    /// Publishes `batch_count` batches evenly over one checkpoint interval, and certifies them.
+    pub fn run_streamed_checkpoint(&mut self, batch_count: u32, updates_per_batch: usize) {
+        let batches =
+            Vec::from_iter((0..batch_count).map(|_| self.chain.create_batch(updates_per_batch)));
+        for batch in &batches {
+            self.publish_batch(batch);
+            self.run_for(CHECKPOINT_INTERVAL / batch_count);
+        }
+        self.certify_group(batches);
+    }
+
+    /// Certifies one checkpoint that holds all `batches`.
+    pub fn certify_group(&mut self, batches: Vec<FeedBatch>) {
+        let (window, chunks) = self.chain.certify_groups(vec![batches]);
+        self.store_checkpoints(window, chunks);
+    }
+
+    fn store_checkpoints(&mut self, window: VerifiedWindow, chunks: Vec<VerifiedChunk>) {
         self.certified_at.insert(self.now, window.last_number());
         self.command_authorities(|| Command::StoreCheckpoint(window.clone(), chunks.clone()));
     }

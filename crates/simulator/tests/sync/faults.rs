@@ -25,6 +25,7 @@ pub enum Fault {
     WrongSnapshot,
     RefuseSnapshotParts,
     DropFeed,
+    DropPayloadReplies,
     DropSketchOffers,
     /// Advertises no room for feed children.
     OfferNoFeed,
@@ -63,7 +64,9 @@ impl Fault {
     ) -> Option<Duration> {
         use SyncMessage::{Chunk, Feed, Holdings, Sketch, Updates, Window};
         match (self, &mut *message) {
-            (Self::DropFeed, Feed(_)) | (Self::DropSketchOffers, SyncMessage::SketchOffer(_)) => {
+            (Self::DropFeed, Feed(_))
+            | (Self::DropPayloadReplies, Chunk(_) | Updates(_))
+            | (Self::DropSketchOffers, SyncMessage::SketchOffer(_)) => {
                 return None;
             }
             (

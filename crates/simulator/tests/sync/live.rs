@@ -274,3 +274,37 @@ fn distant_feed_parent_is_kept() {
         assert!(counters.checkpoints_from_feed > 55, "{id}: {counters:?}");
     }
 }
+
+#[test]
+fn late_feed_completes_a_checkpoint_that_no_peer_serves() {
+    // The first count leads to chunks, and the second to a sketch.
+    for timely_count in [0, 500] {
+        let mut cluster = Cluster::start_with_feed(17, 1);
+        let [timely, late] = [timely_count, 20].map(|count| cluster.chain.create_batch(count));
+        cluster.set_fault((0..4).map(authority), Fault::DropPayloadReplies);
+        cluster.publish_batch(&timely);
+        cluster.certify_group(vec![timely, late.clone()]);
+        cluster.run_for(100 * MILLISECOND);
+        let number = cluster.chain.get_header().number;
+        assert!(cluster.get_status(MIRROR).stored_through < number);
+        cluster.publish_batch(&late);
+        cluster.run_for(100 * MILLISECOND);
+        assert_eq!(cluster.get_status(MIRROR).stored_through, number, "{timely_count}");
+    }
+}
+
+#[test]
+fn only_the_loss_of_a_large_checkpoint_makes_a_child_ask_authorities_at_once() {
+    for (batch_count, expected) in [(2, false), (20, true)] {
+        let mut cluster = Cluster::start_with_feed(2, 3);
+        let relay = cluster.find_busiest_root_relay();
+        let is_child = |&id: &NodeId| cluster.get_status(id).feed_parent == Some(relay);
+        let child = (0..3).map(mirror).find(is_child).unwrap();
+        cluster.set_fault([relay], Fault::DropFeed);
+        cluster.run_streamed_checkpoint(batch_count, 500);
+        cluster.wait_until_current(child, SECOND);
+        let counters = cluster.get_counters(child);
+        let has_asked = counters.update_bytes_from_authorities > counters.update_bytes_by_audit;
+        assert_eq!(has_asked, expected, "{counters:?}");
+    }
+}

@@ -1,4 +1,5 @@
-//! The simulated figures of journal/reconciliation.md. Run them with `--ignored --nocapture`.
+//! The simulated figures of journal/reconciliation.md and journal/freshness.md.
+//! Run them with `--ignored --nocapture`.
 
 use std::time::Duration;
 
@@ -95,4 +96,38 @@ fn thirteen_faulty_sources_of_forty_cost_less_than_a_tenth() {
         worst_ratio = ratios.iter().fold(worst_ratio, |worst, (_, ratio)| worst.max(*ratio));
     }
     assert!(worst_ratio <= 1.1);
+}
+
+#[test]
+#[ignore = "prints measurements"]
+fn measure_lag_below_a_slow_relay_at_60000_updates_per_second() {
+    const LINK_BYTES_PER_SECOND: u32 = 90_000_000;
+    for (slow_rate, slow_steps) in [(40_000_000, 1..5), (10_000_000, 1..4)] {
+        for seed in 1..=3 {
+            let mut cluster = Cluster::start_with_feed(seed, 8);
+            for (id, replica) in &mut cluster.replicas {
+                replica.uplink_bytes_per_second = LINK_BYTES_PER_SECOND;
+                replica.downlink_bytes_per_second =
+                    (!id.is_authority()).then_some(LINK_BYTES_PER_SECOND);
+                replica.fsync_latency = 20 * MILLISECOND;
+            }
+            for id in (0..4).map(authority) {
+                cluster.stop_node(id);
+                cluster.get_replica(id).served_bytes_per_second =
+                    std::num::NonZero::new(40_000_000);
+                cluster.start_node(id);
+            }
+            cluster.run_load(24, 0);
+            let relay = cluster.find_busiest_root_relay();
+            let others = (0..8).map(mirror).filter(|&id| id != relay);
+            let lags = Vec::from_iter((0..15).map(|step| {
+                cluster.get_replica(relay).uplink_bytes_per_second =
+                    if slow_steps.contains(&step) { slow_rate } else { LINK_BYTES_PER_SECOND };
+                cluster.run_streamed_checkpoint(30, 500);
+                let lowest = others.clone().map(|id| cluster.get_status(id).stored_through).min();
+                cluster.chain.get_header().number.0 - lowest.unwrap().0
+            }));
+            println!("uplink {slow_rate} B/s, seed {seed}: checkpoints behind {lags:?}");
+        }
+    }
 }

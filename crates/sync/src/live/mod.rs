@@ -2,6 +2,7 @@
 //! corrects the resulting guess. It is only a prefetch; whatever fails is left to the range path.
 
 mod attempt;
+mod late;
 mod pool;
 mod reconciler;
 mod relay;
@@ -9,6 +10,7 @@ mod subscription;
 mod update_set;
 
 pub(crate) use attempt::Summary;
+pub(crate) use late::IncompleteGuesses;
 pub(crate) use pool::FeedPool;
 use quorumsync_types::NodeId;
 pub(crate) use reconciler::{Reconciler, Resolution};

@@ -61,9 +61,18 @@ impl FeedPool {
     /// Removes and returns the updates that are tagged with the commitments of `cut`.
     pub fn take_guess(&mut self, cut: &Cut, now: Duration) -> UpdateSet {
         let mut guess = UpdateSet::default();
-        guess.add_updates(cut.entries.iter().flat_map(|entry| self.take_batch(entry.digest)));
+        self.extend_guess(&mut guess, cut);
         self.evict_batches(now);
         guess
+    }
+
+    pub(super) fn extend_guess(&mut self, guess: &mut UpdateSet, cut: &Cut) {
+        guess.add_updates(cut.entries.iter().flat_map(|entry| self.take_batch(entry.digest)));
+    }
+
+    pub(super) fn count_updates(&self, cut: &Cut) -> usize {
+        let batches = cut.entries.iter().filter_map(|entry| self.batches.get(&entry.digest));
+        batches.map(|batch| batch.updates.len()).sum()
     }
 
     /// Removes those of `digests` that were tagged with a commitment other than the ordered one,

@@ -55,7 +55,12 @@ impl Reconciler {
         !self.attempts.is_empty()
     }
 
-    /// Starts on a non-empty checkpoint. Exactly one [`Resolution`] follows.
+    /// Ends the attempt at `checkpoint` without a [`Resolution`]. Returns whether there was one.
+    pub fn cancel_attempt(&mut self, checkpoint: CheckpointNumber) -> bool {
+        self.attempts.remove(&checkpoint).is_some()
+    }
+
+    /// Starts on a non-empty checkpoint. One [`Resolution`] follows, unless it is cancelled.
     pub fn start_attempt(
         &mut self,
         context: &mut Context,

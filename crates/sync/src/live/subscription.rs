@@ -31,6 +31,8 @@ const MAX_EXCUSED_POOR_SCORE: u32 = 16;
 const MIN_FRAME_COST: usize = 2 << 10;
 /// Per checkpoint, a parent may send this much more than twice the certified bytes.
 const SURPLUS_ALLOWANCE: usize = 64 << 10;
+/// The few relays that hold a larger checkpoint cannot supply a subtree with it as well as feed it.
+const LARGE_CHECKPOINT_BYTES: usize = 4 << 20;
 
 #[derive(Debug)]
 struct Parent {
@@ -208,9 +210,13 @@ impl Subscription {
             return;
         }
         let certified_count = manifest.header.update_count as usize;
+        let is_short = guess_count < certified_count * 3 / 4;
+        if is_short && manifest.count_chunk_bytes() > LARGE_CHECKPOINT_BYTES {
+            context.progress.record_feed_loss(context.clock.now);
+        }
         let fault = if parent.pushed_through < manifest.header.number {
             "pushes checkpoints late"
-        } else if guess_count < certified_count * 3 / 4 {
+        } else if is_short {
             "delivers less than three quarters of the certified updates"
         } else if parent.surplus_bytes > 8 * allowance {
             "delivers mostly updates that are not certified"

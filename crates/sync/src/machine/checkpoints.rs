@@ -121,6 +121,7 @@ impl SyncMachine {
                 }
             }
         }
+        self.accept_late_feed();
 
         let next = self.context.progress.verified.number.next();
         let (first, delay) =
@@ -139,6 +140,19 @@ impl SyncMachine {
             || self.reconciler.has_attempts()
             || !self.downloader.missing.is_empty();
         context.progress.set_waiting_for_peers(is_waiting, context.clock.now);
+    }
+
+    fn accept_late_feed(&mut self) {
+        while let Some((mut chunks, header)) =
+            self.incomplete.poll_complete(&self.context, &mut self.pool)
+        {
+            if self.reconciler.cancel_attempt(header.number) {
+                self.context.counters.checkpoints_from_feed += 1;
+            } else {
+                chunks.retain(|chunk| self.downloader.missing.remove_chunk(chunk.position()));
+            }
+            self.accept_payload(chunks);
+        }
     }
 
     /// Returns how long to wait for a checkpoint to arrive unasked.
@@ -167,6 +181,7 @@ impl SyncMachine {
             if context.is_authority() {
                 self.add_missing_chunks(checkpoint);
             } else if !manifest.chunks.is_empty() {
+                self.incomplete.record_guess(context, &checkpoint, &guess);
                 self.reconciler.start_attempt(context, checkpoint, guess);
             }
         }

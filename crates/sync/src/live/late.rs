@@ -1,0 +1,48 @@
+//! Completes checkpoints from a feed that arrives after their certificate.
+
+use std::collections::VecDeque;
+
+use quorumsync_types::{CheckpointHeader, VerifiedChunk};
+
+use super::{FeedPool, UpdateSet};
+use crate::{context::Context, progress::is_recent, verification::CertifiedCheckpoint};
+
+/// The unstored checkpoints whose guess was short, each with that guess. The feed races the other
+/// paths for them: a feed that was only delayed delivers their bytes in any case.
+#[derive(Debug, Default)]
+pub(crate) struct IncompleteGuesses(VecDeque<(CertifiedCheckpoint, UpdateSet)>);
+
+impl IncompleteGuesses {
+    pub fn record_guess(
+        &mut self,
+        context: &Context,
+        checkpoint: &CertifiedCheckpoint,
+        guess: &UpdateSet,
+    ) {
+        let header = &checkpoint.manifest().header;
+        if guess.update_count() < header.update_count as usize
+            && is_recent(header.number, context.progress.target())
+        {
+            self.0.push_back((checkpoint.clone(), guess.clone()));
+        }
+    }
+
+    /// Returns a checkpoint for which `pool` now has the rest.
+    pub fn poll_complete(
+        &mut self,
+        context: &Context,
+        pool: &mut FeedPool,
+    ) -> Option<(Vec<VerifiedChunk>, CheckpointHeader)> {
+        let stored_through = context.progress.stored.number;
+        self.0.retain(|(checkpoint, _)| checkpoint.manifest().header.number > stored_through);
+        let index = self.0.iter().position(|(checkpoint, guess)| {
+            let manifest = checkpoint.manifest();
+            guess.update_count() + pool.count_updates(&manifest.cut)
+                == manifest.header.update_count as usize
+        })?;
+        let (checkpoint, mut guess) = self.0.remove(index)?;
+        let manifest = checkpoint.manifest();
+        pool.extend_guess(&mut guess, &manifest.cut);
+        Some((guess.pack_payload(manifest).ok()?, manifest.header))
+    }
+}
