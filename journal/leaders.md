@@ -143,6 +143,28 @@ visible p99 / maximum in milliseconds. The censor now orders each commitment jus
 The third row came from a trace. Attackers that omit complaints made those about their first members expire,
 and a new epoch starts the schedule near its beginning again, so those led a second time.
 
+## Withholding from honest leaders
+
+The inclusion rule gave attackers a way to suspend honest leaders: make a large backlog overdue while leaders that
+lack it are next. `withhold_commitments` does that with 58 MB.
+
+| design | verdict |
+|---|---|
+| Require only each stream's oldest entries | Not built. Reports arrive in batches, so voters and leader disagree on which is oldest. |
+| Excuse a cut that holds some of the stream | Not built. Censors would take one commitment per cut from a stream that makes three. |
+| Delay an entry's due time by the pull time of its stream's other overdue entries; pull the earliest due first | Chosen. An owner's backlog postpones only its own entries. |
+
+`bench leaders --zones 3 --mirrors 0 --stream-rate 1000 --duration-s 8 --behavior withhold_commitments
+--attackers 2,7,8,13,14,19,20,24,25,30,31,36,37`; simulated, one seed, one burst:
+
+| | honest leaders suspended | refusals by voters | certified p99 |
+|---|---|---|---|
+| fixed grace period | 4 | 105 | 1,300 ms |
+| due times | 0 | 0 | 538 ms |
+
+The attack had no effect while attackers led between the victims, because their own nodes ordered the backlog.
+Attackers that also abstain make every honest voter pull it within one view; that combination was not run.
+
 ## Unsolved
 
 The schedule is public, so 13 attackers in consecutive positions can still fail their views. The worst attack
@@ -152,9 +174,7 @@ p99 is 3.6 s in three zones, against a target of 3 s. A similar one takes 1.7 s 
 allow for an honest leader's round trips: about 90 ms across zones, of the 144 ms that it now gets.
 
 Attackers can also fill a cut's bytes from their own saved allowance, which excuses about four cuts.
-And the rule gives them a new way to suspend honest leaders: withhold up to 66 MB from the next few, more than
-those can pull in time. Requiring only each stream's oldest entries would narrow that. The harness tries neither.
-A review found that a few small commitments sufficed, because a second pull ignored the reporters; that is fixed.
+The harness does not try that.
 
 On 41 machines in three zones, the consecutive censors' p99 fell from 9.5 s to 1.9 s. Seven behaviors by the same
 leaders gave 6.2 s, with a pause of 3.7 s between checkpoints, at a quarter of the rate on overloaded two-core
@@ -166,5 +186,9 @@ We rejected shuffles by argument, without a trial:
   runs of nine are far cheaper. Today only the sets near one of 40 can stall ordering.
 - A public shuffle per cycle gives every set a run of about nine each day.
 - Either gives a failed zone runs of three or four views, where it now has one.
+
+Reordering after a run of failed views fails too. An epoch can end only at a finalized cut, which is what such a run
+lacks. A rule within the epoch is a public function of the view, so it only changes which 13 authorities are
+consecutive: it would pass our scenario and leave the worst case as it is.
 
 A seed that nobody can predict or choose needs a threshold signature, and so a key ceremony.

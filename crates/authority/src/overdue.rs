@@ -7,30 +7,39 @@ use std::{
 
 use quorumsync_types::{AuthorityIndex, Committee, CutEntry};
 
-use crate::{MAX_CUT_ENTRIES, authority_set::AuthoritySet};
+use crate::{Limits, MAX_CUT_ENTRIES, authority_set::AuthoritySet, pull::PULL_RATE_MULTIPLE};
 
 /// Further reports of one sender are ignored until earlier ones are ordered or expire.
 const MAX_REPORTS_PER_SENDER: usize = 2 * MAX_CUT_ENTRIES;
 
 /// An entry is *confirmed* by f + 1 reports: an honest authority saw a quorum acknowledge it. A
 /// quorum of reports includes f + 1 honest ones, which confirm the entry at every leader.
+///
+/// An owner can withhold seconds of its stream from a leader. So an entry is due later by the time
+/// for pulling the rest of its stream's confirmed entries, and leaders pull the earliest due first.
 pub(crate) struct OverdueReports {
     max_faulty: usize,
     quorum: usize,
+    /// The rate at which a leader is expected to pull each stream.
+    pull_bytes_per_second: u64,
+    /// By owner, the bytes of the entries in `confirmed`.
+    confirmed_bytes: BTreeMap<AuthorityIndex, u64>,
     reporters: BTreeMap<CutEntry, AuthoritySet>,
     /// By sender, the number of its reports in `reporters`.
     report_counts: Vec<usize>,
-    /// The confirmed entries, each with the time at which its reports became a quorum.
+    /// The confirmed entries, each with its due time once a quorum has reported it.
     confirmed: BTreeMap<CutEntry, Option<Duration>>,
-    /// The confirmed entries that the pool may lack.
-    missing: BTreeSet<CutEntry>,
+    /// The confirmed entries that the pool may lack, by due time.
+    missing: BTreeSet<(Duration, CutEntry)>,
 }
 
 impl OverdueReports {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(limits: &Limits, committee: &Committee) -> Self {
         Self {
             max_faulty: committee.max_faulty(),
             quorum: committee.quorum(),
+            pull_bytes_per_second: limits.stream_rate.byte_count * PULL_RATE_MULTIPLE,
+            confirmed_bytes: BTreeMap::new(),
             reporters: BTreeMap::new(),
             report_counts: vec![0; committee.size()],
             confirmed: BTreeMap::new(),
@@ -50,25 +59,33 @@ impl OverdueReports {
         }
         reporters.insert(sender);
         *report_count += 1;
-        if reporters.len() == self.max_faulty + 1 {
+        let reporter_count = reporters.len();
+        if reporter_count == self.max_faulty + 1 {
+            *self.confirmed_bytes.entry(entry.owner).or_default() += u64::from(entry.byte_count);
             self.confirmed.insert(entry, None);
-            self.missing.insert(entry);
+            self.missing.insert((self.compute_due_time(now, &entry), entry));
         }
-        if reporters.len() == self.quorum {
-            self.confirmed.insert(entry, Some(now));
+        if reporter_count == self.quorum {
+            self.confirmed.insert(entry, Some(self.compute_due_time(now, &entry)));
         }
         true
+    }
+
+    fn compute_due_time(&self, now: Duration, confirmed: &CutEntry) -> Duration {
+        let other_bytes = self.confirmed_bytes[&confirmed.owner] - u64::from(confirmed.byte_count);
+        now + Duration::from_millis(other_bytes * 1000 / self.pull_bytes_per_second)
     }
 
     pub fn iter_confirmed(&self) -> impl Iterator<Item = CutEntry> {
         self.confirmed.keys().copied()
     }
 
-    /// Iterates over the entries that had a quorum of reports before `time`.
-    pub fn iter_with_quorum_before(&self, time: Duration) -> impl Iterator<Item = CutEntry> {
-        let entries = self.confirmed.iter().filter(move |(_, quorum_time)| {
-            quorum_time.is_some_and(|quorum_time| quorum_time < time)
-        });
+    /// Iterates over the entries that have a quorum of reports and were due before `time`.
+    pub fn iter_due_before(&self, time: Duration) -> impl Iterator<Item = CutEntry> {
+        let entries = self
+            .confirmed
+            .iter()
+            .filter(move |(_, due_time)| due_time.is_some_and(|due_time| due_time < time));
         entries.map(|(&entry, _)| entry)
     }
 
@@ -77,8 +94,8 @@ impl OverdueReports {
         &mut self,
         is_held: impl Fn(&CutEntry) -> bool,
     ) -> impl Iterator<Item = (&CutEntry, AuthoritySet)> {
-        self.missing.retain(|entry| !is_held(entry));
-        self.missing.iter().map(|entry| (entry, self.reporters[entry]))
+        self.missing.retain(|(_, entry)| !is_held(entry));
+        self.missing.iter().map(|(_, entry)| (entry, self.reporters[entry]))
     }
 
     pub fn remove_entry(&mut self, entry: &CutEntry) {
@@ -86,8 +103,10 @@ impl OverdueReports {
         for (index, report_count) in (0..).zip(&mut self.report_counts) {
             *report_count -= usize::from(reporters.contains(AuthorityIndex(index)));
         }
-        self.confirmed.remove(entry);
-        self.missing.remove(entry);
+        if self.confirmed.remove(entry).is_some() {
+            *self.confirmed_bytes.entry(entry.owner).or_default() -= u64::from(entry.byte_count);
+            self.missing.retain(|(_, missing)| missing != entry);
+        }
     }
 
     pub fn remove_expired(&mut self, certified_time_ms: u64) {

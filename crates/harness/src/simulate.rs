@@ -125,7 +125,10 @@ fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
         rng = create_rng(plan.seed, &format!("behaviors of {node}"));
     }
     let behavior_count = rng.random_range(1..=4);
-    let behaviors = Behavior::VARIANTS.sample(&mut rng, behavior_count);
+    let mut candidates = Behavior::VARIANTS.to_vec();
+    // It needs four victims in a row, which a committee of the usual size does not allow.
+    candidates.retain(|&behavior| behavior != Behavior::WithholdCommitments);
+    let behaviors = candidates.sample(&mut rng, behavior_count);
     let draw_window = |&behavior| BehaviorWindow {
         behavior,
         from_s: plan.heal_time.as_secs_f64() * rng.random_range(-1.0..1.0f64).max(0.0),

@@ -81,6 +81,6 @@ impl Authority {
         proposal_time: Duration,
     ) -> impl Iterator<Item = CutEntry> {
         let cutoff = proposal_time.saturating_sub(INCLUSION_GRACE_PERIOD);
-        self.overdue.iter_with_quorum_before(cutoff).filter(|_| !self.pacing.is_overloaded())
+        self.overdue.iter_due_before(cutoff).filter(|_| !self.pacing.is_overloaded())
     }
 }

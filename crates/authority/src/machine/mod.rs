@@ -145,7 +145,7 @@ impl Authority {
             haves: HaveQueue::default(),
             pacing: Pacing::new(now.monotonic, &limits, size),
             pool: CommitmentPool::new(&limits, &committee),
-            overdue: OverdueReports::new(&committee),
+            overdue: OverdueReports::new(&limits, &committee),
             recent_updates: RecentUpdates::default(),
             clock_readings: ClockReadings::default(),
             fence_requests: BTreeMap::new(),

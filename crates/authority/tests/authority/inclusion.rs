@@ -77,3 +77,20 @@ fn late_reports_of_an_ordered_commitment_cause_no_pull() {
     node.advance_ms(500);
     assert_eq!(node.get_status().counters.pulls_sent, 0);
 }
+
+#[test]
+fn backlog_of_one_stream_is_required_only_as_fast_as_a_leader_can_pull_it() {
+    for (extra_wait_ms, included_count, expected) in [(1, 2, true), (1, 1, false), (500, 2, false)]
+    {
+        let mut node = Node::new();
+        let batches =
+            [3, 2, 3, 3].map(|owner| node.peers.create_commitment(owner, STREAM_RATE / 2));
+        batches.iter().for_each(|batch| node.receive_commitment(batch));
+        for index in [0, 2, 3, 1] {
+            receive_reports(&mut node, &[1, 2, 3], &batches[index]);
+        }
+        node.advance_ms(GRACE_PERIOD_MS + extra_wait_ms);
+        node.request_verdict(&node.create_cut(&batches[..included_count]));
+        assert_eq!(node.list_verdicts(), [expected], "{extra_wait_ms}, {included_count}");
+    }
+}

@@ -48,6 +48,9 @@ pub struct LeadersArguments {
     /// Submit and resend to random authorities, instead of only to honest ones.
     #[arg(long)]
     random_clients: bool,
+    /// The updates per second that each stream may order [default: 4000 / authorities].
+    #[arg(long, value_parser = clap::value_parser!(u64).range(10..=100_000))]
+    stream_rate: Option<u64>,
     /// How long the attack lasts.
     #[arg(long, default_value_t = 60)]
     duration_s: u32,
@@ -77,6 +80,7 @@ pub fn run_leaders(arguments: &LeadersArguments) -> Result<()> {
         bail!("{violation}");
     }
     print_latencies(&report.latencies, plan.heal_time.as_secs());
+    println!("refusals of cuts, by all voters: {}", report.statistics.0["cuts_rejected"]);
     Ok(())
 }
 
@@ -139,7 +143,7 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
         (0..authorities).map(|index| create_host(AuthorityIndex(index).into(), index, authorities));
     let mirror_hosts =
         (0..mirrors).map(|index| create_host(MirrorId(index.into()).into(), index, mirrors));
-    let stream_rate = TOTAL_STREAM_RATE / u64::from(authorities);
+    let stream_rate = arguments.stream_rate.unwrap_or(TOTAL_STREAM_RATE / u64::from(authorities));
     Plan {
         checked_parameters: None,
         seed: arguments.seed,

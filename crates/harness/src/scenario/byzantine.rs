@@ -50,6 +50,8 @@ pub enum Behavior {
     CensorUpdates,
     /// As leader proposes valid cuts without updates, and accuses the honest leaders.
     EmptyProposals,
+    /// Sends bursts of commitments to all but the next honest leaders, whose cuts then omit them.
+    WithholdCommitments,
 }
 
 #[derive(Clone, Debug, Deserialize)]

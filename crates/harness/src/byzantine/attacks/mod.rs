@@ -48,6 +48,7 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
             create_flooder(Box::<stream_flood::ReplayedUpdates>::default())
         }
         Behavior::FloodUpdates => create_flooder(Box::<stream_flood::NewUpdates>::default()),
+        Behavior::WithholdCommitments => vec![Box::<stream_flood::WithheldBursts>::default()],
         Behavior::FloodRequests => vec![Box::<request_flood::RequestFlood>::default()],
         Behavior::Equivocate => vec![Box::<equivocation::Equivocation>::default()],
     }

@@ -1,9 +1,10 @@
-//! `replay_commitments` and `flood_updates`: the node's stream is always full.
+//! `replay_commitments`, `flood_updates` and `withhold_commitments`: the node fills its stream.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
-use quorumsync_authority::Limits;
+use quorumsync_authority::{Limits, compute_leader_schedule};
 use quorumsync_types::{AuthorityMessage, MAX_UPDATE_BYTES, MIN_UPDATE_BYTES, Message, NodeId};
 use rand::prelude::*;
 
@@ -17,11 +18,17 @@ const MAX_REMEMBERED_UPDATES: usize = 32_768;
 /// Half of one injection at the fair rate, so that busy clients cannot displace the whole flood.
 const MAX_DEBT_S: f64 = 0.05;
 
+/// A burst holds this many seconds of the stream's rate, which just fits a receiver's cap.
+const BURST_S: f64 = 7.0;
+const BURST_PERIOD_S: f64 = 12.0;
+
 /// Spends what the node's own commitments leave of the flood's rate.
 #[derive(Default)]
 struct StreamFiller {
     /// In seconds of the stream's rate. Negative after the node has sent more than the flood's rate.
     budget_s: f64,
+    /// The authorities that do not get the commitments.
+    victims: Vec<NodeId>,
 }
 
 impl StreamFiller {
@@ -61,22 +68,24 @@ impl StreamFiller {
             if bodies.len() as u64 == limits.max_commitment_updates
                 || byte_count + body.len() as u64 > limits.max_commitment_bytes
             {
-                broadcast_commitment(context, std::mem::take(&mut bodies));
+                self.send_commitment(context, std::mem::take(&mut bodies));
                 byte_count = 0;
             }
             byte_count += body.len() as u64;
             bodies.push(body);
         }
-        broadcast_commitment(context, bodies);
+        self.send_commitment(context, bodies);
     }
-}
 
-fn broadcast_commitment(context: &mut Context, bodies: Vec<Bytes>) {
-    let (position, update_count) = (context.rng.random(), bodies.len());
-    if let Some(message) = create_commitment(context, position, bodies) {
-        let authorities = context.ledger.committee.indexes().map(NodeId::from);
-        context.inject_message(authorities.filter(|&node| node != context.node).collect(), message);
-        context.count_actions(ActionKind::CommittedUpdates, update_count);
+    fn send_commitment(&self, context: &mut Context, bodies: Vec<Bytes>) {
+        let (position, update_count) = (context.rng.random(), bodies.len());
+        if let Some(message) = create_commitment(context, position, bodies) {
+            let authorities = context.ledger.committee.indexes().map(NodeId::from);
+            let recipients =
+                authorities.filter(|node| *node != context.node && !self.victims.contains(node));
+            context.inject_message(recipients.collect(), message);
+            context.count_actions(ActionKind::CommittedUpdates, update_count);
+        }
     }
 }
 
@@ -129,6 +138,48 @@ impl Attack for NewUpdates {
         let size = size.clamp(MIN_UPDATE_BYTES, MAX_UPDATE_BYTES);
         if context.node.is_authority() {
             self.filler.fill_stream(context, budget_s, |context| create_transfer(context, size));
+        }
+    }
+}
+
+/// The commitments become overdue while their victims lead, who must pull them all at once.
+#[derive(Default)]
+pub struct WithheldBursts {
+    filler: StreamFiller,
+    last_period_index: Option<u64>,
+}
+
+impl Attack for WithheldBursts {
+    fn observe_message(&mut self, context: &mut Context, _sender: NodeId, message: &Message) {
+        if let Message::Authority(AuthorityMessage::Cut(cut)) = message {
+            let committee = &context.ledger.committee;
+            let mut leaders = compute_leader_schedule(committee, cut.epoch, &cut.penalties);
+            let current_index = cut.view as usize % leaders.len();
+            leaders.rotate_left(current_index + 1);
+            let honest =
+                leaders.into_iter().map(NodeId::from).filter(|&node| context.is_honest(node));
+            // The node itself never acknowledges an injected commitment.
+            self.filler.victims = honest.take(committee.max_faulty().saturating_sub(1)).collect();
+        }
+    }
+
+    fn intercept_inbound(
+        &mut self,
+        _context: &mut Context,
+        _sender: NodeId,
+        message: &Message,
+    ) -> Option<Duration> {
+        let is_pull = matches!(message, Message::Authority(AuthorityMessage::Pull(_)));
+        (!is_pull).then_some(Duration::ZERO)
+    }
+
+    fn inject_messages(&mut self, context: &mut Context, _budget_s: f64) {
+        let period_index = context.get_period_index(BURST_PERIOD_S);
+        if context.node.is_authority()
+            && self.last_period_index.replace(period_index) != Some(period_index)
+        {
+            let body = create_transfer(context, MAX_UPDATE_BYTES);
+            self.filler.fill_stream(context, BURST_S, |_| body.clone());
         }
     }
 }
