@@ -136,3 +136,42 @@ fn late_acknowledgements_leave_a_mirror_most_of_its_share_of_an_idle_ledger() {
         assert!(received > total * 2 / 3, "delay {delay:?}: {received} of {total} bytes in 10 s");
     }
 }
+
+/// Requests windows from each of `firsts` in the name of `FLOODER`, and reconnects after each.
+fn request_windows(seed: u64, firsts: &[u64]) -> Cluster {
+    let mut cluster = Cluster::start(seed, 1, 2);
+    cluster.one_way_delay = SECOND / 50;
+    cluster.stop_node(HONEST);
+    cluster.impersonate_node(FLOODER);
+    cluster.create_history(100, 10);
+    for &first in firsts {
+        let request = DataRequest::Window { first: CheckpointNumber(first), length: 1 };
+        send_flood(&mut cluster, 1, SyncMessage::Request(request));
+        cluster.run_for(SECOND);
+        cluster.impersonate_node(FLOODER);
+    }
+    cluster
+}
+
+/// A flooder's second reply waits for an acknowledgement, which an impersonated node never sends.
+fn is_paced(cluster: &mut Cluster) -> bool {
+    let served_bytes = [(); 2].map(|()| {
+        send_flood(cluster, 1, create_chunk_request());
+        cluster.run_for(SECOND);
+        cluster.get_counters(SERVER).bytes_served
+    });
+    served_bytes[0] == served_bytes[1]
+}
+
+#[test]
+fn flood_mark_survives_reconnects_and_decays() {
+    let mut cluster = request_windows(7, &[90, 80, 70, 60]);
+    assert!(is_paced(&mut cluster));
+    cluster.run_for(20 * SECOND);
+    assert!(!is_paced(&mut cluster));
+}
+
+#[test]
+fn peer_that_returns_with_an_older_disk_is_no_flooder() {
+    assert!(!is_paced(&mut request_windows(8, &[90, 10, 20, 30, 40])));
+}

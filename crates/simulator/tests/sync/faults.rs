@@ -29,6 +29,8 @@ pub enum Fault {
     DropSketchOffers,
     /// Advertises no room for feed children.
     OfferNoFeed,
+    /// Tells its feed children with each holdings report that it has no root, but relays the feed.
+    HideFeedRoot,
     /// Answers a request for a window with one manifest, just within the timeout.
     TrickleManifests,
     /// Like `Drip`, but also drops the feed and advertises each checkpoint before it exists.
@@ -73,6 +75,9 @@ impl Fault {
                 Self::OfferNoFeed,
                 Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }),
             ) => holdings.feed_depth = None,
+            (Self::HideFeedRoot, Holdings(_)) => {
+                *message = SyncMessage::FeedPath(vec![identity.node_id()])
+            }
             (Self::DelayAcks(delay), SyncMessage::Ack { .. }) => return Some(delay),
             (Self::DelayAcks(_), Holdings(_) | SyncMessage::PollReply(_)) => return None,
             (Self::ForgeFeed, Feed(frame)) => std::sync::Arc::make_mut(frame).body.batches.clear(),

@@ -223,6 +223,17 @@ fn subtrees_survive_the_replacement_of_their_root() {
 }
 
 #[test]
+fn relay_that_hides_its_root_is_replaced() {
+    let mut cluster = Cluster::start_with_feed(17, 8);
+    let get_parent = |cluster: &Cluster, id| cluster.get_status(id).feed_parent.unwrap();
+    let child = (0..8).map(mirror).find(|&id| !get_parent(&cluster, id).is_authority()).unwrap();
+    let relay = get_parent(&cluster, child);
+    cluster.set_fault([relay], Fault::HideFeedRoot);
+    cluster.run_load(16, 20);
+    assert_ne!(get_parent(&cluster, child), relay);
+}
+
+#[test]
 fn orphan_does_not_wait_for_a_candidate_that_stops_too() {
     let mut cluster = Cluster::start(16, 7, 1);
     for id in [authority(0), authority(1), MIRROR] {

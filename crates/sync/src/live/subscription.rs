@@ -220,9 +220,12 @@ impl Subscription {
             "delivers less than three quarters of the certified updates"
         } else if parent.surplus_bytes > 8 * allowance {
             "delivers mostly updates that are not certified"
+        } else if !has_root(&parent.path) {
+            // No mirror below such a path accepts children.
+            "reports no root"
         } else {
             parent.poor_score = parent.poor_score.saturating_sub(1);
-            parent.is_excused &= parent.poor_score > 0 || !has_root(&parent.path);
+            parent.is_excused &= parent.poor_score > 0;
             return;
         };
         parent.poor_score += 2;

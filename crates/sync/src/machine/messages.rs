@@ -88,7 +88,9 @@ impl SyncMachine {
 
             SyncMessage::Request(request) => {
                 // The replies to a flood fill its sender's downlink, which delays the feed.
-                if self.subscription.parent() == Some(peer) && self.server.is_flooding(peer) {
+                if self.subscription.parent() == Some(peer)
+                    && self.server.is_flooding(peer, context.clock.now)
+                {
                     self.subscription.cancel_subscription(context);
                 }
                 return self.server.enqueue_request(context, self.relay.children(), peer, request);
@@ -220,7 +222,8 @@ impl SyncMachine {
                 return self.windows.cancel_request(peer, first);
             }
             DataRequest::Chunk(position) if self.downloader.is_withdrawn(peer, position) => {
-                return self.downloader.abandon_request(context, peer, position);
+                self.downloader.confirm_withdrawal(context, peer, position);
+                return true;
             }
             DataRequest::Window { first, .. } => (
                 self.windows.cancel_request(peer, first)

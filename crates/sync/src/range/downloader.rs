@@ -126,7 +126,7 @@ impl Downloader {
             }
         };
         let source = self.sources.entry(peer).or_default();
-        source.is_connected = true;
+        (source.is_connected, source.refusing_since) = (true, None);
         let is_prompt = source.record_latency(latency, context.clock.now);
         source.limit.record_reply(cost, is_prompt);
         self.limit.record_reply(cost, is_prompt);
@@ -156,17 +156,33 @@ impl Downloader {
         self.requests.get(&(peer, position)).is_some_and(|request| request.is_withdrawn)
     }
 
-    /// Cancels a request, and counts twice its age as a latency of `peer`. Returns whether it was outstanding.
-    pub fn abandon_request(
+    /// Handles the refusal of a withdrawn request. A busy mirror does that to the requests in its queue,
+    /// but one that does it to later requests too, with no chunk in between, is withholding.
+    pub fn confirm_withdrawal(
         &mut self,
         context: &mut Context,
-        peer: NodeId,
+        id: NodeId,
         position: ChunkPosition,
-    ) -> bool {
-        let Some(request) = self.requests.get(&(peer, position)) else { return false };
+    ) {
+        let now = context.clock.now;
+        if let Some(request) = self.requests.get(&(id, position))
+            && request.is_overdue
+            && !id.is_authority()
+            && *self.sources.entry(id).or_default().refusing_since.get_or_insert(now)
+                <= request.sent_at
+            && let Some(peer) = context.peers.get_mut(id)
+        {
+            peer.record_withholding(now);
+        }
+        self.abandon_request(context, id, position);
+    }
+
+    /// Cancels a request, and counts twice its age as a latency of `peer`.
+    fn abandon_request(&mut self, context: &mut Context, peer: NodeId, position: ChunkPosition) {
+        let Some(request) = self.requests.get(&(peer, position)) else { return };
         let latency = 2 * context.clock.measure_since(request.sent_at);
         self.sources.entry(peer).or_default().record_latency(latency, context.clock.now);
-        self.cancel_request(context, peer, position)
+        self.cancel_request(context, peer, position);
     }
 
     /// Returns whether the request was outstanding.

@@ -26,6 +26,8 @@ pub(super) struct Source {
     pub request_count: u32,
     /// Whether a reply has shown that the bulk lane is open.
     pub is_connected: bool,
+    /// The first refusal of an overdue request since the last reply.
+    pub refusing_since: Option<Duration>,
     /// A moving average of the latency per request in flight.
     service_time: Option<Duration>,
     measured_at: Duration,
@@ -38,6 +40,7 @@ impl Default for Source {
             limit: ByteLimit::new(PEER_LIMIT),
             request_count: 0,
             is_connected: false,
+            refusing_since: None,
             service_time: None,
             measured_at: Duration::ZERO,
             base_latency: MAX_BASE_LATENCY,

@@ -5,6 +5,8 @@ mod flow_control;
 mod latency;
 mod missing;
 mod source_selection;
+#[cfg(test)]
+mod tests;
 mod windows;
 
 pub(crate) use downloader::Downloader;

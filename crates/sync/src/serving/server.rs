@@ -77,6 +77,7 @@ pub(crate) struct Server {
     unsent_bytes: BTreeMap<FlowId, u64>,
     quotas: BTreeMap<NodeId, Quota>,
     quota_timer: Timer,
+    /// At most one entry per certified identity.
     request_marks: BTreeMap<NodeId, RequestMarks>,
     budget: Option<TokenBucket>,
     window: CongestionWindow,
@@ -133,8 +134,9 @@ impl Server {
             _ => queue.count_items(&flow) < MAX_PREFERRED_BACKLOG,
         };
         let marks = self.request_marks.entry(peer).or_default();
-        let is_needless = !marks.record_request(&request) || marks.is_flooding();
-        if marks.is_flooding()
+        let is_needless =
+            !marks.record_request(&request, clock.now) || marks.is_flooding(clock.now);
+        if marks.is_flooding(clock.now)
             && let Some(peer) = peers.get_mut(peer)
         {
             peer.record_failure(clock.now);
@@ -153,8 +155,8 @@ impl Server {
         queue.push(flow, weighted_cost, request).is_ok()
     }
 
-    pub fn is_flooding(&self, peer: NodeId) -> bool {
-        self.request_marks.get(&peer).is_some_and(RequestMarks::is_flooding)
+    pub fn is_flooding(&self, peer: NodeId, now: Duration) -> bool {
+        self.request_marks.get(&peer).is_some_and(|marks| marks.is_flooding(now))
     }
 
     /// Refuses `request` if it is still queued.
@@ -180,7 +182,6 @@ impl Server {
         self.priority_queue.retain(&flow, |_| false);
         self.shared_queue.retain(&flow, |_| false);
         self.window.forget_transfers(flow);
-        self.request_marks.remove(&flow.peer);
     }
 
     /// Returns whether the acknowledgement was expected.
@@ -264,8 +265,9 @@ impl Server {
     }
 
     fn dequeue_request(&mut self, context: &mut Context) -> Option<(FlowId, QueuedRequest)> {
-        let is_flooding =
-            |peer| self.request_marks.get(&peer).is_some_and(RequestMarks::is_flooding);
+        let is_flooding = |peer| {
+            self.request_marks.get(&peer).is_some_and(|marks| marks.is_flooding(context.clock.now))
+        };
         let flood_bytes = self.window.count_unacknowledged_bytes(is_flooding);
         let mut queues = [(&mut self.priority_queue, 1), (&mut self.shared_queue, -1)];
         if self.priority_excess > 0 {
