@@ -24,9 +24,17 @@ impl Tile {
         Self { origin, bits: 1 << (row as u32 * TILE_SIDE + column) }
     }
 
-    /// Returns the position that has `rank` lower ones in this tile. It must exist.
-    fn select_position(self, rank: usize) -> ChunkPosition {
-        let bit = (0..rank).fold(self.bits, |bits, _| bits & (bits - 1)).trailing_zeros();
+    /// Lists the positions in ascending order.
+    fn list_positions(self) -> impl Iterator<Item = ChunkPosition> + Clone {
+        let mut bits = self.bits;
+        (0..bits.count_ones()).map(move |_| {
+            let bit = bits.trailing_zeros();
+            bits &= bits - 1;
+            self.get_position(bit)
+        })
+    }
+
+    fn get_position(self, bit: u32) -> ChunkPosition {
         ChunkPosition {
             checkpoint: CheckpointNumber(self.origin.checkpoint.0 + u64::from(bit / TILE_SIDE)),
             index: self.origin.index + bit % TILE_SIDE,
@@ -121,18 +129,16 @@ impl<T: Tiles> ChunkView<T> {
         let mut tiles = self.0.clone();
         let first = tiles.next()?;
         let same_rows = tiles.take_while(|tile| tile.origin.checkpoint == first.origin.checkpoint);
-        same_rows.chain([first]).map(|tile| tile.select_position(0)).min()
+        same_rows.chain([first]).map(|tile| tile.get_position(tile.bits.trailing_zeros())).min()
     }
 
-    /// Returns the position with this `rank` in tile order, which is within 8 checkpoints of age order.
-    pub fn select_position(&self, mut rank: usize) -> Option<ChunkPosition> {
-        for tile in self.0.clone() {
-            match rank.checked_sub(tile.bits.count_ones() as usize) {
-                Some(remaining) => rank = remaining,
-                None => return Some(tile.select_position(rank)),
-            }
+    /// Lists the positions from index `start` in tile order, which is within 8 checkpoints of age order.
+    pub fn list_positions(&self, mut start: usize) -> impl Iterator<Item = ChunkPosition> + Clone {
+        let mut tiles = self.0.clone().peekable();
+        while let Some(tile) = tiles.next_if(|tile| tile.bits.count_ones() as usize <= start) {
+            start -= tile.bits.count_ones() as usize;
         }
-        None
+        tiles.flat_map(Tile::list_positions).skip(start)
     }
 }
 
@@ -170,7 +176,9 @@ mod tests {
                         || after < position.checkpoint && position.checkpoint <= through
                 }));
                 let view = set.view_intersection(other, (after, through));
-                let mut actual = Vec::from_iter((0..).map_while(|rank| view.select_position(rank)));
+                let mut actual = Vec::from_iter(view.list_positions(0));
+                let start = rng.random_range(0..=actual.len());
+                assert_eq!(Vec::from_iter(view.list_positions(start)), actual[start..]);
                 actual.sort_unstable();
                 assert_eq!(actual, expected);
                 assert_eq!(view.count_positions(), expected.len());

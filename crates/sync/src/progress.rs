@@ -24,6 +24,9 @@ const KNOWN_STALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// The same when no later checkpoint is known. Checkpoints continue on an idle ledger.
 const SILENT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Bounds `upload_surplus`, so that it reflects the last seconds only.
+const MAX_UPLOAD_SURPLUS: i64 = 64 << 20;
+
 /// Tells whether `number` is within [`RECENT_CHECKPOINT_COUNT`] of `latest`, or beyond it.
 pub(crate) fn is_recent(number: CheckpointNumber, latest: CheckpointNumber) -> bool {
     latest.0.saturating_sub(number.0) <= RECENT_CHECKPOINT_COUNT
@@ -52,6 +55,8 @@ pub(crate) struct Progress {
     pub time_left_s: Option<u64>,
     /// The missing checkpoints and the pending bytes at the start of the interval.
     initial_gap: (u64, u64),
+    /// The bytes served less those downloaded.
+    upload_surplus: i64,
     target: CheckpointNumber,
     stored_at: Duration,
     /// When the replica last stored a checkpoint or fell behind `target`, whichever is later.
@@ -97,6 +102,7 @@ impl Progress {
             live_rate_origin: stored,
             time_left_s: None,
             initial_gap: (0, 0),
+            upload_surplus: 0,
             target: stored.number,
             stored_at: now,
             waiting_since: now,
@@ -146,6 +152,11 @@ impl Progress {
 
     pub fn record_chunk_bytes(&mut self, byte_count: usize) {
         self.interval.byte_count += byte_count as u64;
+        self.upload_surplus = (self.upload_surplus - byte_count as i64).max(-MAX_UPLOAD_SURPLUS);
+    }
+
+    pub fn record_served_bytes(&mut self, byte_count: u64) {
+        self.upload_surplus = (self.upload_surplus + byte_count as i64).min(MAX_UPLOAD_SURPLUS);
     }
 
     /// Makes the replica starved at once, since a measurement would outlast the timeout of its reads.
@@ -186,9 +197,13 @@ impl Progress {
 
     /// Tells whether a replica that has stored checkpoint `number` lags like this one, but so far ahead
     /// or behind that their reorder windows overlap by less than three quarters.
+    ///
+    /// A replica that uploads more than it downloads costs those ahead nothing on balance. It is a
+    /// straggler of their group, not a member of a slower one, and so keeps them in range.
     pub fn is_out_of_trade_range(&self, number: CheckpointNumber) -> bool {
         self.is_lagging()
             && !is_recent(number, self.target)
+            && (number < self.stored.number || self.upload_surplus <= 0)
             && self.estimate_bytes(number.0.abs_diff(self.stored.number.0))
                 > REORDER_WINDOW_BYTES / 4
     }

@@ -20,9 +20,10 @@ use rand::RngExt;
 
 use super::{
     MissingChunks,
+    chunk_selection::choose_import,
     flow_control::{ABANDON_DELAY, ByteLimit},
-    latency::{RequestKind, Source, TARGET_QUEUE_DELAY, Timeouts},
-    source_selection::{SourcePolicy, Tier, Turn, is_offered_in_zone},
+    latency::{RequestKind, Source, Timeouts},
+    source_selection::{SourcePolicy, Tier, Turn},
 };
 use crate::{
     ExpectedChunk,
@@ -42,8 +43,6 @@ const BULK_CHUNK_COUNT: usize = 256;
 const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer whose reply is this long overdue counts as withholding it.
 const WITHHOLDING_DELAY: Duration = Duration::from_millis(1500);
-/// The attempts to draw a random chunk that no cheaper source advertises.
-const RANDOM_DRAW_COUNT: usize = 6;
 
 #[derive(Debug)]
 struct Request {
@@ -130,9 +129,6 @@ impl Downloader {
         let is_prompt = source.record_latency(latency, context.clock.now);
         source.limit.record_reply(cost, is_prompt);
         self.limit.record_reply(cost, is_prompt);
-        // Below this limit a delay is the servers' queues, and fewer requests would only lose turns.
-        let peak_rate = context.progress.peak_bytes_per_second;
-        self.limit.raise_limit(peak_rate * TARGET_QUEUE_DELAY.as_millis() as u64 / 1000);
         self.timeouts.get_mut(kind).record_latency(latency);
         let has_duplicates = self.missing.has_failed(position);
         let is_needed = self.missing.remove_chunk(position);
@@ -281,7 +277,7 @@ impl Downloader {
         let oldest = self.missing.get_oldest_unrequested().filter(|_| self.limit.has_capacity());
         let Some(oldest) = oldest else { return };
         let (now, policy) = (context.clock.now, SourcePolicy::new(context, oldest, feed_parent));
-        self.limit.raise_limit(policy.compute_min_total_limit(&context.progress));
+        self.limit.set_floor(policy.compute_min_total_limit(&context.progress));
         let candidates = context.peers.list_usable(now).filter_map(|peer| {
             let cost = self.estimate_cost(&policy, &context.progress, peer, now)?;
             Some(Reverse((cost, context.rng.random::<u32>(), peer.id)))
@@ -293,11 +289,8 @@ impl Downloader {
             let Some(peer) = context.peers.get(id) else { continue };
             let kind = RequestKind::new(peer, &context.progress);
             // An earlier request of this round may have ended the turn of remote peers.
-            if policy.compute_turn(peer, self.requests_since_remote, now) <= turn {
-                let position = self.choose_chunk(context, &policy, id).filter(|&position| {
-                    let chunk = self.missing.get_mut(position);
-                    chunk.is_some_and(|chunk| policy.allows_import(context, kind.tier, chunk))
-                });
+            if policy.compute_turn(peer, self.requests_since_remote) <= turn {
+                let position = self.choose_chunk(context, &policy, id, kind.tier);
                 let expected = position.and_then(|position| self.missing.mark_requested(position));
                 let Some(expected) = expected else { continue };
                 self.send_request(context, id, kind, expected);
@@ -315,44 +308,17 @@ impl Downloader {
         context: &mut Context,
         policy: &SourcePolicy,
         id: NodeId,
+        tier: Tier,
     ) -> Option<ChunkPosition> {
-        let peer = context.peers.get(id)?;
-        let tier = Tier::new(peer, &context.progress);
-        let remote_limit = policy.compute_remote_limit(peer, &context.progress, self.limit.limit());
-        if !peer.is_local_mirror() && self.in_flight_bytes[tier as usize] >= remote_limit {
-            return None;
-        }
-        if policy.prefers_random_chunk(peer, &context.progress) {
-            self.draw_chunk(context, policy, id)
+        let (peer, progress) = (context.peers.get(id)?, &context.progress);
+        let tier_limit = policy.compute_tier_limit(tier, progress, self.limit.limit());
+        if self.in_flight_bytes[tier as usize] >= tier_limit {
+            None
+        } else if policy.is_scarce(peer, tier, progress) {
+            choose_import(context, &self.missing, id)
         } else {
             self.missing.view_available(peer).find_oldest()
         }
-    }
-
-    /// Draws a chunk that `id` advertises, preferably one that cheaper sources lack. Old chunks are
-    /// more likely: a uniform draw leaves gaps at the head of the window until the window is exhausted.
-    fn draw_chunk(
-        &self,
-        context: &mut Context,
-        policy: &SourcePolicy,
-        id: NodeId,
-    ) -> Option<ChunkPosition> {
-        let Context { peers, progress, clock, rng, .. } = context;
-        let source = peers.get(id)?;
-        let (available, tier) = (self.missing.view_available(source), Tier::new(source, progress));
-        let cheaper_sources = (peers.list_usable(clock.now)).filter(|peer| {
-            peer.overdue_count == 0
-                && peer.id != id
-                && Tier::new(peer, progress) < tier.max(Tier::Leader)
-        });
-        let available_count = available.count_positions() as f64;
-        let mut draws = std::iter::from_fn(|| {
-            available.select_position((rng.random::<f64>().powi(2) * available_count) as usize)
-        });
-        let mut first_draws = draws.by_ref().take(RANDOM_DRAW_COUNT - 1);
-        let new_chunk = first_draws
-            .find(|&position| !cheaper_sources.clone().any(|peer| peer.has_chunk(position)));
-        new_chunk.or_else(|| draws.next().filter(|_| policy.allows_duplicate(tier)))
     }
 
     /// Ranks one more request to `peer`, or returns `None` if it is not to be asked.
@@ -368,12 +334,12 @@ impl Downloader {
             return None;
         }
         let factor = policy
-            .get_cost_factor(peer, Tier::new(peer, progress), now)?
+            .get_cost_factor(peer, Tier::new(peer, progress))?
             .saturating_mul(peer.count_failures(now).saturating_add(1));
         let latency =
             self.timeouts.estimate_latency(RequestKind::new(peer, progress), peer, source, now);
         Some((
-            policy.compute_turn(peer, self.requests_since_remote, now),
+            policy.compute_turn(peer, self.requests_since_remote),
             latency.saturating_mul(factor),
         ))
     }
@@ -436,4 +402,15 @@ impl Downloader {
         self.limit.release_bytes(request.cost);
         self.in_flight_bytes[request.kind.tier as usize] -= request.cost;
     }
+}
+
+/// Tells whether a responsive mirror in the zone advertises the chunk.
+fn is_offered_in_zone(context: &Context, position: ChunkPosition) -> bool {
+    let now = context.clock.now;
+    context.peers.list_usable(now).any(|peer| {
+        peer.is_local_mirror()
+            && peer.overdue_count == 0
+            && !peer.is_withholding(now)
+            && peer.has_chunk(position)
+    })
 }

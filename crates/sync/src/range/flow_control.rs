@@ -89,13 +89,15 @@ impl TimeoutEstimator {
 #[derive(Debug)]
 pub(super) struct ByteLimit {
     bounds: RangeInclusive<u64>,
+    /// A least `limit` that overrides `bounds`.
+    floor: u64,
     limit: u64,
     in_flight: u64,
 }
 
 impl ByteLimit {
     pub fn new(bounds: RangeInclusive<u64>) -> Self {
-        Self { limit: *bounds.start(), bounds, in_flight: 0 }
+        Self { limit: *bounds.start(), bounds, floor: 0, in_flight: 0 }
     }
 
     pub fn limit(&self) -> u64 {
@@ -118,16 +120,17 @@ impl ByteLimit {
         self.in_flight -= byte_count;
     }
 
-    pub fn raise_limit(&mut self, byte_count: u64) {
-        self.limit = self.limit.max(byte_count).min(*self.bounds.end());
+    pub fn set_floor(&mut self, floor: u64) {
+        (self.floor, self.limit) = (floor, self.limit.max(floor));
     }
 
     /// Adapts the limit to a reply of `byte_count` bytes, before those are released.
     pub fn record_reply(&mut self, byte_count: u64, is_prompt: bool) {
         if !is_prompt {
-            self.limit = self.limit.saturating_sub(byte_count / 2).max(*self.bounds.start());
+            self.limit = self.limit.saturating_sub(byte_count / 2);
         } else if self.in_flight * 2 >= self.limit {
-            self.limit = (self.limit + byte_count).min(*self.bounds.end());
+            self.limit += byte_count;
         }
+        self.limit = self.limit.clamp(*self.bounds.start(), *self.bounds.end()).max(self.floor);
     }
 }

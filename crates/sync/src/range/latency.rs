@@ -11,7 +11,7 @@ use crate::{peers::Peer, progress::Progress};
 const PEER_LIMIT: RangeInclusive<u64> = 128 << 10..=16 << 20;
 /// The queueing delay at which the limits stop growing. It is also the slack that keeps the link
 /// busy while slow peers hold a part of the total limit.
-pub(super) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// The most of a peer's latency that is attributed to distance instead of queueing.
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
 /// Optimistic, so that every peer is measured once the others have queues.
@@ -101,7 +101,10 @@ impl Timeouts {
         source: Option<&Source>,
         now: Duration,
     ) -> Duration {
-        let unmeasured = || self.estimate_unmeasured_latency(kind);
+        let unmeasured = || {
+            self.get_local_median(kind).min(MAX_UNMEASURED_LATENCY)
+                * self.get(kind).get_back_off_factor()
+        };
         let Some(source) = source else { return unmeasured() };
         let latency = source.service_time.unwrap_or_else(unmeasured) * (source.request_count + 1);
         let is_outdated = kind.is_lagging
@@ -110,16 +113,6 @@ impl Timeouts {
             && source.measured_at + MEASUREMENT_RETENTION <= now
             && !peer.is_withholding(now);
         if is_outdated { latency.min(self.get_local_median(kind)) } else { latency }
-    }
-
-    /// All mirrors share the authorities, so one that was not tried is as busy as those that were.
-    fn estimate_unmeasured_latency(&self, kind: RequestKind) -> Duration {
-        let local = self.get_local(kind);
-        if kind.tier == Tier::Authority && local.has_samples() && self.get(kind).has_samples() {
-            self.get(kind).median()
-        } else {
-            local.median().min(MAX_UNMEASURED_LATENCY) * self.get(kind).get_back_off_factor()
-        }
     }
 
     pub fn get_local_median(&self, kind: RequestKind) -> Duration {

@@ -20,8 +20,6 @@ pub(super) struct MissingChunk {
     pub added_at: Duration,
     /// Whether a request for it was refused, overdue or answered wrongly.
     pub has_failed: bool,
-    /// When a recent chunk may be requested outside the zone. It is drawn at first use.
-    pub import_at: Option<Duration>,
 }
 
 /// Holds chunks of the reorder window, and damaged chunks.
@@ -37,12 +35,7 @@ impl MissingChunks {
         for expected in chunks {
             if let Entry::Vacant(entry) = self.chunks.entry(expected.position()) {
                 self.unrequested.insert(*entry.key());
-                entry.insert(MissingChunk {
-                    expected,
-                    added_at: now,
-                    has_failed: false,
-                    import_at: None,
-                });
+                entry.insert(MissingChunk { expected, added_at: now, has_failed: false });
             }
         }
     }
@@ -68,10 +61,6 @@ impl MissingChunks {
         {
             self.remove_chunk(position);
         }
-    }
-
-    pub(super) fn get_mut(&mut self, position: ChunkPosition) -> Option<&mut MissingChunk> {
-        self.chunks.get_mut(&position)
     }
 
     pub(super) fn has_failed(&self, position: ChunkPosition) -> bool {

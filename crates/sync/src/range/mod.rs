@@ -1,5 +1,6 @@
 //! The range path: manifests in windows, then chunks from many peers at once.
 
+mod chunk_selection;
 mod downloader;
 mod flow_control;
 mod latency;

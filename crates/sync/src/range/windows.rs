@@ -6,11 +6,9 @@ use quorumsync_types::{
     CUT_INTERVAL, CheckpointNumber, DataRequest, IncidentKind, MAX_WINDOW_MANIFESTS, NodeId,
     SyncMessage,
 };
+use rand::RngExt;
 
-use super::{
-    flow_control::{ABANDON_DELAY, TimeoutEstimator},
-    source_selection::draw_herd_delay,
-};
+use super::flow_control::{ABANDON_DELAY, TimeoutEstimator};
 use crate::{context::Context, peers::Peer, progress::is_recent};
 
 /// Windows are large, so parallel requests slow each other down on a thin link. The timeout is
@@ -227,7 +225,7 @@ impl WindowFetcher {
             let herd = (peers.list_usable(clock.now))
                 .filter(|peer| !peer.id.is_authority() && peer.manifests_through < first);
             let max_delay = AUTHORITY_DELAY_PER_PEER * herd.count() as u32;
-            (first, clock.now + draw_herd_delay(rng, max_delay))
+            (first, clock.now + max_delay.mul_f64(rng.random::<f64>().sqrt()))
         });
         clock.is_due(due_at)
     }

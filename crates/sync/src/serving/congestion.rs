@@ -90,13 +90,8 @@ impl CongestionWindow {
         self.live_delay.has_peers()
     }
 
-    pub fn count_unacknowledged_bytes(&self, is_counted: impl Fn(NodeId) -> bool) -> u64 {
-        let transfers = self.transfers.iter().filter(|transfer| is_counted(transfer.flow.peer));
-        transfers.map(|transfer| transfer.byte_count).sum()
-    }
-
-    pub fn has_capacity(&self, ignored_bytes: u64) -> bool {
-        self.in_flight_bytes < self.window_bytes + ignored_bytes || !self.is_limited()
+    pub fn has_capacity(&self) -> bool {
+        self.in_flight_bytes < self.window_bytes || !self.is_limited()
     }
 
     /// Tells whether this node is below its minimum rate, and `flow` has acknowledged every reply. Peers
@@ -148,7 +143,8 @@ impl CongestionWindow {
 
     /// Counts a reply until it is acknowledged. The caller releases its reservation.
     pub fn record_reply(&mut self, context: &Context, flow: FlowId, byte_count: u64) {
-        let live_rate = get_live_rate(context);
+        let live_rate =
+            context.progress.live_bytes_per_second.max(context.config.parameters.stream_byte_rate);
         let divisor = if context.is_authority() { 1 } else { MIRROR_MIN_RATE_DIVISOR };
         let duration = Duration::from_micros(byte_count * 1_000_000 / live_rate) * divisor;
         self.min_rate_due_at =
@@ -158,9 +154,8 @@ impl CongestionWindow {
     }
 
     pub fn advance(&mut self, context: &mut Context, live_peers: Vec<NodeId>) {
-        // A mirror that joins the feed still trades a few checkpoints, so it starts with room for two.
         if !self.is_limited() {
-            self.window_bytes = INITIAL_WINDOW_BYTES.max(get_live_rate(context) / 2);
+            self.window_bytes = INITIAL_WINDOW_BYTES;
         }
         self.live_delay.set_peers(live_peers);
         let is_urgent = 4 * self.unmarked_bytes.values().sum::<u64>() >= self.window_bytes;
@@ -231,8 +226,4 @@ impl CongestionWindow {
             !is_removed
         });
     }
-}
-
-fn get_live_rate(context: &Context) -> u64 {
-    context.progress.live_bytes_per_second.max(context.config.parameters.stream_byte_rate)
 }

@@ -232,6 +232,7 @@ impl Server {
         self.running_job_count -= 1;
         let now = context.clock.now;
         context.counters.bytes_served += byte_count;
+        context.progress.record_served_bytes(byte_count);
         let cost = byte_count.max(MIN_COST);
         if let Some(budget) = &mut self.budget {
             budget.refund(ticket.cost);
@@ -265,10 +266,6 @@ impl Server {
     }
 
     fn dequeue_request(&mut self, context: &mut Context) -> Option<(FlowId, QueuedRequest)> {
-        let is_flooding = |peer| {
-            self.request_marks.get(&peer).is_some_and(|marks| marks.is_flooding(context.clock.now))
-        };
-        let flood_bytes = self.window.count_unacknowledged_bytes(is_flooding);
         let mut queues = [(&mut self.priority_queue, 1), (&mut self.shared_queue, -1)];
         if self.priority_excess > 0 {
             queues.reverse();
@@ -289,12 +286,8 @@ impl Server {
                         self.window.is_path_clear(clock, flow, unsent_bytes > 0, peer_count - 1)
                     }
                 };
-                // A flooder's downlink is full, so one reply to it would block the others for long.
-                let fits_window = if request.is_preferred {
-                    self.window.has_capacity(flood_bytes)
-                } else {
-                    self.window.has_capacity(0) && has_yielded(clock)
-                };
+                let fits_window =
+                    self.window.has_capacity() && (request.is_preferred || has_yielded(clock));
                 let has_min_rate =
                     (request.is_preferred || is_authority) && self.running_job_count == 0;
                 (request.is_feed
