@@ -290,7 +290,10 @@ impl Downloader {
             let kind = RequestKind::new(peer, &context.progress);
             // An earlier request of this round may have ended the turn of remote peers.
             if policy.compute_turn(peer, self.requests_since_remote) <= turn {
-                let position = self.choose_chunk(context, &policy, id, kind.tier);
+                // An overtaken request is still open, although its chunk counts as unrequested.
+                let position = self
+                    .choose_chunk(context, &policy, id, kind.tier)
+                    .filter(|&position| !self.has_request(id, position));
                 let expected = position.and_then(|position| self.missing.mark_requested(position));
                 let Some(expected) = expected else { continue };
                 self.send_request(context, id, kind, expected);

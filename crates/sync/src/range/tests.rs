@@ -1,11 +1,11 @@
-//! The downloader against one scripted mirror.
+//! The downloader against scripted peers.
 
 use std::{sync::Arc, time::Duration};
 
 use quorumsync_ledger::testing::TestChain;
 use quorumsync_types::{
-    AccountId, CheckpointNumber, Contact, Cut, Holdings, MirrorId, NodeId, Now, Operation,
-    UpdateId, testing::TestLedger,
+    AccountId, AuthorityIndex, CheckpointNumber, ChunkPosition, Contact, Cut, Holdings, MirrorId,
+    NodeId, Now, Operation, UpdateId, testing::TestLedger,
 };
 
 use super::Downloader;
@@ -24,11 +24,15 @@ fn create_context(ledger: &TestLedger) -> Context {
         served_bytes_per_second: None,
         seed: [0; 32],
     };
-    let mut context = Context::new(config, ledger.genesis.to_header(), Now::default());
-    context.peers.add_peer(PEER);
+    Context::new(config, ledger.genesis.to_header(), Now::default())
+}
+
+fn add_source(context: &mut Context, id: NodeId) {
+    context.peers.add_peer(id);
     let holdings = Holdings { stored_through: NUMBER, ..Holdings::default() };
-    context.peers.get_mut(PEER).unwrap().record_holdings(holdings, CheckpointNumber::GENESIS);
-    context
+    let peer = context.peers.get_mut(id).unwrap();
+    peer.is_in_zone = true;
+    peer.record_holdings(holdings, CheckpointNumber::GENESIS);
 }
 
 fn create_chunk(ledger: &TestLedger) -> ExpectedChunk {
@@ -41,12 +45,40 @@ fn create_chunk(ledger: &TestLedger) -> ExpectedChunk {
     ExpectedChunk::list_in_window(&window).next().unwrap()
 }
 
-#[test]
-fn peer_that_keeps_refusing_on_withdrawal_is_withholding() {
+/// Returns a downloader that lacks one chunk.
+fn create_downloader() -> (Downloader, Context, ChunkPosition) {
     let ledger = TestLedger::new(1, 1, 2);
-    let (mut context, chunk) = (create_context(&ledger), create_chunk(&ledger));
+    let (context, chunk) = (create_context(&ledger), create_chunk(&ledger));
     let (mut downloader, position) = (Downloader::default(), chunk.position());
     downloader.missing.add_chunks([chunk], context.clock.now);
+    (downloader, context, position)
+}
+
+#[test]
+fn overtaken_request_is_not_repeated_to_the_same_peer() {
+    const AUTHORITY: NodeId = NodeId::Authority(AuthorityIndex(0));
+    let (mut downloader, mut context, position) = create_downloader();
+    context.progress.raise_target(CheckpointNumber(100), context.clock.now);
+    add_source(&mut context, AUTHORITY);
+    downloader.send_requests(&mut context, None);
+    // The mirror's offer makes the chunk unrequested before the request is overdue.
+    add_source(&mut context, PEER);
+    context.clock.now += Duration::from_millis(500);
+    downloader.expire_requests(&mut context);
+    assert_eq!(
+        (downloader.missing.count_unrequested(), context.counters.chunk_requests_overdue),
+        (1, 0)
+    );
+    context.peers.remove_peer(PEER);
+    downloader.send_requests(&mut context, None);
+    assert!(downloader.cancel_request(&mut context, AUTHORITY, position));
+    assert!(!downloader.is_using(AUTHORITY), "bytes in flight have leaked");
+}
+
+#[test]
+fn peer_that_keeps_refusing_on_withdrawal_is_withholding() {
+    let (mut downloader, mut context, position) = create_downloader();
+    add_source(&mut context, PEER);
     for is_withholding in [false, true] {
         downloader.send_requests(&mut context, None);
         assert!(downloader.has_request(PEER, position));
