@@ -157,12 +157,16 @@ impl WindowFetcher {
         self.long_length = (!is_truncated)
             .then(|| (request.length * GROWTH_FACTOR).min(MAX_WINDOW_MANIFESTS as u16));
         // Replies that are short and just in time would keep the gap open without any timeout.
-        if is_truncated
-            && next < request.target
-            && latency * 2 > CUT_INTERVAL * manifest_count as u32
-            && let Some(peer) = context.peers.get_mut(peer)
-        {
-            peer.record_failure(context.clock.now);
+        if is_truncated && latency * 2 > CUT_INTERVAL * manifest_count as u32 {
+            // The wait for the next push does not add to this latency.
+            if first > context.progress.verified.number {
+                self.advertised = Some((next, request.sent_at));
+            }
+            if next < request.target
+                && let Some(peer) = context.peers.get_mut(peer)
+            {
+                peer.record_failure(context.clock.now);
+            }
         }
         true
     }
