@@ -129,9 +129,12 @@ impl Downloader {
         let is_prompt = source.record_latency(latency, context.clock.now);
         source.limit.record_reply(cost, is_prompt);
         self.limit.record_reply(cost, is_prompt);
-        self.timeouts.get_mut(kind).record_latency(latency);
         let has_duplicates = self.missing.has_failed(position);
         let is_needed = self.missing.remove_chunk(position);
+        // While reads wait, a peer that another has beaten must not stretch the timeout.
+        if is_needed || kind.is_lagging {
+            self.timeouts.get_mut(kind).record_latency(latency);
+        }
         if is_needed {
             context.progress.record_chunk_bytes(byte_count);
         }
