@@ -86,7 +86,7 @@ seeds each. The figures are the largest lag of any mirror, in checkpoints of 250
 |---|---|---|
 | none | 4, 4, 6, 5, 6, 6 | |
 | a late feed still completes its checkpoint | 3, 5, 5, 3, 5, 5 | yes, and part of all rows below |
-| wait up to 500 ms for the push of a large checkpoint | 4, 5, 5, 4, 9, 6 | no, though it halves the bytes fetched twice |
+| wait up to 500 ms for the push of a large checkpoint | 4, 5, 5, 4, 9, 6 | no, though it nearly halves the bytes fetched twice |
 | replace a parent after six poor checkpoints | 3, 5, 7, 4, 4, 4 | no |
 | replace it after two | 4, 5, 5, 4, 6, 6 | no; replacements cascade |
 | treat the parent as withholding | 2, 4, 4, 3, 4, 4 | no; it adds little to the next |

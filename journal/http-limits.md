@@ -19,6 +19,25 @@ Only the third was built. Its weakness is that k greedy identities leave 1 / 2^k
 ten addresses can still exhaust a node without tokens. With tokens that holds only for connections. After
 the change the same checks passed.
 
+## Read overload
+
+2,000 connections of `bounded` reads got no 429. That is intended: such a read is answered from memory, so a refusal
+would cost as much as the answer. Reads that need the disk queue were refused, but the admitted ones nearly stopped.
+Each passed two semaphores, and after each it waited in the HTTP runtime behind thousands of refusals. Now worker
+threads take reads directly from a fair queue.
+
+Scaled down: `wrk -t2 -c4000 -d12s`, which ignores `Retry-After`, against a development build on two cores of a shared
+machine, syncing 2,000 updates/s. One run each.
+
+| read | answered per second: before, after | p99 of all replies: before, after |
+|---|---|---|
+| `bounded`, which the change does not touch | 69,000; 95,000 | 145 ms; 114 ms |
+| with a proof | 2,100; 33,900 | 3.0 s; 0.22 s |
+| `as_of` | 150; 5,400 | 2.5 s and 1,038 timeouts; 0.48 s |
+
+The watermark equalled an authority's newest checkpoint in 334 of 342 samples of these six runs, and was one behind in
+the rest. Without readers it was equal in 194 of 195.
+
 ## A client's choice of authority
 
 Thirteen authorities that accept updates and drop them cost a client 1 s, then 1.25 s, and so on for each

@@ -61,6 +61,22 @@ impl Cluster {
         cluster
     }
 
+    /// The nodes' capacity then does not depend on the machine's size. Only Linux applies the limit.
+    pub fn start_on_two_cores() -> Self {
+        let start_cluster = || {
+            #[cfg(target_os = "linux")]
+            {
+                use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+                let (allowed, mut selected) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+                let cpus = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu));
+                cpus.take(2).for_each(|cpu| selected.set(cpu));
+                sched_setaffinity(None, &selected).unwrap();
+            }
+            Self::start()
+        };
+        std::thread::spawn(start_cluster).join().unwrap()
+    }
+
     pub fn get_layout(&self) -> Layout {
         Layout::open(self.directory.path(), self.ledger.clone())
     }

@@ -124,21 +124,24 @@ async fn read_overload_is_shed_with_429_while_the_watermark_follows_the_ledger()
     // One client may queue 1,024 disk reads.
     const READER_COUNT: usize = 1500;
     raise_open_file_limit();
-    let cluster = Cluster::start();
+    let cluster = Cluster::start_on_two_cores();
     let (authority, mirror) = (cluster.connect_to(AUTHORITY), cluster.connect_to(MIRROR));
+    // The proof of one update hashes its whole chunk, which takes far longer than queueing a read.
+    let memo = [0; MAX_UPDATE_BYTES - MIN_UPDATE_BYTES];
+    let sign_update = |nonce| {
+        cluster.ledger.sign_update(create_update_id(1, nonce), create_transfer(2, 1), &memo)
+    };
+    let updates = Vec::from_iter((0..60).map(sign_update));
+    let id = cluster.create_client().submit(&updates).await.remove(30).unwrap().id;
     let (refusal_sender, mut refusals) = watch::channel(());
     let mut readers = JoinSet::new();
     for _ in 0..READER_COUNT {
         let (mirror, refusal_sender) = (mirror.clone(), refusal_sender.clone());
         readers.spawn(async move {
-            let (accounts, mut number) =
-                (Vec::from_iter((0..100).map(AccountId)), CheckpointNumber(1));
+            let mut number = CheckpointNumber(1);
             loop {
                 // All readers wait for the same checkpoint, and so reach the disk queue at once.
-                match mirror
-                    .get_balances(&accounts, Consistency::AtLeast(number).with_proof())
-                    .await
-                {
+                match mirror.get_update(id, Consistency::AtLeast(number).with_proof()).await {
                     Ok(reply) => number.0 = (reply.context.checkpoint.0 + 1).next_multiple_of(8),
                     Err(error) if error.code() == Some(ErrorCode::RateLimited) => {
                         refusal_sender.send_replace(())

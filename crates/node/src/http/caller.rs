@@ -1,13 +1,6 @@
 //! Charges the resources that a request uses to its client.
 
-use std::{
-    hash::{BuildHasher, RandomState},
-    num::NonZero,
-    ops::Deref,
-    sync::Arc,
-    thread::available_parallelism,
-    time::Duration,
-};
+use std::{num::NonZero, ops::Deref, sync::Arc, thread::available_parallelism, time::Duration};
 
 use axum::{
     body::HttpBody,
@@ -19,12 +12,12 @@ use axum::{
 use quorumsync_authority::ClientId;
 use quorumsync_client::api::{ApiError, ErrorCode};
 use quorumsync_storage::{StorageError, StoreReader};
-use tokio::sync::Semaphore;
 
 use super::{
     MAX_BODY_BYTES,
     error::{HttpError, HttpResult},
     fair_limit::{FairLimit, Permit},
+    read_pool::ReadPool,
     state::ApiState,
 };
 
@@ -36,19 +29,14 @@ const MAX_READ_AHEAD: usize = 7;
 const MAX_TOTAL_BODY_BYTES: usize = 256 << 20;
 /// Covers the upload and the wait for receipts.
 const BODY_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-const READ_QUEUE_COUNT: usize = 64;
 
 pub(super) struct ClientLimits {
     body_bytes: FairLimit<ClientId>,
     streams: FairLimit<ClientId>,
     read_ahead: FairLimit<ClientId>,
     queued_reads: FairLimit<ClientId>,
-    /// Stochastic fair queueing: a client's reads wait in the queue that it hashes to, and each
-    /// queue lets only a few compete for `running_reads`.
-    read_queues: [Semaphore; READ_QUEUE_COUNT],
-    queue_hasher: RandomState,
-    /// One per core, which leaves the protocol tasks their share of the processors and the disk.
-    running_reads: Arc<Semaphore>,
+    /// One worker per core, which leaves the protocol tasks their share of the processors and the disk.
+    read_pool: ReadPool,
 }
 
 impl ClientLimits {
@@ -60,9 +48,7 @@ impl ClientLimits {
             // One client gets half, which with a stream's own read occupies every core.
             read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(core_count - 1)),
             queued_reads: FairLimit::new(MAX_QUEUED_READS),
-            read_queues: std::array::from_fn(|_| Semaphore::new(core_count)),
-            queue_hasher: RandomState::new(),
-            running_reads: Arc::new(Semaphore::new(core_count)),
+            read_pool: ReadPool::new(core_count),
         }
     }
 }
@@ -111,13 +97,10 @@ impl Caller {
         read: impl FnOnce(&StoreReader) -> Result<T, StorageError> + Send + 'static,
     ) -> HttpResult<T> {
         let limits = &self.limits;
-        let _queued = self.acquire_permit(&limits.queued_reads, 1, "disk reads")?;
-        let queue_index = limits.queue_hasher.hash_one(self.client) as usize % READ_QUEUE_COUNT;
-        let _competing = limits.read_queues[queue_index].acquire().await;
-        let running = limits.running_reads.clone().acquire_owned().await;
+        let permit = self.acquire_permit(&limits.queued_reads, 1, "disk reads")?;
         let store = self.context.store.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let _running = running;
+        let task = limits.read_pool.start_read(self.client, move || {
+            let _permit = permit;
             read(&store)
         });
         task.await.map_err(HttpError::internal)?.map_err(|error| self.convert_storage_error(error))

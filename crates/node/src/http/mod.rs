@@ -10,6 +10,7 @@ mod extract;
 mod fair_limit;
 mod history;
 mod metrics;
+mod read_pool;
 mod server;
 mod state;
 mod status;
