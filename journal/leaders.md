@@ -163,7 +163,8 @@ lack it are next. `withhold_commitments` does that with 58 MB.
 | due times | 0 | 0 | 538 ms |
 
 The attack had no effect while attackers led between the victims, because their own nodes ordered the backlog.
-Attackers that also abstain make every honest voter pull it within one view; that combination was not run.
+With `withhold_proposals` too, so that every honest vote is needed, only the attackers were suspended. The longer
+grace period left the consecutive censors' visible p99 at 1,651 ms, against 1,636.
 
 ## Unsolved
 

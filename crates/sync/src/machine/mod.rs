@@ -52,8 +52,8 @@ pub struct SyncMachine {
     bootstrap: Option<Bootstrap>,
     windows: WindowFetcher,
     /// Verified checkpoints that lie beyond the reorder window, in order.
-    incomplete: IncompleteGuesses,
     backlog: VecDeque<CertifiedCheckpoint>,
+    incomplete: IncompleteGuesses,
     downloader: Downloader,
     store_queue: StoreQueue,
 
