@@ -1,18 +1,11 @@
 //! Values that JSON carries as strings.
 
-use std::sync::LazyLock;
-
-use base64::{
-    Engine,
-    engine::{Simd, general_purpose::PAD},
-};
+use base64::{Engine, prelude::BASE64_STANDARD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorumsync_types::{InvalidData, decode, encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-static BASE64_ENGINE: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
 
 /// An unsigned 64-bit amount as a decimal string, since many JSON parsers keep only 53 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -53,7 +46,7 @@ impl Base64 {
 
 impl From<Base64> for String {
     fn from(bytes: Base64) -> Self {
-        BASE64_ENGINE.encode(bytes.0)
+        BASE64_STANDARD.encode(bytes.0)
     }
 }
 
@@ -61,8 +54,9 @@ impl TryFrom<String> for Base64 {
     type Error = InvalidData;
 
     fn try_from(text: String) -> Result<Self, InvalidData> {
-        let bytes =
-            BASE64_ENGINE.decode(text).map_err(|error| InvalidData::malformed("Base64", error))?;
+        let bytes = BASE64_STANDARD
+            .decode(text)
+            .map_err(|error| InvalidData::malformed("Base64", error))?;
         Ok(Self(bytes.into()))
     }
 }

@@ -60,7 +60,7 @@ pub(super) async fn stream_checkpoints(
         let mut cursor = cursor?;
         Some(match cursor.take_line().await {
             Ok(line) => (line, Some(cursor)),
-            Err(error) => (encode_line(StreamEvent::Error(error.0)), None),
+            Err(error) => (encode_line(&StreamEvent::Error(error.0)), None),
         })
     });
     let lines = stream::once(future::ready(first_line)).chain(later_lines);
@@ -126,7 +126,7 @@ impl EventSource {
         self.caller.wait_for_consistency(Consistency::AsOf(number)).await?;
         let source = self.clone();
         self.caller
-            .read_store(move |store| Ok(encode_line(source.read_event(store, number)?)))
+            .read_store(move |store| Ok(encode_line(&source.read_event(store, number)?)))
             .await
     }
 
@@ -148,16 +148,8 @@ impl EventSource {
     }
 }
 
-fn encode_line(mut event: StreamEvent) -> Vec<u8> {
-    let proof = match &mut event {
-        StreamEvent::Checkpoint(checkpoint) => checkpoint.proof.take(),
-        StreamEvent::Error(_) => None,
-    };
-    let mut line = serde_json::to_vec(&event).expect("every map in an event has string keys");
-    // A proof is most of its line, and serde_json would scan it for characters to escape.
-    if let Some(proof) = proof.map(String::from) {
-        return [&line[..line.len() - 1], b",\"proof\":\"", proof.as_bytes(), b"\"}\n"].concat();
-    }
+fn encode_line(event: &StreamEvent) -> Vec<u8> {
+    let mut line = serde_json::to_vec(event).expect("every map in an event has string keys");
     line.push(b'\n');
     line
 }
