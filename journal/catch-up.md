@@ -271,8 +271,50 @@ The final profile, of 12 million updates on one core while the host was contende
 | Sum | 654 | 510 |
 
 Decoding rose from 8 to 30 ns, probably because it now takes the cache misses that the CRC took. Hashing
-before decoding may avoid them, and was not compared. One core reaches 1.5 times libtorrent's best run, so
+before decoding gained nothing in the next pass. One core reaches 1.5 times libtorrent's best run, so
 **the target of 2 is still missed**, and this pass shows no gain there.
+
+## Fourth pass: locality and wake-ups, no gain
+
+Twice libtorrent's best run allows 472 ns per update, start-up included. Each row is one change to the
+unchanged code: 2.7 million updates on the 32-core Zen 3 machine, in shuffled rounds. Elapsed ns per update
+exclude start-up, and CPU ns include it. **No variant was kept.** The fastest of all 193 one-core runs took 489.
+
+| One core, 13 rounds | Elapsed: median (range) | Replica CPU |
+|---|---|---|
+| Unchanged | 559 (512 to 957) | 593 |
+| A: hash a chunk before decoding it | 622 (503 to 993) | 670 |
+| Load each update's first lines before decoding | 622 (521 to 1,162) | 667 |
+| B: decode and hash in the connection task, directly after decryption | 626 (554 to 783) | 656 |
+| C: `SO_RCVLOWAT` set to the rest of the frame | 598 (502 to 783) | 619 |
+| D: `SCHED_BATCH`, so that no wake-up preempts | 576 (522 to 767) | 600 |
+| E: snapshots written from an aligned column, without a copy | 562 (517 to 823) | 596 |
+| F: 4 MiB in flight instead of 16 | 557 (510 to 938) | 567 |
+| Flush from 1 MiB instead of 4 | 580 (518 to 834) | 622 |
+| Flush from 16 MiB | 562 (524 to 1,107) | 600 |
+| A, B, C and E | 622 (575 to 1,002) | 652 |
+
+| A second machine | One core, 10 rounds | Four cores, 9 rounds |
+|---|---|---|
+| Unchanged | 604 (534 to 642) | 393 (339 to 436) |
+| Load the whole chunk sequentially before decoding | 623 (545 to 814) | |
+| `TCP_NOTSENT_LOWAT` of 256 KiB, which lost on four cores earlier | 580 (489 to 623) | |
+| C, D, E and F | 578 (497 to 726) | |
+| CUBIC instead of the host's congestion control | 624 (562 to 685) | 367 (312 to 426) |
+| E | | 374 (356 to 450) |
+| 128 MiB staged instead of 48 | | 400 (357 to 449) |
+| Flush from 16 MiB | | 391 (351 to 446) |
+
+- The wrong guess was again locality. With A, B, C and E, decoding fell from 22 to 10 ns, but BLAKE3 took
+  190 instead of 175 and AES-GCM 96 instead of 74. The source's unchanged AES-GCM also rose, from 79 to 96, so
+  the host's speed varies by more than any of these changes could gain.
+- Thread hand-offs are not the cost either. Call graphs attribute the replica's 197 ns in the kernel to
+  `recvfrom` (129, of which 61 are the copy and 29 are loopback packet processing), disk writes (27) and page
+  faults (11). Futexes, scheduling and timer interrupts together are about 10.
+- In that profile BLAKE3, AES-GCM and `recvfrom` alone take 380 of 639 ns, and decoding, execution and sorting
+  78 more. The target would need a faster hash or cipher, such as AVX-512 gives, or a receive without a copy.
+- With four cores the disk's 2.04 GB/s allow 307 ns for the 626 bytes that an update costs with index and
+  snapshots. The update bytes can therefore reach at most 82% of the disk's limit; 70% is 358 ns.
 
 ## What is left
 

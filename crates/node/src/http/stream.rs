@@ -79,7 +79,7 @@ struct LineCursor {
 }
 
 struct PendingLine {
-    /// A task, because a future that a slow client leaves unpolled would hold up other reads.
+    /// A task, so that it advances while an earlier line is being sent.
     task: JoinHandle<HttpResult<Vec<u8>>>,
     _permit: Permit<ClientId>,
 }
