@@ -8,6 +8,8 @@ use crate::context::Context;
 
 /// The most chunks that one choice examines, for each importer.
 const SCAN_LENGTH_PER_IMPORTER: usize = 4;
+/// How many of those are tried, from any shard, if this replica's own has no new chunk.
+const FALLBACK_SCAN_LENGTH: usize = 16;
 /// A prime above any number of mirror peers, so that consecutive checkpoints reach every shard.
 const CHECKPOINT_STRIDE: u64 = 101;
 
@@ -40,7 +42,7 @@ pub(super) fn choose_import(
     let is_new =
         |position: &ChunkPosition| !cheaper_peers.iter().any(|peer| peer.has_chunk(*position));
     (scan.clone().filter(is_own).find(is_new))
-        .or_else(|| scan.clone().find(is_new))
+        .or_else(|| scan.clone().take(FALLBACK_SCAN_LENGTH).find(is_new))
         .or_else(|| scan.next())
 }
 
