@@ -18,8 +18,8 @@ const MAX_TIMEOUT_FACTOR: u32 = 4;
 const SHORT_LENGTH: u16 = 16;
 /// Windows grow in steps, so that the chunks of one keep the link busy while the next loads.
 const GROWTH_FACTOR: u16 = 4;
-/// The longest wait before an authority is asked, for each peer that lacks the same window.
-const AUTHORITY_DELAY_PER_PEER: Duration = Duration::from_millis(30);
+/// The longest wait before an authority or another zone is asked, for each peer that lacks the same window.
+const IMPORT_DELAY_PER_PEER: Duration = Duration::from_millis(30);
 /// Fixed, so that slow peers cannot stretch it. A later reply is still accepted.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -55,8 +55,8 @@ pub(crate) struct WindowFetcher {
     requests: BTreeMap<NodeId, Request>,
     /// The needed checkpoint, and when a peer first advertised it.
     advertised: Option<(CheckpointNumber, Duration)>,
-    /// The checkpoint that was needed when the wait for an authority began, and when that wait ends.
-    authority_due: Option<(CheckpointNumber, Duration)>,
+    /// The checkpoint that was needed when the wait before an import began, and when it ends.
+    import_due: Option<(CheckpointNumber, Duration)>,
     /// The next window's length, unless that window is to be short.
     long_length: Option<u16>,
     /// The checkpoint after the last reply, if that reply should have included it.
@@ -89,8 +89,15 @@ impl WindowFetcher {
             return;
         }
         let timeout_factor = (parallel.count() as u32 + 1).min(MAX_TIMEOUT_FACTOR);
-        let allows_authority = !is_awaited && self.is_authority_due(context, first);
+        let allows_authority = !is_awaited && self.is_import_due(context, first);
         let Some(peer) = self.choose_peer(context, first, delay, allows_authority) else { return };
+        // The links between zones are scarce too.
+        if self.long_length.is_some()
+            && context.peers.get(peer).is_some_and(|peer| !peer.is_in_zone)
+            && !self.is_import_due(context, first)
+        {
+            return;
+        }
         let length = self.long_length.unwrap_or(SHORT_LENGTH);
         let timeout = if length > SHORT_LENGTH {
             self.long_timeout.compute_timeout() * timeout_factor
@@ -113,7 +120,7 @@ impl WindowFetcher {
         };
         context.send_message(peer, SyncMessage::Request(request.to_data_request()));
         self.requests.insert(peer, request);
-        self.authority_due.take_if(|(number, _)| peer.is_authority() && *number != first);
+        self.import_due.take_if(|(number, _)| peer.is_authority() && *number != first);
     }
 
     /// Withdraws the requests for windows that are at least half verified. A peer that trickles
@@ -216,19 +223,19 @@ impl WindowFetcher {
     /// A whole herd needs each window at the same time, and one copy for each member would take seconds
     /// of the authorities' capacity. So each waits a random time, which is rarely short, and most obtain
     /// the window from a mirror meanwhile.
-    fn is_authority_due(&mut self, context: &mut Context, first: CheckpointNumber) -> bool {
+    fn is_import_due(&mut self, context: &mut Context, first: CheckpointNumber) -> bool {
         let Context { peers, progress, clock, rng, .. } = context;
         if is_recent(first, progress.target()) {
             return true;
         }
         // Peers that deliver too little must not restart the wait with each reply.
-        self.authority_due.take_if(|(number, _)| {
+        self.import_due.take_if(|(number, _)| {
             !progress.is_starved && number.0.abs_diff(first.0) >= SHORT_LENGTH.into()
         });
-        let (_, due_at) = *self.authority_due.get_or_insert_with(|| {
+        let (_, due_at) = *self.import_due.get_or_insert_with(|| {
             let herd = (peers.list_usable(clock.now))
                 .filter(|peer| !peer.id.is_authority() && peer.manifests_through < first);
-            let max_delay = AUTHORITY_DELAY_PER_PEER * herd.count() as u32;
+            let max_delay = IMPORT_DELAY_PER_PEER * herd.count() as u32;
             (first, clock.now + max_delay.mul_f64(rng.random::<f64>().sqrt()))
         });
         clock.is_due(due_at)
