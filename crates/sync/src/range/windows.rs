@@ -158,7 +158,9 @@ impl WindowFetcher {
             next <= request.advertised_through || !is_recent(next, context.progress.target());
         self.truncated_at = (is_truncated && has_omitted).then_some(next);
         let latency = context.clock.measure_since(request.sent_at);
-        if request.length > SHORT_LENGTH {
+        let is_new = first > context.progress.verified.number;
+        // A peer that another has beaten must not stretch the timeout.
+        if is_new && request.length > SHORT_LENGTH {
             self.long_timeout.record_latency(latency);
         }
         self.long_length = (!is_truncated)
@@ -166,7 +168,7 @@ impl WindowFetcher {
         // Replies that are short and just in time would keep the gap open without any timeout.
         if is_truncated && latency * 2 > CUT_INTERVAL * manifest_count as u32 {
             // The wait for the next push does not add to this latency.
-            if first > context.progress.verified.number {
+            if is_new {
                 self.advertised = Some((next, request.sent_at));
             }
             if next < request.target
