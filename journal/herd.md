@@ -246,8 +246,8 @@ windows for flooders, a longer wait for slow windows, and the wait for windows f
 
 **The new window broke the flood case.** The herd reached the last 8 checkpoints and stayed there. Five guesses
 failed: a larger first window, a smaller share of imports for starved mirrors, a longer pause for flooders, a random wait
-before imports, and leaving flooders' bytes out of the window. They remain in the code, and none has a measured gain of
-its own. A trace then showed flooders taking 408 chunks a second across zones, against the herd's 125, all with preference. Spread
+before imports, and leaving flooders' bytes out of the window. None had a measured gain of its own, and the
+third pass removed four. A trace then showed flooders taking 408 chunks a second across zones, against the herd's 125, all with preference. Spread
 over 60 servers, the flood looked moderate to each; the old window had hidden that by shrinking on any delay. An old chunk
 after a recent sketch is now needless. We should have traced first.
 
@@ -291,9 +291,83 @@ before), `reconciliation-blowup` in 4.2 s, and `commitment-replay` at 0.98 times
 
 Three runs of `thin-links` and `drip` on an overloaded eight-core machine never became current.
 
+## Third pass: stragglers
+
+"Half" is now 10 + 300 with a 400 s outage and 1,280 KiB chunks, one seed. The medium size did not show the misses.
+We logged each mirror's rates, peers and open requests every 2 s.
+
+- **Drip.** A withheld chunk held a mirror's stored checkpoint back, so most peers counted as leaders. It avoided them,
+  and they replaced it. The slowest mirror went from 54 peers in the zone to 23, and uploaded 1,000 Mbit/s while it got 465.
+- **Mixed links.** Every mirror had 48 MiB in flight, whatever its link. Busy uplinks are shared per open request, so
+  the 2 Gbit/s mirrors uploaded 2,000 Mbit/s and got 1,400 to 1,800.
+
+| half size, worst mirror | drip | mixed links | waves |
+|---|---|---|---|
+| before | 1.30 | 1.25 | 1.08 |
+| A: a mirror that uploads more than it downloads has no leaders | 1.22 | 1.29 | 1.10 |
+| **A, and 400 ms of the best rate in flight, up to 96 MiB (kept)** | 1.19 | 1.14 | |
+| the same with the removals and the sharding below | 1.20 | 1.14 | 1.10 |
+| the limit shrinks above 250 ms of latency; with A | 1.39; 1.25 | 1.03; 1.02 | 1.08 |
+| offset of 512 MiB | 1.22 | 1.21 | 1.17 |
+| distant peers are not replaced | 1.27 | 1.33 | 1.20 |
+| that, and no leaders | 1.24 | 1.66 | 1.50 |
+| leaders cost 2 instead of 8 | 1.25 | 1.32 | |
+| leaders are asked for the oldest chunk | 1.31 | 1.28 | |
+| withholding after 0.5 s; remembered for 90 s | 1.28; 1.31 | 1.26; 1.25 | |
+
+Wrong guess: keeping inbound peers that had left would help stragglers. At medium size it raised drip's median from 1.14 to 1.20.
+
+### Each heuristic's own effect
+
+Mean and worst of six seeds, with one removed at a time. "Slow" has 1.2 kB cuts here. Differences under 0.1 are noise.
+
+| without | slow, all | thin, flood | decision |
+|---|---|---|---|
+| nothing | 1.38, 1.55 | 2.04, 2.61 | |
+| the larger first congestion window | 1.38, 1.55 | 2.10, 2.20; survivors below 100% in one seed | removed |
+| fewer requests to authorities when a starved mirror lacks little | 1.38, 1.55 | 2.04, 2.61 | removed |
+| the random wait before importing a recent chunk | 1.38, 1.51 | 2.03, 2.62 | removed |
+| leaving flooders' bytes out of the window | 1.38, 1.55 | 2.02, 2.12 | removed |
+| the ban on duplicates from authorities | 1.34, 1.53 | 2.07, 2.61 | removed |
+| a separate latency guess for untried authorities | 1.35, 1.40 | 2.04, 2.24 | removed |
+| the longer pause for flooders | 1.38, 1.55 | 2.17, 2.89 | kept |
+| requesting a slow authority's chunk in the zone too | 1.51, 1.66 | 2.10, 2.21 | kept |
+| 12 chunks in flight | 1.38, 1.53 | 2.21, 2.49 | kept |
+| 36 imports per herd | 1.41, 1.53 | 2.14, 2.73 | kept |
+| asking a feed parent that is an authority | 1.37, 1.55 | 2.27, 2.76 | kept |
+| expiry of a peer's rating | 1.38, 1.51 | 2.06, 2.66 | kept: a refusing peer must be asked again to be marked |
+| at most one import in 16 | 1.34, 1.48 | 2.04, 2.64 | kept: its reason came from real machines |
+| treating a zone's few current mirrors as scarce | 1.36, 1.50 | 2.12, 2.39 | kept: for one-zone clusters, which no case simulates |
+
+### Duplicate imports
+
+The thin case took 2.09 with no flood at all, so the flood was not its cause. Sharding imports by rank among the peers
+took thin, flood from 2.15 to 1.94 and slow, all from 1.31 to 1.21 (means of four seeds). Waiting before asking another
+zone for a long window, dropped in the second pass, now took slow, all with 8 KiB cuts from 3.25 to 2.80 (four seeds).
+
+### Bugs
+
+- A request that repeated an overtaken one to the same peer leaked its bytes in flight for good. Found in review.
+- Flood marks now survive reconnects and decay. A window is compared with the previous one, not the highest, so a
+  restart on an old disk costs one mark. Repeated refusals on withdrawal count as withholding. A relay that delivered
+  the feed but reported no root closed its subtree to new children indefinitely; it is now replaced.
+- Two tests failed when these changes reordered random draws, and showed three older faults. The wait for a push added
+  to each trickled window: 430 ms per checkpoint. Replies that another peer had beaten raised the timeout of recent chunks,
+  and that of long windows to 53 s. Slow, all went from 2.8-3.5 to 2.3-3.3 with the last fix and the wait above.
+
+### Results
+
+Before the leak, the timeouts and the wait for windows were changed, full size gave drip 1.27 and 1.22, mixed links
+1.22, waves 1.22 and wrong data 1.09; flood and all did not finish in the time given. Real processes then gave, twice each,
+with five scenarios at once: all 1.26 (missed), thin links 1.11-1.13, mixed links 1.04-1.05, drip 1.13-1.14, flood 1.13-1.14.
+Three runs on an eight-core machine at a load of 40 never became current.
+
+The final figures in `docs/performance.md` are better in simulation and **worse with real processes**. Nine scenarios
+ran at once on a busier host, so we do not know how much of that is the later code.
+
 ## Unsolved
 
-- **All mirrors return.** About 60% of the authorities' bytes are still duplicate chunks, close to the limit. With 3 honest
-  authorities on 24 Mbit/s and 8 KiB cuts, 30 mirrors take 2.7 to 3.5 x floor (5.5 before).
-- **Floods of thin zone links** take 2.0 to 2.7 x floor.
-- **Attackers that adapt.** No behavior poses as a lagging mirror, reconnects to clear its marks, or refuses on withdrawal.
+- **All mirrors return.** One of two seeds misses at full size, and every run with real processes. With 3 honest
+  authorities on 24 Mbit/s and 8 KiB cuts, 30 mirrors take 2.3 to 3.3 x floor, mostly waiting for manifests.
+- **Thin zone links** take 1.8 to 2.2 x floor under a flood.
+- **Attackers that adapt.** No behavior poses as a lagging mirror, or uploads just enough to avoid a mark.
