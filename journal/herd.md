@@ -363,7 +363,18 @@ with five scenarios at once: all 1.26 (missed), thin links 1.11-1.13, mixed link
 Three runs on an eight-core machine at a load of 40 never became current.
 
 The final figures in `docs/performance.md` are better in simulation and **worse with real processes**. Nine scenarios
-ran at once on a busier host, so we do not know how much of that is the later code.
+ran at once on a busier host, and each needs two cores or more while its mirrors catch up. On eight cores, with development
+builds, three or four at once missed widely with the old code as with the new. Started 40 s apart, one run each:
+
+| scenario | before this pass | after |
+|---|---|---|
+| drip | 1.41 | 1.33 |
+| wrong data | 1.12 | 1.15 |
+| all | 1.26 | 1.30 |
+
+So this pass shows neither a gain nor a loss with real processes. Their backlog of 33 MB is too small to have leaders.
+The wrong-bytes phase of `faulty-sources` missed in all four runs, each on a busy machine, and the old code was not run
+beside it. Simulated at that size, it takes 13.0 s now and 13.0-13.3 s before, against 12.5 s from honest sources.
 
 ## Unsolved
 
