@@ -94,3 +94,6 @@ seeds each. The figures are the largest lag of any mirror, in checkpoints of 250
 
 The last applies only above 4 MiB per checkpoint, so a poor feed at the design load does not send 600 mirrors to the
 authorities.
+
+41 machines did not confirm a gain: 2.4, 3.0 and 2.9 s `behind` in the three phases, against 2.7, 2.6 and 2.0 s, in one
+run each. The median mirror fetched only 5 checkpoints as chunks, and the worst 21.

@@ -96,6 +96,10 @@ congestion window. But the kernel reported both connections as limited by their 
 time. `SO_SNDBUF` would not help: `net.core.wmem_max` caps it, and it turns autotuning off. Several connections per
 peer would, but a third source does the same, so the sizing notes state the limit instead.
 
+The sketch phase then ran alone at `c65446b`, with 640 processes on 41 machines and 10,000 updates/s. Each of three
+mirrors shared its zone only with a junk root. The largest sketch failed 7, 8 and 4 times, and their longest pauses were
+1.11, 1.21 and 1.27 s, which **miss** 1 s. With 4 + 3 processes on one machine, at `77c88d8`, the pause was 0.78 s.
+
 ## Pacing
 
 With a fifth of the mirrors flooding requests, a herd was still behind at 127 s. Replies all entered their

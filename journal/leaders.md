@@ -179,7 +179,9 @@ The harness does not try that.
 
 On 41 machines in three zones, the consecutive censors' p99 fell from 9.5 s to 1.9 s. Seven behaviors by the same
 leaders gave 6.2 s, with a pause of 3.7 s between checkpoints, at a quarter of the rate on overloaded two-core
-machines. The report of a run at the full rate was lost.
+machines. The report of a run at the full rate was lost. A second one gave 2.0 s, but its attackers withheld no
+proposal, evidently because their turn had passed at the onset and they were suspended before the next. So it says
+nothing about consecutive views, and the scenario's onset depends on how long the cluster ran before the load.
 
 We rejected shuffles by argument, without a trial:
 

@@ -160,6 +160,21 @@ We did not build it: f + 1 colluders could then forge payments, which today take
 The window's first version kept the lowest delay for ever, so a path that became 340 ms slower held a stream at 512
 updates per round trip.
 
+On 41 machines, one run each, before and after all four changes and those to the late feed:
+
+| offered updates/s | 60,000 | 80,000 | 100,000 | 130,000 |
+|---|---|---|---|---|
+| saved, before | 60,100 | 79,000 | 79,500 | 62,300 |
+| saved, after | 62,400 | 78,900 | 100,500 | 95,800 |
+| `current` reads answered, before | 99% | 92% | 66% | 52% |
+| the same, after | 94% | 70% | 27% | 4% |
+
+So the committee gained and the mirrors lost. They now have more to sync, and compete with eight checks instead of
+four for the same cores. The second run's machines were also worse: one lost up to 2.9 cores to its host. Those causes
+were not separated. With 27 authorities left at 60,000 offered, throughput fell to 43,300, where it had not fallen before.
+We suspected the window, but replication stayed near its target. Certification, which then needs the slowest machine,
+went from a p99 of 0.1 to 0.4 s.
+
 ## Signature batches
 
 CPU time per signature with distinct keys, median of three runs on the shared machine:
