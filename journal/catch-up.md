@@ -316,6 +316,18 @@ exclude start-up, and CPU ns include it. **No variant was kept.** The fastest of
 - With four cores the disk's 2.04 GB/s allow 307 ns for the 626 bytes that an update costs with index and
   snapshots. The update bytes can therefore reach at most 82% of the disk's limit; 70% is 358 ns.
 
+## One comparison with the baseline and all peers
+
+| Commit | Million updates/s: one core, four | Multiple of libtorrent, PostgreSQL, NATS, baseline | Share of the disk's limit; by round |
+|---|---|---|---|
+| `946144f`, replaced | 1.60, 2.83 | 1.5, 4.9, 10.3, 1.8 (the last two from separate comparisons) | 71%; 64, 69, 73% |
+| `c65446b` | 1.72, 2.99 | 1.56, 5.4, 9.8, 2.1 | 76%; 69, 50, 87% |
+
+After start-up, the one-core rates had been within 7% of each other. Now a history of 12 million gives 1.06 million
+updates/s (before: 1.53), against 1.49 on 1.2 million (before: 1.56). It was slower in all three rounds, and the cause
+was not investigated. The vCPUs waited 1,398 s for the host in the product's second round and 621 s in the baseline's
+third, and under 10 s in the others.
+
 ## What is left
 
 - BLAKE3, AES-GCM and the copy from the socket cannot be removed, and are about 40% of the replica's time
