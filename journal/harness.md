@@ -79,3 +79,5 @@ and leaves its cause, so the first version stays as `scenarios/slow-links.toml`.
   Attacks now learn of a ban from their peers' poll replies.
 - The runbook's restart of an authority found its port in use. A test network's ports come from the ephemeral
   range, where any outgoing connection from 127.0.0.1 can take them. Such networks now listen on 127.0.0.2.
+- The combined attack failed again, because `false_receipt` had no action. The client avoided its authority after
+  39 updates, and the random draws gave all of them to other behaviors. Each attack now answers one submission first.

@@ -1,6 +1,6 @@
 //! Passes a node's traffic through the attacks whose windows are open.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::ops::Range;
 use std::time::Duration;
@@ -41,6 +41,8 @@ pub struct AdversaryConfig {
 pub struct Adversary {
     context: Context,
     attacks: Vec<(BehaviorWindow, Box<dyn Attack>)>,
+    /// The indexes of the attacks that have answered a submission.
+    answered_indexes: BTreeSet<usize>,
     /// The scenario's time minus the monotonic clock.
     time_offset_s: f64,
     injected_at: Duration,
@@ -60,6 +62,7 @@ impl Adversary {
         Self {
             context: Context::new(config),
             attacks,
+            answered_indexes: BTreeSet::new(),
             time_offset_s: f64::NEG_INFINITY,
             injected_at: Duration::ZERO,
             delayed: BTreeMap::new(),
@@ -78,12 +81,25 @@ impl Adversary {
     }
 
     /// Returns the reply for a client whose `updates` are kept from the node.
+    ///
+    /// A client avoids the node after a few requests, too few for random draws to reach every
+    /// attack. So each active attack answers once before the shares apply.
     pub fn intercept_submission(&mut self, now: Now, updates: &[Bytes]) -> Option<FalseReply> {
         self.set_time(now);
         let updates: Vec<_> = updates.iter().cloned().flat_map(Update::parse).collect();
-        self.draw_attack_indexes().into_iter().find_map(|index| {
+        let unused_indexes = Vec::from_iter((0..self.attacks.len()).filter(|index| {
+            let window = self.attacks[*index].0;
+            window.contains(self.context.time_s)
+                && window.share > 0.0
+                && !self.answered_indexes.contains(index)
+        }));
+        unused_indexes.into_iter().chain(self.draw_attack_indexes()).find_map(|index| {
             let (attack, context) = self.select_attack(index);
-            attack.intercept_submission(context, &updates)
+            let reply = attack.intercept_submission(context, &updates)?;
+            if !updates.is_empty() {
+                self.answered_indexes.insert(index);
+            }
+            Some(reply)
         })
     }
 

@@ -161,6 +161,14 @@ fn client_rejects_every_kind_of_false_receipt() {
 }
 
 #[test]
+fn attack_answers_one_submission_before_its_share_applies() {
+    let mut attacker = Attacker::new(Behavior::FalseReceipt, 1e-9, 1.0);
+    let bodies = attacker.create_bodies();
+    assert!(attacker.adversary.intercept_submission(attacker.now, &bodies).is_some());
+    assert!(attacker.adversary.intercept_submission(attacker.now, &bodies).is_none());
+}
+
+#[test]
 fn junk_feed_is_pushed_once_a_peer_holds_any_proof() {
     let mut attacker = Attacker::new(Behavior::JunkFeed, 1.0, 1.0);
     for (offenders, expected_recipients) in [(vec![], vec![]), (vec![AUTHORITY_3], vec![MIRROR_0])]
