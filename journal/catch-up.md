@@ -324,8 +324,9 @@ exclude start-up, and CPU ns include it. **No variant was kept.** The fastest of
 | `c65446b` | 1.72, 2.99 | 1.56, 5.4, 9.8, 2.1 | 76%; 69, 50, 87% |
 
 After start-up, the one-core rates had been within 7% of each other. Now a history of 12 million gives 1.06 million
-updates/s (before: 1.53), against 1.49 on 1.2 million (before: 1.56). It was slower in all three rounds, and the cause
-was not investigated. The vCPUs waited 1,398 s for the host in the product's second round and 621 s in the baseline's
+updates/s (before: 1.53), against 1.49 on 1.2 million (before: 1.56). It was slower in all three rounds, so we
+suspected a regression. Alternated alone, `77c88d8` gave 1.63, 1.59 and 1.58, and `c65446b` 1.59, 1.63 and 1.90. So the cause lies
+in the comparison, where this case follows the most writes. The vCPUs waited 1,398 s for the host in the product's second round and 621 s in the baseline's
 third, and under 10 s in the others.
 
 ## What is left

@@ -366,7 +366,8 @@ Before the leak, the timeouts and the wait for windows were changed, full size g
 with five scenarios at once: all 1.26 (missed), thin links 1.11-1.13, mixed links 1.04-1.05, drip 1.13-1.14, flood 1.13-1.14.
 Three runs on an eight-core machine at a load of 40 never became current.
 
-The final figures in `docs/performance.md` are better in simulation and **worse with real processes**. Nine scenarios
+The final code was better in simulation, and at first **worse with real processes**: drip 1.20-1.33, wrong data
+1.25-1.30, all 1.31-1.39. Nine scenarios
 ran at once on a busier host, and each needs two cores or more while its mirrors catch up. On eight cores, with development
 builds, three or four at once missed widely with the old code as with the new. Started 40 s apart, one run each:
 
@@ -379,10 +380,12 @@ builds, three or four at once missed widely with the old code as with the new. S
 So this pass shows neither a gain nor a loss with real processes. Their backlog of 33 MB is too small to have leaders.
 The wrong-bytes phase of `faulty-sources` missed in all four runs, each on a busy machine, and the old code was not run
 beside it. Simulated at that size, it takes 13.0 s now and 13.0-13.3 s before, against 12.5 s from honest sources.
+With cores of its own it passed three times of three (1.04-1.05, against 1.15-1.24), and `drip` and `all` missed only in
+the round in which the host was contended. `restart-herd` (1.02), `commitment-replay` and `reconciliation-blowup` passed.
 
 ## Unsolved
 
-- **All mirrors return.** One of two seeds misses at full size, and every run with real processes. With 3 honest
+- **All mirrors return.** One of two seeds misses at full size, and so do real processes on a busy machine. With 3 honest
   authorities on 24 Mbit/s and 8 KiB cuts, 30 mirrors take 2.3 to 3.3 x floor, mostly waiting for manifests.
 - **Thin zone links** take 1.8 to 2.2 x floor under a flood.
 - **Attackers that adapt.** No behavior poses as a lagging mirror, or uploads just enough to avoid a mark.

@@ -175,6 +175,19 @@ were not separated. With 27 authorities left at 60,000 offered, throughput fell 
 We suspected the window, but replication stayed near its target. Certification, which then needs the slowest machine,
 went from a p99 of 0.1 to 0.4 s.
 
+To separate code from machines, both builds then alternated on one 32-core machine, with 10 authorities and 15 mirrors:
+
+| | before | after |
+|---|---|---|
+| 20,000/s: visible p99, ms | 365, 426, 407 | 397, 376, 381 |
+| 20,000/s: `current` p99, ms | 43, 46, 50 | 43, 42, 44 |
+| 35,000/s: longest `behind`, ms | 101, 107, 104 | **281, 903, 996** |
+| the same after three authorities die | 491, 1,231, 1,137 | 815, 435, 1,322 |
+| then saved, thousands per second | 30.0, 25.1, 26.4 | 25.1, 34.9, 21.1 |
+
+The design load shows no regression. At 35,000, checkpoints slowed in every run of both builds, but several seconds
+earlier with the new one. The disk that all 25 nodes share is a suspect; that was not checked.
+
 ## Signature batches
 
 CPU time per signature with distinct keys, median of three runs on the shared machine:
