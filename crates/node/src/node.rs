@@ -61,19 +61,8 @@ impl Node {
     /// For an authority this asserts that its key has signed nothing. One that lost its disk must
     /// start without it, and then recovers through a fence.
     pub fn initialize(&self) -> Result<(), NodeError> {
-        let (file_system, path) = (self.open_file_system()?, &self.settings.data_directory);
-        // The identity file alone does not show earlier use: it may be lost while the votes are not.
-        files::access_file(path, || {
-            for entry in path.read_dir()? {
-                let name = entry?.file_name();
-                if name != "lost+found" {
-                    let detail = format!("already in use: init found {name:?}, expected no file");
-                    return Err(detail.into());
-                }
-            }
-            Ok(())
-        })?;
-        let directory = DataDirectory::create(file_system, self.committee.ledger_id())?;
+        let directory =
+            DataDirectory::create(self.open_file_system()?, self.committee.ledger_id())?;
         if self.identity.node_id().is_authority() {
             authority::initialize(&directory)?;
         }

@@ -37,8 +37,8 @@ pub enum StorageError {
     UnsupportedVersion { path: String, supported: u16, found: u16 },
     #[error("data directory {path} is locked by another process")]
     Locked { path: String },
-    #[error("data directory {path} is already in use: init requires a new directory")]
-    AlreadyInitialized { path: String },
+    #[error("data directory {path} is already in use: init found {entry:?}, expected no file")]
+    AlreadyInitialized { path: String, entry: String },
 }
 
 impl StorageError {

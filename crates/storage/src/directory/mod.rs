@@ -41,11 +41,13 @@ impl DataDirectory {
     /// Initializes a directory that no node has used.
     pub fn create(file_system: Arc<dyn FileSystem>, ledger_id: LedgerId) -> Result<Self> {
         let directory = Self::lock(file_system, ledger_id)?;
-        let identity = StateFile::new(&directory, IDENTITY_FILE);
-        if identity.load()? != Stored::Missing {
-            return Err(StorageError::AlreadyInitialized { path: directory.describe_path("") });
+        // The identity file alone does not show earlier use: it may be lost while the votes are not.
+        let root_entry = directory.shared.file_system.find_root_entry();
+        if let Some(entry) = directory.check_io("", root_entry)? {
+            let path = directory.describe_path("");
+            return Err(StorageError::AlreadyInitialized { path, entry });
         }
-        identity.store(&())?;
+        StateFile::new(&directory, IDENTITY_FILE).store(&())?;
         Ok(directory)
     }
 

@@ -88,6 +88,17 @@ impl FileSystem for DiskFileSystem {
         Ok(names)
     }
 
+    fn find_root_entry(&self) -> io::Result<Option<String>> {
+        for entry in fs::read_dir(&self.root)? {
+            let name = entry?.file_name();
+            // A newly formatted volume has this directory.
+            if name != "lost+found" {
+                return Ok(Some(name.display().to_string()));
+            }
+        }
+        Ok(None)
+    }
+
     fn sync_directory(&self, path: &str) -> io::Result<()> {
         fs::File::open(self.root.join(path))?.sync_all()
     }

@@ -49,6 +49,9 @@ pub trait FileSystem: fmt::Display + Send + Sync {
     /// Returns the names of the files in a directory, sorted.
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
 
+    /// Returns the name of any file or directory under the root; `None` if the root is unused.
+    fn find_root_entry(&self) -> io::Result<Option<String>>;
+
     fn sync_directory(&self, path: &str) -> io::Result<()>;
 
     /// Returns a checksum seed that peers and clients cannot predict. It comes from the file

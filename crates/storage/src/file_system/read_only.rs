@@ -53,6 +53,10 @@ impl FileSystem for ReadOnlyFileSystem {
         }
     }
 
+    fn find_root_entry(&self) -> io::Result<Option<String>> {
+        self.0.find_root_entry()
+    }
+
     fn sync_directory(&self, _path: &str) -> io::Result<()> {
         Ok(())
     }

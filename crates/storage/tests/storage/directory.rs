@@ -33,6 +33,18 @@ fn a_directory_is_locked_and_initialized_once() {
 }
 
 #[test]
+fn initialization_refuses_any_subdirectory_but_that_of_a_new_volume() {
+    let initialize_beside = |subdirectory| {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join(subdirectory)).unwrap();
+        DataDirectory::create(Arc::new(DiskFileSystem::new(&root).unwrap()), LEDGER_ID).map(drop)
+    };
+    initialize_beside("lost+found").unwrap();
+    let message = initialize_beside("signing").unwrap_err().to_string();
+    assert!(message.contains("init found \"signing\""), "{message}");
+}
+
+#[test]
 fn another_ledgers_directory_is_refused_with_both_ids_and_left_usable() {
     let [own, other] = [1, 2].map(|seed| History::generate(seed, Shape::SMALL));
     for is_identity_deleted in [false, true] {

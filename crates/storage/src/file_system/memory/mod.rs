@@ -277,6 +277,12 @@ impl FileSystem for MemoryFileSystem {
         Ok(names.map(String::from).collect())
     }
 
+    fn find_root_entry(&self) -> io::Result<Option<String>> {
+        let disk = self.disk.lock();
+        let mut paths = disk.get_entries("")?.keys().chain(disk.directories.keys());
+        Ok(paths.find(|path| !path.is_empty()).cloned())
+    }
+
     fn sync_directory(&self, path: &str) -> io::Result<()> {
         let mut disk = self.disk.lock();
         disk.begin_mutation()?;
