@@ -32,7 +32,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
 
 /// Fails if `path` exists.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), NodeError> {
-    create_file(path, 0o644, |file| writeln!(file, "{}", serde_json::to_string_pretty(value)?))
+    create_file(path, 0o644, |file| serialize_json(file, value))
 }
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, NodeError> {
@@ -127,11 +127,15 @@ pub fn edit_json<T: Serialize + DeserializeOwned>(
         edit(&mut value);
         let temporary_path = path.with_added_extension("tmp");
         let mut file = File::create(&temporary_path)?;
-        writeln!(file, "{}", serde_json::to_string_pretty(&value)?)?;
+        serialize_json(&mut file, &value)?;
         file.sync_all()?;
         fs::rename(temporary_path, path)?;
         Ok(directory.sync_all()?)
     })
+}
+
+fn serialize_json(file: &mut File, value: &impl Serialize) -> std::io::Result<()> {
+    writeln!(file, "{}", serde_json::to_string_pretty(value)?)
 }
 
 fn open_parent_directory(path: &Path) -> std::io::Result<File> {
