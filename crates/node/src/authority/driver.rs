@@ -65,7 +65,11 @@ pub fn start(
         status,
     };
     Ok((
-        AuthorityHandle { submissions: submission_sender, status: status_receiver, executor },
+        AuthorityHandle {
+            submissions: submission_sender,
+            status: status_receiver,
+            admission: executor.get_admission_view(),
+        },
         driver.run(),
     ))
 }

@@ -32,7 +32,7 @@ pub struct AuthorityExecutor {
     id_cache: Mutex<IdCache>,
     /// Set, like `admission`, by the first replay that succeeds.
     builder: Mutex<Option<CheckpointBuilder>>,
-    admission: OnceLock<AdmissionView>,
+    admission: Arc<OnceLock<AdmissionView>>,
 }
 
 impl AuthorityExecutor {
@@ -57,14 +57,14 @@ impl AuthorityExecutor {
             signing_log: Mutex::new(signing_log),
             id_cache: Mutex::new(IdCache::open(directory, config.genesis.parameters.max_ttl_ms)?),
             builder: Mutex::new(None),
-            admission: OnceLock::new(),
+            admission: Arc::default(),
         };
         Ok((executor, Authority::new(config, recovered, now)))
     }
 
-    /// Returns `None` until the first replay.
-    pub(super) fn get_admission_view(&self) -> Option<&AdmissionView> {
-        self.admission.get()
+    /// The cell is empty until the first replay.
+    pub(super) fn get_admission_view(&self) -> Arc<OnceLock<AdmissionView>> {
+        self.admission.clone()
     }
 
     /// Fails only if the node must stop.

@@ -1,21 +1,20 @@
 //! How the HTTP server uses the authority task.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use quorumsync_authority::{ClientId, Rejection, SubmissionResults};
+use quorumsync_ledger::AdmissionView;
 use quorumsync_storage::UpdateLookup;
 use quorumsync_types::{AuthorityStatus, CheckpointNumber, UpdateId};
 use tokio::sync::{mpsc, oneshot, watch};
-
-use super::AuthorityExecutor;
 
 /// Submits updates to the authority machine, and reads its published status. Cloning is cheap.
 #[derive(Clone)]
 pub struct AuthorityHandle {
     pub(super) submissions: mpsc::Sender<Submission>,
     pub(super) status: watch::Receiver<AuthorityStatus>,
-    pub(super) executor: Arc<AuthorityExecutor>,
+    pub(super) admission: Arc<OnceLock<AdmissionView>>,
 }
 
 pub(super) struct Submission {
@@ -38,7 +37,7 @@ impl AuthorityHandle {
     pub fn create_lookup(&self, id: UpdateId) -> UpdateLookup {
         // Read first, so that the filter covers at least these checkpoints.
         let built_through = self.status.borrow().built_through;
-        let is_absent = self.executor.get_admission_view().is_some_and(|view| view.is_absent(&id));
+        let is_absent = self.admission.get().is_some_and(|view| view.is_absent(&id));
         let absent_through = if is_absent { built_through } else { CheckpointNumber::GENESIS };
         UpdateLookup { id, absent_through }
     }
