@@ -88,7 +88,7 @@ async fn send_frames(
     let (mut handoff, mut unsent) = (Handoff::default(), None::<SealedBatch>);
     loop {
         let frames = link.take_frames(connection, WRITE_BATCH_BYTES);
-        let byte_count: usize = frames.iter().map(|queued| queued.frame.body_len()).sum();
+        let byte_count: usize = frames.iter().map(|queued| queued.frame.get_body_length()).sum();
         match unsent.take() {
             // With a backlog, another thread encrypts the next batch during this write.
             Some(batch) if byte_count >= MIN_PIPELINED_BYTES => {

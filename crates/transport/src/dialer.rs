@@ -8,7 +8,7 @@ use std::{
 };
 
 use tokio::{
-    net::{TcpSocket, TcpStream, lookup_host},
+    net::{TcpStream, lookup_host},
     time::{Instant, sleep_until, timeout},
 };
 
@@ -17,6 +17,7 @@ use crate::{
     connection::run_connection,
     handshake::Stream,
     link::{Direction, Link},
+    socket::create_socket,
     transport::Endpoint,
 };
 
@@ -75,12 +76,4 @@ async fn connect_socket(source: Option<IpAddr>, address: SocketAddr) -> io::Resu
         socket.bind(SocketAddr::new(source, 0))?;
     }
     timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
-}
-
-/// Creates a socket of the family of `address`. Outgoing sockets set `SO_REUSEADDR` too, so that
-/// one whose ephemeral port is a stopped local node's port does not prevent that node's restart.
-pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    Ok(socket)
 }

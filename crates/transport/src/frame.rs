@@ -42,7 +42,7 @@ impl Frame {
         [&self.head, &self.payload]
     }
 
-    pub fn body_len(&self) -> usize {
+    pub fn get_body_length(&self) -> usize {
         self.head.len() + self.payload.len() - LENGTH_BYTES
     }
 }

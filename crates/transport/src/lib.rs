@@ -26,6 +26,7 @@ use error::ConnectionError;
 pub use error::TransportError;
 pub use limits::LaneLimits;
 use quorumsync_types::{Lease, Message, NetworkEvent, NodeId};
+pub use socket::bind_listener;
 pub use transport::{Transport, TransportConfig};
 
 /// The sending side of the network. No method blocks.

@@ -112,7 +112,7 @@ impl Link {
 
     /// Queues `frame`, or drops it if it is too large, the queue is full or the peer unreachable.
     pub fn enqueue_frame(&self, frame: Frame, lease: Lease) {
-        let (byte_count, limit) = (frame.body_len(), self.send_limits.max_message_bytes);
+        let (byte_count, limit) = (frame.get_body_length(), self.send_limits.max_message_bytes);
         if byte_count > limit {
             tracing::error!(lane = ?self.lane, byte_count, limit, "dropped an oversized message");
             return;
@@ -142,7 +142,7 @@ impl Link {
             && state.is_newest(connection)
             && let Some(queued) = state.queue.pop_front()
         {
-            cost += LaneLimits::compute_send_cost(queued.frame.body_len());
+            cost += LaneLimits::compute_send_cost(queued.frame.get_body_length());
             frames.push(queued);
         }
         state.queued_cost -= cost;

@@ -1,7 +1,8 @@
-//! The TCP stream under a TLS session.
+//! TCP sockets: their creation, and the stream under a TLS session.
 
 use std::{
     io::{self, IoSlice},
+    net::SocketAddr,
     pin::{Pin, pin},
     task::{Context, Poll, ready},
     time::Duration,
@@ -11,12 +12,30 @@ use quorumsync_types::Lane;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
-    net::TcpStream,
+    net::{TcpListener, TcpSocket, TcpStream},
 };
 
 use crate::record::{HEADER_BYTES, get_record_length};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// Sufficient for all mirrors, or all clients, to reconnect at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Listens on `address`, even while connections of a previous process are in `TIME_WAIT`.
+/// Must be called inside a tokio runtime.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Creates a socket of the family of `address`. Outgoing sockets set `SO_REUSEADDR` too, so that
+/// one whose ephemeral port is a stopped local node's port does not prevent that node's restart.
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
 
 /// A TCP stream whose reads end at each TLS record, so that rustls buffers nothing beyond the hello.
 pub(crate) struct Socket {

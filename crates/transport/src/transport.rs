@@ -12,16 +12,9 @@ use tokio::task::AbortHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ConnectionError, Inbound, Outbound, TransportError,
-    dialer::{create_socket, run_dialer},
-    frame::Frame,
-    handshake::Authenticator,
-    link::Link,
-    listener::run_listener,
+    ConnectionError, Inbound, Outbound, TransportError, bind_listener, dialer::run_dialer,
+    frame::Frame, handshake::Authenticator, link::Link, listener::run_listener,
 };
-
-/// Room for a whole fleet of mirrors that reconnects at once.
-const LISTEN_BACKLOG: u32 = 4096;
 
 pub struct TransportConfig {
     pub identity: Arc<Identity>,
@@ -44,13 +37,9 @@ impl Transport {
         inbound: Arc<dyn Inbound>,
     ) -> Result<Arc<Self>, TransportError> {
         let address = config.listen_address;
-        let listen = || {
-            let socket = create_socket(address)?;
-            socket.bind(address)?;
-            Ok((socket.local_addr()?, socket.listen(LISTEN_BACKLOG)?))
-        };
-        let (local_address, listener) =
-            listen().map_err(|error| TransportError::Listen { address, error })?;
+        let (local_address, listener) = bind_listener(address)
+            .and_then(|listener| Ok((listener.local_addr()?, listener)))
+            .map_err(|error| TransportError::Listen { address, error })?;
         let endpoint = Arc::new(Endpoint {
             authenticator: Authenticator::new(&config.identity, config.committee)?,
             inbound,
@@ -65,7 +54,7 @@ impl Transport {
         Ok(Arc::new(Self { endpoint, local_address }))
     }
 
-    pub fn local_address(&self) -> SocketAddr {
+    pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
 

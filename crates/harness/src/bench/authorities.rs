@@ -40,7 +40,7 @@ impl MockAuthority {
             };
             let (sender, mut events) = unbounded_channel();
             let transport = Transport::start(config, Arc::new(EventQueue(sender)))?;
-            let (address, authority) = (transport.local_address().to_string(), self.clone());
+            let (address, authority) = (transport.get_local_address().to_string(), self.clone());
             tokio::spawn(async move {
                 while let Some(event) = events.recv().await {
                     if let NetworkEvent::Received(envelope) = event

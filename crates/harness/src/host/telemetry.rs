@@ -81,18 +81,18 @@ pub async fn serve_telemetry(
             Json(host.collect_telemetry())
         }
     };
-    let closure = Arc::new(Notify::new());
-    let handle_closure = {
-        let closure = closure.clone();
-        async move || closure.notify_one()
+    let shutdown_requested = Arc::new(Notify::new());
+    let handle_shutdown = {
+        let shutdown_requested = shutdown_requested.clone();
+        async move || shutdown_requested.notify_one()
     };
-    let router = Router::new().route("/", get(handle_request).delete(handle_closure));
+    let router = Router::new().route("/", get(handle_request).delete(handle_shutdown));
     let wait_until_idle =
         async { while tokio::time::timeout(IDLE_TIMEOUT, requests.notified()).await.is_ok() {} };
     let wait_for_end = async {
         load_end.await;
         tokio::select! {
-            () = closure.notified() => {}
+            () = shutdown_requested.notified() => {}
             () = wait_until_idle => {}
         }
     };

@@ -50,7 +50,7 @@ async fn unauthenticated_connections_do_not_block_a_peer() {
     let mut server = TestNode::start(&ledger, SERVER);
     let mut streams = Vec::new();
     for bytes in [&b""[..], b"\x16\x03", b"GET / HTTP/1.1\r\n\r\n"] {
-        let mut stream = TcpStream::connect(server.transport.local_address()).await.unwrap();
+        let mut stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();
         stream.write_all(bytes).await.unwrap();
         streams.push(stream);
     }

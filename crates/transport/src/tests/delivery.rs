@@ -77,7 +77,7 @@ async fn authority_reconnects_to_a_new_process_with_nothing_to_send() {
     old_server.expect_probe(AUTHORITY, 1).await;
     assert!(matches!(client.receive_event().await, NetworkEvent::Connected { .. }));
 
-    client.transport.set_address(SERVER, new_server.transport.local_address().to_string());
+    client.transport.set_address(SERVER, new_server.transport.get_local_address().to_string());
     drop(old_server);
     assert!(matches!(client.receive_event().await, NetworkEvent::Disconnected { .. }));
     let mut server = new_server;
@@ -92,7 +92,7 @@ async fn simultaneous_dials_lose_no_message() {
     let ledger = create_ledger();
     let mut server = TestNode::start(&ledger, SERVER);
     let mut client = TestNode::start_client(&ledger, AUTHORITY, &server);
-    server.transport.set_address(AUTHORITY, client.transport.local_address().to_string());
+    server.transport.set_address(AUTHORITY, client.transport.get_local_address().to_string());
     for nonce in 0..50 {
         client.send_probe(SERVER, nonce);
         server.send_probe(AUTHORITY, nonce);

@@ -29,7 +29,7 @@ async fn bad_frame_closes_its_connection_and_delivers_nothing() {
         ("wrong lane", encode(&encode(&Message::Sync(SyncMessage::Subscribe)))),
     ];
     for (name, bad_frame) in bad_frames {
-        let stream = TcpStream::connect(server.transport.local_address()).await.unwrap();
+        let stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();
         let mut stream = client.connect(stream, SERVER, Lane::Control).await.unwrap();
         let valid_frame = Frame::encode(&probe).as_slices().concat();
         let bytes = [&valid_frame[..], &bad_frame, &valid_frame].concat();

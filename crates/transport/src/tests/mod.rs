@@ -50,7 +50,7 @@ impl TestNode {
     /// Starts a node that dials `server` as [`SERVER`].
     fn start_client(ledger: &TestLedger, node: NodeId, server: &Self) -> Self {
         let client = Self::start(ledger, node);
-        client.transport.set_address(SERVER, server.transport.local_address().to_string());
+        client.transport.set_address(SERVER, server.transport.get_local_address().to_string());
         client
     }
 

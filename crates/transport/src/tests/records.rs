@@ -26,7 +26,7 @@ async fn rustls_reads_the_records_of_a_node() {
     let ledger = create_ledger();
     let mut server = TestNode::start(&ledger, SERVER);
     let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.committee).unwrap();
-    let stream = TcpStream::connect(server.transport.local_address()).await.unwrap();
+    let stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();
     let mut stream = client.connect(stream, SERVER, Lane::Live).await.unwrap();
     assert!(matches!(server.receive_event().await, NetworkEvent::Connected { .. }));
     for node_count in [0, 20_000, 1] {

@@ -83,7 +83,7 @@ impl Source {
             outbound,
         };
         let (handle, future) = sync::start(&context, writer, events);
-        let address = transport.local_address();
+        let address = transport.get_local_address();
         Ok(Self {
             handle,
             address,
