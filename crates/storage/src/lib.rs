@@ -24,8 +24,8 @@ pub use evidence::{EvidenceStore, MAX_PROOFS_PER_OFFENDER, StoredEvidence};
 pub use file_system::{Corruption, DiskFileSystem, Fault, FileSystem, MemoryFileSystem};
 pub use state_file::{StateFile, Stored};
 pub use store::{
-    Archive, Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, Payload, SavedUpdate,
-    ServedChunk, StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation,
+    Archive, Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, MaintenanceStatus, Payload,
+    SavedUpdate, ServedChunk, StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation,
     UpdateLookup, UpdateSearch, open_store,
 };
 pub use wal::{Wal, WalRecord, WalRecovery};

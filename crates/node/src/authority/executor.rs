@@ -11,7 +11,7 @@ use quorumsync_authority::{
 };
 use quorumsync_ledger::{AdmissionView, CheckpointBuilder};
 use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
-use quorumsync_types::{Committee, Genesis, Now, PublicKey};
+use quorumsync_types::{Committee, Now, PublicKey};
 
 use super::{
     id_cache::IdCache,
@@ -23,7 +23,6 @@ const PRECONDITION: &str = "checks and builds follow the first replay";
 
 /// Runs an authority machine's jobs. It blocks, needs no runtime, and may be shared between threads.
 pub struct AuthorityExecutor {
-    genesis: Arc<Genesis>,
     committee: Committee,
     store: StoreReader,
     load_genesis_keys: Box<dyn Fn() -> io::Result<Vec<PublicKey>> + Send + Sync>,
@@ -49,7 +48,6 @@ impl AuthorityExecutor {
         let recovered =
             RecoveredState { signing_state, records, stored_through: store.get_stored_through() };
         let executor = Self {
-            genesis: config.genesis.clone(),
             committee: config.genesis.to_committee(),
             store,
             load_genesis_keys: Box::new(load_genesis_keys),
@@ -106,11 +104,7 @@ impl AuthorityExecutor {
         let mut id_cache = self.id_cache.lock();
         let builder =
             self.store.restore_builder(keys, |header| id_cache.find_recovered_ids(header))?;
-        let completion = read_recent_cuts(
-            &self.store,
-            builder.get_header(),
-            self.genesis.parameters.max_ttl_ms,
-        )?;
+        let completion = read_recent_cuts(&self.store, builder.get_header())?;
         id_cache.release_recovered_ids();
         self.admission.get_or_init(|| builder.get_admission_view());
         *slot = Some(builder);

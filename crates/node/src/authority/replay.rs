@@ -15,15 +15,10 @@ const MAX_REPLAY_BYTES: u64 = 64 << 20;
 pub(super) fn read_recent_cuts(
     store: &StoreReader,
     header: &CheckpointHeader,
-    max_ttl_ms: u64,
 ) -> Result<Completion, StorageError> {
     let mut cuts = Vec::new();
-    for number in (1..=header.number.0).rev() {
-        let cut = read_cut(store, CheckpointNumber(number))?;
-        if cut.timestamp_ms.saturating_add(max_ttl_ms) <= header.timestamp_ms {
-            break;
-        }
-        cuts.push(cut);
+    for manifest in store.read_unexpired_manifests(header) {
+        cuts.push(Arc::new(manifest?.cut.clone()));
     }
     cuts.reverse();
     Ok(create_completion(store, cuts))
@@ -51,9 +46,7 @@ pub(super) fn advance_builder(
 }
 
 fn read_cut(store: &StoreReader, number: CheckpointNumber) -> Result<Arc<Cut>, StorageError> {
-    let manifest = store.read_manifest(number)?;
-    let manifest = manifest.ok_or(StorageError::NotStored { part: "manifest", number })?;
-    Ok(Arc::new(manifest.cut.clone()))
+    Ok(Arc::new(store.require_manifest(number)?.cut.clone()))
 }
 
 fn create_completion(store: &StoreReader, cuts: Vec<Arc<Cut>>) -> Completion {

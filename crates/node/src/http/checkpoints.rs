@@ -31,8 +31,7 @@ fn read_checkpoint(
     store: &StoreReader,
     number: CheckpointNumber,
 ) -> Result<CheckpointReply, StorageError> {
-    let manifest =
-        store.read_manifest(number)?.ok_or(StorageError::NotStored { part: "manifest", number })?;
+    let manifest = store.require_manifest(number)?;
     Ok(CheckpointReply {
         digest: manifest.header.compute_digest(),
         header: manifest.header,

@@ -99,29 +99,11 @@ impl SyncExecutor {
         Ok(list)
     }
 
-    /// Finds a stored chunk by binary search over the headers' cumulative counts. In a pruned
-    /// store, `chunk_index` wraps around the chunks that are left.
     fn locate_chunk(&self, chunk_index: u64) -> Result<Option<ExpectedChunk>, StorageError> {
-        let mut preceding = self.store.read_header(self.store.get_pruned_through())?;
-        let stored = self.store.get_stored_header();
-        let held_count = stored.cumulative_chunk_count - preceding.cumulative_chunk_count;
-        let Some(offset) = chunk_index.checked_rem(held_count) else { return Ok(None) };
-        let (chunk_index, mut containing) =
-            (preceding.cumulative_chunk_count + offset, stored.number);
-        while preceding.number.next() < containing {
-            let middle = self
-                .store
-                .read_header(CheckpointNumber(preceding.number.0.midpoint(containing.0)))?;
-            if middle.cumulative_chunk_count > chunk_index {
-                containing = middle.number;
-            } else {
-                preceding = middle;
-            }
-        }
-        let index = (chunk_index - preceding.cumulative_chunk_count) as usize;
+        let Some(position) = self.store.locate_chunk(chunk_index)? else { return Ok(None) };
         Ok(self
-            .load_window(containing)?
-            .and_then(|window| ExpectedChunk::list_in_window(&window).nth(index)))
+            .load_window(position.checkpoint)?
+            .and_then(|window| ExpectedChunk::list_in_window(&window).nth(position.index as usize)))
     }
 
     /// Returns `None` if the manifests from `first` are damaged.

@@ -1,6 +1,6 @@
 //! Applies one batch of verified data to the store.
 
-use quorumsync_storage::{StorageError, StoreReader, StoreWriter};
+use quorumsync_storage::{MaintenanceStatus, StorageError, StoreReader, StoreWriter};
 use quorumsync_sync::{ExpectedChunk, StoreBatch, StoreReport, StoreWrites};
 
 use super::skip_recoverable;
@@ -37,8 +37,8 @@ pub(super) fn write_batch(
     if writer.is_commit_due() || (batch.force_commit && writer.has_uncommitted()) {
         attempt.check_result(writer.commit())?;
     }
-    let has_more_maintenance =
-        batch.run_maintenance && skip_recoverable(writer.run_maintenance())?.unwrap_or_default();
+    let has_more_maintenance = batch.run_maintenance
+        && skip_recoverable(writer.run_maintenance())? == Some(MaintenanceStatus::Unfinished);
 
     let stored = store.get_stored_header();
     positions.retain(|&position| position.checkpoint > stored.number && store.has_chunk(position));

@@ -122,7 +122,7 @@ impl StoreReader {
         number: CheckpointNumber,
         accounts: Option<&BTreeSet<AccountId>>,
     ) -> Result<Vec<SavedUpdate>> {
-        let manifest = self.read_entry(number)?.manifest;
+        let manifest = self.require_manifest(number)?;
         let (index, run_files) = (self.get_index(), &self.shared.run_files);
         let outcomes = index.read_outcomes(run_files, number)?;
         let selected_indexes = accounts
@@ -238,7 +238,7 @@ impl<'a> UpdateCursor<'a> {
         let (manifest, outcomes) = match &mut self.checkpoint {
             Some(current) if current.0.header.number == checkpoint => current,
             other => other.insert((
-                self.reader.read_entry(checkpoint)?.manifest,
+                self.reader.require_manifest(checkpoint)?,
                 self.index.read_outcomes(&self.reader.shared.run_files, checkpoint)?,
             )),
         };

@@ -32,7 +32,7 @@ pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
 pub use index::{UpdateLocation, UpdateLookup};
 use quorumsync_types::Genesis;
 pub use reader::{Balances, StoreReader};
-pub use writer::StoreWriter;
+pub use writer::{MaintenanceStatus, StoreWriter};
 
 use self::{
     chunk_log::ChunkLog,

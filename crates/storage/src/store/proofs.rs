@@ -63,7 +63,7 @@ impl StoreReader {
         indexes: &[u32],
     ) -> Result<InclusionProof> {
         let outcomes = self.get_index().read_outcomes(&self.shared.run_files, number)?;
-        let manifest = self.read_entry(number)?.manifest;
+        let manifest = self.require_manifest(number)?;
         let mut indexes_by_chunk = BTreeMap::new();
         for &index in indexes {
             let (slot, index_in_chunk) = find_update_slot(&manifest, index)?;

@@ -75,7 +75,49 @@ impl StoreReader {
 
     /// Returns `None` for genesis and beyond `manifests_through`.
     pub fn read_manifest(&self, number: CheckpointNumber) -> Result<Option<Arc<Manifest>>> {
-        self.has_manifest(number).then(|| Ok(self.read_entry(number)?.manifest)).transpose()
+        self.has_manifest(number).then(|| self.require_manifest(number)).transpose()
+    }
+
+    /// Like [`Self::read_manifest`], with [`StorageError::NotStored`] instead of `None`.
+    pub fn require_manifest(&self, number: CheckpointNumber) -> Result<Arc<Manifest>> {
+        Ok(self.read_entry(number)?.manifest)
+    }
+
+    /// Yields the manifests of the `max_ttl_ms` that end at `header`, newest first. Every update of
+    /// an earlier checkpoint has expired.
+    pub fn read_unexpired_manifests(
+        &self,
+        header: &CheckpointHeader,
+    ) -> impl Iterator<Item = Result<Arc<Manifest>>> {
+        let max_ttl_ms = self.shared.genesis.parameters.max_ttl_ms;
+        let is_expired = move |manifest: &Arc<Manifest>| {
+            manifest.header.timestamp_ms.saturating_add(max_ttl_ms) <= header.timestamp_ms
+        };
+        (1..=header.number.0)
+            .rev()
+            .map(|number| self.require_manifest(CheckpointNumber(number)))
+            .take_while(move |result| !result.as_ref().is_ok_and(is_expired))
+    }
+
+    /// Finds the stored chunk at `chunk_index`, modulo the number of stored chunks, by binary search
+    /// over the headers' cumulative counts. Returns `None` if no chunk is stored.
+    pub fn locate_chunk(&self, chunk_index: u64) -> Result<Option<ChunkPosition>> {
+        let IndexView { base: mut preceding, header: stored, .. } = *self.get_index();
+        let held_count = stored.cumulative_chunk_count - preceding.cumulative_chunk_count;
+        let Some(offset) = chunk_index.checked_rem(held_count) else { return Ok(None) };
+        let (chunk_index, mut checkpoint) =
+            (preceding.cumulative_chunk_count + offset, stored.number);
+        while preceding.number.next() < checkpoint {
+            let middle =
+                self.read_header(CheckpointNumber(preceding.number.0.midpoint(checkpoint.0)))?;
+            if middle.cumulative_chunk_count > chunk_index {
+                checkpoint = middle.number;
+            } else {
+                preceding = middle;
+            }
+        }
+        let index = (chunk_index - preceding.cumulative_chunk_count) as u32;
+        Ok(Some(ChunkPosition { checkpoint, index }))
     }
 
     /// Returns the header of any checkpoint from `pruned_through` through `manifests_through`.
@@ -84,7 +126,7 @@ impl StoreReader {
         if number == base.number {
             return Ok(base);
         }
-        Ok(self.read_entry(number)?.manifest.header)
+        Ok(self.require_manifest(number)?.header)
     }
 
     /// Returns the longest window that starts at `first`; `None` for genesis and beyond

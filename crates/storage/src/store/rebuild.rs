@@ -74,7 +74,7 @@ fn advance_rebuild(
         if get_replay_cost(&replay.header) >= end_cost {
             return Ok(());
         }
-        let manifest = reader.read_entry(replay.header.number.next())?.manifest;
+        let manifest = reader.require_manifest(replay.header.number.next())?;
         let chunks = list_decoded(&reader.read_payload(&manifest)?)?;
         replay.execute_checkpoint(manifest.header, &chunks)?;
         if replay.header.number < damaged.span.first {
@@ -87,9 +87,9 @@ fn advance_rebuild(
     replay.clear_batch();
 
     let mut runs = reader.get_index().runs.to_vec();
-    let position = runs.partition_point(|run| run.span.first < damaged.span.first);
+    let run_index = runs.partition_point(|run| run.span.first < damaged.span.first);
     let remainder = damaged.find_remainder(&rebuilt);
-    runs.splice(position..=position, [rebuilt].into_iter().chain(remainder));
+    runs.splice(run_index..=run_index, [rebuilt].into_iter().chain(remainder));
     Arc::make_mut(&mut editor.lock_published().index).runs = runs.into();
     Ok(())
 }

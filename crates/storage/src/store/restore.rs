@@ -1,7 +1,7 @@
 //! Brings an authority's checkpoint builder up to the certified ledger.
 
 use quorumsync_ledger::CheckpointBuilder;
-use quorumsync_types::{CheckpointHeader, CheckpointNumber, PublicKey, UpdateId};
+use quorumsync_types::{CheckpointHeader, PublicKey, UpdateId};
 
 use super::StoreReader;
 use crate::error::Result;
@@ -22,13 +22,8 @@ impl StoreReader {
         let mut builder =
             CheckpointBuilder::from_state(&self.shared.genesis, genesis_keys, header, state);
         let mut damage = None;
-        for number in (1..=header.number.0).rev() {
-            let manifest = self.read_entry(CheckpointNumber(number))?.manifest;
-            if manifest.header.timestamp_ms + self.shared.genesis.parameters.max_ttl_ms
-                <= header.timestamp_ms
-            {
-                break;
-            }
+        for manifest in self.read_unexpired_manifests(&header) {
+            let manifest = manifest?;
             if let Some(ids) = find_cached_ids(&manifest.header) {
                 builder.record_admitted_ids(&ids);
                 continue;
@@ -51,7 +46,7 @@ impl StoreReader {
         if number > self.get_stored_through() {
             return Ok(false);
         }
-        let manifest = self.read_entry(number)?.manifest;
+        let manifest = self.require_manifest(number)?;
         builder.advance(&manifest, &self.read_payload(&manifest)?)?;
         Ok(true)
     }

@@ -2,7 +2,7 @@
 
 use quorumsync_types::CheckpointNumber;
 
-use super::{Damage, StoreReader, chunk_log::ChunkSlot};
+use super::{Damage, MaintenanceStatus, StoreReader, chunk_log::ChunkSlot};
 use crate::error::{Result, skip_unavailable};
 
 const MIN_STEP_BYTES: u64 = 2 << 20;
@@ -26,13 +26,9 @@ pub(super) struct Scrubber {
 }
 
 impl Scrubber {
-    pub(super) fn is_paused(&self, reader: &StoreReader) -> bool {
-        self.remaining_pause_steps > 0 && reader.shared.damage.len() == 0
-    }
-
     /// Verifies twice as much as the log grew since the previous step, so that a pass ends.
-    /// Returns `true` if it found new damage, since there is probably more next to it.
-    pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<bool> {
+    /// New damage leaves it unfinished, since there is probably more next to it.
+    pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<MaintenanceStatus> {
         let index = reader.get_index();
         let growth = index.header.cumulative_byte_count - self.log_byte_count;
         self.log_byte_count += growth;
@@ -42,9 +38,9 @@ impl Scrubber {
             budget = MIN_STEP_BYTES;
         }
         let report_count = reader.shared.damage.len();
-        if self.is_paused(reader) {
+        if self.remaining_pause_steps > 0 && report_count == 0 {
             self.remaining_pause_steps -= 1;
-            return Ok(false);
+            return Ok(MaintenanceStatus::Paused);
         }
         self.remaining_pause_steps = 0;
         self.last_verified = self.last_verified.max(index.base.number);
@@ -65,7 +61,8 @@ impl Scrubber {
                 self.remaining_pause_steps = SCRUB_PAUSE_STEP_COUNT;
             }
         }
-        Ok(reader.shared.damage.len() > report_count)
+        let has_new_damage = reader.shared.damage.len() > report_count;
+        Ok(if has_new_damage { MaintenanceStatus::Unfinished } else { MaintenanceStatus::Finished })
     }
 }
 

@@ -30,6 +30,17 @@ const LIVE_CHECKPOINT_COUNT: u64 = 8;
 /// Bounds the work of a commit, and keeps execution within the sync protocol's reorder window.
 const MAX_UNPUBLISHED_RUNS: usize = 5;
 
+/// The result of [`StoreWriter::run_maintenance`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MaintenanceStatus {
+    /// A rebuild is in progress or the scrub found new damage: call again without delay.
+    Unfinished,
+    /// The scrub completed one step.
+    Finished,
+    /// The scrub is paused after a pass without damage.
+    Paused,
+}
+
 /// Adds verified manifests and chunks to a store, and publishes complete checkpoints.
 ///
 /// After [`StorageError::DiskFull`] any call can be repeated. After a fatal error the process stops.
@@ -198,15 +209,13 @@ impl StoreWriter {
     }
 
     /// Prunes, and does one bounded step of index rebuilding or scrubbing. Call it about once a
-    /// second, and again without delay whenever it returns `true`.
-    pub fn run_maintenance(&mut self) -> Result<bool> {
+    /// second.
+    pub fn run_maintenance(&mut self) -> Result<MaintenanceStatus> {
         pruning::prune_expired(&self.reader)?;
-        Ok(self.rebuilder.run_step(&self.reader)? || self.scrubber.run_step(&self.reader)?)
-    }
-
-    /// Tells whether the next maintenance step skips the scrub, as it does after a clean pass.
-    pub fn is_scrub_paused(&self) -> bool {
-        self.scrubber.is_paused(&self.reader)
+        if self.rebuilder.run_step(&self.reader)? {
+            return Ok(MaintenanceStatus::Unfinished);
+        }
+        self.scrubber.run_step(&self.reader)
     }
 
     fn has_unpublished(&self) -> bool {

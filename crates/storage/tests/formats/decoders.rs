@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use quorumsync_iblt::{CellCount, Sketch};
 use quorumsync_storage::{
-    FileSystem, MemoryFileSystem, StorageError, StoreReader, UpdateLocation, Wal,
-    file_system::OpenMode,
+    FileSystem, MaintenanceStatus, MemoryFileSystem, StorageError, StoreReader, UpdateLocation,
+    Wal, file_system::OpenMode,
 };
 use quorumsync_types::*;
 
@@ -151,7 +151,7 @@ pub fn check_log_files(input: &[u8]) -> Option<()> {
     input.as_chunks().0.iter().take(16).for_each(|&edit| apply_edit(&disk, edit));
     let (directory, mut writer, store) = open_sample_store(&SAMPLE.ledger, &disk).unwrap();
     check_reads(&store);
-    while writer.run_maintenance().unwrap() {}
+    while writer.run_maintenance().unwrap() == MaintenanceStatus::Unfinished {}
     check_reads(&store);
     let (_, recovery) = Wal::open(&directory, "wal").unwrap();
     assert!(recovery.records.iter().all(|record| WAL_PAYLOADS.contains(&&record.payload[..])));

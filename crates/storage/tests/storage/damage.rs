@@ -1,6 +1,6 @@
 //! Flipped, truncated and deleted files of every kind.
 
-use quorumsync_storage::{Corruption, Damage, MemoryFileSystem};
+use quorumsync_storage::{Corruption, Damage, MaintenanceStatus, MemoryFileSystem};
 use quorumsync_types::{CheckpointNumber, Chunk, VerifiedChunk};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -83,7 +83,7 @@ fn a_lost_manifest_segment_is_one_report_and_later_checkpoints_stay_available() 
 
     let mut node = Node::open(&disk, &history).unwrap();
     assert_eq!(node.reader.get_stored_through(), history.get_last_number());
-    while node.writer.run_maintenance().unwrap() {}
+    while node.writer.run_maintenance().unwrap() == MaintenanceStatus::Unfinished {}
     assert_eq!(node.reader.list_damage(), [Damage::Manifest(CheckpointNumber(1))]);
     assert_eq!(
         node.reader.read_window(CheckpointNumber(2_001)).unwrap(),

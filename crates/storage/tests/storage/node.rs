@@ -1,7 +1,8 @@
 //! Drives a store as the sync task does, with a [`History`] in place of peers.
 
 use quorumsync_storage::{
-    Damage, DataDirectory, MemoryFileSystem, StoreOptions, StoreReader, StoreWriter, open_store,
+    Damage, DataDirectory, MaintenanceStatus, MemoryFileSystem, StoreOptions, StoreReader,
+    StoreWriter, open_store,
 };
 use quorumsync_types::CheckpointNumber;
 use rand::{SeedableRng, seq::SliceRandom};
@@ -90,10 +91,7 @@ impl<'a> Node<'a> {
     /// Runs `step_count` idle steps of maintenance beyond a pause, and repairs what each finds.
     pub fn scrub_and_repair(&mut self, step_count: usize) -> Result<()> {
         for _ in 0..step_count {
-            while self.writer.is_scrub_paused() {
-                self.writer.run_maintenance()?;
-            }
-            while self.writer.run_maintenance()? {}
+            while self.writer.run_maintenance()? != MaintenanceStatus::Finished {}
             self.repair_reported_damage()?;
         }
         self.commit_all()

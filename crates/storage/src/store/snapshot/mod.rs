@@ -182,7 +182,7 @@ impl Snapshots {
     }
 
     fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {
-        let base = self.describe_file(file.header, BASE_EXTENSION);
+        let base = self.create_handle(file.header, BASE_EXTENSION);
         if base.path != file.path {
             self.directory.rename_file(&file.path, &base.path)?;
             self.files.lock().insert(file.header.number, base);
@@ -210,14 +210,14 @@ impl Snapshots {
         state: &LedgerState,
         extension: &str,
     ) -> Result<()> {
-        let file = self.describe_file(header, extension);
+        let file = self.create_handle(header, extension);
         file.write_state(state)?;
         self.files.lock().insert(header.number, file);
         self.schedule.lock().previous = header;
         Ok(())
     }
 
-    fn describe_file(&self, header: CheckpointHeader, extension: &str) -> Arc<SnapshotFile> {
+    fn create_handle(&self, header: CheckpointHeader, extension: &str) -> Arc<SnapshotFile> {
         let path = format_numbered_path(DIRECTORY, header.number.0, extension);
         Arc::new(SnapshotFile::new(&self.directory, &self.genesis, path, header))
     }
