@@ -25,7 +25,7 @@ pub(super) struct Submission {
 
 impl AuthorityHandle {
     /// Returns one result per encoded update. `Ok` means that it is pending or already saved.
-    pub async fn submit(&self, client: ClientId, bodies: Vec<Bytes>) -> SubmissionResults {
+    pub async fn submit_updates(&self, client: ClientId, bodies: Vec<Bytes>) -> SubmissionResults {
         let update_count = bodies.len();
         let (reply, results) = oneshot::channel();
         // A stopped task drops `reply`, which the next line reports.

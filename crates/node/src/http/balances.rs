@@ -29,7 +29,7 @@ pub(super) async fn get_balance(
         read_balances(&caller, vec![account], query).await?;
     let balance = balances[0]
         .balance
-        .ok_or_else(|| HttpError::unknown_account(account, context.checkpoint))?;
+        .ok_or_else(|| HttpError::from_unknown_account(account, context.checkpoint))?;
     Ok(Json(BalanceReply { context, account, balance, proof }))
 }
 

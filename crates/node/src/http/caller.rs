@@ -77,7 +77,7 @@ where
         let client = *parts
             .extensions
             .get()
-            .ok_or_else(|| HttpError::internal("the request has no ClientId"))?;
+            .ok_or_else(|| HttpError::from_internal_error("the request has no ClientId"))?;
         Ok(Self { state: Arc::from_ref(state), client })
     }
 }
@@ -103,7 +103,9 @@ impl Caller {
             let _permit = permit;
             read(&store)
         });
-        task.await.map_err(HttpError::internal)?.map_err(|error| self.convert_storage_error(error))
+        task.await
+            .map_err(HttpError::from_internal_error)?
+            .map_err(|error| self.convert_storage_error(error))
     }
 
     fn acquire_permit(
@@ -127,7 +129,7 @@ impl Caller {
                 oldest_checkpoint: through.to_oldest_held(),
                 ..ApiError::new(ErrorCode::Pruned, error)
             }),
-            error if error.is_fatal() => HttpError::internal(error),
+            error if error.is_fatal() => HttpError::from_internal_error(error),
             error => self.create_behind_error(error),
         }
     }

@@ -24,7 +24,7 @@ impl HttpError {
         Self(ApiError::new(code, message))
     }
 
-    pub fn unknown_account(account: AccountId, checkpoint: CheckpointNumber) -> Self {
+    pub fn from_unknown_account(account: AccountId, checkpoint: CheckpointNumber) -> Self {
         Self::new(
             ErrorCode::NotFound,
             format!("account {account} does not exist at checkpoint {checkpoint}"),
@@ -32,7 +32,7 @@ impl HttpError {
     }
 
     /// Logs `error`, whose details are for the operator and not for the client.
-    pub fn internal(error: impl Display) -> Self {
+    pub fn from_internal_error(error: impl Display) -> Self {
         tracing::error!(%error, "request failed");
         Self::new(ErrorCode::Internal, "the request failed; the node's log has the cause")
     }

@@ -49,7 +49,7 @@ pub(super) async fn get_history(
         })
         .await?;
     if account.0 >= page.header.account_count {
-        return Err(HttpError::unknown_account(account, page.header.number));
+        return Err(HttpError::from_unknown_account(account, page.header.number));
     }
     let next =
         page.next.map_or((page.header.number.next(), 0), |next| (next.checkpoint, next.index));

@@ -27,7 +27,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
     responses((status = 200, content_type = "application/openmetrics-text", body = str)),
 )]
 pub(super) async fn get_metrics(caller: Caller) -> HttpResult<impl IntoResponse> {
-    let body = encode_metrics(&collect_status(&caller)).map_err(HttpError::internal)?;
+    let body = encode_metrics(&collect_status(&caller)).map_err(HttpError::from_internal_error)?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], body))
 }
 

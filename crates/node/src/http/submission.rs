@@ -48,7 +48,7 @@ pub(super) async fn post_updates(
         )
         .into());
     }
-    let verdicts = authority.submit(caller.client, bodies.clone()).await;
+    let verdicts = authority.submit_updates(caller.client, bodies.clone()).await;
     // Refused updates must reach another authority at once, so their result does not wait.
     let is_refused =
         |verdict: &_| matches!(verdict, Err(Rejection::RateLimited | Rejection::Unavailable));
