@@ -19,6 +19,44 @@ Only the third was built. Its weakness is that k greedy identities leave 1 / 2^k
 ten addresses can still exhaust a node without tokens. With tokens that holds only for connections. After
 the change the same checks passed.
 
+## Eviction after all
+
+A later review showed what that weakness allows: 8 clients take all streams, 13 all request buffers and 15
+addresses all connections, for as long as they stay. A reserve for small holders was considered and not built: by
+calculation it raises 15 addresses to about 21.
+
+The objection to eviction was wrong. Every resource belongs to a connection, so one abort handle cancels any of them.
+The first rule still decides nearly every request. A client that it refuses is admitted if the largest holder has
+twice as much, and that holder's oldest permit is evicted only if nothing is free. In the unit test, each of 100
+greedy clients keeps at least 1 / 200 of the capacity.
+
+The same review traced four more gaps. The sizes are calculated.
+
+| Gap | Fix |
+|---|---|
+| hyper buffers 408 KiB of a header before authentication: 6.5 GB for one address's connections | 32 KiB, and at most 16,384 connections |
+| Unread replies were not charged: 5 MiB per history page, up to 30 MiB per stream | The reply's bytes own a permit until they are sent |
+| One POST of 1,000 old updates read up to 256 MiB of chunks in one job of the read pool, twice | 64 lookups per job, and one job per checkpoint's proof |
+| A stream outlived the removal of its token | The token is checked before each line |
+
+## One event loop per core
+
+In the profile of `bounded` reads, 60% of the time was the kernel's, and the two largest entries were wake-ups and
+context switches. With 64 connections the mirror left 0.5 of its 4 cores idle: tokio's work-stealing runtime
+has one I/O driver, and wakes other threads for the tasks that it finds. Now each connection stays on one
+single-threaded runtime. The cost is that a large request delays the other connections of its thread.
+
+Scaled down: `wrk -t3 -d5s` against a development build on four cores of a shared machine, syncing 2,000 updates/s,
+alternately, with this change alone.
+
+| Connections | Work stealing: thousand reads/s; p99 in ms | One loop per core |
+|---|---|---|
+| 64 | 135, 150, 142; 3.1 to 3.5 | 171, 193, 176; 2.9 to 3.6 |
+| 256 | 162, 173, 160; 4.7 to 5.2 | 172, 221, 178; 3.9 to 4.7 |
+
+The earlier figure of 98,000/s also had a flaw of method: the mirror was confined to four cores after it had started 32
+threads.
+
 ## Read overload
 
 2,000 connections of `bounded` reads got no 429. That is intended: such a read is answered from memory, so a refusal

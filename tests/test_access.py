@@ -1,10 +1,12 @@
 """A mirror with TLS and tokens admits only its clients, also across reloads."""
 
+import json
 import os
 import signal
 import ssl
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 from pathlib import Path
 
 import httpx
@@ -80,3 +82,15 @@ def test_reload_replaces_the_tokens_unless_one_is_invalid(mirror: SecuredMirror)
         mirror.reload_tokens(text, message)
         codes = [mirror.fetch_status_code("/v1/status", token) for token in (OLD_TOKEN, NEW_TOKEN)]
         assert codes == expected
+
+
+def test_removing_a_token_ends_its_stream(mirror: SecuredMirror) -> None:
+    headers = {"Authorization": f"Bearer {OLD_TOKEN}"}
+    watermark = mirror.http.get("/v1/status", headers=headers).json()["watermark"]
+    route = f"/v1/checkpoints/stream?from={watermark}"
+    with mirror.http.stream("GET", route, headers=headers) as response:
+        events = map(json.loads, response.iter_lines())
+        assert next(events)["type"] == "checkpoint"
+        mirror.reload_tokens(NEW_TOKEN, "reloaded tokens")
+        *_, last_event = islice(events, 200)
+    assert last_event.get("code") == "unauthorized"

@@ -143,6 +143,7 @@ impl Node {
             transport,
             sync,
             authority,
+            access_policy.clone(),
         ));
         // Clients must not be able to take the descriptors that storage and peers need.
         let max_connections = max_open_files / 2;

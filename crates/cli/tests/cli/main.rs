@@ -1,5 +1,6 @@
 mod audit;
 mod bad_input;
+mod client_limits;
 mod commands;
 mod failed_fsync;
 mod fixture;

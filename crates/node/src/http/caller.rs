@@ -1,49 +1,56 @@
 //! Charges the resources that a request uses to its client.
 
-use std::{num::NonZero, ops::Deref, sync::Arc, thread::available_parallelism, time::Duration};
+use std::{ops::Deref, sync::Arc, time::Duration};
 
 use axum::{
-    body::HttpBody,
+    body::{HttpBody, to_bytes},
     extract::{FromRef, FromRequestParts, Request},
     http::request::Parts,
     middleware::Next,
     response::Response,
 };
-use quorumsync_authority::ClientId;
+use bytes::Bytes;
 use quorumsync_client::api::{ApiError, ErrorCode};
 use quorumsync_storage::{StorageError, StoreReader};
 
 use super::{
     MAX_BODY_BYTES,
+    authentication::reauthenticate_client,
+    count_cores,
     error::{HttpError, HttpResult},
-    fair_limit::{FairLimit, Permit},
+    fair_limit::{ClientConnection, FairLimit, Permit},
     read_pool::ReadPool,
     state::ApiState,
 };
 
 const MAX_QUEUED_READS: usize = 2_048;
-/// Each stream buffers one checkpoint, so this bounds their memory.
 const MAX_STREAMS: usize = 256;
-/// The most checkpoints that one client's streams read ahead, which bounds their memory too.
+/// The most checkpoints that one client's streams read ahead.
 const MAX_READ_AHEAD: usize = 7;
 const MAX_TOTAL_BODY_BYTES: usize = 256 << 20;
+/// Replies and stream lines that their clients have not read yet.
+const MAX_TOTAL_REPLY_BYTES: usize = 512 << 20;
+/// Smaller replies, such as those of health checks, are bounded by the number of connections.
+const MIN_CHARGED_REPLY_BYTES: u64 = 16 << 10;
 /// Covers the upload and the wait for receipts.
 const BODY_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct ClientLimits {
-    body_bytes: FairLimit<ClientId>,
-    streams: FairLimit<ClientId>,
-    read_ahead: FairLimit<ClientId>,
-    queued_reads: FairLimit<ClientId>,
+    body_bytes: FairLimit,
+    reply_bytes: FairLimit,
+    streams: FairLimit,
+    read_ahead: FairLimit,
+    queued_reads: FairLimit,
     /// One worker per core, which leaves the protocol tasks their share of the processors and the disk.
     read_pool: ReadPool,
 }
 
 impl ClientLimits {
     pub fn new() -> Self {
-        let core_count = available_parallelism().map_or(1, NonZero::get);
+        let core_count = count_cores();
         Self {
             body_bytes: FairLimit::new(MAX_TOTAL_BODY_BYTES),
+            reply_bytes: FairLimit::new(MAX_TOTAL_REPLY_BYTES),
             streams: FairLimit::new(MAX_STREAMS),
             // One client gets half, which with a stream's own read occupies every core.
             read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(core_count - 1)),
@@ -56,7 +63,7 @@ impl ClientLimits {
 /// The node's state on behalf of one authenticated client.
 pub(super) struct Caller {
     state: Arc<ApiState>,
-    pub client: ClientId,
+    pub connection: ClientConnection,
 }
 
 impl Deref for Caller {
@@ -74,21 +81,34 @@ where
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
-        let client = *parts
-            .extensions
-            .get()
-            .ok_or_else(|| HttpError::from_internal_error("the request has no ClientId"))?;
-        Ok(Self { state: Arc::from_ref(state), client })
+        let connection =
+            parts.extensions.get().cloned().ok_or_else(|| {
+                HttpError::from_internal_error("the request has no ClientConnection")
+            })?;
+        Ok(Self { state: Arc::from_ref(state), connection })
     }
 }
 
 impl Caller {
-    pub fn acquire_stream_permit(&self) -> HttpResult<Permit<ClientId>> {
+    pub fn acquire_stream_permit(&self) -> HttpResult<Permit> {
         self.acquire_permit(&self.limits.streams, 1, "streams")
     }
 
-    pub fn try_acquire_read_ahead_permit(&self) -> Option<Permit<ClientId>> {
-        self.limits.read_ahead.try_acquire(self.client, 1)
+    pub fn try_acquire_read_ahead_permit(&self) -> Option<Permit> {
+        self.limits.read_ahead.try_acquire_without_eviction(&self.connection, 1)
+    }
+
+    /// See [`reauthenticate_client`].
+    pub fn check_token(&self) -> HttpResult<()> {
+        reauthenticate_client(&self.access_policy.borrow(), self.connection.client)
+    }
+
+    /// Charges `bytes` to the client until the result is dropped, which happens once it is sent.
+    pub fn charge_reply(&self, bytes: Bytes) -> HttpResult<Bytes> {
+        // The line of even the largest checkpoint must fit, or no stream could pass it.
+        let byte_count = bytes.len().min(MAX_TOTAL_REPLY_BYTES / 8);
+        let permit = self.acquire_permit(&self.limits.reply_bytes, byte_count, "reply buffers")?;
+        Ok(Bytes::from_owner(ChargedReply { bytes, _permit: permit }))
     }
 
     /// Runs `read` on a blocking thread, in turn with the reads of other clients.
@@ -99,7 +119,7 @@ impl Caller {
         let limits = &self.limits;
         let permit = self.acquire_permit(&limits.queued_reads, 1, "disk reads")?;
         let store = self.context.store.clone();
-        let task = limits.read_pool.start_read(self.client, move || {
+        let task = limits.read_pool.start_read(self.connection.client, move || {
             let _permit = permit;
             read(&store)
         });
@@ -110,11 +130,11 @@ impl Caller {
 
     fn acquire_permit(
         &self,
-        limit: &FairLimit<ClientId>,
+        limit: &FairLimit,
         amount: usize,
         resource: &str,
-    ) -> HttpResult<Permit<ClientId>> {
-        limit.try_acquire(self.client, amount).ok_or_else(|| {
+    ) -> HttpResult<Permit> {
+        limit.try_acquire(&self.connection, amount).ok_or_else(|| {
             HttpError::new(
                 ErrorCode::RateLimited,
                 format!("this client already uses its share of the node's {resource}"),
@@ -133,6 +153,27 @@ impl Caller {
             error => self.create_behind_error(error),
         }
     }
+}
+
+struct ChargedReply {
+    bytes: Bytes,
+    _permit: Permit,
+}
+
+impl AsRef<[u8]> for ChargedReply {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Middleware that charges the size of a reply until it is sent. A stream charges its own lines.
+pub(super) async fn limit_reply(caller: Caller, response: Response) -> HttpResult<Response> {
+    if response.body().size_hint().lower() < MIN_CHARGED_REPLY_BYTES {
+        return Ok(response);
+    }
+    let (parts, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.map_err(HttpError::from_internal_error)?;
+    Ok(Response::from_parts(parts, caller.charge_reply(bytes)?.into()))
 }
 
 /// Middleware that charges the size of a request's body until the reply is ready.

@@ -18,19 +18,20 @@ mod stream;
 mod submission;
 mod updates;
 
-use std::sync::Arc;
+use std::{num::NonZero, sync::Arc, thread::available_parallelism};
 
 use axum::{
     Json, Router,
     extract::DefaultBodyLimit,
     http::{Method, Uri},
-    middleware::from_fn_with_state,
+    middleware::{from_fn_with_state, map_response_with_state},
     routing::get,
 };
 use quorumsync_client::api::{ErrorCode, MAX_UPDATES_PER_REQUEST};
 use quorumsync_transport::Transport;
 use quorumsync_types::MAX_UPDATE_BYTES;
 pub(crate) use server::HttpServer;
+use tokio::sync::watch;
 use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::{
     router::{OpenApiRouter, UtoipaMethodRouterExt},
@@ -38,11 +39,11 @@ use utoipa_axum::{
 };
 
 use self::{
-    caller::{ClientLimits, limit_body},
+    caller::{ClientLimits, limit_body, limit_reply},
     error::HttpError,
     state::{ApiState, AuthorityState},
 };
-use crate::{NodeContext, authority::AuthorityHandle, sync::SyncHandle};
+use crate::{NodeContext, access::AccessPolicy, authority::AuthorityHandle, sync::SyncHandle};
 
 /// Holds the largest batch of the largest updates in Base64.
 const MAX_BODY_BYTES: usize = MAX_UPDATES_PER_REQUEST * MAX_UPDATE_BYTES * 3 / 2;
@@ -53,12 +54,14 @@ pub(crate) fn create_router(
     transport: Arc<Transport>,
     sync: SyncHandle,
     authority: Option<AuthorityHandle>,
+    access_policy: watch::Receiver<AccessPolicy>,
 ) -> Router {
     let state = Arc::new(ApiState {
         context,
         transport,
         sync,
         authority: authority.clone(),
+        access_policy,
         limits: ClientLimits::new(),
     });
     let body_limit = from_fn_with_state(state.clone(), limit_body);
@@ -67,14 +70,13 @@ pub(crate) fn create_router(
             .routes(routes!(submission::post_updates).layer(body_limit))
             .with_state(AuthorityState { api: state.clone(), authority }),
         None => OpenApiRouter::new()
-            .routes(routes!(balances::get_balance))
             .routes(routes!(balances::get_balances).layer(body_limit))
             .routes(routes!(history::get_history))
             .routes(routes!(stream::stream_checkpoints))
             .routes(routes!(updates::get_update)),
     };
     let document = OpenApi::new(Info::new("Quorumsync", env!("CARGO_PKG_VERSION")), Paths::new());
-    let (router, document) = OpenApiRouter::with_openapi(document)
+    let mut router = OpenApiRouter::with_openapi(document)
         .merge(role_routes)
         .routes(routes!(checkpoints::get_checkpoint))
         .routes(routes!(checkpoints::get_chunk))
@@ -83,13 +85,22 @@ pub(crate) fn create_router(
         .routes(routes!(status::check_liveness))
         .routes(routes!(status::check_readiness))
         .routes(routes!(metrics::get_metrics))
-        .split_for_parts();
+        .layer(map_response_with_state(state.clone(), limit_reply));
+    if state.authority.is_none() {
+        // The busiest route has only small replies, so it omits that layer.
+        router = router.routes(routes!(balances::get_balance));
+    }
+    let (router, document) = router.split_for_parts();
     router
         .route("/openapi.json", get(async || Json(document)))
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(state)
+}
+
+fn count_cores() -> usize {
+    available_parallelism().map_or(1, NonZero::get)
 }
 
 async fn reject_route(uri: Uri) -> HttpError {

@@ -8,13 +8,18 @@ use std::{
 use parking_lot::Mutex;
 use quorumsync_authority::ClientId;
 use quorumsync_types::{FairQueue, FairQueueLimits};
-use tokio::sync::oneshot;
+use tokio::{runtime::Handle, sync::oneshot};
 
 type Job = Box<dyn FnOnce() + Send>;
 
 /// A worker takes its next read itself. If the HTTP runtime handed it over, each read would wait
 /// behind all the requests that an overloaded node refuses. The caller bounds the queued reads.
-pub(super) struct ReadPool(Arc<Mutex<PoolState>>);
+#[derive(Clone)]
+pub(super) struct ReadPool {
+    state: Arc<Mutex<PoolState>>,
+    /// Provides the workers' threads, whichever HTTP thread starts a read.
+    runtime: Handle,
+}
 
 struct PoolState {
     jobs: FairQueue<ClientId, Job>,
@@ -24,7 +29,8 @@ struct PoolState {
 impl ReadPool {
     pub fn new(worker_count: usize) -> Self {
         let jobs = FairQueue::new(FairQueueLimits { max_items: usize::MAX, max_cost: u64::MAX });
-        Self(Arc::new(Mutex::new(PoolState { jobs, free_worker_count: worker_count })))
+        let state = Arc::new(Mutex::new(PoolState { jobs, free_worker_count: worker_count }));
+        Self { state, runtime: Handle::current() }
     }
 
     /// The receiver fails if `read` panics. Dropping it cancels a read that has not started.
@@ -39,12 +45,12 @@ impl ReadPool {
                 drop(sender.send(read()));
             }
         };
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.jobs.push(client, 1, Box::new(job)).is_ok() && state.free_worker_count > 0 {
             state.free_worker_count -= 1;
             drop(state);
-            let pool = Self(self.0.clone());
-            tokio::task::spawn_blocking(move || {
+            let pool = self.clone();
+            self.runtime.spawn_blocking(move || {
                 while let Some(job) = pool.take_job() {
                     drop(catch_unwind(AssertUnwindSafe(job)));
                 }
@@ -55,7 +61,7 @@ impl ReadPool {
 
     /// Frees the calling worker if there is no job.
     fn take_job(&self) -> Option<Job> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let job = state.jobs.pop().map(|(_, job)| job);
         state.free_worker_count += usize::from(job.is_none());
         job

@@ -1,13 +1,12 @@
 //! The HTTP listener.
 
-use std::{
-    io,
-    net::{IpAddr, SocketAddr},
-    time::Duration,
-};
+use std::{io, net::SocketAddr, time::Duration};
 
 use axum::{Router, response::IntoResponse};
-use futures::{FutureExt, future};
+use futures::{
+    FutureExt,
+    future::{self, AbortHandle, Abortable},
+};
 use hyper::{
     Request,
     server::conn::http1,
@@ -20,17 +19,25 @@ use hyper_util::{
 use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::{oneshot, watch},
+    sync::watch,
     time::timeout,
 };
-use tokio_util::either::Either;
+use tokio_util::{either::Either, task::LocalPoolHandle};
 
-use super::{authentication::authenticate_request, fair_limit::FairLimit};
-use crate::{NodeError, access::AccessPolicy};
+use super::{
+    authentication::{authenticate_request, identify_address},
+    count_cores,
+    fair_limit::{ClientConnection, FairLimit},
+};
+use crate::{NodeError, access::AccessPolicy, task::propagate_panic};
 
 /// A connection is closed when its client sends no request header, or reads nothing, for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONNECTIONS: usize = 16_384;
+/// Bounds a request's header, which a client sends before it is authenticated. It holds the longest
+/// account list of a stream.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Clone)]
@@ -42,38 +49,32 @@ pub(crate) struct HttpServer {
 }
 
 impl HttpServer {
-    /// Serves on a runtime of its own, so that no amount of client traffic can queue ahead of the
-    /// protocol tasks. It completes only if the server fails.
+    /// Serves on threads of its own, so that no amount of client traffic can queue ahead of the
+    /// protocol tasks. A connection stays on one thread, since waking another costs more than a
+    /// balance read (journal/http-limits.md). It completes only if the server fails.
     pub async fn run(self) -> Result<(), NodeError> {
-        let serve = move || {
-            let runtime = tokio::runtime::Builder::new_multi_thread()
-                .thread_name("http")
-                .enable_all()
-                .build()
-                .map_err(NodeError::Runtime)?;
-            runtime
-                .block_on(self.accept_connections())
-                .map_err(|error| NodeError::Listen { address: self.address, error })
-        };
-        let (result_sender, result) = oneshot::channel();
-        std::thread::Builder::new()
-            .name("http".into())
-            .spawn(move || drop(result_sender.send(serve())))
-            .map_err(NodeError::Runtime)?;
-        result.await.expect("the HTTP thread panicked")
+        let address = self.address;
+        let threads = LocalPoolHandle::new(count_cores());
+        let task = threads.clone().spawn_pinned(|| self.accept_connections(threads));
+        propagate_panic(task.await).await.map_err(|error| NodeError::Listen { address, error })
     }
 
-    async fn accept_connections(&self) -> io::Result<()> {
+    async fn accept_connections(self, threads: LocalPoolHandle) -> io::Result<()> {
         let mut listener = bind_listener(self.address)?;
-        let connection_permits = FairLimit::new(self.max_connections);
+        let connection_permits = FairLimit::new(self.max_connections.min(MAX_CONNECTIONS));
         loop {
             let (stream, client_address) = axum::serve::Listener::accept(&mut listener).await;
-            let Some(permit) = connection_permits.try_acquire(client_address.ip(), 1) else {
-                continue;
+            let (abort_handle, abort_registration) = AbortHandle::new_pair();
+            let client = identify_address(client_address.ip());
+            let connection = ClientConnection { client, abort_handle };
+            let Some(permit) = connection_permits.try_acquire(&connection, 1) else { continue };
+            // The socket moves to the event loop of the connection's thread.
+            let (server, stream) = (self.clone(), stream.into_std());
+            let task = async move {
+                server.serve_connection(TcpStream::from_std(stream?)?, connection).await
             };
-            let connection = self.clone().serve_connection(stream, client_address.ip());
-            tokio::spawn(async move {
-                if let Err(error) = connection.await {
+            threads.spawn_pinned(async move || {
+                if let Ok(Err(error)) = Abortable::new(task, abort_registration).await {
                     tracing::debug!(%client_address, %error, "client connection failed");
                 }
                 drop(permit);
@@ -81,7 +82,11 @@ impl HttpServer {
         }
     }
 
-    async fn serve_connection(self, stream: TcpStream, client_address: IpAddr) -> io::Result<()> {
+    async fn serve_connection(
+        self,
+        stream: TcpStream,
+        connection: ClientConnection,
+    ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
         let tls = self.access_policy.borrow().tls.clone();
@@ -92,10 +97,12 @@ impl HttpServer {
         let router = TowerToHyperService::new(self.router);
         let service = service_fn(move |mut request: Request<_>| {
             let client =
-                authenticate_request(&self.access_policy.borrow(), client_address, &request);
+                authenticate_request(&self.access_policy.borrow(), connection.client, &request);
             match client {
                 Ok(client) => {
-                    request.extensions_mut().insert(client);
+                    request
+                        .extensions_mut()
+                        .insert(ClientConnection { client, ..connection.clone() });
                     router.call(request).left_future()
                 }
                 Err(error) => future::ok(error.into_response()).right_future(),
@@ -104,6 +111,9 @@ impl HttpServer {
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(MAX_BUFFER_BYTES)
+            // A copy of a reply would outlive the permit that its bytes hold.
+            .writev(true)
             .serve_connection(TokioIo::new(stream), service)
             .await
             .map_err(io::Error::other)

@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use axum_macros::FromRef;
 use quorumsync_transport::Transport;
+use tokio::sync::watch;
 
 use super::caller::ClientLimits;
-use crate::{NodeContext, authority::AuthorityHandle, sync::SyncHandle};
+use crate::{NodeContext, access::AccessPolicy, authority::AuthorityHandle, sync::SyncHandle};
 
 pub(super) struct ApiState {
     pub context: Arc<NodeContext>,
     pub transport: Arc<Transport>,
     pub sync: SyncHandle,
     pub authority: Option<AuthorityHandle>,
+    pub access_policy: watch::Receiver<AccessPolicy>,
     pub limits: ClientLimits,
 }
 

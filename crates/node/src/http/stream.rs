@@ -8,15 +8,15 @@ use std::{
 };
 
 use axum::{body::Body, http::header::CONTENT_TYPE, response::IntoResponse};
+use bytes::Bytes;
 use futures::{StreamExt, future, stream};
-use quorumsync_authority::ClientId;
 use quorumsync_client::api::{
     ApiError, Base64, CheckpointUpdates, Consistency, ConsistencyLabel, ReadContext, StreamEvent,
     StreamQuery,
 };
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{AccountId, CheckpointNumber};
-use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     caller::Caller, error::HttpResult, extract::Query, fair_limit::Permit, updates::create_record,
@@ -80,21 +80,24 @@ struct LineCursor {
 
 struct PendingLine {
     /// A task, so that it advances while an earlier line is being sent.
-    task: JoinHandle<HttpResult<Vec<u8>>>,
-    _permit: Permit<ClientId>,
+    task: AbortOnDropHandle<HttpResult<Bytes>>,
+    _permit: Permit,
 }
 
 impl LineCursor {
-    async fn take_line(&mut self) -> HttpResult<Vec<u8>> {
+    async fn take_line(&mut self) -> HttpResult<Bytes> {
+        self.source.caller.check_token()?;
         let number = self.next;
         self.next = number.next();
         let task = self.read_ahead.pop_front().map(|line| line.task);
         self.start_read_ahead();
         // The cause of an early failure may have passed, so that read is repeated.
-        if let Some(task) = task
-            && let Ok(Ok(line)) = task.await
-        {
-            return Ok(line);
+        if let Some(task) = task {
+            match task.await {
+                Ok(Ok(line)) => return Ok(line),
+                // Later lines may hold the reply buffers that this one needs.
+                _ => self.read_ahead.clear(),
+            }
         }
         // After a timeout, `read_line` reports the cause.
         let watermark = self.source.caller.sync.wait_for_watermark(number);
@@ -109,7 +112,8 @@ impl LineCursor {
             let Some(permit) = caller.try_acquire_read_ahead_permit() else { break };
             let source = self.source.clone();
             let task = tokio::spawn(async move { source.read_line(number).await });
-            self.read_ahead.push_back(PendingLine { task, _permit: permit });
+            self.read_ahead
+                .push_back(PendingLine { task: AbortOnDropHandle::new(task), _permit: permit });
         }
     }
 }
@@ -118,16 +122,17 @@ struct EventSource {
     caller: Caller,
     accounts: Option<BTreeSet<AccountId>>,
     with_proof: bool,
-    _permit: Permit<ClientId>,
+    _permit: Permit,
 }
 
 impl EventSource {
-    async fn read_line(self: &Arc<Self>, number: CheckpointNumber) -> HttpResult<Vec<u8>> {
+    async fn read_line(self: &Arc<Self>, number: CheckpointNumber) -> HttpResult<Bytes> {
         self.caller.wait_for_consistency(Consistency::AsOf(number)).await?;
         let source = self.clone();
-        self.caller
-            .read_store(move |store| Ok(encode_line(&source.read_event(store, number)?)))
-            .await
+        let line = self
+            .caller
+            .read_store(move |store| Ok(encode_line(&source.read_event(store, number)?)));
+        self.caller.charge_reply(line.await?)
     }
 
     fn read_event(
@@ -148,8 +153,9 @@ impl EventSource {
     }
 }
 
-fn encode_line(event: &StreamEvent) -> Vec<u8> {
+fn encode_line(event: &StreamEvent) -> Bytes {
     let mut line = serde_json::to_vec(event).expect("every map in an event has string keys");
     line.push(b'\n');
-    line
+    // The unused capacity would not be charged.
+    line.into_boxed_slice().into()
 }

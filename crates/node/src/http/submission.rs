@@ -9,7 +9,7 @@ use quorumsync_client::api::{
     ApiError, Base64, ErrorCode, MAX_UPDATES_PER_REQUEST, SubmitQuery, SubmitReply, SubmitRequest,
     SubmitResult,
 };
-use quorumsync_storage::{SavedUpdate, UpdateLookup};
+use quorumsync_storage::{SavedUpdate, StoreReader, UpdateLookup};
 use quorumsync_types::{CheckpointNumber, UpdateView};
 use tokio::time::{Instant, timeout_at};
 
@@ -22,6 +22,8 @@ use crate::authority::AuthorityHandle;
 
 /// How long `wait=true` waits before it reports the unsaved updates as accepted.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each lookup can cost a chunk, so this bounds the time for which a read occupies a worker.
+const MAX_LOOKUPS_PER_READ: usize = 64;
 
 /// Submit signed updates.
 ///
@@ -36,7 +38,6 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) async fn post_updates(
     caller: Caller,
     State(authority): State<AuthorityHandle>,
-
     Query(query): Query<SubmitQuery>,
     JsonBody(request): JsonBody<SubmitRequest>,
 ) -> HttpResult<Json<SubmitReply>> {
@@ -48,7 +49,7 @@ pub(super) async fn post_updates(
         )
         .into());
     }
-    let verdicts = authority.submit_updates(caller.client, bodies.clone()).await;
+    let verdicts = authority.submit_updates(caller.connection.client, bodies.clone()).await;
     // Refused updates must reach another authority at once, so their result does not wait.
     let is_refused =
         |verdict: &_| matches!(verdict, Err(Rejection::RateLimited | Rejection::Unavailable));
@@ -95,16 +96,28 @@ impl Submission {
                 Err(rejection) => SubmitResult::Rejected { error: convert_rejection(&rejection) },
             });
         }
+        // Chunks are in this order, so the lookups of one read share them.
+        unsaved.sort_unstable_by_key(|(_, lookup)| lookup.id);
         Self { bodies, results, unsaved, saved: BTreeMap::new() }
     }
 
-    /// Records the updates that the store holds, and returns the last checkpoint that it searched.
+    /// Records the updates that the store holds, and returns a checkpoint that every search covered.
     async fn find_saved_updates(&mut self, caller: &Caller) -> HttpResult<CheckpointNumber> {
-        let lookups: Vec<_> = self.unsaved.iter().map(|&(_, lookup)| lookup).collect();
+        let stored_through = caller.context.store.get_stored_through();
+        for group in std::mem::take(&mut self.unsaved).chunks(MAX_LOOKUPS_PER_READ) {
+            self.search_group(caller, group).await?;
+        }
+        Ok(stored_through)
+    }
+
+    async fn search_group(
+        &mut self,
+        caller: &Caller,
+        group: &[(usize, UpdateLookup)],
+    ) -> HttpResult<()> {
+        let lookups: Vec<_> = group.iter().map(|&(_, lookup)| lookup).collect();
         let search = caller.read_store(move |store| store.find_updates_after(&lookups)).await?;
-        for ((index, UpdateLookup { id, .. }), found) in
-            std::mem::take(&mut self.unsaved).into_iter().zip(search.updates)
-        {
+        for (&(index, UpdateLookup { id, .. }), found) in group.iter().zip(search.updates) {
             match found {
                 Some(saved) => self.record_saved_update(index, saved),
                 None if id.expires_at_ms > search.header.timestamp_ms => {
@@ -123,7 +136,7 @@ impl Submission {
                 }
             }
         }
-        Ok(search.header.number)
+        Ok(())
     }
 
     fn record_saved_update(&mut self, request_index: usize, saved: SavedUpdate) {
@@ -147,19 +160,14 @@ impl Submission {
         {
             return Err(error.clone().into());
         }
-        let proofs = caller.read_store(move |store| {
-            saved
-                .iter()
-                .map(|(&number, indexes)| {
-                    Ok(Base64::from_value(&store.prove_inclusion(number, indexes)?))
-                })
-                .collect()
-        });
-        Ok(SubmitReply {
-            ledger_id: caller.context.committee.ledger_id(),
-            results,
-            proofs: proofs.await?,
-        })
+        let mut proofs = Vec::new();
+        for (number, indexes) in saved {
+            let prove = move |store: &StoreReader| {
+                Ok(Base64::from_value(&store.prove_inclusion(number, &indexes)?))
+            };
+            proofs.push(caller.read_store(prove).await?);
+        }
+        Ok(SubmitReply { ledger_id: caller.context.committee.ledger_id(), results, proofs })
     }
 }
 
