@@ -16,12 +16,9 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use quorumsync_transport::bind_listener;
 use socket2::SockRef;
-use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
-    sync::watch,
-    time::timeout,
-};
+use tokio::{net::TcpStream, sync::watch, time::timeout};
 use tokio_util::{either::Either, task::LocalPoolHandle};
 
 use super::{
@@ -38,7 +35,6 @@ const MAX_CONNECTIONS: usize = 16_384;
 /// Bounds a request's header, which a client sends before it is authenticated. It holds the longest
 /// account list of a stream.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
-const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Clone)]
 pub(crate) struct HttpServer {
@@ -118,11 +114,4 @@ impl HttpServer {
             .await
             .map_err(io::Error::other)
     }
-}
-
-fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }
