@@ -145,8 +145,8 @@ impl Elector<VoteScheme> for LeaderSchedule {
     }
 
     fn elect(&self, round: EngineRound, (): ()) -> Participant {
-        let position = round.view().get() % self.0.len() as u64;
-        Participant::new(self.0[position as usize].0.into())
+        let schedule_index = round.view().get() % self.0.len() as u64;
+        Participant::new(self.0[schedule_index as usize].0.into())
     }
 }
 
