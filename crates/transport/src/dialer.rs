@@ -1,4 +1,4 @@
-//! Opens a link's outgoing connection whenever it needs one.
+//! Opens a link's outgoing connection whenever it needs one, until the link is closed.
 
 use std::{
     io,
@@ -28,10 +28,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run_dialer(endpoint: Arc<Endpoint>, link: Arc<Link>) {
     let mut backoff = MIN_BACKOFF;
-    loop {
-        while !link.needs_connection() {
-            link.dial_requested.notified().await;
-        }
+    while link.wait_for_dial_request().await {
         let started_at = Instant::now();
         // Boxed, so that a link without a connection does not hold the memory of a TLS session.
         let lifetime = Box::pin(dial_and_serve(&endpoint, &link)).await;
@@ -44,13 +41,18 @@ pub(crate) async fn run_dialer(endpoint: Arc<Endpoint>, link: Arc<Link>) {
 async fn dial_and_serve(endpoint: &Endpoint, link: &Link) -> Duration {
     match dial_peer(endpoint, link).await {
         Ok(stream) => {
-            endpoint.clear_rejection(link.peer);
+            endpoint.peers.retain_peer(link.peer);
+            endpoint.peers.set_rejection(link.peer, None);
             let connected_at = Instant::now();
             run_connection(link, stream, Direction::Dialed, &*endpoint.inbound).await;
             connected_at.elapsed()
         }
         Err(error) => {
-            endpoint.record_dial_error(link.peer, error);
+            if let ConnectionError::Io(error) = error {
+                tracing::debug!(peer = %link.peer, %error, "cannot connect");
+            } else {
+                endpoint.peers.set_rejection(link.peer, Some(error.to_string()));
+            }
             link.discard_undeliverable_frames();
             Duration::ZERO
         }

@@ -15,6 +15,7 @@ mod handshake;
 mod limits;
 mod link;
 mod listener;
+mod peer_table;
 mod record;
 mod socket;
 #[cfg(test)]
@@ -41,7 +42,8 @@ pub trait Outbound: Send + Sync {
     /// only on the lanes that it has dialed.
     fn set_address(&self, peer: NodeId, address: String);
 
-    /// Closes the connections to `peer` and discards its queues. Either side may dial again.
+    /// Closes the connections to `peer` and discards its queues. Either side may dial again,
+    /// except that a peer that has never authenticated is removed along with its address.
     fn disconnect(&self, peer: NodeId);
 }
 

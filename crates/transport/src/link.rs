@@ -42,8 +42,8 @@ pub(crate) struct Link {
     pub receive_limits: LaneLimits,
     /// Permits are held by the leases of received messages, so reconnecting gains a peer nothing.
     pub receive_budget: Arc<Semaphore>,
-    /// Tells the dialer that [`Self::needs_connection`] may have become true.
-    pub dial_requested: Notify,
+    /// Wakes [`Self::wait_for_dial_request`].
+    dial_requested: Notify,
     send_limits: LaneLimits,
     /// Whether to reconnect with nothing to send, which prompts both sides to resend.
     is_permanent: bool,
@@ -62,7 +62,7 @@ struct LinkState {
     address: Option<String>,
     has_dialer: bool,
     accept_limit: TokenBucket,
-    is_revoked: bool,
+    is_closed: bool,
 }
 
 impl Link {
@@ -83,7 +83,7 @@ impl Link {
                 connections: Vec::new(),
                 address: None,
                 has_dialer: false,
-                is_revoked: false,
+                is_closed: false,
                 accept_limit: TokenBucket::new(ACCEPTS_PER_SECOND, ACCEPT_BURST),
             }),
             event_order: Mutex::new(()),
@@ -105,9 +105,19 @@ impl Link {
         state.address.is_some() && !mem::replace(&mut state.has_dialer, true)
     }
 
-    pub fn needs_connection(&self) -> bool {
-        let state = self.state.lock();
-        state.connections.is_empty() && (self.is_permanent || !state.queue.is_empty())
+    /// Waits until the link needs a connection. Returns `false` once the link is closed.
+    pub async fn wait_for_dial_request(&self) -> bool {
+        loop {
+            {
+                let state = self.state.lock();
+                let needs_connection =
+                    state.connections.is_empty() && (self.is_permanent || !state.queue.is_empty());
+                if state.is_closed || needs_connection {
+                    return !state.is_closed;
+                }
+            }
+            self.dial_requested.notified().await;
+        }
     }
 
     /// Queues `frame`, or drops it if it is too large, the queue is full or the peer unreachable.
@@ -118,7 +128,7 @@ impl Link {
             return;
         }
         let mut state = self.state.lock();
-        if state.queued_cost >= self.send_limits.send_budget {
+        if state.is_closed || state.queued_cost >= self.send_limits.send_budget {
             return;
         }
         match state.connections.last() {
@@ -166,13 +176,15 @@ impl Link {
         self.discard_undeliverable_frames();
     }
 
-    pub fn revoke(&self) {
-        self.state.lock().is_revoked = true;
+    /// Disconnects, ends the dialer, and refuses all later frames and connections.
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.dial_requested.notify_one();
         self.disconnect();
     }
 
     /// Makes a new connection the one that is written to, and closes its predecessor in the same
-    /// direction. Returns `None` if the peer is revoked or connects too often.
+    /// direction. Returns `None` if the link is closed or the peer connects too often.
     pub fn add_connection(
         &self,
         direction: Direction,
@@ -181,7 +193,7 @@ impl Link {
         let _event_order = self.event_order.lock();
         let mut state = self.state.lock();
         let now = self.created_at.elapsed();
-        if state.is_revoked
+        if state.is_closed
             || direction == Direction::Accepted && !state.accept_limit.try_charge(now, 1)
         {
             return None;

@@ -49,7 +49,8 @@ fn evict_handshake(handshakes: &mut Vec<(IpAddr, AbortHandle)>) {
 async fn accept_connection(endpoint: Arc<Endpoint>, stream: TcpStream) {
     match endpoint.authenticator.accept(stream).await {
         Ok((stream, peer, lane)) => {
-            let (link, inbound) = (endpoint.get_link(peer, lane), endpoint.inbound.clone());
+            let link = endpoint.peers.retain_peer(peer)[lane as usize].clone();
+            let inbound = endpoint.inbound.clone();
             endpoint.spawn_task(async move {
                 run_connection(&link, stream, Direction::Accepted, &*inbound).await;
             });

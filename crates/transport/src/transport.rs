@@ -1,19 +1,17 @@
 //! A node's listener and its links to all peers.
 
 use std::{
-    collections::HashMap,
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
 
-use parking_lot::Mutex;
 use quorumsync_types::{Committee, Identity, Lane, Lease, Message, MirrorId, NodeId};
 use tokio::task::AbortHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ConnectionError, Inbound, Outbound, TransportError, bind_listener, dialer::run_dialer,
-    frame::Frame, handshake::Authenticator, link::Link, listener::run_listener,
+    Inbound, Outbound, TransportError, bind_listener, dialer::run_dialer, frame::Frame,
+    handshake::Authenticator, listener::run_listener, peer_table::PeerTable,
 };
 
 pub struct TransportConfig {
@@ -44,9 +42,7 @@ impl Transport {
             authenticator: Authenticator::new(&config.identity, config.committee)?,
             inbound,
             source_address: config.source_address,
-            node_id: config.identity.node_id(),
-            links: Mutex::default(),
-            rejections: Mutex::default(),
+            peers: PeerTable::new(config.identity.node_id()),
             runtime: tokio::runtime::Handle::current(),
             shutdown: CancellationToken::new(),
         });
@@ -61,21 +57,18 @@ impl Transport {
     /// Why the node at the address of `peer` last failed authentication, such as by belonging to
     /// another ledger. `None` after a successful dial. Network errors are not recorded.
     pub fn get_rejection(&self, peer: NodeId) -> Option<String> {
-        self.endpoint.rejections.lock().get(&peer).cloned()
+        self.endpoint.peers.get_rejection(peer)
     }
 
-    /// Closes the connections with `mirror`, and refuses new ones for good.
+    /// Closes the connections with `mirror`, and never dials or accepts another.
     pub fn revoke_mirror(&self, mirror: MirrorId) {
-        for lane in Lane::ALL {
-            self.endpoint.get_link(mirror.into(), lane).revoke();
+        for link in self.endpoint.peers.retain_peer(mirror.into()) {
+            link.close();
         }
     }
 
     fn send_frame(&self, recipient: NodeId, lane: Lane, frame: Frame, lease: Lease) {
-        if recipient == self.endpoint.node_id {
-            return;
-        }
-        let link = self.endpoint.get_link(recipient, lane);
+        let Some(link) = self.endpoint.peers.get_link(recipient, lane) else { return };
         link.enqueue_frame(frame, lease);
         if link.claim_dialer() {
             self.endpoint.spawn_task(run_dialer(self.endpoint.clone(), link));
@@ -96,14 +89,17 @@ impl Outbound for Transport {
     }
 
     fn set_address(&self, peer: NodeId, address: String) {
-        for lane in Lane::ALL {
-            self.endpoint.get_link(peer, lane).set_address(address.clone());
+        for link in self.endpoint.peers.add_peer(peer) {
+            link.set_address(address.clone());
         }
     }
 
     fn disconnect(&self, peer: NodeId) {
-        for lane in Lane::ALL {
-            self.endpoint.get_link(peer, lane).disconnect();
+        let peers = &self.endpoint.peers;
+        match peers.remove_peer(peer) {
+            Some(links) => links.iter().for_each(|link| link.close()),
+            None => (Lane::ALL.into_iter().filter_map(|lane| peers.get_link(peer, lane)))
+                .for_each(|link| link.disconnect()),
         }
     }
 }
@@ -119,43 +115,16 @@ pub(crate) struct Endpoint {
     pub authenticator: Authenticator,
     pub inbound: Arc<dyn Inbound>,
     pub source_address: Option<IpAddr>,
-    node_id: NodeId,
-    /// Entries are never removed, so that limits hold across reconnects. A peer can create only
-    /// those of its own certified identity.
-    links: Mutex<HashMap<(NodeId, Lane), Arc<Link>>>,
-    rejections: Mutex<HashMap<NodeId, String>>,
+    pub peers: PeerTable,
     runtime: tokio::runtime::Handle,
     shutdown: CancellationToken,
 }
 
 impl Endpoint {
-    pub fn get_link(&self, peer: NodeId, lane: Lane) -> Arc<Link> {
-        let create_link = || Arc::new(Link::new(self.node_id, peer, lane));
-        self.links.lock().entry((peer, lane)).or_insert_with(create_link).clone()
-    }
-
     /// Runs `task` until it ends or the transport is dropped.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
         // A child token, because polling a token takes its lock.
         let shutdown = self.shutdown.child_token();
         self.runtime.spawn(shutdown.run_until_cancelled_owned(Box::pin(task))).abort_handle()
-    }
-
-    /// Logs a misconfiguration once, however many peers and attempts show it.
-    pub fn record_dial_error(&self, peer: NodeId, error: ConnectionError) {
-        if let ConnectionError::Io(error) = error {
-            tracing::debug!(%peer, %error, "cannot connect");
-            return;
-        }
-        let reason = error.to_string();
-        let mut rejections = self.rejections.lock();
-        if !rejections.values().any(|known| *known == reason) {
-            tracing::error!("cannot connect to {peer}: {reason}");
-        }
-        rejections.insert(peer, reason);
-    }
-
-    pub fn clear_rejection(&self, peer: NodeId) {
-        self.rejections.lock().remove(&peer);
     }
 }

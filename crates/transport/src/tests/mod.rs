@@ -4,6 +4,7 @@
 mod authentication;
 mod delivery;
 mod frames;
+mod lifecycle;
 mod records;
 
 use std::{
