@@ -1,10 +1,11 @@
 //! P1: a mirror reports a checkpoint only when it holds exactly what a quorum certified, so all
 //! honest mirrors give identical answers at that checkpoint.
 
+use quorumsync_client::api::ErrorCode;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, UpdateId};
 
 use super::Checker;
-use crate::record::{CertifiedCheckpoint, Subject, Value};
+use crate::record::{CertifiedCheckpoint, Query, ReplyError, Subject, Value};
 
 pub fn validate_completeness(checker: &Checker) -> Vec<String> {
     let record = checker.record;
@@ -13,6 +14,7 @@ pub fn validate_completeness(checker: &Checker) -> Vec<String> {
         .chain(check_final_headers(checker))
         .chain(check_watermarks(checker))
         .chain((0..record.queries.len()).filter_map(|index| check_answer(checker, index)))
+        .chain(record.queries.iter().filter_map(check_error))
         .collect()
 }
 
@@ -51,6 +53,20 @@ fn check_watermarks(checker: &Checker) -> impl Iterator<Item = String> {
     })
 }
 
+/// The harness queries only existing accounts on honest mirrors that keep all history. Under every
+/// fault, disk damage included, such a mirror may refuse only because it is behind or overloaded.
+fn check_error(query: &Query) -> Option<String> {
+    let Query { mirror, subject, consistency, replied_s, .. } = query;
+    let reply = match query.error? {
+        ReplyError::Code(ErrorCode::Behind | ErrorCode::RateLimited) => return None,
+        ReplyError::Code(code) => format!("error {} {code:?}", code.http_status()),
+        ReplyError::Malformed => "a malformed reply".to_owned(),
+    };
+    Some(format!(
+        "{mirror} answered {subject:?} ({consistency:?}) with {reply} at {replied_s:.3} s"
+    ))
+}
+
 pub(super) fn check_answer(checker: &Checker, query_index: usize) -> Option<String> {
     let query = &checker.record.queries[query_index];
     let answer = query.answer?;
@@ -69,11 +85,18 @@ pub(super) fn check_answer(checker: &Checker, query_index: usize) -> Option<Stri
             answer.checkpoint_digest
         )));
     }
+    let (record, histories) = (checker.record, &checker.replay.account_histories);
     let expected = match query.subject {
         Subject::Balance(_) => {
             checker.replay.expected_balances[query_index].map_or(Value::NotFound, Value::Balance)
         }
         Subject::Update(id) => get_update_status(checker, id, header),
+        Subject::HistoryPage(account, cursor) => {
+            histories.compute_page(record, account, cursor, header.number, answer.value)
+        }
+        Subject::StreamLine(account) => {
+            histories.compute_stream_line(record, account, header.number)
+        }
     };
     // "Not found through k" is true of an expired update too.
     let is_weaker_truth = (expected, answer.value) == (Value::Expired, Value::NotFound);

@@ -3,6 +3,7 @@
 //! The checker shares encodings, hashes and signature verification with the product. The quorum
 //! size, admission and execution are its own.
 
+mod account_history;
 mod completeness;
 mod durability;
 mod evidence;
@@ -52,6 +53,13 @@ pub struct Violation {
     pub detail: String,
 }
 
+/// A check that the run's record is insufficient for.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SkippedCheck {
+    pub promise: Promise,
+    pub detail: String,
+}
+
 /// A record together with what the validators and the metrics derive from it.
 pub struct Checker<'a> {
     pub scenario: &'a Scenario,
@@ -90,6 +98,34 @@ impl<'a> Checker<'a> {
         violations
     }
 
+    /// Lists what the validators omit for lack of a final quorum.
+    pub fn list_skipped_checks(&self) -> Vec<SkippedCheck> {
+        if self.has_final_quorum() {
+            return Vec::new();
+        }
+        let Record { statuses, queries, submissions, .. } = self.record;
+        let last = self.record.get_last_checkpoint_number();
+        let describe_unchecked = |kind, numbers: &mut dyn Iterator<Item = CheckpointNumber>| {
+            let count = numbers.filter(|&number| number > last).count();
+            (count > 0).then(|| format!("{count} {kind} after checkpoint {last}, the last fetched"))
+        };
+        let mut watermarks = statuses.iter().filter_map(|status| status.watermark);
+        let mut answers = queries.iter().filter_map(|query| Some(query.answer?.checkpoint));
+        let mut receipts = (submissions.iter())
+            .filter_map(|submission| Some(submission.receipt?.inclusion.checkpoint));
+        let checks = [
+            (Promise::P1, describe_unchecked("watermarks", &mut watermarks)),
+            (Promise::P1, describe_unchecked("answers", &mut answers)),
+            (Promise::P2, describe_unchecked("receipts", &mut receipts)),
+            (Promise::P2, Some("that a node still holds the history after the run".into())),
+            (Promise::P4, Some("that a checkpoint is certified after the load".into())),
+            (Promise::P4, Some("that mirrors become current after the load".into())),
+        ];
+        (checks.into_iter())
+            .filter_map(|(promise, detail)| Some(SkippedCheck { promise, detail: detail? }))
+            .collect()
+    }
+
     /// The number of answers that were compared with the model.
     pub fn count_checked_answers(&self) -> usize {
         let answers = self.record.queries.iter().filter_map(|query| query.answer);
@@ -112,7 +148,8 @@ impl<'a> Checker<'a> {
     }
 
     /// Without a final quorum, the newest checkpoints may exist only on stopped nodes, so a
-    /// checkpoint's absence from the history proves nothing.
+    /// checkpoint's absence from the history proves nothing. Each check that depends on this must
+    /// be in [`Self::list_skipped_checks`].
     fn has_final_quorum(&self) -> bool {
         !self.live_nodes.is_empty()
     }

@@ -2,11 +2,13 @@
 
 use std::collections::HashMap;
 
+use quorumsync_client::api::HistoryCursor;
 use quorumsync_types::testing::LedgerModel;
 use quorumsync_types::{
     AccountId, CheckpointNumber, Digest, Genesis, UpdateDigest, UpdateId, compute_outcomes_root,
 };
 
+use super::account_history::AccountHistories;
 use crate::record::{Inclusion, Record, SavedUpdate, Subject};
 
 pub struct Replay {
@@ -14,6 +16,7 @@ pub struct Replay {
     pub saved_updates: HashMap<UpdateId, (UpdateDigest, Inclusion)>,
     /// By query index: the queried account's balance at the checkpoint that the answer names.
     pub(super) expected_balances: Vec<Option<u64>>,
+    pub(super) account_histories: AccountHistories,
     /// By index into the history.
     pub(super) outcomes_roots: Vec<Digest>,
     pub(super) model: LedgerModel,
@@ -24,6 +27,7 @@ impl Replay {
         let mut replay = Self {
             saved_updates: HashMap::new(),
             expected_balances: vec![None; record.queries.len()],
+            account_histories: AccountHistories::new(record),
             outcomes_roots: Vec::new(),
             model: LedgerModel::new(genesis),
         };
@@ -39,11 +43,12 @@ impl Replay {
     }
 
     fn execute_checkpoint(&mut self, checkpoint: CheckpointNumber, updates: &[SavedUpdate]) {
-        let outcomes: Vec<_> = updates
-            .iter()
-            .map(|update| self.model.execute_operation(update.id.payer, update.operation))
-            .collect();
-        for (update, &outcome) in updates.iter().zip(&outcomes) {
+        let mut outcomes = Vec::with_capacity(updates.len());
+        for (update, index) in updates.iter().zip(0..) {
+            let outcome = self.model.execute_operation(update.id.payer, update.operation);
+            outcomes.push(outcome);
+            let position = HistoryCursor((checkpoint, index));
+            self.account_histories.add_update(position, update, outcome, &self.model);
             let saved = (update.digest, Inclusion { checkpoint, outcome });
             self.saved_updates.entry(update.id).or_insert(saved);
         }

@@ -1,5 +1,7 @@
 //! Drives a running cluster through its public HTTP API, and fills the [`Record`].
 
+mod account_history;
+mod answers;
 pub(crate) mod distributions;
 mod evidence;
 mod history;
@@ -69,6 +71,7 @@ pub async fn record_run(
 async fn run_traffic(recorder: &Arc<Recorder>, share: LoadShare) {
     let mut traffic = JoinSet::new();
     traffic.spawn(run_load(recorder.clone(), share));
+    traffic.spawn(account_history::run_history_reads(recorder.clone()));
     for mirror in recorder.scenario.list_honest_nodes().filter(is_mirror) {
         traffic.spawn(queries::run_queries(recorder.clone(), mirror));
     }

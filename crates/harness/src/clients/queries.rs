@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use super::Recorder;
 use super::distributions::{AccountDistribution, draw_arrival_times};
 use crate::random::create_rng;
-use crate::record::{Consistency, Subject};
+use crate::record::Consistency;
 use crate::scenario::QueryKind;
 
 const MAX_STALENESS: Duration = Duration::from_secs(1);
@@ -29,22 +29,27 @@ pub async fn run_queries(recorder: Arc<Recorder>, mirror: NodeId) {
     let mut requests = JoinSet::new();
     for scheduled_s in draw_arrival_times(rate_steps, scenario.duration_s, arrival_rng) {
         recorder.timeline.sleep_until(scheduled_s).await;
-        let balance = Subject::Balance(accounts.draw_account(scheduled_s, &mut rng));
+        let account = accounts.draw_account(scheduled_s, &mut rng);
         let latest = recorder.get_latest_checkpoint();
-        let (subject, consistency) = match QueryKind::VARIANTS[kinds.sample(&mut rng)] {
-            QueryKind::Current => (balance, Consistency::Current),
-            QueryKind::Bounded => (balance, Consistency::Bounded(MAX_STALENESS)),
-            QueryKind::AtLeast => (balance, Consistency::AtLeast(latest)),
+        let (update_id, consistency) = match QueryKind::VARIANTS[kinds.sample(&mut rng)] {
+            QueryKind::Current => (None, Consistency::Current),
+            QueryKind::Bounded => (None, Consistency::Bounded(MAX_STALENESS)),
+            QueryKind::AtLeast => (None, Consistency::AtLeast(latest)),
             QueryKind::AsOf => {
-                (balance, Consistency::AsOf(CheckpointNumber(rng.random_range(0..=latest.0))))
+                (None, Consistency::AsOf(CheckpointNumber(rng.random_range(0..=latest.0))))
             }
             QueryKind::UpdateStatus => {
-                (Subject::Update(draw_update_id(&recorder, &mut rng)), Consistency::Current)
+                (Some(draw_update_id(&recorder, &mut rng)), Consistency::Current)
             }
         };
-        let recorder = recorder.clone();
+        let (recorder, scheduled_s) = (recorder.clone(), Some(scheduled_s));
         requests.spawn(async move {
-            recorder.send_query(mirror, subject, consistency, Some(scheduled_s)).await
+            match update_id {
+                Some(id) => {
+                    recorder.query_update_status(mirror, id, consistency, scheduled_s).await
+                }
+                None => recorder.query_balance(mirror, account, consistency, scheduled_s).await,
+            }
         });
         while requests.try_join_next().is_some() {}
     }

@@ -6,15 +6,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorumsync_client::api::{ReadContext, StatusReply, UpdateStatus};
+use quorumsync_client::api::StatusReply;
 use quorumsync_client::{Client, ClientError, NodeClient};
 use quorumsync_types::testing::TestLedger;
-use quorumsync_types::{CheckpointNumber, NodeId};
+use quorumsync_types::{AccountId, CheckpointNumber, NodeId, UpdateId};
 
+use super::answers::{AnswerResult, classify_error, fetch_balance, fetch_update_status};
 use super::status_summary::CounterRates;
 use crate::record::{
-    Answer, CertifiedCheckpoint, Consistency, Inclusion, Query, ReceivedBytes, Record,
-    StatusSample, Subject, Value,
+    Answer, CertifiedCheckpoint, Consistency, Query, ReceivedBytes, Record, StatusSample, Subject,
 };
 use crate::scenario::Scenario;
 use crate::timeline::Timeline;
@@ -74,23 +74,51 @@ impl Recorder {
         self.latest_checkpoint.fetch_max(number.0, Ordering::Relaxed);
     }
 
-    /// `scheduled_s` is given for the queries of the scenario's mix. Of the others, only those
-    /// with an answer are recorded.
-    pub async fn send_query(
+    pub async fn query_balance(
+        &self,
+        mirror: NodeId,
+        account: AccountId,
+        consistency: Consistency,
+        scheduled_s: Option<f64>,
+    ) -> Option<Answer> {
+        let request = fetch_balance(&self.nodes[&mirror], account, consistency);
+        self.record_query(mirror, Subject::Balance(account), consistency, scheduled_s, request)
+            .await
+    }
+
+    pub async fn query_update_status(
+        &self,
+        mirror: NodeId,
+        id: UpdateId,
+        consistency: Consistency,
+        scheduled_s: Option<f64>,
+    ) -> Option<Answer> {
+        let request = fetch_update_status(&self.nodes[&mirror], id, consistency);
+        self.record_query(mirror, Subject::Update(id), consistency, scheduled_s, request).await
+    }
+
+    /// Sends `request`. `scheduled_s` is given for the queries of the scenario's mix. Of the
+    /// others, only those with a reply are recorded.
+    pub(super) async fn record_query(
         &self,
         mirror: NodeId,
         subject: Subject,
         consistency: Consistency,
         scheduled_s: Option<f64>,
+        request: impl Future<Output = AnswerResult>,
     ) -> Option<Answer> {
         let sent_s = self.timeline.read_time_s();
-        let answer = await_reply(fetch_answer(&self.nodes[&mirror], subject, consistency)).await;
+        let (answer, error) = match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
+            Ok(Ok(answer)) => (Some(answer), None),
+            Ok(Err(error)) => (None, classify_error(&error)),
+            Err(_) => (None, None),
+        };
         let replied_s = self.timeline.read_time_s();
         if let Some(answer) = answer {
             self.observe_checkpoint(answer.checkpoint);
         }
         let (is_in_mix, scheduled_s) = (scheduled_s.is_some(), scheduled_s.unwrap_or(sent_s));
-        if is_in_mix || answer.is_some() {
+        if is_in_mix || answer.is_some() || error.is_some() {
             let query = Query {
                 mirror,
                 subject,
@@ -100,6 +128,7 @@ impl Recorder {
                 sent_s,
                 replied_s,
                 answer,
+                error,
             };
             self.record.lock().queries.push(query);
         }
@@ -143,32 +172,4 @@ impl Recorder {
         }
         self.latest_statuses.lock().insert(node, status);
     }
-}
-
-async fn fetch_answer(
-    mirror: &NodeClient,
-    subject: Subject,
-    consistency: Consistency,
-) -> Result<Answer, ClientError> {
-    let (context, value) = match subject {
-        Subject::Balance(account) => {
-            let reply = mirror.get_balance(account, consistency).await?;
-            (reply.context, Value::Balance(reply.balance.0))
-        }
-        Subject::Update(id) => {
-            let reply = mirror.get_update(id, consistency).await?;
-            let value = match (reply.status, reply.update) {
-                (UpdateStatus::Saved, Some(update)) => Value::Saved(Inclusion {
-                    checkpoint: update.checkpoint,
-                    outcome: update.outcome,
-                }),
-                (UpdateStatus::NotFound, None) => Value::NotFound,
-                (UpdateStatus::Expired, None) => Value::Expired,
-                _ => Value::Contradictory,
-            };
-            (reply.context, value)
-        }
-    };
-    let ReadContext { checkpoint, checkpoint_digest, consistency: label, .. } = context;
-    Ok(Answer { checkpoint, checkpoint_digest, label, value })
 }

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use quorumsync_types::{AccountId, CheckpointNumber, NodeId};
 
 use super::Recorder;
-use crate::record::{Consistency, Subject};
+use crate::record::Consistency;
 use crate::scenario::{ClusterState, is_mirror};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,9 +57,8 @@ async fn wait_until_active(recorder: &Recorder, authority: NodeId, last: Checkpo
 /// slow link is no violation. The lag is a natural number, so the wait still ends.
 async fn wait_until_current(recorder: &Recorder, mirror: NodeId) {
     let (mut min_lag, mut progress_s) = (u64::MAX, recorder.timeline.read_time_s());
-    let subject = Subject::Balance(AccountId(0));
     while recorder.timeline.read_time_s() < progress_s + recorder.scenario.recovery_timeout_s
-        && recorder.send_query(mirror, subject, Consistency::Current, None).await.is_none()
+        && recorder.query_balance(mirror, AccountId(0), Consistency::Current, None).await.is_none()
     {
         let stored_through =
             recorder.latest_statuses.lock().get(&mirror).map(|status| status.stored_through);

@@ -12,7 +12,7 @@ use super::Recorder;
 use super::workload::UpdatePlan;
 use crate::metrics::list_visibility_groups;
 use crate::random::create_rng;
-use crate::record::{Answer, Consistency, Subject, SubmissionKind, Value, VisibilitySample};
+use crate::record::{Answer, Consistency, SubmissionKind, Value, VisibilitySample};
 
 /// Samples per second for each group of mirrors.
 const SAMPLE_RATE: f64 = 10.0;
@@ -79,9 +79,7 @@ impl VisibilitySampler {
 async fn wait_until_visible(recorder: &Recorder, mirror: NodeId, id: UpdateId, scheduled_s: f64) {
     let mut checkpoint = recorder.get_latest_checkpoint();
     loop {
-        match recorder
-            .send_query(mirror, Subject::Update(id), Consistency::AtLeast(checkpoint), None)
-            .await
+        match recorder.query_update_status(mirror, id, Consistency::AtLeast(checkpoint), None).await
         {
             Some(Answer { value: Value::Saved(_), .. }) => return,
             Some(Answer { value: Value::Expired, .. }) => std::future::pending().await,

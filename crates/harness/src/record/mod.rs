@@ -6,19 +6,20 @@
 //! apart from receipts, which the client library has verified.
 
 mod frontier;
+mod query;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 pub use quorumsync_client::api::Consistency;
-use quorumsync_client::api::ConsistencyLabel;
 use quorumsync_types::{
-    AccountId, CheckpointDigest, CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation,
-    Outcome, UpdateDigest, UpdateId,
+    CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation, Outcome, UpdateDigest,
+    UpdateId,
 };
 use serde::{Deserialize, Serialize};
 
 pub use frontier::Frontier;
+pub use query::*;
 
 use crate::byzantine::ActionCounts;
 use crate::scenario::FaultEvent;
@@ -98,51 +99,6 @@ pub struct Receipt {
 pub struct Inclusion {
     pub checkpoint: CheckpointNumber,
     pub outcome: Outcome,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Query {
-    pub mirror: NodeId,
-    pub subject: Subject,
-    pub consistency: Consistency,
-    /// False for the harness's own polling, which is checked but left out of the metrics.
-    pub is_in_mix: bool,
-    pub scheduled_s: f64,
-    pub sent_s: f64,
-    pub replied_s: f64,
-    /// `None` for `behind`, any other error, and no reply.
-    pub answer: Option<Answer>,
-}
-
-impl Query {
-    /// Whether this is a query of the kind `current` in the scenario's mix.
-    pub fn is_current_balance(&self) -> bool {
-        self.consistency == Consistency::Current && matches!(self.subject, Subject::Balance(_))
-    }
-}
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Subject {
-    Balance(AccountId),
-    Update(UpdateId),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Answer {
-    pub checkpoint: CheckpointNumber,
-    pub checkpoint_digest: CheckpointDigest,
-    pub label: ConsistencyLabel,
-    pub value: Value,
-}
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Value {
-    Balance(u64),
-    Saved(Inclusion),
-    NotFound,
-    Expired,
-    /// The fields of the reply contradict each other.
-    Contradictory,
 }
 
 /// The wait for one sampled update to appear on one mirror.

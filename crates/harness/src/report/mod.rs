@@ -13,7 +13,7 @@ pub use self::charts::create_charts;
 pub use self::html::render_html;
 pub use self::summary::Summary;
 use crate::byzantine::{ActionCounts, ActionKind};
-use crate::checker::{Checker, Violation};
+use crate::checker::{Checker, SkippedCheck, Violation};
 use crate::metrics::{Metrics, Scope, list_rss_peaks};
 use crate::record::{Crash, SavedEvidence, StatusSummary};
 use crate::scenario::{Behavior, Expectation, FaultEvent, Metric};
@@ -38,6 +38,7 @@ pub struct Report {
     pub checked_answers: usize,
     pub metrics: BTreeMap<Metric, Option<f64>>,
     pub expectations: Vec<ExpectationResult>,
+    pub skipped_checks: Vec<SkippedCheck>,
     pub seed: u64,
     pub submitted_updates: usize,
     /// How far the harness fell behind the load's schedule. Latencies include such delays.
@@ -100,6 +101,7 @@ impl Report {
                 .map(|&metric| (metric, metrics.compute_metric(metric, &whole_run)))
                 .collect(),
             expectations: scenario.expectations.iter().map(evaluate_expectation).collect(),
+            skipped_checks: checker.list_skipped_checks(),
             seed: scenario.seed,
             submitted_updates: record.submissions.len(),
             max_load_delay_s: record.max_load_delay_s,

@@ -33,13 +33,19 @@ impl Display for Summary<'_> {
         for crash in &report.byzantine_crashes {
             writeln!(output, "Byzantine {} exited: {}", crash.node, crash.detail)?;
         }
+        for check in &report.skipped_checks {
+            writeln!(output, "SKIPPED check of {}: {}", check.promise, check.detail)?;
+        }
         for violation in &report.violations {
             writeln!(output, "VIOLATION of {}: {}", violation.promise, violation.detail)?;
         }
         output.write_str(match report.get_verdict() {
+            Verdict::Passed if !report.skipped_checks.is_empty() => {
+                "\nPASSED: no check failed, but some were skipped, as the run ends without a quorum"
+            }
             Verdict::Passed => "\nPASSED: promises P1 to P7 and all expectations hold",
             Verdict::ExpectationMissed => {
-                "\nFAILED: the promises hold, but an expectation is missed"
+                "\nFAILED: no violation was found, but an expectation is missed"
             }
             Verdict::PromiseViolated => "\nFAILED: a promise is violated",
             Verdict::SetUpFailed => "\nFAILED: the set-up failed",

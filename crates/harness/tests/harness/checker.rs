@@ -1,11 +1,16 @@
 //! Each validator is fed the history that a specific bug would leave.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use quorumsync_client::api::{ErrorCode, HistoryCursor};
 use quorumsync_harness::byzantine::ActionCounts;
 use quorumsync_harness::checker::Promise::{self, *};
+use quorumsync_harness::metrics::Metrics;
 use quorumsync_harness::record::*;
-use quorumsync_types::{AuthorityIndex, CheckpointNumber, CutEntry, Digest};
+use quorumsync_harness::report::{Report, Summary};
+use quorumsync_types::testing::INITIAL_BALANCE;
+use quorumsync_types::{AuthorityIndex, CheckpointNumber, CutEntry, Digest, Operation, Outcome};
 
 use crate::fixture::*;
 
@@ -34,11 +39,61 @@ fn create_answer_at(consistency: Consistency, number: usize) -> Fixture {
     fixture
 }
 
+/// The update that checkpoint `number` adds to the history of [`PAYEE`].
+fn create_listed_update(fixture: &Fixture, number: u64) -> ListedUpdate {
+    let checkpoint = CheckpointNumber(number);
+    let SavedUpdate { id, digest, operation, .. } =
+        fixture.record.get_checkpoint(checkpoint).unwrap().updates[0];
+    let inclusion = Inclusion { checkpoint, outcome: Outcome::Applied };
+    let balance_after = Some(INITIAL_BALANCE + number);
+    ListedUpdate { id, digest, payer: id.payer, operation, inclusion, balance_after }
+}
+
+/// Makes the answer at checkpoint 20 a history page from checkpoint `numbers.start`, which lists
+/// the updates of `numbers` after `edit_updates` and continues at `numbers.end`.
+fn create_history_page(
+    numbers: Range<u64>,
+    has_more: bool,
+    edit_updates: fn(&mut Vec<ListedUpdate>),
+) -> Fixture {
+    let mut fixture = Fixture::new("");
+    let [cursor, next] =
+        [numbers.start, numbers.end].map(|number| HistoryCursor((CheckpointNumber(number), 0)));
+    let mut updates = numbers.map(|number| create_listed_update(&fixture, number)).collect();
+    edit_updates(&mut updates);
+    let (query, updates) = (fixture.get_query(20), UpdateList::from_iter(updates));
+    query.subject = Subject::HistoryPage(PAYEE, cursor);
+    query.answer.as_mut().unwrap().value = Value::HistoryPage { updates, next, has_more };
+    fixture
+}
+
+fn format_summary(fixture: &Fixture) -> String {
+    let checker = fixture.create_checker();
+    let report = Report::new(&checker, &Metrics::new(&checker, None));
+    Summary { report: &report, product_binary: "".as_ref(), genesis_path: "".as_ref() }.to_string()
+}
+
 #[test]
 fn correct_history_passes() {
     let fixture = Fixture::new("");
     assert_no_violation(&fixture);
     assert_eq!(fixture.create_checker().count_checked_answers(), 82);
+}
+
+#[test]
+fn summary_lists_the_checks_skipped_without_a_final_quorum() {
+    let summary = format_summary(&Fixture::new(""));
+    assert!(summary.contains("P1 to P7") && !summary.contains("SKIPPED"), "{summary}");
+
+    let mut fixture = Fixture::new("fault = [{at_s = 39, action = 'kill', authorities = '0-1'}]");
+    fixture.record.history.truncate(38);
+    fixture.add_status(42.0, Some(41));
+    assert_no_violation(&fixture);
+    let summary = format_summary(&fixture);
+    assert!(summary.contains("PASSED") && !summary.contains("P1 to P7"), "{summary}");
+    for expected in ["P1: 1 watermarks", "P1: 6 answers", "P2: 3 receipts", "P4: that mirrors"] {
+        assert!(summary.contains(&format!("SKIPPED check of {expected}")), "{summary}");
+    }
 }
 
 #[test]
@@ -83,6 +138,74 @@ fn p1_catches_wrong_update_status() {
         fixture.get_query(7).answer.as_mut().unwrap().value = value;
         assert_violation(&fixture, P1, &format!("expected {expected}"));
     }
+}
+
+#[test]
+fn p1_catches_every_error_except_behind_and_rate_limited() {
+    let create_fixture = |error| {
+        let mut fixture = Fixture::new("");
+        let query = fixture.get_query(7);
+        (query.answer, query.error) = (None, error);
+        fixture
+    };
+    assert_no_violation(&create_fixture(None));
+    for code in [ErrorCode::Behind, ErrorCode::RateLimited] {
+        assert_no_violation(&create_fixture(Some(ReplyError::Code(code))));
+    }
+    for (error, expected) in [
+        (ReplyError::Code(ErrorCode::NotFound), "error 404"),
+        (ReplyError::Code(ErrorCode::Pruned), "error 410"),
+        (ReplyError::Code(ErrorCode::Internal), "error 500"),
+        (ReplyError::Malformed, "malformed"),
+    ] {
+        assert_violation(&create_fixture(Some(error)), P1, expected);
+    }
+}
+
+#[test]
+fn p1_accepts_last_full_short_and_empty_history_pages() {
+    for (numbers, has_more) in [(15..21, false), (3..11, true), (3..5, true), (30..30, false)] {
+        assert_no_violation(&create_history_page(numbers, has_more, |_| {}));
+    }
+}
+
+#[test]
+fn p1_catches_wrong_history_entries() {
+    let edits: [fn(&mut Vec<ListedUpdate>); 5] = [
+        |updates| updates.truncate(5),
+        |updates| updates.swap(1, 2),
+        |updates| updates[1].balance_after = Some(0),
+        |updates| updates[1].inclusion.outcome = Outcome::InsufficientFunds,
+        |updates| updates[1].operation = Operation::Transfer { payee: PAYEE, amount: 2 },
+    ];
+    for edit in edits {
+        assert_violation(&create_history_page(15..21, false, edit), P1, "expected HistoryPage");
+    }
+}
+
+#[test]
+fn p1_catches_history_page_that_ends_early_or_late_or_does_not_advance() {
+    for (numbers, has_more) in [(15..18, false), (15..22, false), (3..12, true), (3..3, true)] {
+        let fixture = create_history_page(numbers, has_more, |_| {});
+        assert_violation(&fixture, P1, "expected HistoryPage");
+    }
+}
+
+#[test]
+fn p1_catches_stream_line_with_a_missing_or_extra_update() {
+    let create_fixture = |numbers: &[u64]| {
+        let mut fixture = create_answer_at(Consistency::AsOf(CheckpointNumber(9)), 9);
+        let updates = (numbers.iter().map(|&number| create_listed_update(&fixture, number)))
+            .map(|update| ListedUpdate { balance_after: None, ..update })
+            .collect();
+        let query = fixture.get_query(10);
+        query.subject = Subject::StreamLine(PAYEE);
+        query.answer.as_mut().unwrap().value = Value::StreamLine(updates);
+        fixture
+    };
+    assert_no_violation(&create_fixture(&[9]));
+    assert_violation(&create_fixture(&[]), P1, "expected StreamLine");
+    assert_violation(&create_fixture(&[8, 9]), P1, "expected StreamLine");
 }
 
 #[test]

@@ -20,7 +20,7 @@ pub const BYZANTINE_AUTHORITY_3: &str =
 
 /// One Mbit.
 const CHECKPOINT_BYTE_COUNT: usize = 125_000;
-const PAYEE: AccountId = AccountId(2);
+pub const PAYEE: AccountId = AccountId(2);
 
 /// A 40 s scenario with 4 authorities and 2 mirrors, and with `extra_lines` appended.
 pub fn parse_scenario(extra_lines: &str) -> Result<Scenario, ScenarioError> {
@@ -160,5 +160,6 @@ fn create_query(mirror: NodeId, header: &CheckpointHeader) -> Query {
             label: Consistency::Current.label(),
             value: Value::Balance(INITIAL_BALANCE + header.number.0),
         }),
+        error: None,
     }
 }
