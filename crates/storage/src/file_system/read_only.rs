@@ -29,7 +29,7 @@ impl FileSystem for ReadOnlyFileSystem {
 
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         match mode {
-            OpenMode::Read => self.0.open_file(path, mode),
+            OpenMode::Read => Ok(Arc::new(ReadOnlyFile(self.0.open_file(path, mode)?))),
             _ => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
         }
     }
@@ -63,5 +63,30 @@ impl FileSystem for ReadOnlyFileSystem {
 
     fn generate_salt(&self) -> u32 {
         self.0.generate_salt()
+    }
+}
+
+struct ReadOnlyFile(Arc<dyn File>);
+
+impl File for ReadOnlyFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+
+    fn read_range(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.0.read_range(offset, length)
+    }
+
+    fn write_at(&self, _offset: u64, _bytes: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+
+    /// Skips the fsync, which fails with `EINVAL` on squashfs and ISO 9660.
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
     }
 }
