@@ -31,14 +31,15 @@ pub(crate) struct IncidentLog {
 impl IncidentLog {
     /// Loads the intact slots.
     pub(crate) fn open(directory: &DataDirectory) -> Result<Self> {
-        let content = directory.read_file(PATH)?.unwrap_or_default();
+        let content = directory.read_content(PATH)?;
+        ignore_disk_full(directory.replace_if_unreadable(PATH, &content))?;
         let mut log = Self {
             directory: directory.clone(),
             incidents: BTreeMap::new(),
             slots: BTreeMap::new(),
-            next_slot: content.len() / SLOT_SIZE % SLOT_COUNT,
+            next_slot: content.bytes.len() / SLOT_SIZE % SLOT_COUNT,
         };
-        for (slot, bytes) in content.chunks(SLOT_SIZE).enumerate() {
+        for (slot, bytes) in content.bytes.chunks(SLOT_SIZE).enumerate() {
             let padded: Vec<u8> = directory.decode_envelope(KIND, PATH, bytes)?.unwrap_or_default();
             if let Ok(incident) = Incident::deserialize(&mut &padded[..]) {
                 log.fill_slot(slot, incident);

@@ -18,6 +18,13 @@ use crate::{
 /// The size at which one direct write at a time keeps a disk busy.
 pub(crate) const DIRECT_WRITE_BYTES: usize = 1024 * BLOCK_SIZE;
 
+/// All bytes of a file, with zeros in the blocks that the device cannot read.
+#[derive(Default)]
+pub(crate) struct FileContent {
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) has_unreadable_block: bool,
+}
+
 /// An open file of a [`DataDirectory`].
 #[derive(Clone)]
 pub(crate) struct DataFile {
@@ -37,9 +44,19 @@ impl DataFile {
         Ok(self.directory.check_read(&self.path, self.file.read_at(offset, buffer))?.is_some())
     }
 
-    /// An unreadable file is returned as empty, which no format accepts as intact.
-    pub(crate) fn read_all(&self) -> Result<Vec<u8>> {
-        Ok(self.read_range(0, self.get_length()? as usize)?.unwrap_or_default())
+    pub(super) fn read_all(&self) -> Result<FileContent> {
+        let length = self.get_length()? as usize;
+        if let Some(bytes) = self.read_range(0, length)? {
+            return Ok(FileContent { bytes, has_unreadable_block: false });
+        }
+        let mut content = FileContent { bytes: vec![0; length], has_unreadable_block: false };
+        for (index, block) in content.bytes.chunks_mut(BLOCK_SIZE).enumerate() {
+            if !self.read_into((index * BLOCK_SIZE) as u64, block)? {
+                block.fill(0);
+                content.has_unreadable_block = true;
+            }
+        }
+        Ok(content)
     }
 
     pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

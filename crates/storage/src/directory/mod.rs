@@ -10,7 +10,9 @@ use std::{
     },
 };
 
-pub(crate) use file::{DIRECT_WRITE_BYTES, DataFile, Replacement, SyncQueue, UnsyncedFiles};
+pub(crate) use file::{
+    DIRECT_WRITE_BYTES, DataFile, FileContent, Replacement, SyncQueue, UnsyncedFiles,
+};
 use quorumsync_types::LedgerId;
 
 use crate::{
@@ -122,7 +124,22 @@ impl DataDirectory {
 
     /// Reads all of `path`; `None` if it is missing.
     pub(crate) fn read_file(&self, path: &str) -> Result<Option<Vec<u8>>> {
-        self.open_readable(path)?.map(|file| file.read_all()).transpose()
+        self.open_readable(path)?.map(|file| Ok(file.read_all()?.bytes)).transpose()
+    }
+
+    /// Reads all of `path`, which counts as empty if it is missing.
+    pub(crate) fn read_content(&self, path: &str) -> Result<FileContent> {
+        self.open_readable(path)?.map_or(Ok(FileContent::default()), |file| file.read_all())
+    }
+
+    /// Replaces `path` with a copy of its `content` if it has an unreadable block. A write to a part
+    /// of that block would fail, because the kernel reads the rest first.
+    pub(crate) fn replace_if_unreadable(&self, path: &str, content: &FileContent) -> Result<()> {
+        if content.has_unreadable_block {
+            tracing::warn!(path = self.describe_path(path), "replacing a partly unreadable file");
+            self.replace_file(path, &[&content.bytes])?;
+        }
+        Ok(())
     }
 
     /// Reads part of `path`; `None` if the file is missing, too short or unreadable.

@@ -23,7 +23,7 @@ use quorumsync_types::{
 use super::cache::Cache;
 use crate::{
     DataDirectory,
-    directory::{DataFile, UnsyncedFiles, format_numbered_path, parse_numbered_names},
+    directory::{DataFile, FileContent, UnsyncedFiles, format_numbered_path, parse_numbered_names},
     envelope::{ENVELOPE_OVERHEAD, FileKind},
     error::Result,
     file_system::OpenMode,
@@ -64,6 +64,7 @@ struct RecordLocation {
 struct SegmentTable {
     codec: RecordCodec,
     has_header: bool,
+    has_failed_read: bool,
     locations: BTreeMap<CheckpointNumber, RecordLocation>,
 }
 
@@ -169,6 +170,7 @@ impl ManifestLog {
         };
         let bytes =
             self.directory.read_range(&format_path(segment), range.start as u64, range.len())?;
+        let has_failed_read = bytes.is_none();
         let entry = bytes.and_then(|bytes| {
             decode::<ManifestEntry>(codec.decode_record(&bytes, 0)?.payload).ok()
         });
@@ -177,6 +179,7 @@ impl ManifestLog {
         }
         self.entries.remove(number);
         self.with_table(segment, |table| {
+            table.has_failed_read |= has_failed_read;
             if table.locations.get(&number) == location.as_ref() {
                 table.locations.remove(&number);
             }
@@ -209,15 +212,19 @@ impl ManifestLog {
 
     fn scan_segment(&self, segment: u64) -> Result<SegmentTable> {
         let path = format_path(segment);
-        let bytes = self.directory.read_file(&path)?.unwrap_or_default();
+        let FileContent { bytes, has_unreadable_block } = self.directory.read_content(&path)?;
         let salt = self.directory.decode_envelope(
             KIND,
             &path,
             bytes.get(..HEADER_SIZE).unwrap_or_default(),
         )?;
         let codec = RecordCodec { salt: salt.unwrap_or_else(|| self.directory.generate_salt()) };
-        let mut table =
-            SegmentTable { codec, has_header: salt.is_some(), locations: BTreeMap::new() };
+        let mut table = SegmentTable {
+            codec,
+            has_header: salt.is_some(),
+            has_failed_read: has_unreadable_block,
+            locations: BTreeMap::new(),
+        };
         for record in codec.scan_records(&bytes, HEADER_SIZE) {
             table.add_record(record.tag, record.range);
         }
@@ -262,7 +269,14 @@ impl ManifestLog {
 
     /// Opens a segment, and writes its header if the file is new, damaged or was removed.
     fn open_for_append(&self, segment: u64, table: &mut SegmentTable) -> Result<DataFile> {
-        let file = self.directory.open_writable(&format_path(segment), OpenMode::Write)?;
+        let path = format_path(segment);
+        if table.has_failed_read {
+            // `unsynced` must not keep a descriptor of the file that is replaced.
+            self.sync()?;
+            self.directory.replace_if_unreadable(&path, &self.directory.read_content(&path)?)?;
+            *table = self.scan_segment(segment)?;
+        }
+        let file = self.directory.open_writable(&path, OpenMode::Write)?;
         if !table.has_header || file.get_length()? < HEADER_SIZE as u64 {
             table.has_header = false;
             table.locations.clear();

@@ -3,8 +3,9 @@
 //! Bytes are damaged, not torn, if anything shows that they had been synced. Three things do:
 //! a segment's header holds the length of its predecessor; each record's tag is the synced length
 //! of its segment when it was appended; and the `head` file is overwritten after each fsync. The
-//! head is itself not synced, so a group of records costs one fsync. It is a lower bound, and only
-//! damage to the very last group together with a power loss can pass for a torn tail.
+//! head is itself synced only when it names a new segment, so a later group of records costs one
+//! fsync. After a power loss its length is a lower bound: damage can pass for a torn tail only if
+//! it is readable, begins after that length, and leaves no later group intact.
 
 mod recovery;
 
@@ -94,13 +95,18 @@ impl Wal {
             segment.sync(&self.directory, &self.name)?;
             self.sealed.pop_front();
         }
-        if self.active.unsynced.is_empty() {
-            return Ok(());
-        }
         self.active.sync(&self.directory, &self.name)?;
-        self.head.last_segment = self.active.number;
-        self.head.last_length = self.active.synced_length as u64;
-        ignore_disk_full(self.write_head().map(drop))
+        let (last_segment, last_length) = (self.active.number, self.active.synced_length as u64);
+        let head = Head { last_segment, last_length, ..self.head };
+        if last_segment != self.head.last_segment {
+            // Only the head tells a last segment with a damaged header from one that was never synced.
+            return self.sync_head(head);
+        }
+        if last_length != self.head.last_length {
+            self.head = head;
+            ignore_disk_full(self.write_head(head).map(drop))?;
+        }
+        Ok(())
     }
 
     /// Returns the segment that received the latest append.
@@ -126,9 +132,8 @@ impl Wal {
         }
         self.sync()?;
         // The head must be durable before the removals, or they would be reported as damage.
-        self.head.first_segment = self.head.first_segment.max(first_segment);
-        self.write_head()?.sync()?;
-        self.directory.sync_directory(&self.name)?;
+        let head = Head { first_segment: self.head.first_segment.max(first_segment), ..self.head };
+        self.sync_head(head)?;
         while let Some(&number) = self.unpruned_segments.range(..first_segment).next() {
             self.directory.remove_file(&format_segment_path(&self.name, number))?;
             self.unpruned_segments.remove(&number);
@@ -136,9 +141,16 @@ impl Wal {
         self.directory.sync_directory(&self.name)
     }
 
-    fn write_head(&self) -> Result<DataFile> {
+    fn sync_head(&mut self, head: Head) -> Result<()> {
+        self.write_head(head)?.sync()?;
+        self.directory.sync_directory(&self.name)?;
+        self.head = head;
+        Ok(())
+    }
+
+    fn write_head(&self, head: Head) -> Result<DataFile> {
         let file = self.directory.open_writable(&format_head_path(&self.name), OpenMode::Write)?;
-        file.write_at(0, &self.directory.encode_envelope(HEAD_KIND, &self.head))?;
+        file.write_at(0, &self.directory.encode_envelope(HEAD_KIND, &head))?;
         Ok(file)
     }
 }

@@ -8,7 +8,12 @@ use super::{
     HEAD_KIND, Head, SEGMENT_EXTENSION, SEGMENT_HEADER_SIZE, SEGMENT_KIND, SegmentHeader,
     format_head_path, format_segment_path,
 };
-use crate::{DataDirectory, directory::parse_numbered_names, error::Result, record::RecordCodec};
+use crate::{
+    DataDirectory,
+    directory::{FileContent, parse_numbered_names},
+    error::{Result, ignore_disk_full},
+    record::RecordCodec,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WalRecord {
@@ -45,11 +50,26 @@ pub(super) fn recover_log(
         let sealed_length =
             read_header(directory, name, number + 1)?.map(|next| next.previous_length);
         let head_length = (number == stored_head.last_segment).then_some(stored_head.last_length);
-        let mut bytes =
-            directory.read_file(&format_segment_path(name, number))?.unwrap_or_default();
+        let path = format_segment_path(name, number);
+        let FileContent { mut bytes, has_unreadable_block } = directory.read_content(&path)?;
+        // An unreadable block may hold synced records, so it is never a torn tail.
+        let unsealed_length = head_length.max(has_unreadable_block.then_some(bytes.len() as u64));
         bytes.truncate(sealed_length.map_or(usize::MAX, |length| length as usize));
-        let synced_length = sealed_length.or(head_length).unwrap_or(0) as usize;
-        head.last_length = recovery.add_segment(number, codec, &bytes, synced_length) as u64;
+        let synced_length = sealed_length.or(unsealed_length).unwrap_or(0) as usize;
+        match recovery.add_segment(number, codec, &bytes, synced_length) {
+            // The header is torn. The number is reused, so that a header states the previous length.
+            0 if number == last_segment => {
+                directory.remove_file(&path)?;
+                head.last_segment = number.saturating_sub(1);
+            }
+            length => head.last_length = length as u64,
+        }
+    }
+    if last_segment > 0 {
+        // The caller acts on the records, so the head must cover them. A new file also replaces an
+        // unreadable one.
+        let bytes = directory.encode_envelope(HEAD_KIND, &head);
+        ignore_disk_full(directory.replace_file(&format_head_path(name), &[&bytes]))?;
     }
     Ok((recovery, head, (head.first_segment..=last_segment).chain(numbers).collect()))
 }

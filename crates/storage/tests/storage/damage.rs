@@ -1,12 +1,15 @@
-//! Flipped, truncated and deleted files of every kind.
+//! Flipped, truncated, deleted and unreadable files of every kind.
 
-use quorumsync_storage::{Corruption, Damage, MaintenanceStatus, MemoryFileSystem};
+use quorumsync_storage::{
+    Corruption, Damage, FileSystem, MaintenanceStatus, MemoryFileSystem,
+    file_system::{BLOCK_SIZE, OpenMode},
+};
 use quorumsync_types::{CheckpointNumber, Chunk, VerifiedChunk};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    CORRUPTIONS,
+    ALL_CORRUPTIONS, CORRUPTIONS,
     history::{History, Shape},
     node::Node,
 };
@@ -31,7 +34,7 @@ fn damage_to_any_file_gives_no_wrong_answer_and_the_scrub_repairs_it() {
             (History::generate(seed, Shape::SMALL), MemoryFileSystem::new(seed));
         Node::open_synced(&intact_disk, &history);
         for path in intact_disk.list_files() {
-            for corruption in CORRUPTIONS {
+            for corruption in ALL_CORRUPTIONS {
                 println!("seed {seed}, {corruption:?} of {path}");
                 let disk = intact_disk.create_backup();
                 let running_node = Node::open(&disk, &history).unwrap();
@@ -96,6 +99,30 @@ fn a_lost_manifest_segment_is_one_report_and_later_checkpoints_stay_available() 
             node.reader.read_window(window.first_number()).unwrap(),
             Some(window.to_window())
         );
+    }
+}
+
+#[test]
+fn an_unreadable_block_loses_only_its_manifests_and_only_once() {
+    const PATH: &str = "manifests/000000000000.manifests";
+    let history =
+        History::generate(2, Shape { checkpoint_count: 100, max_update_count: 0, ..Shape::SMALL });
+    let get_length = |disk: &MemoryFileSystem| {
+        disk.open_file(PATH, OpenMode::Read).unwrap().get_length().unwrap() as usize
+    };
+    let intact_disk = MemoryFileSystem::new(0);
+    Node::open_synced(&intact_disk, &history);
+    let intact_length = get_length(&intact_disk);
+    for seed in 0..40 {
+        println!("seed {seed}");
+        let disk = MemoryFileSystem::new(seed);
+        Node::open(&disk, &history).unwrap().sync_through(CheckpointNumber(90)).unwrap();
+        disk.corrupt_file(PATH, Corruption::UnreadableBlock).unwrap();
+        // The header holds the salt of every record.
+        let has_header = disk.open_file(PATH, OpenMode::Read).unwrap().read_range(0, 1).is_ok();
+        assert_repairs(Node::open(&disk, &history).unwrap(), &disk);
+        let max_growth = if has_header { 2 * BLOCK_SIZE } else { intact_length };
+        assert!(get_length(&disk) <= intact_length + max_growth);
     }
 }
 

@@ -1,13 +1,13 @@
 use std::sync::Arc;
 
 use quorumsync_storage::{
-    Corruption, DataDirectory, DiskFileSystem, Fault, MemoryFileSystem, StateFile, StorageError,
-    Stored,
+    Archive, Corruption, DataDirectory, DiskFileSystem, Fault, MemoryFileSystem, StateFile,
+    StorageError, Stored, file_system::ReadOnlyFileSystem,
 };
-use quorumsync_types::LedgerId;
+use quorumsync_types::{CheckpointNumber, LedgerId, testing::TestLedger};
 
 use crate::{
-    CORRUPTIONS,
+    ALL_CORRUPTIONS,
     history::{History, Shape},
     node::Node,
     open_directory,
@@ -90,13 +90,29 @@ fn a_state_file_holds_the_old_or_the_new_value_after_power_loss() {
 
 #[test]
 fn a_damaged_state_file_is_not_mistaken_for_a_missing_one() {
-    for (corruption, expected) in
-        CORRUPTIONS.into_iter().zip([Stored::Damaged, Stored::Damaged, Stored::Missing])
-    {
+    for (corruption, expected) in ALL_CORRUPTIONS.into_iter().zip([
+        Stored::Damaged,
+        Stored::Damaged,
+        Stored::Missing,
+        Stored::Damaged,
+    ]) {
         let disk = MemoryFileSystem::new(0);
         let file = open_state_file(&disk);
         file.store(&vec![1; 10]).unwrap();
         disk.corrupt_file("state", corruption).unwrap();
         assert_eq!(file.load().unwrap(), expected);
     }
+}
+
+#[test]
+fn an_archive_opens_on_media_that_refuse_fsync() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::create_dir(root.path().join("manifests")).unwrap();
+    // An fsync of this device fails with `EINVAL`, as on squashfs and ISO 9660.
+    let segment = root.path().join("manifests/000000000000.manifests");
+    std::os::unix::fs::symlink("/dev/null", segment).unwrap();
+    let file_system = Arc::new(ReadOnlyFileSystem::open(root.path()).unwrap());
+    let genesis = TestLedger::new(1, 4, 1).genesis;
+    let archive = Archive::open(file_system, &genesis, || Ok(Vec::new())).unwrap();
+    assert_eq!(archive.get_manifests_through(), CheckpointNumber::GENESIS);
 }

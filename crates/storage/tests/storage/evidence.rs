@@ -67,3 +67,26 @@ fn one_peers_incidents_do_not_displace_those_of_another() {
     drop(store);
     assert_eq!(open_after_restart(&disk, &ledger).list_incidents(), incidents);
 }
+
+#[test]
+fn unreadable_proofs_and_incidents_can_be_saved_again() {
+    let (disk, ledger) = (MemoryFileSystem::new(0), TestLedger::new(1, 4, 1));
+    let save_all = |store: EvidenceStore| {
+        assert!(store.save_evidence(&create_evidence(&ledger, 1, 0)).unwrap());
+        for peer in (0..24).map(|index| MirrorId(index).into()) {
+            let kind = IncidentKind::BadSketch;
+            store
+                .save_incident(Incident { peer, kind, unix_ms: 0, detail: String::new() })
+                .unwrap();
+        }
+    };
+    let count_saved =
+        |store: EvidenceStore| (store.list_evidence().len(), store.list_incidents().len());
+    save_all(open_after_restart(&disk, &ledger));
+    for path in disk.list_files() {
+        disk.corrupt_file(&path, Corruption::UnreadableBlock).unwrap();
+    }
+    assert_eq!(count_saved(open_after_restart(&disk, &ledger)), (0, 16));
+    save_all(open_after_restart(&disk, &ledger));
+    assert_eq!(count_saved(open_after_restart(&disk, &ledger)), (1, 24));
+}

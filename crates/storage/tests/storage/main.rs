@@ -18,6 +18,9 @@ use quorumsync_types::LedgerId;
 
 type Result<T> = std::result::Result<T, StorageError>;
 
+const ALL_CORRUPTIONS: [Corruption; 4] =
+    [Corruption::Flip, Corruption::Truncate, Corruption::Delete, Corruption::UnreadableBlock];
+/// The corruptions that fail no write, and so never stop a running node.
 const CORRUPTIONS: [Corruption; 3] = [Corruption::Flip, Corruption::Truncate, Corruption::Delete];
 
 fn open_directory(disk: &MemoryFileSystem, ledger_id: LedgerId) -> Result<DataDirectory> {

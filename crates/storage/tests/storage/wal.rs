@@ -1,9 +1,11 @@
-use quorumsync_storage::{Fault, MemoryFileSystem, StorageError, Wal, WalRecord, WalRecovery};
+use quorumsync_storage::{
+    Corruption, Fault, MemoryFileSystem, StorageError, Wal, WalRecord, WalRecovery,
+};
 use quorumsync_types::LedgerId;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{CORRUPTIONS, Result, open_directory};
+use crate::{ALL_CORRUPTIONS, Result, open_directory};
 
 fn open_wal(disk: &MemoryFileSystem) -> Result<(Wal, WalRecovery)> {
     Wal::open(&open_directory(disk, LedgerId([1; 32]))?, "wal")
@@ -101,7 +103,7 @@ fn damage_to_any_segment_is_reported_until_it_is_pruned() {
         };
         let records = write_log(&intact_disk);
         for path in intact_disk.list_files() {
-            for corruption in CORRUPTIONS {
+            for corruption in ALL_CORRUPTIONS {
                 println!("seed {seed}, {corruption:?} of {path}");
                 let disk = MemoryFileSystem::new(seed);
                 write_log(&disk);
@@ -130,5 +132,66 @@ fn a_failed_fsync_is_fatal_and_never_succeeds_on_retry() {
     for _ in 0..2 {
         let error = wal.sync().unwrap_err();
         assert!(error.is_fatal() && matches!(error, StorageError::SyncFailed { .. }));
+    }
+}
+
+fn append_synced(wal: &mut Wal, payload: &[u8]) -> Result<()> {
+    wal.append(payload);
+    wal.sync()
+}
+
+/// Damages each segment that holds one of `records` in turn, after a power loss.
+fn assert_damage_is_reported(disk: &MemoryFileSystem, records: &[WalRecord]) {
+    for WalRecord { segment, .. } in records {
+        for corruption in ALL_CORRUPTIONS {
+            let disk = disk.create_backup();
+            disk.corrupt_file(&format!("wal/{segment:012}.wal"), corruption).unwrap();
+            let (_, recovery) = open_wal(&disk).unwrap();
+            assert!(
+                recovery.is_damaged || recovery.records.starts_with(records),
+                "{corruption:?} of segment {segment}"
+            );
+        }
+    }
+}
+
+#[test]
+fn damage_is_reported_after_a_fault_at_any_write_of_a_new_segment() {
+    for seed in 0..600 {
+        println!("seed {seed}");
+        let (disk, mut random) = (MemoryFileSystem::new(seed), ChaCha8Rng::seed_from_u64(seed));
+        append_synced(&mut open_wal(&disk).unwrap().0, b"first vote").unwrap();
+        let (mut wal, _) = open_wal(&disk).unwrap();
+        let fault = if random.random() { Fault::Crash } else { Fault::DiskFull };
+        disk.fail_after(random.random_range(0..10), fault);
+        let result = append_synced(&mut wal, b"second vote");
+        disk.clear_faults();
+        if result.is_ok() || fault == Fault::DiskFull {
+            wal.sync().unwrap();
+            let record = WalRecord { segment: 2, payload: "second vote".into() };
+            assert_damage_is_reported(&disk, &[record]);
+        }
+        drop(wal);
+        if random.random() {
+            disk.lose_power();
+        }
+        let (mut wal, recovery) = open_wal(&disk).unwrap();
+        assert!(!recovery.is_damaged);
+        assert_damage_is_reported(&disk, &recovery.records);
+        append_synced(&mut wal, b"third vote").unwrap();
+        assert_damage_is_reported(&disk, &recovery.records);
+    }
+}
+
+#[test]
+fn an_unreadable_block_is_never_taken_for_a_torn_tail() {
+    for seed in 0..200 {
+        let disk = MemoryFileSystem::new(seed);
+        let (mut wal, _) = open_wal(&disk).unwrap();
+        (0..8).for_each(|byte| append_synced(&mut wal, &[byte; 1_500]).unwrap());
+        disk.lose_power();
+        disk.corrupt_file("wal/000000000001.wal", Corruption::UnreadableBlock).unwrap();
+        let (_, recovery) = open_wal(&disk).unwrap();
+        assert!(recovery.is_damaged, "seed {seed}");
     }
 }

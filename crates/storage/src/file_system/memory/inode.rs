@@ -1,6 +1,10 @@
 //! The content of one simulated file, as the page cache and as the device hold it.
 
+use std::{collections::BTreeSet, io, ops::Range};
+
 use rand::{Rng, RngExt};
+
+use crate::file_system::BLOCK_SIZE;
 
 /// The unit in which a power loss keeps or drops part of a write.
 const SECTOR_SIZE: usize = 512;
@@ -16,10 +20,30 @@ pub(super) struct Inode {
     pub(super) content: Vec<u8>,
     durable_content: Vec<u8>,
     unsynced: Vec<Modification>,
+    pub(super) unreadable_blocks: BTreeSet<usize>,
 }
 
 impl Inode {
+    /// Fails with `EIO` if the byte `range` touches an unreadable block.
+    pub(super) fn check_readable(&self, range: Range<usize>) -> io::Result<()> {
+        match self.unreadable_blocks.range(get_blocks(range)).next() {
+            Some(_) => Err(io::Error::from_raw_os_error(libc::EIO)),
+            None => Ok(()),
+        }
+    }
+
+    /// A write has to read the blocks that it covers only in part.
+    pub(super) fn check_writable(&self, range: Range<usize>) -> io::Result<()> {
+        [range.start, range.end].into_iter().try_for_each(|end| self.check_readable(end..end))
+    }
+
     pub(super) fn modify(&mut self, modification: Modification) {
+        self.unreadable_blocks.retain(|block| match &modification {
+            Modification::Write { offset, bytes } => {
+                !get_blocks(*offset..offset + bytes.len()).contains(block)
+            }
+            Modification::Truncate => false,
+        });
         modification.apply(&mut self.content);
         self.unsynced.push(modification);
     }
@@ -66,6 +90,10 @@ impl Modification {
             Self::Truncate => content.clear(),
         }
     }
+}
+
+fn get_blocks(bytes: Range<usize>) -> Range<usize> {
+    bytes.start / BLOCK_SIZE..bytes.end.div_ceil(BLOCK_SIZE)
 }
 
 fn write_bytes(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{File, FileSystem, LockGuard, OpenMode, get_parent};
+use super::{BLOCK_SIZE, File, FileSystem, LockGuard, OpenMode, get_parent};
 
 /// What [`MemoryFileSystem::fail_after`] injects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,8 @@ pub enum Corruption {
     Flip,
     Truncate,
     Delete,
+    /// Reads and partial writes of one block fail with `EIO` until the whole block is overwritten.
+    UnreadableBlock,
 }
 
 /// A [`FileSystem`] for tests and simulation. Clones share one disk, and the same seed and
@@ -150,6 +152,9 @@ impl MemoryFileSystem {
                 }
             }),
             Corruption::Truncate => inode.corrupt(|content| content.truncate(offset)),
+            Corruption::UnreadableBlock => {
+                inode.unreadable_blocks.insert(offset / BLOCK_SIZE);
+            }
             Corruption::Delete => {
                 for entries in disk.directories.values_mut().flatten() {
                     entries.remove(path);
@@ -307,7 +312,7 @@ impl File for MemoryFile {
         let start = offset as usize;
         let bytes = inode.content.get(start..start + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
-        Ok(())
+        inode.check_readable(start..start + buffer.len())
     }
 
     /// On a full disk, a prefix of `bytes` is written before the error.
@@ -317,7 +322,9 @@ impl File for MemoryFile {
         let length =
             if disk.is_full { disk.random.random_range(0..=bytes.len()) } else { bytes.len() };
         let (offset, bytes) = (offset as usize, bytes[..length].to_vec());
-        self.inode.lock().modify(Modification::Write { offset, bytes });
+        let mut inode = self.inode.lock();
+        inode.check_writable(offset..offset + length)?;
+        inode.modify(Modification::Write { offset, bytes });
         disk.check_space()
     }
 
