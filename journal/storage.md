@@ -55,6 +55,39 @@ The rows ran in order without a warm-up, so the first full scan of each column p
 disk. The last row shows what lookups cost when they skip no chunk. The limit therefore went from one
 account per 8 KiB of chunks to one per 32 KiB, or 78 accounts at full load; larger sets scan.
 
+## Faults that the tests did not combine
+
+A review traced four defects in the code, and a test reproduced each. The tests had injected power loss
+and damage separately, and the simulated disk had never failed a read.
+
+**Power loss, then a damaged header.** The head of a write-ahead log was synced only by pruning. A stale
+head made a last segment with a damaged header look as if it had never been synced, so its votes vanished
+without a fence. The head is now synced before the first records of a segment are confirmed, which adds two
+fsyncs per segment and none per group. That alone leaves two gaps. A process killed between the two syncs
+recovers records that no head covers, so a start writes the head too. And a segment with a torn header
+stayed in the log for good, where nothing stated its predecessor's length; it is now removed and its number
+reused. Syncing the head for every group would close the gap that docs/formats.md states, and was
+rejected without measurement because it doubles the fsyncs before each vote.
+
+**Unreadable blocks.** One `EIO` made a whole file read as empty, and the repair of a manifest segment
+appended behind the block, so every scan lost the segment again. Reading block by block and filling
+with zeros is not enough:
+
+- The kernel reads a block before it writes a part of it. Once the simulated disk did that too, an
+  unreadable head or last manifest block stopped the node after every start. Such files are now replaced.
+- In a write-ahead log, zeros after the head's length look like a torn tail, so there an unreadable block
+  always counts as damage.
+
+**Snapshots.** A part was served unchecked after the first offer. Parts are unsigned, so this could not
+produce evidence, but each mirror recorded an incident and backed off from an honest server. Parts now have
+a CRC in memory. The scrub reads snapshots part by part within its budget, because it runs on the writer's
+thread. A damaged snapshot is only flagged: the schedule counts from the newest unflagged one, so the next
+run ends in a replacement. Pruning past a damaged base at once was rejected: on a mirror that started from
+a snapshot, one flipped bit would discard nearly all history, though every query still works.
+
+**Read-only media.** Opening the manifest log syncs it, which squashfs refuses. The test uses `/dev/null`,
+which refuses an fsync with the same error.
+
 ## Fuzzing
 
 Each decoder ran for 75 s under libFuzzer, with no failure: frames 3.5 million inputs, sketches 1.2,

@@ -34,16 +34,18 @@ impl StoreReader {
         Ok((balances, proof))
     }
 
-    /// Describes the newest snapshot; `None` if there is none or it is damaged.
+    /// Describes the newest snapshot that is not known to be damaged.
     pub fn read_snapshot_offer(&self) -> Result<Option<SnapshotOffer>> {
-        let Some(file) = self.shared.snapshots.list_files(..).pop() else { return Ok(None) };
-        let checkpoint = self.prove_checkpoint(file.header.number)?;
-        Ok(file
-            .read_digests(&self.shared.genesis)?
-            .map(|digests| SnapshotOffer { checkpoint, digests }))
+        for file in self.shared.snapshots.list_files(..).iter().rev() {
+            let checkpoint = self.prove_checkpoint(file.header.number)?;
+            if let Some(digests) = file.read_digests(&self.shared.genesis)? {
+                return Ok(Some(SnapshotOffer { checkpoint, digests }));
+            }
+        }
+        Ok(None)
     }
 
-    /// Returns `None` unless the snapshot at `number` was offered, still exists and has `part`.
+    /// Returns `None` unless the snapshot at `number` was offered and still has an intact `part`.
     pub fn read_snapshot_part(
         &self,
         number: CheckpointNumber,

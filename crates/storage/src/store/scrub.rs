@@ -1,8 +1,14 @@
 //! Finds damage before a query or a peer needs the data.
 
+use std::sync::Arc;
+
 use quorumsync_types::CheckpointNumber;
 
-use super::{Damage, MaintenanceStatus, StoreReader, chunk_log::ChunkSlot};
+use super::{
+    Damage, MaintenanceStatus, StoreReader,
+    chunk_log::ChunkSlot,
+    snapshot::{SnapshotFile, SnapshotScan},
+};
 use crate::error::{Result, skip_unavailable};
 
 const MIN_STEP_BYTES: u64 = 2 << 20;
@@ -15,6 +21,7 @@ const MIN_READ_BYTES: u64 = 4096;
 const SCRUB_PAUSE_STEP_COUNT: usize = 60;
 
 /// Cycles through the stored checkpoints and verifies their manifests, chunks and index runs.
+/// A pass ends with the snapshots, unless the logs need another pass first.
 #[derive(Default)]
 pub(super) struct Scrubber {
     last_verified: CheckpointNumber,
@@ -22,6 +29,8 @@ pub(super) struct Scrubber {
     log_byte_count: u64,
     /// Whether damage was known during this pass. A damaged manifest hides that of its chunks.
     has_seen_damage: bool,
+    /// The snapshots that this pass has yet to verify; `None` until it reaches the end of the log.
+    snapshot_scans: Option<Vec<(Arc<SnapshotFile>, SnapshotScan)>>,
     remaining_pause_steps: usize,
 }
 
@@ -55,7 +64,10 @@ impl Scrubber {
             self.last_verified = number;
         }
         self.has_seen_damage |= reader.shared.damage.len() > 0;
-        if self.last_verified == index.header.number {
+        if self.last_verified == index.header.number
+            && (self.has_seen_damage || self.verify_snapshots(reader, budget)?)
+        {
+            self.snapshot_scans = None;
             self.last_verified = CheckpointNumber::GENESIS;
             if !std::mem::take(&mut self.has_seen_damage) {
                 self.remaining_pause_steps = SCRUB_PAUSE_STEP_COUNT;
@@ -63,6 +75,24 @@ impl Scrubber {
         }
         let has_new_damage = reader.shared.damage.len() > report_count;
         Ok(if has_new_damage { MaintenanceStatus::Unfinished } else { MaintenanceStatus::Finished })
+    }
+
+    /// Reads about `budget` bytes of snapshots, newest first, and tells whether all are verified.
+    fn verify_snapshots(&mut self, reader: &StoreReader, mut budget: u64) -> Result<bool> {
+        let genesis = &reader.shared.genesis;
+        let scans = self.snapshot_scans.get_or_insert_with(|| {
+            let files = reader.shared.snapshots.list_files(..).into_iter();
+            files.map(|file| (file, SnapshotScan::new(genesis))).collect()
+        });
+        while budget > 0
+            && let Some((file, scan)) = scans.last_mut()
+        {
+            match file.scan_next_part(genesis, scan)? {
+                Some(byte_count) => budget = budget.saturating_sub(byte_count as u64),
+                None => drop(scans.pop()),
+            }
+        }
+        Ok(scans.is_empty())
     }
 }
 

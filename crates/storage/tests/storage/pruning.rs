@@ -1,10 +1,10 @@
 //! Stores that lack old history: pruned ones, and ones that started from a snapshot.
 
 use quorumsync_storage::{Corruption, Fault, MemoryFileSystem};
-use quorumsync_types::{CheckpointNumber, Snapshot, SnapshotAssembler};
+use quorumsync_types::{CheckpointNumber, Snapshot, SnapshotAssembler, SnapshotPart};
 
 use crate::{
-    CORRUPTIONS,
+    ALL_CORRUPTIONS,
     crashes::{assert_recovers, count_mutations},
     damage::assert_repairs,
     history::{History, Shape},
@@ -103,7 +103,7 @@ fn a_pruned_store_repairs_damage_to_any_two_files() {
     let paths = intact_disk.list_files();
     for (index, first) in paths.iter().enumerate() {
         for (second, corruption) in
-            paths[..index].iter().flat_map(|path| CORRUPTIONS.map(|kind| (path, kind)))
+            paths[..index].iter().flat_map(|path| ALL_CORRUPTIONS.map(|kind| (path, kind)))
         {
             println!("{corruption:?} of {first} and {second}");
             let disk = intact_disk.create_backup();
@@ -158,5 +158,56 @@ fn a_snapshot_of_several_parts_reassembles() {
         );
         let snapshot = download_snapshot(&Node::open_synced(&MemoryFileSystem::new(6), &history));
         assert!(snapshot.balances() == history.balances[snapshot.header().number.0 as usize]);
+    }
+}
+
+fn corrupt_newest_snapshot(disk: &MemoryFileSystem, corruption: Corruption) {
+    let path = disk.list_files().into_iter().rfind(|path| path.starts_with("snapshots"));
+    disk.corrupt_file(&path.unwrap(), corruption).unwrap();
+}
+
+#[test]
+fn a_snapshot_that_is_damaged_after_its_offer_is_never_served() {
+    let history = History::generate(5, Shape::SMALL);
+    for (seed, corruption) in (0..40).zip(ALL_CORRUPTIONS.into_iter().cycle()) {
+        for is_requested in [true, false] {
+            println!("seed {seed}, {corruption:?}, requested {is_requested}");
+            let disk = MemoryFileSystem::new(seed);
+            let mut node = Node::open_synced(&disk, &history);
+            let number = download_snapshot(&node).header().number;
+            let read_parts = || {
+                [SnapshotPart::Balances(0), SnapshotPart::OpenedKeys(0)]
+                    .map(|part| node.reader.read_snapshot_part(number, part).unwrap())
+            };
+            let intact_parts = read_parts();
+            corrupt_newest_snapshot(&disk, corruption);
+            if is_requested {
+                for (actual, expected) in read_parts().into_iter().zip(intact_parts) {
+                    assert!(actual.is_none() || actual == expected);
+                }
+            }
+            node.scrub_and_repair(1).unwrap();
+            assert!(download_snapshot(&node).header().number < number);
+        }
+    }
+}
+
+#[test]
+fn a_damaged_base_causes_an_early_snapshot_that_keeps_the_state() {
+    // The state is so large that only one snapshot is due in the whole history.
+    let shape =
+        Shape { account_count: 40_000, checkpoint_count: 160, max_update_count: 0, ..Shape::SMALL };
+    let history = History::generate(7, shape);
+    let snapshot = download_snapshot(&Node::open_synced(&MemoryFileSystem::new(7), &history));
+    for corruption in ALL_CORRUPTIONS {
+        let disk = MemoryFileSystem::new(7);
+        let mut node = Node::open(&disk, &history).unwrap();
+        node.writer.install_snapshot(&snapshot).unwrap();
+        corrupt_newest_snapshot(&disk, corruption);
+        node.scrub_and_repair(1).unwrap();
+        node.sync_all().unwrap();
+        disk.lose_power();
+        let stored_through = Node::open(&disk, &history).unwrap().reader.get_stored_through();
+        assert_eq!(stored_through, history.get_last_number(), "{corruption:?}");
     }
 }

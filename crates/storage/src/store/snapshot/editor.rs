@@ -52,7 +52,7 @@ impl<'a> StoreEditor<'a> {
     /// Schedules a snapshot of the published state, which ends the write access.
     pub fn schedule_snapshot(self) {
         let header = self.0.published.read().index.header;
-        self.0.snapshots.schedule.lock().next = Some(header);
+        *self.0.snapshots.scheduled.lock() = Some(header);
     }
 
     /// Durably makes the state of `replay` the base of an empty store.

@@ -1,6 +1,8 @@
 //! One snapshot: an envelope with the checkpoint's header, then the balance column, then the keys
 //! opened since genesis. The header's state root is the checksum of both columns.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use parking_lot::Mutex;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
@@ -22,15 +24,31 @@ pub(crate) struct SnapshotFile {
     pub(super) path: String,
     directory: DataDirectory,
     opened_key_count: usize,
-    /// Computed by the first offer, so that peers cannot force repeated hashing. The inner `None`
-    /// means that the file is damaged.
-    part_digests: Mutex<Option<Option<PartDigests>>>,
+    /// Computed by the first offer, so that peers cannot force repeated hashing.
+    offered: Mutex<Option<SnapshotScan>>,
+    is_damaged: AtomicBool,
 }
 
-struct PartDigests {
-    offered: SnapshotDigests,
-    /// The digest that each part of the keys extends.
-    key_links: Vec<Digest>,
+/// The digests of the parts of one snapshot that were read so far.
+pub(crate) struct SnapshotScan {
+    digests: SnapshotDigests,
+    parts: Vec<ScannedPart>,
+}
+
+#[derive(Clone, Copy)]
+struct ScannedPart {
+    part: SnapshotPart,
+    /// The digest that a part of the keys extends.
+    key_link: Option<Digest>,
+    checksum: u32,
+}
+
+impl SnapshotScan {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
+        let digests =
+            SnapshotDigests { balance_parts: Vec::new(), keys_digest: genesis.keys_digest };
+        Self { digests, parts: Vec::new() }
+    }
 }
 
 impl SnapshotFile {
@@ -46,7 +64,8 @@ impl SnapshotFile {
             path,
             directory: directory.clone(),
             opened_key_count,
-            part_digests: Mutex::default(),
+            offered: Mutex::default(),
+            is_damaged: AtomicBool::new(false),
         }
     }
 
@@ -73,6 +92,19 @@ impl SnapshotFile {
             .install()
     }
 
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn report_damage(&self) {
+        // A read also fails if it races with the removal of an obsolete snapshot.
+        if !self.is_damaged.swap(true, Ordering::Relaxed)
+            && !matches!(self.directory.open_readable(&self.path), Ok(None))
+        {
+            tracing::warn!(path = self.path, "ignoring a damaged snapshot");
+        }
+    }
+
     /// Returns `None` if the columns are damaged.
     pub(super) fn load_state(&self, genesis: &Genesis) -> Result<Option<Replay>> {
         let Some(file) = self.directory.open_readable(&self.path)? else { return Ok(None) };
@@ -88,54 +120,83 @@ impl SnapshotFile {
         Ok(state.ok().map(|state| Replay::new(self.header, state)))
     }
 
-    /// Returns `None` if the columns are damaged.
+    /// Returns `None` if the file is damaged.
     pub(crate) fn read_digests(&self, genesis: &Genesis) -> Result<Option<SnapshotDigests>> {
-        let mut cached = self.part_digests.lock();
-        let digests = match &mut *cached {
-            Some(digests) => digests,
-            empty => empty.insert(self.hash_parts(genesis)?),
-        };
-        Ok(digests.as_ref().map(|digests| digests.offered.clone()))
+        let mut offered = self.offered.lock();
+        if offered.is_none() || self.is_damaged() {
+            *offered = self.scan_all_parts(genesis)?;
+        }
+        Ok(offered.as_ref().map(|scan| scan.digests.clone()))
     }
 
-    /// Returns `None` unless the snapshot was offered and has `part`.
+    /// Returns `None` unless the snapshot was offered and `part` is unchanged since then.
     pub(crate) fn read_part(&self, part: SnapshotPart) -> Result<Option<Vec<u8>>> {
-        let link = match (&*self.part_digests.lock(), part) {
-            (Some(Some(digests)), SnapshotPart::OpenedKeys(index)) => {
-                digests.key_links.get(index as usize).copied()
-            }
-            (Some(Some(_)), SnapshotPart::Balances(_)) => None,
-            _ => return Ok(None),
+        let find_part =
+            |scan: &SnapshotScan| scan.parts.iter().copied().find(|scanned| scanned.part == part);
+        let Some(scanned) = self.offered.lock().as_ref().and_then(find_part) else {
+            return Ok(None);
         };
-        let prefix: &[u8] = bytemuck::cast_slice(link.as_slice());
-        Ok(self.read_column(part)?.map(|(_, bytes)| [prefix, &bytes].concat()))
+        match self.read_column(part)? {
+            Some((_, bytes)) if crc32fast::hash(&bytes) == scanned.checksum => {
+                Ok(Some([bytemuck::cast_slice(scanned.key_link.as_slice()), &bytes[..]].concat()))
+            }
+            _ => {
+                self.report_damage();
+                Ok(None)
+            }
+        }
     }
 
     pub(crate) fn is_intact(&self, genesis: &Genesis) -> Result<bool> {
-        Ok(Self::open(&self.directory, genesis, &self.path)?.is_some()
-            && self.hash_parts(genesis)?.is_some())
+        Ok(self.scan_all_parts(genesis)?.is_some())
     }
 
-    fn hash_parts(&self, genesis: &Genesis) -> Result<Option<PartDigests>> {
-        let (mut balance_parts, mut key_links) = (Vec::new(), Vec::new());
-        while let Some((offset, bytes)) =
-            self.read_column(SnapshotPart::Balances(balance_parts.len() as u32))?
-        {
-            balance_parts.push(hash_balance_part(&self.header, offset, &bytes));
+    /// Returns `None` if the file is damaged.
+    fn scan_all_parts(&self, genesis: &Genesis) -> Result<Option<SnapshotScan>> {
+        let mut scan = SnapshotScan::new(genesis);
+        while self.scan_next_part(genesis, &mut scan)?.is_some() {}
+        Ok((!self.is_damaged()).then_some(scan))
+    }
+
+    /// Adds one part to `scan` and returns its size. When no part is left, it checks the envelope
+    /// and the state root, reports any damage, and returns `None`.
+    pub(crate) fn scan_next_part(
+        &self,
+        genesis: &Genesis,
+        scan: &mut SnapshotScan,
+    ) -> Result<Option<usize>> {
+        if self.is_damaged() {
+            return Ok(None);
         }
-        let mut keys_digest = genesis.keys_digest;
-        while let Some((_, bytes)) =
-            self.read_column(SnapshotPart::OpenedKeys(key_links.len() as u32))?
-        {
-            key_links.push(keys_digest);
-            keys_digest =
-                bytemuck::cast_slice(&bytes).chunks(1).fold(keys_digest, extend_keys_digest);
-        }
-        let offered = SnapshotDigests { balance_parts, keys_digest };
-        Ok(offered
-            .check_state_root(&self.header)
-            .is_ok()
-            .then_some(PartDigests { offered, key_links }))
+        let SnapshotScan { digests, parts } = scan;
+        let [balances_offset, keys_offset, _] = self.get_column_offsets();
+        let part = Some(SnapshotPart::Balances(parts.len() as u32))
+            .filter(|part| part.get_range(keys_offset - balances_offset).is_some())
+            .unwrap_or(SnapshotPart::OpenedKeys(
+                (parts.len() - digests.balance_parts.len()) as u32,
+            ));
+        let Some((offset, bytes)) = self.read_column(part)? else {
+            if digests.check_state_root(&self.header).is_err()
+                || Self::open(&self.directory, genesis, &self.path)?.is_none()
+            {
+                self.report_damage();
+            }
+            return Ok(None);
+        };
+        let key_link = match part {
+            SnapshotPart::Balances(_) => {
+                digests.balance_parts.push(hash_balance_part(&self.header, offset, &bytes));
+                None
+            }
+            SnapshotPart::OpenedKeys(_) => {
+                let link = digests.keys_digest;
+                digests.keys_digest =
+                    bytemuck::cast_slice(&bytes).chunks(1).fold(link, extend_keys_digest);
+                Some(link)
+            }
+        };
+        parts.push(ScannedPart { part, key_link, checksum: crc32fast::hash(&bytes) });
+        Ok(Some(bytes.len()))
     }
 
     /// Returns the bytes of `part` with their offset in its column.

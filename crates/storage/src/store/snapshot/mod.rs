@@ -9,7 +9,7 @@ mod file;
 use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc};
 
 pub(super) use editor::{Published, PublishedLock, StoreEditor};
-pub(super) use file::SnapshotFile;
+pub(super) use file::{SnapshotFile, SnapshotScan};
 use parking_lot::Mutex;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis};
@@ -35,21 +35,14 @@ const SNAPSHOTS_PER_RETENTION: u64 = 8;
 
 type BalanceLoader = Box<dyn Fn() -> io::Result<Vec<u64>> + Send + Sync>;
 
-#[derive(Clone, Copy)]
-struct Schedule {
-    /// The state from which a start would replay.
-    previous: CheckpointHeader,
-    /// The published state, while its snapshot is still to be written.
-    next: Option<CheckpointHeader>,
-}
-
 /// The set changes only through a [`StoreEditor`], or when the scheduled snapshot is written.
 pub(super) struct Snapshots {
     directory: DataDirectory,
     genesis: Genesis,
     load_genesis_balances: BalanceLoader,
     files: Mutex<BTreeMap<CheckpointNumber, Arc<SnapshotFile>>>,
-    schedule: Mutex<Schedule>,
+    /// The published state, while its snapshot is still to be written.
+    scheduled: Mutex<Option<CheckpointHeader>>,
     /// Held while the scheduled snapshot is written.
     write_lock: Mutex<()>,
 }
@@ -78,13 +71,12 @@ impl Snapshots {
             }
         }
         let (directory, files) = (directory.clone(), Mutex::new(files));
-        let schedule = Mutex::new(Schedule { previous: genesis.to_header(), next: None });
         let snapshots = Self {
             directory,
             genesis: genesis.clone(),
             load_genesis_balances,
             files,
-            schedule,
+            scheduled: Mutex::default(),
             write_lock: Mutex::default(),
         };
         Ok((snapshots, pruned_through.map(CheckpointNumber)))
@@ -113,7 +105,6 @@ impl Snapshots {
                 (genesis.to_header(), snapshots.load_genesis()?)
             }
         };
-        snapshots.schedule.lock().previous = replay.header;
         Ok((snapshots, base, replay))
     }
 
@@ -132,7 +123,7 @@ impl Snapshots {
     ) -> Result<Option<Replay>> {
         for file in self.list_files(numbers).iter().rev() {
             match file.load_state(&self.genesis)? {
-                None => tracing::warn!(path = file.path, "ignoring a damaged snapshot"),
+                None => file.report_damage(),
                 replay => return Ok(replay),
             }
         }
@@ -148,17 +139,24 @@ impl Snapshots {
         ))
     }
 
-    /// Tells whether enough log precedes `replay` since the last snapshot.
+    /// Tells whether enough log precedes `replay` since the last undamaged snapshot.
     pub(super) fn is_due(&self, replay: &Replay) -> bool {
-        let Schedule { previous, next } = *self.schedule.lock();
+        let scheduled = *self.scheduled.lock();
+        let previous = scheduled.unwrap_or_else(|| self.get_restart_header());
         let byte_count =
             size_of_val(replay.state.get_balances()) + size_of_val(replay.state.get_opened_keys());
-        get_replay_cost(&replay.header) - get_replay_cost(&next.unwrap_or(previous))
+        get_replay_cost(&replay.header) - get_replay_cost(&previous)
             >= LOG_TO_SNAPSHOT_RATIO * byte_count as u64
     }
 
+    /// Returns the header of the state from which a start would replay.
+    fn get_restart_header(&self) -> CheckpointHeader {
+        let newest = self.list_files(..).into_iter().rfind(|file| !file.is_damaged());
+        newest.map_or_else(|| self.genesis.to_header(), |file| file.header)
+    }
+
     pub(super) fn is_scheduled(&self) -> bool {
-        self.schedule.lock().next.is_some()
+        self.scheduled.lock().is_some()
     }
 
     /// Writes the scheduled snapshot, or waits for the thread that does. The previous one is kept as
@@ -169,11 +167,12 @@ impl Snapshots {
         options: StoreOptions,
     ) -> Result<()> {
         let _write_guard = self.write_lock.lock();
-        let Schedule { previous, next: Some(header) } = *self.schedule.lock() else {
+        let Some(header) = *self.scheduled.lock() else {
             return Ok(());
         };
+        let previous = self.get_restart_header();
         let written = self.write_file(header, &published.read().state, EXTENSION);
-        self.schedule.lock().next = None;
+        *self.scheduled.lock() = None;
         ignore_disk_full(written.and_then(|()| {
             let mut retained = self.list_pruning_points(options);
             retained.extend([previous.number, header.number]);
@@ -191,16 +190,18 @@ impl Snapshots {
         Ok(file.header)
     }
 
-    /// Lists the base, and the first snapshot of each fraction of the retention period.
+    /// Lists the base, and the first undamaged snapshot of each fraction of the retention period.
     fn list_pruning_points(&self, options: StoreOptions) -> Vec<CheckpointNumber> {
         let get_interval = |file: &SnapshotFile| {
             Some(
                 file.header.timestamp_ms / (options.retention_ms? / SNAPSHOTS_PER_RETENTION).max(1),
             )
         };
+        let is_base = |file: &SnapshotFile| file.path.ends_with(BASE_EXTENSION);
         let mut files = self.list_files(..);
+        files.retain(|file| !file.is_damaged() || is_base(file));
         files.dedup_by_key(|file| get_interval(file));
-        files.retain(|file| options.retention_ms.is_some() || file.path.ends_with(BASE_EXTENSION));
+        files.retain(|file| options.retention_ms.is_some() || is_base(file));
         files.iter().map(|file| file.header.number).collect()
     }
 
@@ -213,7 +214,6 @@ impl Snapshots {
         let file = self.create_handle(header, extension);
         file.write_state(state)?;
         self.files.lock().insert(header.number, file);
-        self.schedule.lock().previous = header;
         Ok(())
     }
 
