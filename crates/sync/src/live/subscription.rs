@@ -26,7 +26,7 @@ const MAX_POOR_SCORE: u32 = 6;
 /// From this score a mirror tells its children that the fault is above it.
 const DETACHED_POOR_SCORE: u32 = 4;
 /// The limit for a parent that has done so, which leaves it time to replace its own parent.
-const MAX_EXCUSED_POOR_SCORE: u32 = 16;
+const MAX_POOR_SCORE_AFTER_ROOT_LOSS: u32 = 16;
 /// A frame counts as at least this many bytes, since its signature check costs as much.
 const MIN_FRAME_COST: usize = 2 << 10;
 /// Per checkpoint, a parent may send this much more than twice the certified bytes.
@@ -40,7 +40,7 @@ struct Parent {
     /// From the root, or from the ancestor that has lost its feed, to the parent.
     path: Vec<NodeId>,
     /// Whether `path` has lacked a root since `poor_score` was last zero.
-    is_excused: bool,
+    has_reported_root_loss: bool,
     pushed_through: CheckpointNumber,
     /// The first checkpoint of the parent's latest push, which may not have been verified.
     announced: CheckpointNumber,
@@ -142,13 +142,13 @@ impl Subscription {
             }
             self.cancel_subscription(context);
         } else if let State::Attached(parent) = &mut self.state {
-            parent.is_excused |= !has_root(&path);
+            parent.has_reported_root_loss |= !has_root(&path);
             parent.path = path;
         } else {
             self.state = State::Attached(Parent {
                 id: peer,
                 path,
-                is_excused: false,
+                has_reported_root_loss: false,
                 pushed_through: CheckpointNumber::GENESIS,
                 announced: CheckpointNumber::GENESIS,
                 warm_up_through: None,
@@ -225,11 +225,15 @@ impl Subscription {
             "reports no root"
         } else {
             parent.poor_score = parent.poor_score.saturating_sub(1);
-            parent.is_excused &= parent.poor_score > 0;
+            parent.has_reported_root_loss &= parent.poor_score > 0;
             return;
         };
         parent.poor_score += 2;
-        let max_score = if parent.is_excused { MAX_EXCUSED_POOR_SCORE } else { MAX_POOR_SCORE };
+        let max_score = if parent.has_reported_root_loss {
+            MAX_POOR_SCORE_AFTER_ROOT_LOSS
+        } else {
+            MAX_POOR_SCORE
+        };
         if parent.poor_score >= max_score {
             self.replace_parent(context, IncidentKind::PoorFeed, fault);
         }

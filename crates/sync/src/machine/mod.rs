@@ -247,7 +247,7 @@ impl SyncMachine {
         } else if self.context.is_authority() {
             let Context { peers, clock, config, .. } = &self.context;
             let peers = peers.list_usable(clock.now).map(|peer| peer.id);
-            peers.filter(|id| id.is_authority()).take(config.committee.size().div_ceil(3)).collect()
+            peers.filter(|id| id.is_authority()).take(config.committee.max_faulty() + 1).collect()
         } else {
             Vec::from_iter(self.subscription.parent())
         }

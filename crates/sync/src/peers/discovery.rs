@@ -111,7 +111,7 @@ impl Discovery {
                 };
                 let is_regrouped =
                     removed.len() < MAX_REGROUPED_PER_REPLY && is_out_of_range(context, victim);
-                if !is_defunct(context, victim) && !is_regrouped {
+                if !is_banned_or_unresponsive(context, victim) && !is_regrouped {
                     let Some(remaining) = rotation_count.checked_sub(1) else { break };
                     rotation_count = remaining;
                 }
@@ -123,7 +123,7 @@ impl Discovery {
                 break;
             }
         }
-        removed.extend(remove_defunct_peers(context));
+        removed.extend(remove_banned_or_unresponsive_peers(context));
         Some(removed)
     }
 }
@@ -145,7 +145,7 @@ fn list_mirror_peers(context: &Context) -> impl Iterator<Item = &Peer> {
     })
 }
 
-pub(super) fn is_defunct(context: &Context, id: NodeId) -> bool {
+pub(super) fn is_banned_or_unresponsive(context: &Context, id: NodeId) -> bool {
     context.peers.is_banned(id)
         || context.peers.get(id).is_some_and(|peer| peer.is_silent(context.clock.now))
 }
@@ -158,15 +158,16 @@ fn is_out_of_range(context: &Context, id: NodeId) -> bool {
 }
 
 /// A silent peer may have a wrong address. Removing it lets a later reply supply the right one.
-fn remove_defunct_peers(context: &mut Context) -> Vec<Peer> {
+fn remove_banned_or_unresponsive_peers(context: &mut Context) -> Vec<Peer> {
     let ids: Vec<_> = list_mirror_peers(context)
         .map(|peer| peer.id)
-        .filter(|&id| is_defunct(context, id))
+        .filter(|&id| is_banned_or_unresponsive(context, id))
         .collect();
     ids.into_iter().filter_map(|id| context.peers.remove_peer(id)).collect()
 }
 
-/// Picks the peer to replace: one that is defunct, is out of range or has the most failures, else any.
+/// Picks the peer to replace: one that is banned, unresponsive or out of range, or has the most
+/// failures, else any.
 fn choose_victim(context: &mut Context, is_protected: impl Fn(NodeId) -> bool) -> Option<NodeId> {
     let now = context.clock.now;
     let candidates: Vec<_> = list_mirror_peers(context)
@@ -175,7 +176,7 @@ fn choose_victim(context: &mut Context, is_protected: impl Fn(NodeId) -> bool) -
             (
                 peer.id,
                 (
-                    is_defunct(context, peer.id),
+                    is_banned_or_unresponsive(context, peer.id),
                     is_out_of_range(context, peer.id),
                     peer.count_failures(now),
                 ),

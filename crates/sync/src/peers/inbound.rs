@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 
 use super::{
     Directory, MAX_MIRROR_PEERS, MIRROR_PEER_COUNT, Peer,
-    discovery::{add_mirror, is_defunct},
+    discovery::{add_mirror, is_banned_or_unresponsive},
 };
 use crate::context::{Context, Timer};
 
@@ -43,7 +43,7 @@ impl InboundPeers {
         };
         let (kept, obsolete): (Vec<_>, Vec<_>) =
             (context.peers.iter().filter(|peer| peer.is_inbound))
-                .partition(|peer| is_needed(peer) && !is_defunct(context, peer.id));
+                .partition(|peer| is_needed(peer) && !is_banned_or_unresponsive(context, peer.id));
         let (kept_count, obsolete) =
             (kept.len(), Vec::from_iter(obsolete.iter().map(|peer| peer.id)));
         if is_lagging {

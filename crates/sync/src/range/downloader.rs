@@ -23,7 +23,7 @@ use super::{
     chunk_selection::choose_import,
     flow_control::{ABANDON_DELAY, ByteLimit},
     latency::{RequestKind, Source, Timeouts},
-    source_selection::{SourcePolicy, Tier, Turn},
+    source_selection::{Priority, SourcePolicy, Tier},
 };
 use crate::{
     ExpectedChunk,
@@ -287,12 +287,12 @@ impl Downloader {
         });
         let mut candidates: BinaryHeap<_> = candidates.collect();
         while self.limit.has_capacity()
-            && let Some(Reverse(((turn, _), tiebreaker, id))) = candidates.pop()
+            && let Some(Reverse(((priority, _), tiebreaker, id))) = candidates.pop()
         {
             let Some(peer) = context.peers.get(id) else { continue };
             let kind = RequestKind::new(peer, &context.progress);
-            // An earlier request of this round may have ended the turn of remote peers.
-            if policy.compute_turn(peer, self.requests_since_remote) <= turn {
+            // An earlier request of this round may have lowered the priority of remote peers.
+            if policy.compute_priority(peer, self.requests_since_remote) <= priority {
                 // An overtaken request is still open, although its chunk counts as unrequested.
                 let position = self
                     .choose_chunk(context, &policy, id, kind.tier)
@@ -334,7 +334,7 @@ impl Downloader {
         progress: &Progress,
         peer: &Peer,
         now: Duration,
-    ) -> Option<(Turn, Duration)> {
+    ) -> Option<(Priority, Duration)> {
         let source = self.sources.get(&peer.id);
         if peer.overdue_count > 0 || source.is_some_and(|source| !source.limit.has_capacity()) {
             return None;
@@ -345,7 +345,7 @@ impl Downloader {
         let latency =
             self.timeouts.estimate_latency(RequestKind::new(peer, progress), peer, source, now);
         Some((
-            policy.compute_turn(peer, self.requests_since_remote),
+            policy.compute_priority(peer, self.requests_since_remote),
             latency.saturating_mul(factor),
         ))
     }

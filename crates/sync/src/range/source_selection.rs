@@ -71,7 +71,7 @@ impl Tier {
 
 /// Orders peers before their expected latency does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Turn {
+pub(super) enum Priority {
     First,
     Normal,
     Last,
@@ -157,14 +157,16 @@ impl SourcePolicy {
         is_allowed.then(|| tier.get_cost_factor())
     }
 
-    pub fn compute_turn(&self, peer: &Peer, requests_since_remote: u32) -> Turn {
+    pub fn compute_priority(&self, peer: &Peer, requests_since_remote: u32) -> Priority {
         let min_period = MIN_REMOTE_PERIOD.min(self.herd_size / 2);
         match requests_since_remote {
-            _ if peer.is_withholding(self.now) => Turn::Last,
-            _ if peer.is_local_mirror() => Turn::Normal,
-            MAX_REMOTE_PERIOD.. => Turn::First,
-            count if u64::from(count) < min_period && self.scope != Scope::Fastest => Turn::Last,
-            _ => Turn::Normal,
+            _ if peer.is_withholding(self.now) => Priority::Last,
+            _ if peer.is_local_mirror() => Priority::Normal,
+            MAX_REMOTE_PERIOD.. => Priority::First,
+            count if u64::from(count) < min_period && self.scope != Scope::Fastest => {
+                Priority::Last
+            }
+            _ => Priority::Normal,
         }
     }
 

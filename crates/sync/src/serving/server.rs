@@ -59,7 +59,7 @@ struct QueuedRequest {
     cost: u64,
     is_preferred: bool,
     /// Whether the sender's earlier requests show that it does not need the reply.
-    is_needless: bool,
+    is_redundant: bool,
     /// Whether the reply corrects a child's feed, and so is live traffic itself.
     is_feed: bool,
 }
@@ -126,7 +126,7 @@ impl Server {
         let is_feed = flow.lane == Lane::Live && !is_history && feed_children.contains(&peer);
         let has_priority = (peer.is_authority() || is_feed) && !peers.is_banned(peer);
         let queue = if has_priority { &mut self.priority_queue } else { &mut self.shared_queue };
-        let is_moderate = match request {
+        let is_within_backlog_limit = match request {
             // An honest node has one request for a window open with each server.
             DataRequest::Window { .. } => {
                 queue.count_items(&flow) == 0 && !self.unsent_bytes.contains_key(&flow)
@@ -134,24 +134,25 @@ impl Server {
             _ => queue.count_items(&flow) < MAX_PREFERRED_BACKLOG,
         };
         let marks = self.request_marks.entry(peer).or_default();
-        let is_needless =
+        let is_redundant =
             !marks.record_request(&request, clock.now) || marks.is_flooding(clock.now);
         if marks.is_flooding(clock.now)
             && let Some(peer) = peers.get_mut(peer)
         {
             peer.record_failure(clock.now);
         }
-        let is_preferred = !is_needless
+        let is_preferred = !is_redundant
             && !peers.is_distrusted(peer, clock.now)
-            && peers.get_mut(peer).map_or(is_moderate, |peer| {
-                (is_moderate || flow.lane == Lane::Bulk) && check_need(peer, &request, progress)
+            && peers.get_mut(peer).map_or(is_within_backlog_limit, |peer| {
+                (is_within_backlog_limit || flow.lane == Lane::Bulk)
+                    && record_request_if_needed(peer, &request, progress)
             });
         let share_cost = match request {
             DataRequest::Chunk(_) => compute_mean_chunk_bytes(&progress.verified).max(MIN_COST),
             _ => cost,
         };
         let weighted_cost = if is_preferred { share_cost / PREFERRED_WEIGHT } else { share_cost };
-        let request = QueuedRequest { request, cost, is_preferred, is_needless, is_feed };
+        let request = QueuedRequest { request, cost, is_preferred, is_redundant, is_feed };
         queue.push(flow, weighted_cost, request).is_ok()
     }
 
@@ -280,7 +281,7 @@ impl Server {
                         && !clock.is_due(self.trade_idle_at)
                     {
                         false
-                    } else if request.is_needless {
+                    } else if request.is_redundant {
                         unsent_bytes == 0 && self.window.has_flooder_paused(clock, flow, peer_count)
                     } else {
                         self.window.is_path_clear(clock, flow, unsent_bytes > 0, peer_count - 1)
@@ -304,9 +305,9 @@ impl Server {
     }
 }
 
-/// Tells whether `peer` can need what it requests: it does not advertise it, and has not requested it
+/// Returns whether `peer` can need what it requests: it does not advertise it, and has not requested it
 /// before. An honest peer does otherwise only to audit or repair.
-fn check_need(peer: &mut Peer, request: &DataRequest, progress: &Progress) -> bool {
+fn record_request_if_needed(peer: &mut Peer, request: &DataRequest, progress: &Progress) -> bool {
     match *request {
         DataRequest::Chunk(position) => !peer.has_chunk(position) && peer.record_request(position),
         DataRequest::Window { first, .. } => first > peer.manifests_through,
