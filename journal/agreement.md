@@ -65,3 +65,13 @@ doubling, which is at least 8 s with 40 authorities.
 `Start` replaces the engine. Authorities do so at slightly different times, and the engine drops
 messages of other epochs, so the adapter keeps each sender's last eight early messages. Otherwise the
 first view of most epochs would time out.
+
+## Clock readings expire
+
+A reading first signed only its time. A review showed that a faulty authority could then keep every far-future
+reading that an honest clock ever produced. With 8 of them at 40 authorities, collected months apart, its cut would
+move certified time forward for good, and expire every normal update.
+
+A reading now also names its signer's newest finalized cut, and has the lifetime of a complaint. Making a cut with an
+old reading invalid was rejected, since a leader could then be unable to propose. An old reading counts as zero
+instead, so the cut advances by 1 ms. This adds 168 bytes to a cut. Readings do not age while no cut is finalized.

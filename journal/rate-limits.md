@@ -205,3 +205,14 @@ streams within its own rate. A sender that has failed a check once now gets batc
 The round robin over clients first had a quantum of 1,024 bytes. With small updates and a slow stream, one
 turn of a flooding client then outlasts the 100 ms that another client's update may wait. The quantum is
 now the smallest update.
+
+## Two gaps that a review found
+
+The rates are calculated.
+
+- A forged checkpoint vote that conflicts with a recorded one costs two signature checks on the state machine's
+  thread. At one token each, 13 senders could demand 26,000 checks a second. A vote now costs 10 tokens. An incident
+  with back-off was rejected: recorded votes are unverified, so a faulty signer could get an honest relay blamed.
+- Seventeen clients with invalid updates could keep intake's 128 MiB full, since such updates never fill the stream.
+  A client's queue is now also limited to an equal share of 64 MiB. Applying the 100 ms timeout at all times was
+  rejected, since it would refuse honest batches whenever the processors are briefly busy.

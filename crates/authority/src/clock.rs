@@ -2,7 +2,11 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use quorumsync_types::{AuthorityIndex, ClockReading, Committee, Signed, verify_batch};
+use quorumsync_types::{
+    AuthorityIndex, CheckpointNumber, ClockReading, Committee, Signed, verify_batch,
+};
+
+use crate::cut_rules::compute_supported_time;
 
 /// Signatures are checked only when this authority proposes, and only for the readings that it uses.
 #[derive(Default)]
@@ -19,21 +23,32 @@ impl ClockReadings {
         self.readings.insert(reading.signer, reading);
     }
 
-    /// Returns the highest valid readings that a cut needs, sorted by signer, if there are enough.
-    pub fn select_readings(&mut self, committee: &Committee) -> Option<Vec<Signed<ClockReading>>> {
-        let highest = self.collect_highest(committee)?;
+    /// Returns the highest valid readings that the child of cut `parent` needs, sorted by signer,
+    /// if there are enough.
+    pub fn select_readings(
+        &mut self,
+        committee: &Committee,
+        parent: CheckpointNumber,
+    ) -> Option<Vec<Signed<ClockReading>>> {
+        let highest = self.collect_highest(committee, parent)?;
         let checks: Result<Vec<_>, _> =
             highest.iter().map(|reading| reading.to_signature_check(committee)).collect();
         if checks.and_then(|checks| verify_batch(&checks)).is_ok() {
             return Some(highest);
         }
         self.readings.retain(|_, reading| reading.verify(committee).is_ok());
-        self.collect_highest(committee)
+        self.collect_highest(committee, parent)
     }
 
-    fn collect_highest(&self, committee: &Committee) -> Option<Vec<Signed<ClockReading>>> {
+    fn collect_highest(
+        &self,
+        committee: &Committee,
+        parent: CheckpointNumber,
+    ) -> Option<Vec<Signed<ClockReading>>> {
         let mut readings: Vec<_> = self.readings.values().copied().collect();
-        readings.sort_by_key(|reading| Reverse(reading.body.unix_ms));
+        readings.sort_by_key(|reading| {
+            Reverse(compute_supported_time(committee, reading.body, parent))
+        });
         let mut highest = readings.get(..committee.majority())?.to_vec();
         highest.sort_by_key(|reading| reading.signer);
         Some(highest)

@@ -15,17 +15,27 @@ use crate::{
     leaders::{collect_accused_leaders, compute_penalties},
 };
 
-/// A complaint stays usable for this many cuts more than f faulty leaders in a row can omit it.
-const COMPLAINT_LIFETIME_MARGIN: u64 = 7;
+/// A statement stays usable for this many cuts more than f faulty leaders in a row can omit it.
+const STATEMENT_LIFETIME_MARGIN: u64 = 7;
 
-/// Whether the child of cut `parent` may hold a complaint that names cut `number`.
-pub(crate) fn is_complaint_recent(
+/// Whether the child of cut `parent` may use a complaint or clock reading that names cut `number`.
+pub(crate) fn is_statement_recent(
     committee: &Committee,
     number: CheckpointNumber,
     parent: CheckpointNumber,
 ) -> bool {
-    let lifetime = committee.max_faulty() as u64 + COMPLAINT_LIFETIME_MARGIN;
+    let lifetime = committee.max_faulty() as u64 + STATEMENT_LIFETIME_MARGIN;
     parent.0.checked_sub(number.0).is_some_and(|age| age < lifetime)
+}
+
+/// Returns the time that `reading` supports in the child of cut `parent`. An old reading supports none,
+/// or a leader could collect a majority from clocks that were each wrong at another time.
+pub(crate) fn compute_supported_time(
+    committee: &Committee,
+    reading: ClockReading,
+    parent: CheckpointNumber,
+) -> u64 {
+    if is_statement_recent(committee, reading.number, parent) { reading.unix_ms } else { 0 }
 }
 
 /// The rule that a proposal breaks. Its leader is at fault.
@@ -198,14 +208,17 @@ impl CutRules<'_> {
     }
 
     fn is_usable(&self, complaint: &Complaint) -> bool {
-        is_complaint_recent(self.committee, complaint.number, self.parent.number)
+        is_statement_recent(self.committee, complaint.number, self.parent.number)
             && complaint.leaders.len() <= self.committee.size()
     }
 
     fn create_usage(&self, clock_readings: &[Signed<ClockReading>]) -> Usage {
         let parent_ms = self.parent.timestamp_ms;
         // The lowest of a majority, so that only a majority can move time forward.
-        let lowest_reading = clock_readings.iter().map(|reading| reading.body.unix_ms).min();
+        let lowest_reading = clock_readings
+            .iter()
+            .map(|reading| compute_supported_time(self.committee, reading.body, self.parent.number))
+            .min();
         let timestamp_ms = lowest_reading.unwrap_or(0).max(parent_ms.saturating_add(1));
         // A difference of totals, so that rounding loses nothing over a run of short intervals.
         let refill = |remaining: u64, rate: u64, burst: u64| {

@@ -20,6 +20,8 @@ use crate::{
 const RECEIVER_RATE_PERCENT: u64 = 125;
 /// The messages that a message counts as if handling it takes signature checks.
 const SIGNED_MESSAGE_WEIGHT: u64 = 50;
+/// The same for a checkpoint vote, which takes two checks if it conflicts with a recorded one.
+const CHECKPOINT_VOTE_WEIGHT: u64 = 10;
 /// Delayed messages keep their leases, so the transport stops reading from their sender well
 /// before these bounds. Beyond them, a message is dropped.
 const MAX_DELAYED_MESSAGES: usize = 8192;
@@ -126,7 +128,8 @@ pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
 
 fn compute_cost(envelope: &Envelope) -> Cost {
     use AuthorityMessage::{
-        Certificate, Commitment, Fence, Finalization, Have, Overdue, PulledCommitment,
+        Certificate, CheckpointVote, Commitment, Fence, Finalization, Have, Overdue,
+        PulledCommitment,
     };
     let (message_count, digest_count) = match &envelope.message {
         Message::Authority(Commitment(batch) | PulledCommitment { batch, .. }) => {
@@ -137,6 +140,7 @@ fn compute_cost(envelope: &Envelope) -> Cost {
         Message::Authority(Finalization(_) | Certificate(_) | Fence(_)) => {
             (SIGNED_MESSAGE_WEIGHT, 0)
         }
+        Message::Authority(CheckpointVote(_)) => (CHECKPOINT_VOTE_WEIGHT, 0),
         _ => (1, 0),
     };
     Cost {

@@ -95,7 +95,11 @@ impl Intake {
     ) -> Result<(), Rejection> {
         let byte_count = body.len();
         let update = Update::parse(body).map_err(Rejection::Malformed)?;
-        if self.queued_byte_count + byte_count > MAX_QUEUED_BYTES {
+        // Sustained floods so settle at half of the bound, which leaves capacity for new clients.
+        let share = MAX_QUEUED_BYTES / 2 / self.queue.count_senders().max(1);
+        if self.queue.get_total_cost(&client) > share as u64
+            || self.queued_byte_count + byte_count > MAX_QUEUED_BYTES
+        {
             return Err(Rejection::RateLimited);
         }
         let queued = QueuedUpdate { slot, update, deadline: now + QUEUE_TIMEOUT };

@@ -69,6 +69,8 @@ pub struct Allowance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockReading {
     pub unix_ms: u64,
+    /// The signer's newest finalized cut, by which the reading expires.
+    pub number: CheckpointNumber,
 }
 
 impl Signable for ClockReading {

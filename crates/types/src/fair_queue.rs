@@ -49,6 +49,14 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
         self.queues.iter().map(|(sender, queue)| (sender, queue.total_cost))
     }
 
+    pub fn count_senders(&self) -> usize {
+        self.queues.len()
+    }
+
+    pub fn get_total_cost(&self, sender: &K) -> u64 {
+        self.queues.get(sender).map_or(0, |queue| queue.total_cost)
+    }
+
     pub fn count_items(&self, sender: &K) -> usize {
         self.queues.get(sender).map_or(0, |queue| queue.items.len())
     }

@@ -15,7 +15,7 @@ use quorumsync_types::{
 use super::{Authority, proposals::MAX_UNCERTIFIED_CUTS};
 use crate::{
     chain::{HashedCut, MAX_UNSTORED_CUTS, collect_commitments},
-    cut_rules::is_complaint_recent,
+    cut_rules::is_statement_recent,
     leaders::{can_penalize, compute_leader_schedule, get_leader},
     peer::RESPONSIVE_TIMEOUT,
 };
@@ -104,7 +104,7 @@ impl Authority {
         let slowdown = self.pacing.get_slowdown();
         self.monitor.faults.retain(|&leader, &mut number| {
             !self.pacing.is_overloaded()
-                && is_complaint_recent(&self.committee, number, head.number)
+                && is_statement_recent(&self.committee, number, head.number)
                 && can_penalize(&head.penalties, leader, number)
         });
         let min_signed_through =
@@ -135,7 +135,7 @@ impl Authority {
         parent: CheckpointNumber,
     ) -> Vec<Signed<Complaint>> {
         let valid = self.monitor.complaints.values().filter(|complaint| {
-            is_complaint_recent(&self.committee, complaint.body.number, parent)
+            is_statement_recent(&self.committee, complaint.body.number, parent)
                 && complaint.verify(&self.committee).is_ok()
         });
         valid.cloned().collect()

@@ -146,7 +146,8 @@ impl Authority {
     }
 
     fn create_have(&mut self, digests: Vec<CommitmentDigest>) -> AuthorityMessage {
-        let clock = self.sign(ClockReading { unix_ms: self.now.unix_ms });
+        let clock = self
+            .sign(ClockReading { unix_ms: self.now.unix_ms, number: self.chain.get_head().number });
         self.clock_readings.record_reading(self.now.unix_ms, clock);
         AuthorityMessage::Have(Have { digests, clock, progress: self.get_progress() })
     }

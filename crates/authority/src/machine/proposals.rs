@@ -162,10 +162,12 @@ impl Authority {
         if let Some(parent) = find_epoch_end(context, &ancestors) {
             return Ok(Step::Continue(Stage::Collecting(parent.clone())));
         }
-        let clock_readings =
-            self.clock_readings.select_readings(&self.committee).ok_or_else(Vec::new)?;
-        let fences = self.fence_requests.values().copied().collect();
         let parent = ancestors.last().unwrap_or(self.chain.get_head());
+        let clock_readings = self
+            .clock_readings
+            .select_readings(&self.committee, parent.number)
+            .ok_or_else(Vec::new)?;
+        let fences = self.fence_requests.values().copied().collect();
         let complaints = self.collect_valid_complaints(parent.number);
         // The first owner rotates, so that a full cut does not always favor the same streams.
         let size = self.committee.size();

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, CommitmentBatch, CutEntry, DataClaim, Evidence, FairQueue, FairQueueLimits,
-    Lease, PullTarget, SignedClaim,
+    AuthorityIndex, CommitmentBatch, CutEntry, Evidence, FairQueue, FairQueueLimits, Lease,
+    PullTarget, SignedClaim,
 };
 
 use super::Authority;
@@ -74,7 +74,7 @@ impl Authority {
         let (entry, is_pulled) = (batch.commitment.to_cut_entry(), claim.is_some());
         // A false claim is evidence by itself, even in a reply that is no longer needed.
         if let Some(&claim) = claim.as_deref()
-            && matches!(claim.claim, DataClaim::Updates { named, served } if named != served)
+            && claim.claim.is_contradictory()
         {
             self.report_evidence(Evidence::WrongUpdates { claim });
         }

@@ -53,7 +53,7 @@ impl Authority {
             self.engine.journal_epoch = round.epoch;
         }
         match (self.signing_state.fence, journal) {
-            (FenceState::Overridden, _) => self.activate(journal == JournalState::Lost),
+            (FenceState::Overridden, _) => self.enter_active_phase(journal == JournalState::Lost),
             (FenceState::Fenced, _) => {
                 self.raise_fence("its signing state is missing, damaged or already fenced")
             }
@@ -145,7 +145,7 @@ impl Authority {
         let Phase::Checking(check) = &mut self.phase else { return };
         check.confirmations.insert(peer);
         if check.confirmations.len() >= self.committee.quorum() {
-            self.activate(false);
+            self.enter_active_phase(false);
         }
     }
 
@@ -187,12 +187,12 @@ impl Authority {
         {
             self.signing_state.signed_through = cut.number;
             self.signing_state.signed_cut = cut.digest;
-            self.activate(true);
+            self.enter_active_phase(true);
         }
     }
 
     /// Voting need not wait for the cleared fence to be durable: a crash before then fences again.
-    fn activate(&mut self, discard_journal: bool) {
+    fn enter_active_phase(&mut self, discard_journal: bool) {
         self.phase = Phase::Active;
         if self.signing_state.fence != FenceState::Clear {
             self.signing_state.fence = FenceState::Clear;

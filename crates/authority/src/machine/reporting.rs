@@ -4,7 +4,7 @@ use std::{fmt::Display, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, AuthorityStatus, BusyTimes, CheckpointNumber, CheckpointVote,
-    Cut, Evidence, Incident, IncidentKind, NodeId, Signed, VerifiedEvidence,
+    Cut, Evidence, Incident, IncidentKind, Signed, VerifiedEvidence,
 };
 use rand::seq::IteratorRandom;
 
@@ -63,11 +63,16 @@ impl Authority {
 
     /// Reports `evidence` if it verifies and is the first of its kind against its offender.
     pub(super) fn report_evidence(&mut self, evidence: Evidence) {
-        if !self.proven_offences.contains(&(evidence.offender(), evidence.kind()))
+        if !self.is_proven(&evidence)
             && let Ok(evidence) = evidence.verify(&self.committee)
         {
             self.report_verified_evidence(evidence);
         }
+    }
+
+    /// Whether an offence of this kind by this offender is already proven.
+    fn is_proven(&self, evidence: &Evidence) -> bool {
+        self.proven_offences.contains(&(evidence.offender(), evidence.kind()))
     }
 
     pub(super) fn report_verified_evidence(&mut self, evidence: VerifiedEvidence) {
@@ -105,18 +110,16 @@ impl Authority {
 
     /// An authority that equivocates gives each peer only one of its two votes. Relaying the vote
     /// for the uncertified header lets the peers that got the other one complete the proof.
-    pub(super) fn relay_dissenting_vote(&mut self, votes: Vec<Signed<CheckpointVote>>) {
-        let is_due = |signer: AuthorityIndex| {
-            let is_proven =
-                self.proven_offences.contains(&(NodeId::from(signer), "conflicting_headers"));
-            !is_proven
+    pub(super) fn relay_dissenting_vote(&mut self, mut votes: Vec<Signed<CheckpointVote>>) {
+        let is_due = |vote: &Signed<CheckpointVote>| {
+            !self.is_proven(&Evidence::ConflictingHeaders([*vote; 2]))
                 && self
                     .peers
-                    .get(&signer)
+                    .get(&vote.signer)
                     .is_some_and(|peer| peer.next_relay_time <= self.now.monotonic)
         };
-        let Some(vote) = votes.into_iter().filter(|vote| is_due(vote.signer)).choose(&mut self.rng)
-        else {
+        votes.retain(is_due);
+        let Some(vote) = votes.into_iter().choose(&mut self.rng) else {
             return;
         };
         self.peers

@@ -74,7 +74,7 @@ fn entries_must_be_new_unexpired_and_within_the_limits() {
 #[test]
 fn minority_cannot_advance_time() {
     use InvalidCut::*;
-    let future = ClockReading { unix_ms: START_MS + 10_000 };
+    let future = ClockReading { unix_ms: START_MS + 10_000, number: CheckpointNumber(1) };
     assert_rejected!(WrongField("timestamp_ms"), |cut, peers| {
         cut.clock_readings.splice(..2, [peers.sign(0, future), peers.sign(1, future)]);
         cut.timestamp_ms = future.unix_ms;
@@ -82,6 +82,19 @@ fn minority_cannot_advance_time() {
     assert_rejected!(ClockReadingCount { .. }, |cut, _| cut.clock_readings.truncate(2));
     assert_rejected!(UnsortedSigners(_), |cut, _| cut.clock_readings[1] = cut.clock_readings[0]);
     assert_rejected!(Invalid(_), |cut, _| cut.clock_readings[2].body = future);
+}
+
+#[test]
+fn old_clock_readings_cannot_advance_time() {
+    let (mut peers, future_ms) = (Peers::new(4), START_MS + 3_600_000);
+    let readings = peers.create_cut(0, future_ms, Vec::new(), Vec::new()).clock_readings;
+    for age in 0..10 {
+        let cut = peers.create_cut(0, future_ms, Vec::new(), Vec::new());
+        let cut = Cut { clock_readings: readings.clone(), ..cut };
+        let expected = if age < 8 { Ok(()) } else { Err(InvalidCut::WrongField("timestamp_ms")) };
+        assert_eq!(peers.apply_rules(0, |rules| rules.validate_cut(&cut)), expected, "{age}");
+        peers.finalize_cut(peers.create_cut(0, START_MS, Vec::new(), Vec::new()));
+    }
 }
 
 #[test]

@@ -159,7 +159,7 @@ impl Node {
     }
 
     pub fn receive_have(&mut self, sender: u16, batches: &[Arc<CommitmentBatch>]) {
-        let reading = ClockReading { unix_ms: self.now.unix_ms };
+        let reading = ClockReading { unix_ms: self.now.unix_ms, number: self.peers.head.number };
         let head = &self.peers.head;
         let have = Have {
             digests: batches.iter().map(|batch| batch.commitment.compute_digest()).collect(),

@@ -46,7 +46,9 @@ fn local_clock_expires_nothing_and_its_skew_is_reported() {
     let mut node = Node::new();
     node.now.unix_ms += 3_600_000;
     for sender in 1..=3 {
-        let clock = node.peers.sign(sender, ClockReading { unix_ms: START_MS });
+        let clock = node
+            .peers
+            .sign(sender, ClockReading { unix_ms: START_MS, number: node.peers.head.number });
         let have = Have { digests: Vec::new(), clock, progress: AuthorityProgress::default() };
         node.receive_from(sender, AuthorityMessage::Have(have));
     }
@@ -102,6 +104,25 @@ fn flooding_client_is_rate_limited_and_displaces_no_other_client() {
     // Four seconds have passed, and the burst is one more.
     let committed_count = count_committed_updates(&node) as u64;
     assert!((4 * STREAM_RATE..=5 * STREAM_RATE).contains(&committed_count), "{committed_count}");
+}
+
+#[test]
+fn many_flooding_clients_leave_queue_capacity_for_another() {
+    let mut node = Node::new();
+    let valid = node.peers.create_updates(1);
+    // The payer does not exist, so these updates use none of the stream.
+    let id = UpdateId { payer: AccountId(99), ..valid[0].id() };
+    let (key, ledger_id) = (SecretKey::from_seed([1; 32]), node.peers.ledger.committee.ledger_id());
+    let memo = [0; MAX_UPDATE_BYTES - MIN_UPDATE_BYTES];
+    let invalid = Update::sign(id, valid[0].view().operation, &memo, &key, ledger_id).unwrap();
+    let flood = vec![invalid; 2048];
+    // The pause after this small check lets the floods queue.
+    node.submit_updates(1, &flood[..1]);
+    for client in 1..=20 {
+        node.submit_updates(client, &flood);
+    }
+    let id = node.submit_updates(21, &valid);
+    assert_eq!(node.wait_for_results(id), [Ok(())]);
 }
 
 #[test]

@@ -147,7 +147,9 @@ impl Peers {
     ) -> Cut {
         let committee = &self.ledger.committee;
         let signers = 0..=committee.size() as u16 / 2;
-        let readings = signers.map(|signer| self.sign(signer, ClockReading { unix_ms })).collect();
+        let readings = signers
+            .map(|signer| self.sign(signer, ClockReading { unix_ms, number: self.head.number }))
+            .collect();
         let streams = committee
             .indexes()
             .map(|owner| entries.iter().copied().filter(move |entry| entry.owner == owner));

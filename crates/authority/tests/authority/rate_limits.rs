@@ -27,6 +27,17 @@ fn duplicates_use_up_their_senders_stream_budget_and_nothing_else() {
 }
 
 #[test]
+fn forged_checkpoint_votes_are_throttled_by_the_cost_of_their_checks() {
+    let mut node = Node::new();
+    node.store_checkpoint(&[]);
+    let vote =
+        CheckpointVote { digest: CheckpointDigest([1; 32]), ..node.list_checkpoint_votes()[0] };
+    let forged = Signed { signer: AuthorityIndex(0), ..node.peers.sign(1, vote) };
+    (0..500).for_each(|_| node.receive_from(1, AuthorityMessage::CheckpointVote(forged)));
+    assert!(node.get_status().counters.messages_throttled > 0);
+}
+
+#[test]
 fn stream_at_its_full_rate_is_never_throttled() {
     let mut node = Node::new();
     for _ in 0..60 {

@@ -229,8 +229,9 @@ impl<'a> Workload<'a> {
         let committee = &self.ledger.committee;
         let timestamp_ms = self.ledger.genesis.timestamp_ms + number.0 * CHECKPOINT_INTERVAL_MS;
         let mut rng = create_rng(self.seed, &format!("cut {number}"));
-        let sign_reading =
-            |signer| self.ledger.sign_as_authority(signer, ClockReading { unix_ms: timestamp_ms });
+        let sign_reading = |signer| {
+            self.ledger.sign_as_authority(signer, ClockReading { unix_ms: timestamp_ms, number })
+        };
         let create_entry = |owner| CutEntry {
             digest: CommitmentDigest(rng.random()),
             owner,

@@ -54,6 +54,6 @@ fn falsify_have(context: &Context, have: &mut Have, falsify: fn(u64) -> u64) {
     let progress = &mut have.progress;
     progress.certified_through.0 = falsify(progress.certified_through.0);
     progress.finalized_round.view = falsify(progress.finalized_round.view);
-    let reading = ClockReading { unix_ms: falsify(have.clock.body.unix_ms) };
+    let reading = ClockReading { unix_ms: falsify(have.clock.body.unix_ms), ..have.clock.body };
     have.clock = context.ledger.sign_as_authority(have.clock.signer, reading);
 }
