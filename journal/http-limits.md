@@ -28,9 +28,10 @@ calculation it raises 15 addresses to about 21.
 The objection to eviction was wrong. Every resource belongs to a connection, so one abort handle cancels any of them.
 The first rule still decides nearly every request. A client that it refuses is admitted if the largest holder has
 twice as much, and that holder's oldest permit is evicted only if nothing is free. In the unit test, each of 100
-greedy clients keeps at least 1 / 200 of the capacity.
+greedy clients keeps at least 1 / 200 of the capacity. A first version checked the largest holder again after each
+eviction, and so could close a connection and still refuse the request.
 
-The same review traced four more gaps. The sizes are calculated.
+Reviews traced five more gaps. The sizes are calculated.
 
 | Gap | Fix |
 |---|---|
@@ -38,6 +39,7 @@ The same review traced four more gaps. The sizes are calculated.
 | Unread replies were not charged: 5 MiB per history page, up to 30 MiB per stream | The reply's bytes own a permit until they are sent |
 | One POST of 1,000 old updates read up to 256 MiB of chunks in one job of the read pool, twice | 64 lookups per job, and one job per checkpoint's proof |
 | A stream outlived the removal of its token | The token is checked before each line |
+| A 6 MB list of 2 million empty entries was parsed in full before it was refused | Parsing stops at entry 1,001 |
 
 ## One event loop per core
 

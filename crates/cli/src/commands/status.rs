@@ -7,7 +7,7 @@ use console::Term;
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use quorumsync_client::{NodeClient, Url, api::StatusReply, create_http_builder};
-use quorumsync_types::{AuthorityPhase, BehindCause, SyncStatus};
+use quorumsync_types::{AuthorityStatus, BehindCause, SyncStatus};
 use serde_json::json;
 
 use super::{print_json, run_until_signal};
@@ -141,14 +141,8 @@ fn format_time_left(sync: &SyncStatus) -> String {
 }
 
 fn describe_problem(status: &StatusReply) -> Option<String> {
-    match &status.authority {
-        Some(authority) if authority.is_disk_full => Some(BehindCause::DiskFull.to_string()),
-        Some(authority) if authority.phase == AuthorityPhase::Starting => {
-            Some("starting".to_owned())
-        }
-        Some(authority) if authority.phase == AuthorityPhase::Fenced => Some("fenced".to_owned()),
-        _ => status.sync.behind.map(|cause| format!("behind: {cause}")),
-    }
+    let inactivity = status.authority.as_ref().and_then(AuthorityStatus::describe_inactivity);
+    inactivity.or_else(|| status.sync.behind.map(|cause| format!("behind: {cause}")))
 }
 
 fn describe_state(status: &StatusReply) -> String {

@@ -36,6 +36,7 @@ async fn bad_requests_and_frames_get_errors_and_do_not_affect_valid_updates() {
         (get("v2"), 404, "no route"),
         (post("{"), 400, "EOF"),
         (post(r#"{"updates": []}"#), 400, "0 entries"),
+        (post(&format!(r#"{{"updates": [{}"#, r#""","#.repeat(1001))), 400, "limit of 1000"),
         (post(r#"{"updates": ["?"]}"#), 400, "updates[0]"),
         (post(r#"{"updates": ["AAAA"]}"#), 400, "size is 3 bytes"),
     ] {

@@ -4,7 +4,7 @@ use quorumsync_types::{AccountId, BalanceProof, Committee, InvalidData, require_
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Amount, Base64, ReadContext, decode_proof};
+use super::{Amount, Base64, ReadContext, bounded_list::deserialize_list, decode_proof};
 
 /// The most accounts in one request.
 pub const MAX_ACCOUNTS_PER_REQUEST: usize = 1_000;
@@ -25,6 +25,7 @@ pub struct BalanceReply {
 #[serde(deny_unknown_fields)]
 pub struct BalancesRequest {
     #[schema(max_items = 1000)]
+    #[serde(deserialize_with = "deserialize_list::<MAX_ACCOUNTS_PER_REQUEST, _, _>")]
     pub accounts: Vec<AccountId>,
 }
 

@@ -1,6 +1,7 @@
 //! The JSON bodies and query parameters of the HTTP API.
 
 mod balances;
+mod bounded_list;
 mod checkpoints;
 mod consistency;
 mod error;

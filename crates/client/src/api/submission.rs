@@ -4,7 +4,7 @@ use quorumsync_types::{CheckpointNumber, LedgerId, Outcome, UpdateDigest, Update
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{ApiError, Base64};
+use super::{ApiError, Base64, bounded_list::deserialize_list};
 
 /// The most updates in one request.
 pub const MAX_UPDATES_PER_REQUEST: usize = 1_000;
@@ -24,6 +24,7 @@ pub struct SubmitQuery {
 pub struct SubmitRequest {
     /// Encoded, signed updates.
     #[schema(min_items = 1, max_items = 1000)]
+    #[serde(deserialize_with = "deserialize_list::<MAX_UPDATES_PER_REQUEST, _, _>")]
     pub updates: Vec<Base64>,
 }
 

@@ -29,7 +29,7 @@ use crate::{
     task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
 };
 
-/// Further callers of [`AuthorityHandle::submit`] wait. The machine takes each submission at once.
+/// Further callers of [`AuthorityHandle::submit_updates`] wait. The machine takes each submission at once.
 const MAX_QUEUED_SUBMISSIONS: usize = 256;
 
 /// Creates the authority task. The future runs until storage or consensus fails.

@@ -3,7 +3,7 @@
 use axum::Json;
 use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
-    Consistency, MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery,
+    Consistency, ReadContext, ReadQuery,
 };
 use quorumsync_types::{AccountId, CheckpointNumber};
 
@@ -46,14 +46,6 @@ pub(super) async fn get_balances(
     Query(query): Query<ReadQuery>,
     JsonBody(request): JsonBody<BalancesRequest>,
 ) -> HttpResult<Json<BalancesReply>> {
-    let account_count = request.accounts.len();
-    if account_count > MAX_ACCOUNTS_PER_REQUEST {
-        return Err(ApiError::invalid_field(
-            "accounts",
-            format!("{account_count} entries exceed the limit of {MAX_ACCOUNTS_PER_REQUEST}"),
-        )
-        .into());
-    }
     read_balances(&caller, request.accounts, query).await.map(Json)
 }
 

@@ -1,64 +1,22 @@
 //! Charges the resources that a request uses to its client.
 
-use std::{ops::Deref, sync::Arc, time::Duration};
+use std::{ops::Deref, sync::Arc};
 
 use axum::{
-    body::{HttpBody, to_bytes},
-    extract::{FromRef, FromRequestParts, Request},
+    extract::{FromRef, FromRequestParts},
     http::request::Parts,
-    middleware::Next,
-    response::Response,
 };
 use bytes::Bytes;
 use quorumsync_client::api::{ApiError, ErrorCode};
 use quorumsync_storage::{StorageError, StoreReader};
 
 use super::{
-    MAX_BODY_BYTES,
     authentication::reauthenticate_client,
-    count_cores,
     error::{HttpError, HttpResult},
     fair_limit::{ClientConnection, FairLimit, Permit},
-    read_pool::ReadPool,
+    limits::MAX_TOTAL_REPLY_BYTES,
     state::ApiState,
 };
-
-const MAX_QUEUED_READS: usize = 2_048;
-const MAX_STREAMS: usize = 256;
-/// The most checkpoints that one client's streams read ahead.
-const MAX_READ_AHEAD: usize = 7;
-const MAX_TOTAL_BODY_BYTES: usize = 256 << 20;
-/// Replies and stream lines that their clients have not read yet.
-const MAX_TOTAL_REPLY_BYTES: usize = 512 << 20;
-/// Smaller replies, such as those of health checks, are bounded by the number of connections.
-const MIN_CHARGED_REPLY_BYTES: u64 = 16 << 10;
-/// Covers the upload and the wait for receipts.
-const BODY_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-
-pub(super) struct ClientLimits {
-    body_bytes: FairLimit,
-    reply_bytes: FairLimit,
-    streams: FairLimit,
-    read_ahead: FairLimit,
-    queued_reads: FairLimit,
-    /// One worker per core, which leaves the protocol tasks their share of the processors and the disk.
-    read_pool: ReadPool,
-}
-
-impl ClientLimits {
-    pub fn new() -> Self {
-        let core_count = count_cores();
-        Self {
-            body_bytes: FairLimit::new(MAX_TOTAL_BODY_BYTES),
-            reply_bytes: FairLimit::new(MAX_TOTAL_REPLY_BYTES),
-            streams: FairLimit::new(MAX_STREAMS),
-            // One client gets half, which with a stream's own read occupies every core.
-            read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(core_count - 1)),
-            queued_reads: FairLimit::new(MAX_QUEUED_READS),
-            read_pool: ReadPool::new(core_count),
-        }
-    }
-}
 
 /// The node's state on behalf of one authenticated client.
 pub(super) struct Caller {
@@ -128,7 +86,7 @@ impl Caller {
             .map_err(|error| self.convert_storage_error(error))
     }
 
-    fn acquire_permit(
+    pub fn acquire_permit(
         &self,
         limit: &FairLimit,
         amount: usize,
@@ -164,32 +122,4 @@ impl AsRef<[u8]> for ChargedReply {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
-}
-
-/// Middleware that charges the size of a reply until it is sent. A stream charges its own lines.
-pub(super) async fn limit_reply(caller: Caller, response: Response) -> HttpResult<Response> {
-    if response.body().size_hint().lower() < MIN_CHARGED_REPLY_BYTES {
-        return Ok(response);
-    }
-    let (parts, body) = response.into_parts();
-    let bytes = to_bytes(body, usize::MAX).await.map_err(HttpError::from_internal_error)?;
-    Ok(Response::from_parts(parts, caller.charge_reply(bytes)?.into()))
-}
-
-/// Middleware that charges the size of a request's body until the reply is ready.
-pub(super) async fn limit_body(
-    caller: Caller,
-    request: Request,
-    next: Next,
-) -> HttpResult<Response> {
-    let declared_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
-    let byte_count = declared_bytes.min(MAX_BODY_BYTES as u64) as usize;
-    let _permit =
-        caller.acquire_permit(&caller.limits.body_bytes, byte_count, "request buffers")?;
-    tokio::time::timeout(BODY_REQUEST_TIMEOUT, next.run(request)).await.map_err(|_| {
-        HttpError::new(
-            ErrorCode::Unavailable,
-            format!("the request did not complete within {BODY_REQUEST_TIMEOUT:?}"),
-        )
-    })
 }

@@ -19,17 +19,17 @@ pub(super) struct ClientConnection {
 /// A client may hold as much as stays free, so at most half of the capacity. It may always hold
 /// half as much as the largest holder, whose oldest permits are then evicted as needed. Beside k
 /// others, a client so gets at least 1 / (2k + 2) of the capacity.
-pub(super) struct FairLimit(Arc<Mutex<Holdings>>);
+pub(super) struct FairLimit(Arc<Mutex<Allocations>>);
 
 #[derive(Default)]
-struct Holdings {
+struct Allocations {
     free: usize,
-    by_client: HashMap<ClientId, Holding>,
+    by_client: HashMap<ClientId, Allocation>,
     next_permit_id: u64,
 }
 
 #[derive(Default)]
-struct Holding {
+struct Allocation {
     total: usize,
     /// The amount and connection of each permit, oldest first.
     permits: BTreeMap<u64, (usize, AbortHandle)>,
@@ -37,29 +37,30 @@ struct Holding {
 
 /// Returns its amount when it is dropped.
 pub(super) struct Permit {
-    holdings: Arc<Mutex<Holdings>>,
+    allocations: Arc<Mutex<Allocations>>,
     client: ClientId,
     id: u64,
 }
 
 impl FairLimit {
     pub fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Holdings { free: capacity, ..Holdings::default() })))
+        Self(Arc::new(Mutex::new(Allocations { free: capacity, ..Allocations::default() })))
     }
 
     pub fn try_acquire(&self, connection: &ClientConnection, amount: usize) -> Option<Permit> {
         self.try_acquire_without_eviction(connection, amount).or_else(|| {
-            let mut holdings = self.0.lock();
-            let total = holdings.get_total(connection.client) + amount;
-            loop {
-                let (holder, id) = holdings.find_evictable_permit(2 * total)?;
-                if holdings.free < amount {
-                    holdings.remove_permit(holder, id)?.abort();
+            let mut allocations = self.0.lock();
+            let total = allocations.get_total(connection.client) + amount;
+            let (&holder, largest) =
+                allocations.by_client.iter().max_by_key(|(_, allocation)| allocation.total)?;
+            (2 * total <= largest.total).then(|| {
+                while allocations.free < amount {
+                    allocations
+                        .evict_oldest_permit(holder)
+                        .expect("the holder has twice the amount");
                 }
-                if holdings.free >= amount {
-                    return Some(self.add_permit(&mut holdings, connection, amount));
-                }
-            }
+                self.add_permit(&mut allocations, connection, amount)
+            })
         })
     }
 
@@ -68,46 +69,45 @@ impl FairLimit {
         connection: &ClientConnection,
         amount: usize,
     ) -> Option<Permit> {
-        let mut holdings = self.0.lock();
-        let total = holdings.get_total(connection.client) + amount;
-        (total <= holdings.free.checked_sub(amount)?)
-            .then(|| self.add_permit(&mut holdings, connection, amount))
+        let mut allocations = self.0.lock();
+        let total = allocations.get_total(connection.client) + amount;
+        (total <= allocations.free.checked_sub(amount)?)
+            .then(|| self.add_permit(&mut allocations, connection, amount))
     }
 
     fn add_permit(
         &self,
-        holdings: &mut Holdings,
+        allocations: &mut Allocations,
         connection: &ClientConnection,
         amount: usize,
     ) -> Permit {
-        let id = holdings.next_permit_id;
-        holdings.next_permit_id += 1;
-        holdings.free -= amount;
-        let holding = holdings.by_client.entry(connection.client).or_default();
-        holding.total += amount;
-        holding.permits.insert(id, (amount, connection.abort_handle.clone()));
-        Permit { holdings: self.0.clone(), client: connection.client, id }
+        let id = allocations.next_permit_id;
+        allocations.next_permit_id += 1;
+        allocations.free -= amount;
+        let allocation = allocations.by_client.entry(connection.client).or_default();
+        allocation.total += amount;
+        allocation.permits.insert(id, (amount, connection.abort_handle.clone()));
+        Permit { allocations: self.0.clone(), client: connection.client, id }
     }
 }
 
-impl Holdings {
+impl Allocations {
     fn get_total(&self, client: ClientId) -> usize {
-        self.by_client.get(&client).map_or(0, |holding| holding.total)
+        self.by_client.get(&client).map_or(0, |allocation| allocation.total)
     }
 
-    /// Returns the largest holder and its oldest permit, if it holds at least `min_total`.
-    fn find_evictable_permit(&self, min_total: usize) -> Option<(ClientId, u64)> {
-        let (&client, holding) = self.by_client.iter().max_by_key(|(_, holding)| holding.total)?;
-        (holding.total >= min_total).then_some((client, *holding.permits.keys().next()?))
+    fn evict_oldest_permit(&mut self, client: ClientId) -> Option<()> {
+        let id = *self.by_client.get(&client)?.permits.keys().next()?;
+        self.remove_permit(client, id).map(|abort_handle| abort_handle.abort())
     }
 
     /// Returns `None` if the permit was already evicted.
     fn remove_permit(&mut self, client: ClientId, id: u64) -> Option<AbortHandle> {
-        let holding = self.by_client.get_mut(&client)?;
-        let (amount, abort_handle) = holding.permits.remove(&id)?;
-        holding.total -= amount;
+        let allocation = self.by_client.get_mut(&client)?;
+        let (amount, abort_handle) = allocation.permits.remove(&id)?;
+        allocation.total -= amount;
         self.free += amount;
-        if holding.permits.is_empty() {
+        if allocation.permits.is_empty() {
             self.by_client.remove(&client);
         }
         Some(abort_handle)
@@ -116,7 +116,7 @@ impl Holdings {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.holdings.lock().remove_permit(self.client, self.id);
+        self.allocations.lock().remove_permit(self.client, self.id);
     }
 }
 
@@ -124,15 +124,20 @@ impl Drop for Permit {
 mod tests {
     use super::*;
 
-    /// Opens connections with one permit each, until one is refused.
+    /// Acquires `amount` for a new connection.
+    fn acquire_permit(
+        limit: &FairLimit,
+        client_index: u8,
+        amount: usize,
+    ) -> Option<(Permit, AbortHandle)> {
+        let (client, abort_handle) =
+            (ClientId::Token([client_index; 32]), AbortHandle::new_pair().0);
+        let connection = ClientConnection { client, abort_handle };
+        Some((limit.try_acquire(&connection, amount)?, connection.abort_handle))
+    }
+
     fn acquire_all(limit: &FairLimit, client_index: u8) -> Vec<(Permit, AbortHandle)> {
-        let acquire_one = || {
-            let (client, abort_handle) =
-                (ClientId::Token([client_index; 32]), AbortHandle::new_pair().0);
-            let connection = ClientConnection { client, abort_handle };
-            Some((limit.try_acquire(&connection, 1)?, connection.abort_handle))
-        };
-        std::iter::from_fn(acquire_one).collect()
+        std::iter::from_fn(|| acquire_permit(limit, client_index, 1)).collect()
     }
 
     fn count_open_connections(permits: &[(Permit, AbortHandle)]) -> usize {
@@ -145,6 +150,16 @@ mod tests {
         let permits = [0, 1].map(|index| acquire_all(&limit, index));
         assert_eq!(permits.each_ref().map(Vec::len), [32, 16]);
         assert_eq!(permits.each_ref().map(|permits| count_open_connections(permits)), [32, 16]);
+    }
+
+    #[test]
+    fn a_large_request_evicts_all_that_it_needs_or_nothing() {
+        let limit = FairLimit::new(64);
+        let permits = [0, 1, 2].map(|index| acquire_all(&limit, index));
+        assert!(acquire_permit(&limit, 3, 17).is_none());
+        assert_eq!(count_open_connections(&permits[0]), 32);
+        assert!(acquire_permit(&limit, 3, 16).is_some());
+        assert_eq!(count_open_connections(&permits[0]), 16);
     }
 
     #[test]

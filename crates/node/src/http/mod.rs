@@ -9,7 +9,9 @@ mod error;
 mod extract;
 mod fair_limit;
 mod history;
+mod limits;
 mod metrics;
+mod middleware;
 mod read_pool;
 mod server;
 mod state;
@@ -39,8 +41,9 @@ use utoipa_axum::{
 };
 
 use self::{
-    caller::{ClientLimits, limit_body, limit_reply},
     error::HttpError,
+    limits::ClientLimits,
+    middleware::{limit_body, limit_reply},
     state::{ApiState, AuthorityState},
 };
 use crate::{NodeContext, access::AccessPolicy, authority::AuthorityHandle, sync::SyncHandle};

@@ -6,7 +6,7 @@ use axum_macros::FromRef;
 use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
-use super::caller::ClientLimits;
+use super::limits::ClientLimits;
 use crate::{NodeContext, access::AccessPolicy, authority::AuthorityHandle, sync::SyncHandle};
 
 pub(super) struct ApiState {

@@ -5,7 +5,7 @@ use quorumsync_client::api::{
     ApiError, Base64, Consistency, ErrorCode, EvidenceRecord, EvidenceReply, StatusReply,
 };
 use quorumsync_storage::StoredEvidence;
-use quorumsync_types::{AuthorityPhase, read_unix_ms};
+use quorumsync_types::read_unix_ms;
 
 use super::{
     caller::Caller,
@@ -82,17 +82,13 @@ pub(super) async fn check_liveness() -> &'static str {
     responses((status = 200, body = str), (status = 503, body = ApiError)),
 )]
 pub(super) async fn check_readiness(caller: Caller) -> HttpResult<&'static str> {
-    let refuse = |cause: &str| {
-        Err(HttpError::new(ErrorCode::Unavailable, format!("this authority is {cause}")))
-    };
-    match caller.authority.as_ref().map(AuthorityHandle::get_status) {
+    match caller.authority.as_ref().map(|authority| authority.get_status().describe_inactivity()) {
         None => caller.wait_for_consistency(Consistency::Current).await,
-        Some(status) if status.is_disk_full => refuse("out of disk space"),
-        Some(status) => match status.phase {
-            AuthorityPhase::Starting => refuse("starting"),
-            AuthorityPhase::Fenced => refuse("fenced"),
-            AuthorityPhase::Active => Ok(()),
-        },
+        Some(Some(cause)) => Err(HttpError::new(
+            ErrorCode::Unavailable,
+            format!("this authority does not vote: {cause}"),
+        )),
+        Some(None) => Ok(()),
     }
     .map(|()| "ok\n")
 }

@@ -42,10 +42,10 @@ pub(super) async fn post_updates(
     JsonBody(request): JsonBody<SubmitRequest>,
 ) -> HttpResult<Json<SubmitReply>> {
     let bodies: Vec<Bytes> = request.updates.into_iter().map(|update| update.0).collect();
-    if !(1..=MAX_UPDATES_PER_REQUEST).contains(&bodies.len()) {
+    if bodies.is_empty() {
         return Err(ApiError::invalid_field(
             "updates",
-            format!("{} entries, expected 1 to {MAX_UPDATES_PER_REQUEST}", bodies.len()),
+            format!("0 entries, expected 1 to {MAX_UPDATES_PER_REQUEST}"),
         )
         .into());
     }

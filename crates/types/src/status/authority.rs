@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AuthorityIndex, CheckpointNumber, Samples};
+use crate::{AuthorityIndex, BehindCause, CheckpointNumber, Samples};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuthorityStatus {
@@ -30,6 +30,18 @@ pub struct AuthorityStatus {
     pub latencies: StageLatencies,
     pub busy_ms: BusyTimes,
     pub counters: AuthorityCounters,
+}
+
+impl AuthorityStatus {
+    /// Returns why the authority does not vote; `None` if it does.
+    pub fn describe_inactivity(&self) -> Option<String> {
+        match self.phase {
+            _ if self.is_disk_full => Some(BehindCause::DiskFull.to_string()),
+            AuthorityPhase::Starting => Some("starting".to_owned()),
+            AuthorityPhase::Fenced => Some("fenced".to_owned()),
+            AuthorityPhase::Active => None,
+        }
+    }
 }
 
 /// The elapsed milliseconds of each kind of work since the process started. Only signature checks

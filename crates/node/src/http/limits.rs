@@ -1,0 +1,36 @@
+//! The resources that a node's clients share.
+
+use super::{count_cores, fair_limit::FairLimit, read_pool::ReadPool};
+
+const MAX_QUEUED_READS: usize = 2_048;
+const MAX_STREAMS: usize = 256;
+/// The most checkpoints that one client's streams read ahead.
+const MAX_READ_AHEAD: usize = 7;
+const MAX_TOTAL_BODY_BYTES: usize = 256 << 20;
+/// Replies and stream lines that their clients have not read yet.
+pub(super) const MAX_TOTAL_REPLY_BYTES: usize = 512 << 20;
+
+pub(super) struct ClientLimits {
+    pub body_bytes: FairLimit,
+    pub reply_bytes: FairLimit,
+    pub streams: FairLimit,
+    pub read_ahead: FairLimit,
+    pub queued_reads: FairLimit,
+    /// One worker per core, which leaves the protocol tasks their share of the processors and the disk.
+    pub read_pool: ReadPool,
+}
+
+impl ClientLimits {
+    pub fn new() -> Self {
+        let core_count = count_cores();
+        Self {
+            body_bytes: FairLimit::new(MAX_TOTAL_BODY_BYTES),
+            reply_bytes: FairLimit::new(MAX_TOTAL_REPLY_BYTES),
+            streams: FairLimit::new(MAX_STREAMS),
+            // One client gets half, which with a stream's own read occupies every core.
+            read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(core_count - 1)),
+            queued_reads: FairLimit::new(MAX_QUEUED_READS),
+            read_pool: ReadPool::new(core_count),
+        }
+    }
+}
