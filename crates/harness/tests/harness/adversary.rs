@@ -21,17 +21,22 @@ struct Attacker {
 
 impl Attacker {
     fn new(behavior: Behavior, share: f64, rate_multiple: f64) -> Self {
+        Self::with_behaviors(&[behavior], share, rate_multiple)
+    }
+
+    fn with_behaviors(behaviors: &[Behavior], share: f64, rate_multiple: f64) -> Self {
+        let create_window = |&behavior| BehaviorWindow {
+            behavior,
+            from_s: 1.0,
+            until_s: 10.0,
+            share,
+            rate_multiple,
+        };
         let ledger = TestLedger::new(1, 4, 16);
         let mut adversary = Adversary::new(AdversaryConfig {
             node: AUTHORITY_3,
             ledger: ledger.clone(),
-            windows: vec![BehaviorWindow {
-                behavior,
-                from_s: 1.0,
-                until_s: 10.0,
-                share,
-                rate_multiple,
-            }],
+            windows: behaviors.iter().map(create_window).collect(),
             colluders: vec![MIRROR_1],
             flood_accounts: 8..16,
             seed: 1,
@@ -166,6 +171,20 @@ fn attack_answers_one_submission_before_its_share_applies() {
     let bodies = attacker.create_bodies();
     assert!(attacker.adversary.intercept_submission(attacker.now, &bodies).is_some());
     assert!(attacker.adversary.intercept_submission(attacker.now, &bodies).is_none());
+}
+
+#[test]
+fn each_attack_of_a_combination_answers_one_of_the_first_submissions() {
+    let behaviors = [Behavior::Silent, Behavior::SwallowUpdates, Behavior::FalseReceipt];
+    let mut attacker = Attacker::with_behaviors(&behaviors, 1e-9, 1.0);
+    let bodies = attacker.create_bodies();
+    for behavior in behaviors {
+        attacker.adversary.intercept_submission(attacker.now, &bodies);
+        assert!(
+            attacker.adversary.action_counts().by_behavior.contains_key(&behavior),
+            "{behavior}"
+        );
+    }
 }
 
 #[test]
