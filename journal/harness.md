@@ -43,6 +43,25 @@ All eight are caught by the intended validator. Two needed more than expected:
 The first real run of the fault scenarios found one product bug: an authority reported a watermark,
 which fell after a wipe.
 
+## Error replies, account histories and the stream
+
+A review found three gaps in the checker. Every error was recorded like `behind`, no scenario read a history page
+or a stream line, and a run that ended without a quorum claimed all promises although checks were skipped.
+
+- **Errors.** We expected that `corrupt_disk` would need an exemption for 404 or 500. It does not: storage reports a
+  missing, short or altered file as damage, which becomes `behind`. Five runs with 69,249 checked answers had no
+  other error than the two that are allowed. Three damaged files under running and stopped mirrors, and two applied
+  random faults. The first damage run never hit an index file, because one covers 128 MiB, so three of the five
+  used a build with 512 KiB.
+- **Rate.** New kinds in `mix` would change what `time_to_current_max_s` counts, and a file with its own `mix` would
+  never send them. A rate per mirror would grow with the herd, and a stream that starts at an old checkpoint reads
+  seven more ahead. So one process for the whole cluster sends at most five reads a second, and streams start at
+  the second-latest checkpoint. Their effect on the metrics was not measured.
+- **Record.** A page is recorded as its length and a hash, so a violation names the query but not the wrong field.
+
+With three temporary bugs in the mirror, `kill-and-pause` reported violations of P1: 67 for `behind` sent as 404,
+31 for a `balance_after` that was one too high, and 6 for a stream line without its last update.
+
 ## The clients can cause the collapse that they measure
 
 The first soak got 0.7 cores and certified 106 checkpoints in 430 s. The harness used half a core on
