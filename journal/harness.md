@@ -49,9 +49,9 @@ A review found three gaps in the checker. Every error was recorded like `behind`
 or a stream line, and a run that ended without a quorum claimed all promises although checks were skipped.
 
 - **Errors.** We expected that `corrupt_disk` would need an exemption for 404 or 500. It does not: storage reports a
-  missing, short or altered file as damage, which becomes `behind`. Five runs with 69,249 checked answers had no
-  other error than the two that are allowed. Three damaged files under running and stopped mirrors, and two applied
-  random faults. The first damage run never hit an index file, because one covers 128 MiB, so three of the five
+  missing, short or altered file as damage, which becomes `behind`. Six runs with 77,229 checked answers had no
+  other error than the two that are allowed. Four damaged files under running and stopped mirrors, and two applied
+  random faults. The first two damage runs hit no index file, because one covers 128 MiB, so three of the six
   used a build with 512 KiB.
 - **Rate.** New kinds in `mix` would change what `time_to_current_max_s` counts, and a file with its own `mix` would
   never send them. A rate per mirror would grow with the herd, and a stream that starts at an old checkpoint reads
