@@ -15,7 +15,7 @@ The alternatives below were rejected by reasoning; only the chosen designs were 
 | Engine | Own logs, with chunks in wire format | An LSM tree or B-tree rewrites each byte several times, and the disk is the limit with four cores. |
 | Chunk placement | At an offset computed from certified cumulative counts | Appending in arrival order needs an offset index that must itself be recovered. With fixed offsets the reorder window lives on disk and a repair is an overwrite. Padding costs one 4 KiB block per chunk. |
 | Chunk checksums | The certified digest, and a CRC for serving | The digest alone, from the wrong belief that a CRC collision would frame the server; see [catch-up.md](catch-up.md). |
-| Watermark | Not stored. A start executes what the logs prove | A watermark file is a third fsync per commit, and can disagree with the logs. |
+| Watermark | Not synced, and read only by audits. A start executes what the logs prove | A watermark file is a third fsync per commit, and can disagree with the logs. |
 | History index | Immutable sorted runs, never merged | Merging makes catch-up slower as history grows. The price is one block read per later run for the `as_of` of an idle account. |
 | Posting | The balance *before* the update | With the balance after, `as_of` searches backward to genesis. Searching forward makes recent queries cheapest, and lets old runs be pruned. |
 | Readers' state | A second copy of the balances | One copy would show unsynced balances or lock readers out for a whole batch. It costs 80 MB at 10 million accounts. |
@@ -87,6 +87,14 @@ a snapshot, one flipped bit would discard nearly all history, though every query
 
 **Read-only media.** Opening the manifest log syncs it, which squashfs refuses. The test uses `/dev/null`,
 which refuses an fsync with the same error.
+
+## Auditing a mirror that is catching up
+
+Audits ended at the last manifest, so they called a healthy mirror damaged while its chunks were still
+arriving. The logs cannot tell a chunk that was never written from one that was truncated away, and the newest
+snapshot or run can be thousands of checkpoints old. Each commit now overwrites one block with its checkpoint
+number, after readers see the checkpoint and without an fsync. A start still ignores that file, so it cannot
+contradict the logs. The cost of the write was not measured.
 
 ## Fuzzing
 

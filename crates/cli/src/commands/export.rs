@@ -26,7 +26,7 @@ pub enum Command {
     Balances {
         #[command(flatten)]
         source: Source,
-        /// The checkpoint [default: the last one held]
+        /// The checkpoint [default: the last one committed]
         #[arg(long, value_name = "CHECKPOINT")]
         as_of: Option<CheckpointNumber>,
         #[arg(long, value_enum, default_value_t, ignore_case = true)]
@@ -39,7 +39,7 @@ pub enum Command {
         /// The first checkpoint
         #[arg(long, value_name = "CHECKPOINT", default_value = "1")]
         from: CheckpointNumber,
-        /// The last checkpoint [default: the last one held]
+        /// The last checkpoint [default: the last one committed]
         #[arg(long, value_name = "CHECKPOINT")]
         through: Option<CheckpointNumber>,
         #[arg(long, value_enum, default_value_t, ignore_case = true)]

@@ -24,7 +24,7 @@ impl Source {
         self.accounts.clone().unwrap_or_else(|| self.genesis.with_file_name("accounts.bin"))
     }
 
-    /// Returns the log and `last`, which defaults to the last checkpoint that the log holds.
+    /// Returns the log and `last`, which defaults to the last checkpoint that the node committed.
     pub fn open_log(
         &self,
         last: Option<CheckpointNumber>,
@@ -33,11 +33,20 @@ impl Source {
             CertifiedLog::open(&self.data_directory, &self.genesis, &self.get_accounts_path())?;
         let (held_through, path) =
             (log.archive.get_manifests_through(), self.data_directory.display());
+        let committed_through = log.archive.get_committed_through();
         ensure!(
-            held_through > CheckpointNumber::GENESIS,
+            held_through.max(committed_through) > CheckpointNumber::GENESIS,
             "{path} is not a data directory, or holds no checkpoint"
         );
-        let last = last.unwrap_or(held_through);
+        if last.is_none() && committed_through < held_through {
+            let note = format!(
+                "{path} has not yet committed checkpoints {} to {held_through}",
+                committed_through.next()
+            );
+            ensure!(committed_through > CheckpointNumber::GENESIS, note);
+            eprintln!("note: {note}");
+        }
+        let last = last.unwrap_or(committed_through);
         ensure!(last <= held_through, "checkpoint {} is missing from {path}", held_through.next());
         Ok((log, last))
     }

@@ -37,6 +37,14 @@ fn build_checkpoints(ledger: &TestLedger, payloads: Vec<Vec<Chunk>>) -> Vec<Buil
 }
 
 fn store_checkpoints(ledger: &TestLedger, checkpoints: Vec<BuiltCheckpoint>) -> TempDir {
+    store_selected_chunks(ledger, checkpoints, |_| true)
+}
+
+fn store_selected_chunks(
+    ledger: &TestLedger,
+    checkpoints: Vec<BuiltCheckpoint>,
+    is_downloaded: fn(&VerifiedChunk) -> bool,
+) -> TempDir {
     let root = TempDir::new().unwrap();
     Layout::create(root.path(), ledger.clone()).unwrap();
     let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
@@ -51,7 +59,9 @@ fn store_checkpoints(ledger: &TestLedger, checkpoints: Vec<BuiltCheckpoint>) -> 
     .unwrap();
     for built in checkpoints {
         writer.append_window(&ledger.certify_window(vec![built.manifest.clone()])).unwrap();
-        for chunk in built.manifest.verify_chunks(built.chunks).unwrap() {
+        for chunk in
+            built.manifest.verify_chunks(built.chunks).unwrap().into_iter().filter(is_downloaded)
+        {
             writer.write_chunk(chunk).unwrap();
         }
     }
@@ -84,6 +94,30 @@ fn verify_names_the_first_damaged_checkpoint() {
             let error = run_audit(&root, command).unwrap_err();
             assert!(error.contains(&format!("checkpoint {number} is damaged: chunk 0")), "{error}");
         }
+    }
+}
+
+#[test]
+fn an_unfinished_catch_up_is_no_damage_but_a_truncated_log_is() {
+    let ledger = TestLedger::new(1, 4, 2);
+    for (path, length, expected) in [
+        ("chunks/000000000000.chunks", 2 * 4096, "checkpoint 2 is damaged"),
+        ("manifests/000000000000.manifests", 0, "checkpoint 1 is missing"),
+        ("committed", 0, "checkpoint 3 is damaged"),
+    ] {
+        let payloads = [0, 1, 2, 3].map(|nonce| pack_chunks(&[sign_transfer(&ledger, nonce)]));
+        let checkpoints = build_checkpoints(&ledger, payloads.into());
+        let root =
+            store_selected_chunks(&ledger, checkpoints, |chunk| chunk.position().checkpoint.0 != 3);
+        assert!(run_audit(&root, "verify").unwrap().starts_with("verified through checkpoint 2 "));
+        assert!(run_audit(&root, "export balances").unwrap().ends_with("2,1,1000000020\n"));
+        let error = run_audit(&root, "verify --through 4").unwrap_err();
+        assert!(error.contains("checkpoint 3 is damaged"), "{error}");
+
+        let file = fs::File::options().write(true).open(root.path().join("data").join(path));
+        file.unwrap().set_len(length).unwrap();
+        let error = run_audit(&root, "verify").unwrap_err();
+        assert!(error.contains(expected), "{error}");
     }
 }
 

@@ -9,6 +9,7 @@ use quorumsync_types::{
 
 use super::{
     chunk_log::{ChunkLog, ChunkSlot},
+    commit_marker::read_commit_marker,
     manifest_log::ManifestLog,
     snapshot::Snapshots,
 };
@@ -20,6 +21,7 @@ pub struct Archive {
     chunks: ChunkLog,
     snapshots: Snapshots,
     pruned_through: CheckpointNumber,
+    committed_through: Option<CheckpointNumber>,
 }
 
 /// The chunks of one checkpoint, as found on disk.
@@ -37,6 +39,8 @@ impl Archive {
         load_genesis_balances: impl Fn() -> io::Result<Vec<u64>> + Send + Sync + 'static,
     ) -> Result<Self> {
         let directory = DataDirectory::open(file_system, genesis.compute_ledger_id())?;
+        // A running node advances the marker last, so it is read first.
+        let marker = read_commit_marker(&directory)?;
         let (snapshots, pruned_through) =
             Snapshots::scan_directory(&directory, genesis, Box::new(load_genesis_balances))?;
         let pruned_through = pruned_through.unwrap_or(CheckpointNumber::GENESIS);
@@ -47,12 +51,19 @@ impl Archive {
             chunks: ChunkLog::open(&directory, 0)?,
             snapshots,
             pruned_through,
+            committed_through: marker.map(|number| number.max(newest_snapshot)),
         })
     }
 
     /// Returns the last checkpoint that has a certificate or a snapshot.
     pub fn get_manifests_through(&self) -> CheckpointNumber {
         self.manifests.get_last_number()
+    }
+
+    /// Returns the last checkpoint that the node is known to have stored completely. If the marker
+    /// is lost, every manifest counts, so that damage cannot hide other damage.
+    pub fn get_committed_through(&self) -> CheckpointNumber {
+        self.committed_through.unwrap_or_else(|| self.get_manifests_through())
     }
 
     /// Returns `None` if the record is missing or damaged. Only its checksum is checked. A

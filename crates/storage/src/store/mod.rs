@@ -1,12 +1,13 @@
 //! The certified ledger on disk.
 //!
 //! The manifest log and the chunk log are the only source of truth. Snapshots and the history
-//! index derive from them, and no file records the watermark: a start loads a snapshot and
+//! index derive from them, and a start reads no stored watermark: it loads a snapshot and
 //! executes whatever the logs still prove.
 
 mod archive;
 mod cache;
 mod chunk_log;
+mod commit_marker;
 mod damage;
 mod flusher;
 mod history;
@@ -63,6 +64,7 @@ impl Default for StoreOptions {
 
 /// What the writer and the readers share.
 struct Shared {
+    directory: DataDirectory,
     genesis: Genesis,
     options: StoreOptions,
     manifests: ManifestLog,
@@ -89,6 +91,7 @@ pub fn open_store(
     let index =
         Arc::new(IndexView { base, header: replay.header, runs: runs.into(), recent: Vec::new() });
     let shared = Arc::new(Shared {
+        directory: directory.clone(),
         genesis: genesis.clone(),
         options,
         manifests: ManifestLog::open(directory, replay.header.number)?,

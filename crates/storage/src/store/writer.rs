@@ -11,6 +11,7 @@ use quorumsync_types::{
 use super::{
     Damage, Published, StoreEditor, StoreFlusher, StoreReader,
     chunk_log::ChunkSlot,
+    commit_marker::write_commit_marker,
     index::{IndexView, Run},
     pruning,
     rebuild::IndexRebuilder,
@@ -78,6 +79,7 @@ impl StoreWriter {
             writer.commit_while(Self::is_waiting_for_commit)?;
         }
         writer.commit_while(Self::has_uncommitted)?;
+        write_commit_marker(&writer.reader.shared.directory, writer.reader.get_stored_through())?;
         Ok(writer)
     }
 
@@ -203,6 +205,7 @@ impl StoreWriter {
         let editor = StoreEditor::new(&shared)?;
         if self.has_unpublished() || !self.unpublished_runs.is_empty() {
             self.publish_executed(editor);
+            write_commit_marker(&shared.directory, self.replay.header.number)?;
         }
         self.execute_complete_checkpoints()?;
         Ok(self.reader.get_stored_through())
