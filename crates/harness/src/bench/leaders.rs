@@ -70,6 +70,7 @@ pub fn run_leaders(arguments: &LeadersArguments) -> Result<()> {
         behavior,
         from_s: ATTACK_START_S as f64 + f64::from(index * u32::from(arguments.stagger_ms)) / 1000.0,
         until_s: f64::INFINITY,
+        await_turn: false,
         share: 1.0,
         rate_multiple: 1.0,
     };

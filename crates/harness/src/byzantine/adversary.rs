@@ -8,13 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumsync_simulator::{Interceptor, InterceptorOutput};
 use quorumsync_types::testing::TestLedger;
-use quorumsync_types::{Lease, Message, NetworkEvent, NodeId, Now, Update};
+use quorumsync_types::{AuthorityMessage, Cut, Lease, Message, NetworkEvent, NodeId, Now, Update};
 use rand::prelude::*;
 
 use super::ActionCounts;
 use super::attack::{Attack, FalseReply, Outgoing};
 use super::attacks::create_attacks;
 use super::context::Context;
+use super::turn::is_turn_next;
 use crate::scenario::BehaviorWindow;
 
 const INJECTION_INTERVAL: Duration = Duration::from_millis(100);
@@ -112,6 +113,21 @@ impl Adversary {
         self.context.observe_message(sender, message);
         for (_, attack) in &mut self.attacks {
             attack.observe_message(&mut self.context, sender, message);
+        }
+        if let Message::Authority(AuthorityMessage::Cut(cut)) = message
+            && self.context.is_honest(sender)
+        {
+            self.open_awaiting_windows(cut);
+        }
+    }
+
+    /// Compares `from_s` with the timestamp of `cut`, so that all colluders start at the same cut.
+    fn open_awaiting_windows(&mut self, cut: &Cut) {
+        let age_s = (self.context.now.unix_ms as f64 - cut.timestamp_ms as f64) / 1000.0;
+        for (window, _) in &mut self.attacks {
+            if window.await_turn && window.from_s <= self.context.time_s - age_s {
+                window.await_turn = !is_turn_next(&self.context, cut);
+            }
         }
     }
 

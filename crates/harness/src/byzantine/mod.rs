@@ -10,6 +10,7 @@ mod context;
 mod counts;
 mod plan;
 mod process;
+mod turn;
 
 pub use adversary::{Adversary, AdversaryConfig};
 pub use attack::FalseReply;

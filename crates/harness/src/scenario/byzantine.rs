@@ -63,6 +63,8 @@ pub struct ByzantineEntry {
     #[serde(default)]
     pub from_s: f64,
     pub until_s: Option<f64>,
+    #[serde(default)]
+    pub await_turn: bool,
     pub share: Option<f64>,
     pub rate_multiple: Option<f64>,
 }
@@ -73,6 +75,7 @@ impl ByzantineEntry {
             behavior: self.behavior,
             from_s: self.from_s,
             until_s: self.until_s.unwrap_or(duration_s),
+            await_turn: self.await_turn,
             share: self.share.unwrap_or(1.0),
             rate_multiple: self.rate_multiple.unwrap_or(1.0),
         }
@@ -85,6 +88,8 @@ pub struct BehaviorWindow {
     pub behavior: Behavior,
     pub from_s: f64,
     pub until_s: f64,
+    /// Keeps the window closed until the colluders' longest run of views as leaders is next.
+    pub await_turn: bool,
     /// The share of the node's messages that the behavior applies to.
     pub share: f64,
     /// The rate of floods and replays, as a multiple of the fair rate.
@@ -93,6 +98,6 @@ pub struct BehaviorWindow {
 
 impl BehaviorWindow {
     pub fn contains(&self, time_s: f64) -> bool {
-        (self.from_s..self.until_s).contains(&time_s)
+        !self.await_turn && (self.from_s..self.until_s).contains(&time_s)
     }
 }

@@ -174,6 +174,8 @@ impl Table<'_> {
         self.require_selection(&entry.authorities, &entry.mirrors)?;
         self.require_known_nodes(&entry.authorities, &entry.mirrors)?;
         self.require_window(entry.from_s, entry.until_s)?;
+        let is_mirror_awaiting = entry.await_turn && entry.mirrors.is_some();
+        self.require("await_turn", !is_mirror_awaiting, "true excludes mirrors, which never lead")?;
         self.require_range("share", entry.share, 0.0, 1.0)?;
         self.require_range("rate_multiple", entry.rate_multiple, 0.0, 10_000.0)
     }

@@ -29,15 +29,24 @@ impl Attacker {
             behavior,
             from_s: 1.0,
             until_s: 10.0,
+            await_turn: false,
             share,
             rate_multiple,
         };
-        let ledger = TestLedger::new(1, 4, 16);
+        Self::with_windows(behaviors.iter().map(create_window).collect(), 4, vec![MIRROR_1])
+    }
+
+    fn with_windows(
+        windows: Vec<BehaviorWindow>,
+        authority_count: u16,
+        colluders: Vec<NodeId>,
+    ) -> Self {
+        let ledger = TestLedger::new(1, authority_count, 16);
         let mut adversary = Adversary::new(AdversaryConfig {
             node: AUTHORITY_3,
             ledger: ledger.clone(),
-            windows: behaviors.iter().map(create_window).collect(),
-            colluders: vec![MIRROR_1],
+            windows,
+            colluders,
             flood_accounts: 8..16,
             seed: 1,
         });
@@ -93,6 +102,38 @@ fn behavior_applies_to_its_share_of_messages_within_its_window() {
             .flat_map(|nonce| attacker.send_message(&[AUTHORITY_0], Message::Probe { nonce }));
         let sent_count = sent.count();
         assert!(expected.contains(&sent_count), "{sent_count} messages at {time_s} s");
+    }
+}
+
+#[test]
+fn behavior_that_awaits_its_turn_starts_before_the_longest_run_of_colluders() {
+    let window = BehaviorWindow {
+        behavior: Behavior::Silent,
+        from_s: 1.0,
+        until_s: 10.0,
+        await_turn: true,
+        share: 1.0,
+        rate_multiple: 1.0,
+    };
+    // Authorities 3 and 0 lead views 9 and 10 of each 10, and authority 1 leads view 3.
+    let colluders = vec![AUTHORITY_0, AuthorityIndex(1).into()];
+    for (view_at_from_s, expected_view) in [(1, 8), (8, 8), (9, 18), (10, 18)] {
+        let mut attacker = Attacker::with_windows(vec![window], 10, colluders.clone());
+        attacker.now.unix_ms = view_at_from_s;
+        let last_view_before_onset = (1..30).find(|&view| {
+            let cut = Cut { view, timestamp_ms: view, ..Cut::default() };
+            let message = Message::Authority(AuthorityMessage::Cut(cut.into()));
+            let envelope = Envelope {
+                sender: AuthorityIndex(2).into(),
+                message,
+                byte_count: 0,
+                lease: Lease::default(),
+            };
+            attacker.adversary.handle_inbound(attacker.now, NetworkEvent::Received(envelope));
+            attacker.take_messages();
+            attacker.send_message(&[MIRROR_0], Message::Probe { nonce: view }).is_empty()
+        });
+        assert_eq!(last_view_before_onset, Some(expected_view), "from view {view_at_from_s}");
     }
 }
 

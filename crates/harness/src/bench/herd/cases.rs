@@ -129,6 +129,7 @@ impl HerdCase {
             // Earlier wrong data would get its node banned before the mirrors return.
             from_s: if behavior == Drip { 0.0 } else { HERD_WARM_UP.as_secs_f64() },
             until_s: f64::INFINITY,
+            await_turn: false,
             share: 1.0,
             rate_multiple: 1.0,
         };
