@@ -126,8 +126,10 @@ fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
     }
     let behavior_count = rng.random_range(1..=4);
     let mut candidates = Behavior::VARIANTS.to_vec();
-    // It needs four victims in a row, which a committee of the usual size does not allow.
-    candidates.retain(|&behavior| behavior != Behavior::WithholdCommitments);
+    // These need longer runs of victims or of faulty leaders than a committee of the usual size has.
+    candidates.retain(|behavior| {
+        !matches!(behavior, Behavior::WithholdCommitments | Behavior::DelayNotarizations)
+    });
     let behaviors = candidates.sample(&mut rng, behavior_count);
     let draw_window = |&behavior| BehaviorWindow {
         behavior,

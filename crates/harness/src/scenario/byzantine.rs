@@ -52,6 +52,8 @@ pub enum Behavior {
     EmptyProposals,
     /// Sends bursts of commitments to all but the next honest leaders, whose cuts then omit them.
     WithholdCommitments,
+    /// Reveals the notarization of a colluder's proposal only when it can no longer be finalized.
+    DelayNotarizations,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -151,4 +151,5 @@ define_attack_tests! {
     delay_and_censor = &[DelayProposals, CensorUpdates],
     delay_and_censor_all = &[DelayProposals, EmptyProposals],
     withhold_commitments = &[WithholdCommitments],
+    delay_notarizations = &[DelayNotarizations],
 }

@@ -35,6 +35,7 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::CensorUpdates => vec![Box::new(leadership::Censorship::UntilOverdue)],
         Behavior::EmptyProposals => vec![Box::new(leadership::Censorship::Permanent)],
         Behavior::WithholdProposals => vec![Box::<withholding::WithheldProposals>::default()],
+        Behavior::DelayNotarizations => vec![Box::<withholding::DelayedNotarizations>::default()],
         Behavior::SelectiveSend => create_server(Box::new(withholding::SelectiveSend)),
         Behavior::WrongBytes => create_wrong_server(Alteration::SignedChange),
         Behavior::OmitUpdates => create_wrong_server(Alteration::SignedOmission),
