@@ -206,9 +206,13 @@ impl Consensus {
 
     fn run_engine(&mut self) -> Result<(), OrderingError> {
         let Some(engine) = &mut self.engine else { return Ok(()) };
+        let epoch = engine.epoch;
         for output in engine.run_until_idle()? {
             let event = self.process_output(output);
             self.events.extend(event);
+        }
+        while let Some(view) = self.view_deadline.take_stalled_view(self.now) {
+            self.events.push(ConsensusEvent::Stalled(Round { epoch, view }));
         }
         Ok(())
     }
@@ -240,7 +244,7 @@ impl Consensus {
             Output::Finalized(finalization) if finalization.round > self.finalized_round => {
                 self.finalized_round = finalization.round;
                 self.timeouts.record_finalization();
-                self.view_deadline.record_view_end(self.now, finalization.round.view, true);
+                self.view_deadline.record_finalization(self.now, finalization.round.view);
                 Some(ConsensusEvent::Finalized(finalization))
             }
             Output::Finalized(_) => None,

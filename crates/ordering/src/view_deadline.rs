@@ -1,13 +1,14 @@
 //! Ends a view before the engine's timeouts when recent views show that it needs less time.
 //!
 //! The engine's timeouts cover a leader's pacing and a slow network in every view. So f faulty
-//! leaders in a row would stall ordering for f seconds. See journal/leaders.md.
+//! leaders in a row would stall ordering for f seconds. Only a finalization ends such a run, because
+//! they can also have each view notarized too late for one. See journal/leaders.md.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{CUT_INTERVAL, Samples};
 
-/// The time for a proposal after a notarized view: the leader's pacing, and a margin for its disk.
+/// The time for a proposal after a finalized view: the leader's pacing, and a margin for its disk.
 /// A leader does not pace after a failed view, so the time halves with each one in a row.
 const FIRST_PROPOSAL_TIMEOUT: Duration = CUT_INTERVAL.saturating_add(Duration::from_millis(200));
 const MIN_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(30);
@@ -16,16 +17,30 @@ const VOTING_TIME_FACTOR: u32 = 3;
 /// The factor is one less from this many failed views in a row, which a failed zone does not cause.
 const LONG_RUN_VIEW_COUNT: usize = 3;
 const MIN_SAMPLE_COUNT: usize = 8;
+/// The time from the notarization of a view after which it counts as stalled.
+const FINALIZATION_TIMEOUT: Duration = Duration::from_millis(600);
+
+struct EndedView {
+    view: u64,
+    is_notarized: bool,
+    /// `None` if the view was skipped, or is already reported as stalled.
+    finalization_deadline: Option<Duration>,
+    voting_time: Option<Duration>,
+}
 
 pub(crate) struct ViewDeadline {
     max_faulty: usize,
-    /// From the proposal of a view to its notarization.
+    /// From the proposal of a finalized view to its notarization.
     voting_times: Samples<32>,
+    /// The upper quartile of `voting_times`.
+    voting_time: Duration,
     /// The view of the newest proposal, and its arrival time.
     proposal: Option<(u64, Duration)>,
     last_ended_view: u64,
-    failed_view_count: usize,
-    deadline: Option<Duration>,
+    /// The last f + 1 views, at most, that ended since the newest finalized one. Oldest first.
+    unfinalized: VecDeque<EndedView>,
+    /// When the current view began; `None` once its deadline has passed.
+    start_time: Option<Duration>,
 }
 
 impl ViewDeadline {
@@ -33,27 +48,44 @@ impl ViewDeadline {
         Self {
             max_faulty,
             voting_times: Samples::default(),
+            voting_time: Duration::ZERO,
             proposal: None,
             last_ended_view: 0,
-            failed_view_count: 0,
-            deadline: None,
+            unfinalized: VecDeque::new(),
+            start_time: None,
         }
     }
 
-    /// Returns `None` if only the engine's timeouts apply to the current view.
+    /// Returns `None` if only the engine's timeouts apply to the current view. The finalization of
+    /// an earlier view may extend the deadline.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.deadline
+        let has_samples = self.voting_times.count_samples() >= MIN_SAMPLE_COUNT;
+        let start_time = self.start_time.filter(|_| has_samples)?;
+        let failed_view_count = self.count_failed_views();
+        let divisor = 2_u32.saturating_pow(failed_view_count as u32);
+        let factor = VOTING_TIME_FACTOR - u32::from(failed_view_count >= LONG_RUN_VIEW_COUNT);
+        let proposal_timeout = (FIRST_PROPOSAL_TIMEOUT / divisor).max(MIN_PROPOSAL_TIMEOUT);
+        Some(start_time + proposal_timeout + self.voting_time * factor)
     }
 
     /// Returns `true` once for each deadline that has passed.
     pub fn take_expired(&mut self, now: Duration) -> bool {
-        self.deadline.take_if(|deadline| *deadline <= now).is_some()
+        let is_expired = self.get_deadline().is_some_and(|deadline| deadline <= now);
+        self.start_time.take_if(|_| is_expired).is_some()
+    }
+
+    /// Returns, once each, the views that no finalization followed in time after their notarization.
+    /// A count of views would not do: faulty leaders can end theirs before the slowest voter finalizes.
+    pub fn take_stalled_view(&mut self, now: Duration) -> Option<u64> {
+        self.unfinalized.iter_mut().find_map(|ended| {
+            ended.finalization_deadline.take_if(|deadline| *deadline <= now).and(Some(ended.view))
+        })
     }
 
     /// Keeps the samples for a new engine, whose views may start from 0 again.
     pub fn reset_views(&mut self, now: Duration) {
-        (self.proposal, self.last_ended_view, self.failed_view_count) = (None, 0, 0);
-        self.start_view(now);
+        (self.proposal, self.last_ended_view, self.start_time) = (None, 0, Some(now));
+        self.unfinalized.clear();
     }
 
     pub fn record_proposal(&mut self, now: Duration, view: u64) {
@@ -64,28 +96,38 @@ impl ViewDeadline {
         if view <= self.last_ended_view {
             return;
         }
-        self.last_ended_view = view;
-        if is_notarized {
-            self.failed_view_count = 0;
-            if let Some((_, time)) = self.proposal.filter(|&(proposed, _)| proposed == view) {
-                self.voting_times.add_sample(now - time);
-            }
-        } else {
-            self.failed_view_count += 1;
-            // The next leader is honest, or an honest one has failed and the samples are obsolete.
-            if self.failed_view_count >= self.max_faulty {
-                self.voting_times = Samples::default();
-            }
+        (self.last_ended_view, self.start_time) = (view, Some(now));
+        if self.unfinalized.len() > self.max_faulty {
+            self.unfinalized.pop_front();
         }
-        self.start_view(now);
+        let proposal = self.proposal.filter(|&(proposed, _)| proposed == view);
+        self.unfinalized.push_back(EndedView {
+            view,
+            is_notarized,
+            finalization_deadline: is_notarized.then_some(now + FINALIZATION_TIMEOUT),
+            voting_time: proposal.map(|(_, time)| now - time),
+        });
+        // The next leader is honest, or an honest one has failed and the samples are obsolete.
+        if self.count_failed_views() >= self.max_faulty.max(1) {
+            self.voting_times = Samples::default();
+        }
     }
 
-    fn start_view(&mut self, now: Duration) {
-        let divisor = 2_u32.saturating_pow(self.failed_view_count as u32);
-        let factor = VOTING_TIME_FACTOR - u32::from(self.failed_view_count >= LONG_RUN_VIEW_COUNT);
-        let timeout = (FIRST_PROPOSAL_TIMEOUT / divisor).max(MIN_PROPOSAL_TIMEOUT)
-            + self.voting_times.compute_percentile(75) * factor;
-        self.deadline =
-            (self.voting_times.count_samples() >= MIN_SAMPLE_COUNT).then_some(now + timeout);
+    pub fn record_finalization(&mut self, now: Duration, view: u64) {
+        self.record_view_end(now, view, true);
+        let finalized = self.unfinalized.iter().find(|ended| ended.view == view);
+        if let Some(voting_time) = finalized.and_then(|ended| ended.voting_time) {
+            self.voting_times.add_sample(voting_time);
+            self.voting_time = self.voting_times.compute_percentile(75);
+        }
+        self.unfinalized.retain(|ended| ended.view > view);
+    }
+
+    /// A lone notarized view is the normal case: its finalization follows within a message delay.
+    fn count_failed_views(&self) -> usize {
+        match self.unfinalized.len() {
+            1 if self.unfinalized[0].is_notarized => 0,
+            count => count,
+        }
     }
 }

@@ -131,6 +131,8 @@ pub enum ConsensusEvent {
     },
     /// In increasing rounds, all above the floor. Ancestors may be skipped: walk the parents.
     Finalized(Finalization),
+    /// The round was notarized, but no finalization followed in time.
+    Stalled(Round),
     /// `None` addresses all other authorities. A vote is durable before it appears here.
     Send {
         recipient: Option<AuthorityIndex>,

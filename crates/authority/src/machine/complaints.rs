@@ -8,7 +8,7 @@ use std::{
 };
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, CUT_INTERVAL, CheckpointNumber, Complaint, CutDigest,
+    AuthorityIndex, AuthorityMessage, CUT_INTERVAL, CheckpointNumber, Complaint, CutDigest, Round,
     Samples, Signed,
 };
 
@@ -93,6 +93,15 @@ impl Authority {
         {
             let schedule = compute_leader_schedule(&self.committee, cut.epoch, &parent.penalties);
             self.monitor.faults.insert(get_leader(&schedule, cut.view), parent.number);
+        }
+    }
+
+    /// Blames the leader of `round`. Its view failed as a skipped one does, but leaves no gap in the chain.
+    pub(super) fn record_stalled_view(&mut self, round: Round) {
+        let head = self.chain.get_head();
+        if round.epoch == head.get_child_epoch() {
+            let schedule = compute_leader_schedule(&self.committee, round.epoch, &head.penalties);
+            self.monitor.faults.insert(get_leader(&schedule, round.view), head.number);
         }
     }
 

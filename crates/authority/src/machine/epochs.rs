@@ -1,6 +1,6 @@
 //! Starts one consensus engine for each epoch.
 
-use quorumsync_types::{AuthorityMessage, ConsensusCommand, ConsensusFloor, CutDigest};
+use quorumsync_types::{AuthorityMessage, ConsensusCommand, ConsensusFloor, CutDigest, Round};
 
 use super::Authority;
 use crate::{EpochStart, WriteId, compute_leader_schedule};
@@ -9,6 +9,8 @@ use crate::{EpochStart, WriteId, compute_leader_schedule};
 pub(super) struct EngineState {
     /// The epoch of the running engine.
     pub running_epoch: Option<u64>,
+    /// The newest finalization that an engine has reported, and so has broadcast to all voters.
+    pub finalized_round: Round,
     /// The epoch of the newest vote in the journal at start-up.
     pub journal_epoch: u64,
     /// Whether the next engine must not use the journal.

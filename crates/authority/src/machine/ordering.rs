@@ -26,7 +26,11 @@ impl Authority {
             ConsensusEvent::JournalOpened(journal) => self.begin_recovery(journal),
             ConsensusEvent::Propose(context) => self.open_proposal(context, None),
             ConsensusEvent::Verify { context, digest } => self.open_proposal(context, Some(digest)),
-            ConsensusEvent::Finalized(finalization) => self.record_finalization(finalization),
+            ConsensusEvent::Finalized(finalization) => {
+                self.engine.finalized_round = finalization.round;
+                self.record_finalization(finalization);
+            }
+            ConsensusEvent::Stalled(round) => self.record_stalled_view(round),
             ConsensusEvent::Misbehavior { offender } => {
                 self.report_incident(
                     offender,

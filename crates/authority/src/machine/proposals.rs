@@ -62,8 +62,7 @@ impl Authority {
         }
         let stage = match digest {
             Some(digest) => Stage::Validating(digest),
-            None if context.parent_view + 1 == context.round.view => Stage::Pacing,
-            // The deadline of a view that follows a failed one leaves no time for pacing.
+            None if self.has_time_for_pacing(context) => Stage::Pacing,
             None => Stage::Creating,
         };
         self.proposal = Some(Proposal {
@@ -72,6 +71,13 @@ impl Authority {
             open_time: self.now.monotonic,
             stage,
         });
+    }
+
+    /// Voters allow no time for pacing after a skipped view, or after two that are not finalized.
+    fn has_time_for_pacing(&self, context: ProposalContext) -> bool {
+        let finalized_round = self.engine.finalized_round.max(Round { view: 0, ..context.round });
+        context.parent_view + 1 == context.round.view
+            && context.parent_view <= finalized_round.view + 1
     }
 
     /// Returns the leader of the open proposal, if it waits for the cut `digest`.

@@ -129,6 +129,30 @@ fn authority_complains_about_a_leader_that_omits_its_stream() {
 }
 
 #[test]
+fn authority_complains_about_the_leader_of_a_stalled_view() {
+    let mut node = Node::new();
+    let (round, leader) = (node.peers.create_context(0).round, node.peers.compute_leader(0));
+    node.report_event(ConsensusEvent::Stalled(round));
+    assert_eq!(run_view(&mut node, 250), [leader]);
+}
+
+#[test]
+fn leader_does_not_pace_after_two_unfinalized_views() {
+    for (unfinalized_count, expected_cut_count) in [(1, 0), (2, 1)] {
+        let mut node = Node::new();
+        run_view(&mut node, 250);
+        for _ in 0..unfinalized_count {
+            let cut = node.create_cut(&[]);
+            node.request_verdict(&cut);
+            node.peers.finalize_cut(cut);
+        }
+        node.report_event(ConsensusEvent::Propose(node.peers.create_context(0)));
+        let cuts = collect_sent!(node, AuthorityMessage::Cut(cut) => cut);
+        assert_eq!(cuts.len(), expected_cut_count);
+    }
+}
+
+#[test]
 fn slow_votes_cause_no_complaint_about_a_timely_leader() {
     let mut node = Node::new();
     run_view(&mut node, 250);

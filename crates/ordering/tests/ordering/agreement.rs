@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use quorumsync_ordering::{OrderingError, spawn_consensus_thread};
 use quorumsync_types::{
-    AuthorityIndex, ConsensusChannel, ConsensusCommand, ConsensusEvent, ConsensusFloor,
-    ConsensusMessage, CutDigest, testing::TestLedger,
+    AuthorityIndex, CUT_INTERVAL, ConsensusChannel, ConsensusCommand, ConsensusEvent,
+    ConsensusFloor, ConsensusMessage, CutDigest, testing::TestLedger,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -61,6 +61,29 @@ fn four_failed_leaders_in_a_row_cost_less_than_two_timeouts_of_virtual_time() {
     let start_time = cluster.now;
     cluster.run_until(|cluster| cluster.get_newest_finalization().round.view >= 13 + 8);
     assert!(cluster.now - start_time < Duration::from_millis(1200));
+}
+
+#[test]
+fn views_that_are_notarized_but_not_finalized_shorten_the_deadline() {
+    let mut cluster = Cluster::start_with_size(9, 19);
+    cluster.delay = Duration::from_millis(5);
+    cluster.finalize_views(12);
+    cluster.unfinalizable_views = 14..18;
+    cluster.nodes[18].consensus = None;
+    let start_time = cluster.now;
+    cluster.run_until(|cluster| cluster.get_newest_finalization().round.view > 18);
+    assert!(cluster.now - start_time < CUT_INTERVAL);
+    assert_eq!(cluster.stalled_views, [].into());
+}
+
+#[test]
+fn notarized_view_is_reported_as_stalled_when_no_finalization_follows_in_time() {
+    let mut cluster = Cluster::start_with_size(10, 19);
+    cluster.delay = Duration::from_millis(100);
+    cluster.unfinalizable_views = 3..7;
+    cluster.finalize_views(6);
+    // The finalization of view 7 follows the notarization of view 5 by 500 ms.
+    assert_eq!(cluster.stalled_views, [3, 4].into());
 }
 
 #[test]

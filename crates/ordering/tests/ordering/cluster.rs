@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -33,6 +34,9 @@ pub struct Cluster {
     pub delay: Duration,
     pub finalizations: BTreeMap<Round, Finalization>,
     pub offenders: BTreeSet<AuthorityIndex>,
+    /// The views whose votes to finalize are lost.
+    pub unfinalizable_views: Range<u64>,
+    pub stalled_views: BTreeSet<u64>,
     commands: BTreeMap<(Duration, u64), (usize, ConsensusCommand)>,
     command_count: u64,
 }
@@ -59,6 +63,8 @@ impl Cluster {
             delay: Duration::from_millis(20),
             finalizations: BTreeMap::new(),
             offenders: BTreeSet::new(),
+            unfinalizable_views: 0..0,
+            stalled_views: BTreeSet::new(),
             commands: BTreeMap::new(),
             command_count: 0,
         };
@@ -185,6 +191,11 @@ impl Cluster {
                 if let Some(vote) = decode_vote(&message) {
                     assert_eq!(node.votes.iter().find(|other| vote.conflicts_with(other)), None);
                     node.votes.insert(vote);
+                    if matches!(vote, VoteBody::Finalize(_))
+                        && self.unfinalizable_views.contains(&vote.get_round().view)
+                    {
+                        return;
+                    }
                 }
                 for peer in self.ledger.committee.indexes() {
                     if recipient.map_or(peer != sender, |recipient| recipient == peer) {
@@ -194,6 +205,7 @@ impl Cluster {
                     }
                 }
             }
+            ConsensusEvent::Stalled(round) => drop(self.stalled_views.insert(round.view)),
             ConsensusEvent::Misbehavior { offender } => drop(self.offenders.insert(offender)),
         }
     }
