@@ -4,7 +4,7 @@
 //! leaders in a row would stall ordering for f seconds. Only a finalization ends such a run, because
 //! they can also have each view notarized too late for one. See journal/leaders.md.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use quorumsync_types::{CUT_INTERVAL, Samples};
 
@@ -16,6 +16,9 @@ const MIN_PROPOSAL_TIMEOUT: Duration = Duration::from_millis(30);
 const VOTING_TIME_FACTOR: u32 = 3;
 /// The factor is one less from this many failed views in a row, which a failed zone does not cause.
 const LONG_RUN_VIEW_COUNT: usize = 3;
+/// From this many failed views in a row, the voting time is capped by a median, which faulty leaders
+/// cannot inflate with slow views of their own.
+const CAPPED_RUN_VIEW_COUNT: usize = 2;
 const MIN_SAMPLE_COUNT: usize = 8;
 /// The time from the notarization of a view after which it counts as stalled.
 const FINALIZATION_TIMEOUT: Duration = Duration::from_millis(600);
@@ -25,7 +28,8 @@ struct EndedView {
     is_notarized: bool,
     /// `None` if the view was skipped, or is already reported as stalled.
     finalization_deadline: Option<Duration>,
-    voting_time: Option<Duration>,
+    /// From the proposal to the end of the view.
+    voting_period: Option<Range<Duration>>,
 }
 
 pub(crate) struct ViewDeadline {
@@ -34,6 +38,11 @@ pub(crate) struct ViewDeadline {
     voting_times: Samples<32>,
     /// The upper quartile of `voting_times`.
     voting_time: Duration,
+    /// From the proposal of a view to its finalization. Unlike the voting time, it depends little on
+    /// the leader's zone, so its median is a usable bound.
+    finalization_times: Samples<32>,
+    /// 1.5 times the median of `finalization_times`.
+    max_voting_time: Duration,
     /// The view of the newest proposal, and its arrival time.
     proposal: Option<(u64, Duration)>,
     last_ended_view: u64,
@@ -49,6 +58,8 @@ impl ViewDeadline {
             max_faulty,
             voting_times: Samples::default(),
             voting_time: Duration::ZERO,
+            finalization_times: Samples::default(),
+            max_voting_time: Duration::ZERO,
             proposal: None,
             last_ended_view: 0,
             unfinalized: VecDeque::new(),
@@ -65,7 +76,11 @@ impl ViewDeadline {
         let divisor = 2_u32.saturating_pow(failed_view_count as u32);
         let factor = VOTING_TIME_FACTOR - u32::from(failed_view_count >= LONG_RUN_VIEW_COUNT);
         let proposal_timeout = (FIRST_PROPOSAL_TIMEOUT / divisor).max(MIN_PROPOSAL_TIMEOUT);
-        Some(start_time + proposal_timeout + self.voting_time * factor)
+        let voting_time = match failed_view_count {
+            ..CAPPED_RUN_VIEW_COUNT => self.voting_time,
+            _ => self.voting_time.min(self.max_voting_time),
+        };
+        Some(start_time + proposal_timeout + voting_time * factor)
     }
 
     /// Returns `true` once for each deadline that has passed.
@@ -105,7 +120,7 @@ impl ViewDeadline {
             view,
             is_notarized,
             finalization_deadline: is_notarized.then_some(now + FINALIZATION_TIMEOUT),
-            voting_time: proposal.map(|(_, time)| now - time),
+            voting_period: proposal.map(|(_, time)| time..now),
         });
         // The next leader is honest, or an honest one has failed and the samples are obsolete.
         if self.count_failed_views() >= self.max_faulty.max(1) {
@@ -116,9 +131,11 @@ impl ViewDeadline {
     pub fn record_finalization(&mut self, now: Duration, view: u64) {
         self.record_view_end(now, view, true);
         let finalized = self.unfinalized.iter().find(|ended| ended.view == view);
-        if let Some(voting_time) = finalized.and_then(|ended| ended.voting_time) {
-            self.voting_times.add_sample(voting_time);
+        if let Some(period) = finalized.and_then(|ended| ended.voting_period.as_ref()) {
+            self.voting_times.add_sample(period.end - period.start);
             self.voting_time = self.voting_times.compute_percentile(75);
+            self.finalization_times.add_sample(now - period.start);
+            self.max_voting_time = self.finalization_times.compute_percentile(50) * 3 / 2;
         }
         self.unfinalized.retain(|ended| ended.view > view);
     }

@@ -87,6 +87,21 @@ fn notarized_view_is_reported_as_stalled_when_no_finalization_follows_in_time() 
 }
 
 #[test]
+fn slow_views_of_a_minority_do_not_stretch_a_run_of_failed_views() {
+    let mut cluster = Cluster::start_with_size(11, 40);
+    cluster.delay = Duration::from_millis(25);
+    cluster.finalize_views(20);
+    cluster.delay = Duration::from_millis(240);
+    cluster.finalize_views(9);
+    cluster.delay = Duration::from_millis(25);
+    cluster.nodes[31..].iter_mut().for_each(|node| node.consensus = None);
+    let start_time = cluster.now;
+    cluster.run_until(|cluster| cluster.get_newest_finalization().round.view >= 40);
+    let elapsed = cluster.now - start_time;
+    assert!(elapsed < Duration::from_millis(4500), "{elapsed:?} of virtual time");
+}
+
+#[test]
 fn progress_resumes_when_a_fast_network_becomes_slow() {
     let mut cluster = Cluster::start_with_size(8, 7);
     cluster.delay = Duration::from_millis(1);
