@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{CheckpointNumber, ChunkPosition};
+use quorumsync_types::{CheckpointNumber, ChunkPosition, NodeId};
 
 use crate::{
     DamageList, Job,
@@ -36,6 +36,18 @@ impl Repairer {
         (self.is_listing, self.first_manifest) = (false, damage.first_manifest);
         self.listed_chunks = damage.chunks.iter().map(|chunk| chunk.position()).collect();
         missing.add_chunks(damage.chunks, now);
+    }
+
+    /// Returns whether a window from `first` was requested from `peer` for a repair.
+    pub fn handle_window(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        first: CheckpointNumber,
+        manifest_count: usize,
+    ) -> bool {
+        let is_needed = self.first_manifest == Some(first);
+        self.windows.handle_reply(context, peer, first, manifest_count, is_needed)
     }
 
     pub fn advance(&mut self, context: &mut Context, missing: &MissingChunks) {

@@ -269,8 +269,10 @@ impl SyncMachine {
         };
         let (context, last) = (&mut self.context, window.certificate.header.number);
         let length = window.manifests.len();
-        let is_repair = self.repairer.windows.handle_reply(context, peer, first, length);
-        let is_requested = is_repair || self.windows.handle_reply(context, peer, first, length);
+        let is_repair = self.repairer.handle_window(context, peer, first, length);
+        let is_needed = first > context.progress.verified.number;
+        let is_requested =
+            is_repair || self.windows.handle_reply(context, peer, first, length, is_needed);
         let is_from_parent = self.subscription.parent() == Some(peer);
         let is_new = (first..=last).contains(&self.context.progress.verified.number.next());
         if is_from_parent && !is_requested {

@@ -1,15 +1,15 @@
-//! The downloader against scripted peers.
+//! The downloader and the window fetcher against scripted peers.
 
 use std::{sync::Arc, time::Duration};
 
 use quorumsync_ledger::testing::TestChain;
 use quorumsync_types::{
-    AccountId, AuthorityIndex, CheckpointNumber, ChunkPosition, Contact, Cut, Holdings, MirrorId,
-    NodeId, Now, Operation, UpdateId, testing::TestLedger,
+    AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, ChunkPosition, Contact, Cut,
+    Holdings, MirrorId, NodeId, Now, Operation, UpdateId, testing::TestLedger,
 };
 
-use super::Downloader;
-use crate::{ExpectedChunk, SyncConfig, context::Context};
+use super::{Downloader, MissingChunks};
+use crate::{ExpectedChunk, SyncConfig, context::Context, repair::Repairer};
 
 const PEER: NodeId = NodeId::Mirror(MirrorId(1));
 const NUMBER: CheckpointNumber = CheckpointNumber(1);
@@ -90,4 +90,25 @@ fn peer_that_keeps_refusing_on_withdrawal_is_withholding() {
         downloader.confirm_withdrawal(&mut context, PEER, position);
         assert_eq!(context.peers.is_distrusted(PEER, context.clock.now), is_withholding);
     }
+}
+
+#[test]
+fn repair_timeout_adapts_to_the_latency_of_long_windows() {
+    let (mut context, height) = (create_context(&TestLedger::new(1, 1, 2)), CheckpointNumber(1000));
+    let header = CheckpointHeader { number: height, ..context.progress.stored };
+    context.progress.record_stored(header, context.clock.now);
+    add_source(&mut context, PEER);
+    context.peers.get_mut(PEER).unwrap().manifests_through = height;
+    let (mut repairer, mut first) = (Repairer::default(), NUMBER);
+    repairer.damaged_item_count = 1;
+    let failure_counts = [(16, 100), (64, 600), (256, 1500)].map(|(length, latency_ms)| {
+        repairer.first_manifest = Some(first);
+        repairer.advance(&mut context, &MissingChunks::default());
+        context.clock.now += Duration::from_millis(latency_ms);
+        repairer.advance(&mut context, &MissingChunks::default());
+        assert!(repairer.handle_window(&mut context, PEER, first, length));
+        first.0 += length as u64;
+        context.peers.get(PEER).unwrap().count_failures(context.clock.now)
+    });
+    assert_eq!(failure_counts, [0, 0, 0]);
 }

@@ -143,13 +143,15 @@ impl WindowFetcher {
         self.requests.values().any(|request| request.first == first)
     }
 
-    /// Returns whether a window from `first` was requested from `peer`.
+    /// Returns whether a window from `first` was requested from `peer`. `is_needed` tells whether the
+    /// caller still lacks the manifest of `first`.
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
         peer: NodeId,
         first: CheckpointNumber,
         manifest_count: usize,
+        is_needed: bool,
     ) -> bool {
         let Some(request) = self.take_request(peer, first) else { return false };
         let is_truncated = manifest_count < SHORT_LENGTH.into();
@@ -158,9 +160,8 @@ impl WindowFetcher {
             next <= request.advertised_through || !is_recent(next, context.progress.target());
         self.truncated_at = (is_truncated && has_omitted).then_some(next);
         let latency = context.clock.measure_since(request.sent_at);
-        let is_new = first > context.progress.verified.number;
         // A peer that another has beaten must not stretch the timeout.
-        if is_new && request.length > SHORT_LENGTH {
+        if is_needed && request.length > SHORT_LENGTH {
             self.long_timeout.record_latency(latency);
         }
         self.long_length = (!is_truncated)
@@ -168,7 +169,7 @@ impl WindowFetcher {
         // Replies that are short and just in time would keep the gap open without any timeout.
         if is_truncated && latency * 2 > CUT_INTERVAL * manifest_count as u32 {
             // The wait for the next push does not add to this latency.
-            if is_new {
+            if is_needed {
                 self.advertised = Some((next, request.sent_at));
             }
             if next < request.target
