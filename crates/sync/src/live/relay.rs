@@ -18,6 +18,9 @@ pub(crate) struct FeedRelay {
     /// This node's ancestors and itself; empty while it lags.
     path: Vec<NodeId>,
     children: BTreeSet<NodeId>,
+    /// The newest window, which a new child may have missed between two parents. Only one
+    /// subscriber gets it, so that repeated subscriptions cannot multiply the traffic.
+    last_window: Option<VerifiedWindow>,
     frame: FeedFrame,
     frame_bytes: usize,
     flush_at: Option<Duration>,
@@ -60,6 +63,9 @@ impl FeedRelay {
         self.children.extend(is_accepted.then_some(peer));
         let path = if is_accepted { self.path.clone() } else { Vec::new() };
         context.send_message(peer, SyncMessage::FeedPath(path));
+        if is_accepted && let Some(window) = self.last_window.take() {
+            context.send_message(peer, SyncMessage::Window(Box::new(window.to_window())));
+        }
     }
 
     pub fn remove_child(&mut self, peer: NodeId) {
@@ -73,8 +79,9 @@ impl FeedRelay {
     /// Pushes new checkpoints after the frames that precede them, before this node has their
     /// payload, so that the whole tree works on a checkpoint at once.
     pub fn push_window(&mut self, context: &mut Context, window: &VerifiedWindow) {
-        if !self.children.is_empty() && is_recent(window.first_number(), context.progress.target())
-        {
+        self.last_window =
+            is_recent(window.first_number(), context.progress.target()).then(|| window.clone());
+        if !self.children.is_empty() && self.last_window.is_some() {
             self.flush_frame(context);
             self.send_to_children(context, SyncMessage::Window(Box::new(window.to_window())));
         }

@@ -180,8 +180,8 @@ impl SyncMachine {
             self.auditor.advance(context);
             self.review_inbound_peers();
         }
-        self.poller.advance(&mut self.context, self.subscription.parent());
         self.advance_downloads();
+        self.poller.advance(&mut self.context, self.subscription.parent());
 
         let live_peers = self.list_live_peers();
         let context = &mut self.context;

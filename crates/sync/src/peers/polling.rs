@@ -3,7 +3,7 @@
 //! A replica follows a few peers, which push every change, and polls all peers in turn. A lagging
 //! replica follows all of its mirror peers, because it trades chunks with them.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use quorumsync_types::{NodeId, SyncMessage};
 use rand::{Rng, seq::SliceRandom};
@@ -25,6 +25,8 @@ const MAX_FOLLOWED_LAG: u64 = 3;
 pub(crate) struct Poller {
     poll_timer: Timer,
     review_timer: Timer,
+    /// Whether the last review found that chunks were missing.
+    lacked_chunks: bool,
     /// The peers that the current round has yet to poll.
     round: Vec<NodeId>,
 }
@@ -40,8 +42,12 @@ pub(crate) fn poll_peer(context: &mut Context, id: NodeId) {
 
 impl Poller {
     pub fn advance(&mut self, context: &mut Context, feed_parent: Option<NodeId>) {
-        if self.review_timer.try_fire(&mut context.clock, REVIEW_INTERVAL) {
-            review_followed_peers(context, feed_parent);
+        let lacks_chunks = (context.progress.lacked_chunks_at)
+            .is_some_and(|time| context.clock.now < time + TRADE_HOLD);
+        // Only followed peers are known to have the newest checkpoint, so its chunks wait for this review.
+        let has_changed = mem::replace(&mut self.lacked_chunks, lacks_chunks) != lacks_chunks;
+        if self.review_timer.try_fire(&mut context.clock, REVIEW_INTERVAL) || has_changed {
+            review_followed_peers(context, feed_parent, lacks_chunks);
         }
         let needs_parent =
             feed_parent.is_none() && !context.is_authority() && !context.progress.is_lagging();
@@ -60,11 +66,9 @@ impl Poller {
     }
 }
 
-fn review_followed_peers(context: &mut Context, feed_parent: Option<NodeId>) {
+fn review_followed_peers(context: &mut Context, feed_parent: Option<NodeId>, lacks_chunks: bool) {
     const ALL: usize = usize::MAX;
     let progress = &context.progress;
-    let lacks_chunks =
-        progress.lacked_chunks_at.is_some_and(|time| context.clock.now < time + TRADE_HOLD);
     let (mirror_count, authority_count) = match (context.is_authority(), progress.is_lagging()) {
         // Mirrors without a working feed trade the chunks of each new checkpoint.
         (false, false) if feed_parent.is_none() || lacks_chunks => {

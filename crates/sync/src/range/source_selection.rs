@@ -18,7 +18,8 @@ use crate::{
 pub(crate) const AUTHORITY_DELAY: Duration = Duration::from_millis(150);
 
 /// All uplinks of a herd are busy, and a member's share of them follows its open requests. So it keeps
-/// this long of its best rate in flight, whatever the latency, and at least this many requests.
+/// this long of its best rate in flight, whatever the latency, and at least this many requests. A replica
+/// near the latest checkpoint does the same, and so requests a whole checkpoint in one round.
 const HERD_QUEUE_DELAY_MS: u64 = 400;
 const MIN_HERD_REQUEST_COUNT: u64 = 12;
 const MAX_HERD_LIMIT_BYTES: u64 = 96 << 20;
@@ -171,7 +172,7 @@ impl SourcePolicy {
     }
 
     pub fn compute_min_total_limit(&self, progress: &Progress) -> u64 {
-        if self.herd_size == 0 {
+        if self.herd_size == 0 && progress.is_lagging() {
             return 0;
         }
         let request_count = self.herd_size.min(MIN_HERD_REQUEST_COUNT);
