@@ -178,6 +178,17 @@ impl Sketch {
         self.add_element(element, &self.hash_element(element), -1);
     }
 
+    /// Estimates the number of remaining elements, also far beyond the capacity. The relative standard
+    /// error is about `sqrt(2 / cell_count)`.
+    pub fn estimate_difference_count(&self) -> usize {
+        // The variance of a cell's count is proportional to that number, whatever the signs are.
+        let subtable_size = (self.cells.len() / SUBTABLE_COUNT) as f64;
+        let counts = self.cells.iter().map(|cell| f64::from(cell.count));
+        let mean = counts.clone().sum::<f64>() / self.cells.len() as f64;
+        let square_sum: f64 = counts.map(|count| (count - mean) * (count - mean)).sum();
+        (square_sum / SUBTABLE_COUNT as f64 * subtable_size / (subtable_size - 1.0)) as usize
+    }
+
     /// Lists the remaining elements by peeling cells that hold exactly one.
     pub fn decode(mut self) -> Result<Difference, SketchError> {
         let cell_count = self.cells.len();

@@ -103,3 +103,16 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn estimate_is_near_the_difference_count_beyond_the_capacity() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for (missing_count, extra_count) in [(8000, 8000), (16_000, 0), (1000, 15_000)] {
+        let mut sketch = Sketch::new(KEY, CellCount::new(1024).unwrap());
+        assert_eq!(sketch.estimate_difference_count(), 0);
+        sketch.extend(generate_elements(&mut rng, missing_count));
+        generate_elements(&mut rng, extra_count).iter().for_each(|element| sketch.remove(element));
+        let estimate = sketch.estimate_difference_count();
+        assert!(estimate.abs_diff(16_000) < 2400, "{missing_count} missing: estimate {estimate}");
+    }
+}

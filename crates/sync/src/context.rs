@@ -144,9 +144,14 @@ impl Context {
     /// Stops using `peer` for a while and records why. Faults during a back-off count as one.
     pub fn penalize_peer(&mut self, peer: NodeId, kind: IncidentKind, detail: impl ToString) {
         if self.peers.start_back_off(peer, kind, self.clock.now) {
-            let unix_ms = self.clock.unix_ms;
-            self.record_incident(Incident { peer, kind, unix_ms, detail: detail.to_string() });
+            self.report_peer(peer, kind, detail);
         }
+    }
+
+    /// Records an incident without a penalty.
+    pub fn report_peer(&mut self, peer: NodeId, kind: IncidentKind, detail: impl ToString) {
+        let unix_ms = self.clock.unix_ms;
+        self.record_incident(Incident { peer, kind, unix_ms, detail: detail.to_string() });
     }
 
     pub fn record_incident(&mut self, incident: Incident) {

@@ -1,11 +1,11 @@
 //! Ways in which a replica alters what it sends.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use quorumsync_types::{
     CheckpointNumber, ChunkDigest, DataClaim, DataRequest, Identity, Message, PollReply,
-    SignedClaim, SyncMessage, UpdateDigest, testing::TestLedger,
+    SignedClaim, SyncMessage, Update, UpdateDigest, testing::TestLedger,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +37,8 @@ pub enum Fault {
     AdvertiseEarlyAndDrip(Duration),
     /// Alters feed frames after their root has signed them.
     ForgeFeed,
+    /// As a root, replaces each update of the feed with this many uncertified ones.
+    JunkFeed(u8),
 }
 
 impl Fault {
@@ -80,7 +82,17 @@ impl Fault {
             }
             (Self::DelayAcks(delay), SyncMessage::Ack { .. }) => return Some(delay),
             (Self::DelayAcks(_), Holdings(_) | SyncMessage::PollReply(_)) => return None,
-            (Self::ForgeFeed, Feed(frame)) => std::sync::Arc::make_mut(frame).body.batches.clear(),
+            (Self::JunkFeed(multiple), Feed(frame)) => {
+                let frame = Arc::make_mut(frame);
+                for batch in &mut frame.body.batches {
+                    let junk = (1..=multiple).flat_map(|mask| {
+                        batch.updates.iter().map(move |update| alter_update(update, mask))
+                    });
+                    batch.updates = junk.collect();
+                }
+                frame.signature = identity.sign(&frame.body);
+            }
+            (Self::ForgeFeed, Feed(frame)) => Arc::make_mut(frame).body.batches.clear(),
             (
                 Self::Drip(delay) | Self::AdvertiseEarlyAndDrip(delay),
                 Chunk(_)
@@ -149,4 +161,10 @@ fn flip_last_bit(bytes: &mut Bytes) {
     let mut altered = bytes.to_vec();
     *altered.last_mut().unwrap() ^= 1;
     *bytes = altered.into();
+}
+
+fn alter_update(update: &Update, mask: u8) -> Update {
+    let mut altered = update.bytes().to_vec();
+    *altered.last_mut().unwrap() ^= mask;
+    Update::parse(altered.into()).unwrap()
 }

@@ -10,7 +10,7 @@ const MIRROR: NodeId = mirror(0);
 
 /// Certifies `update_count` updates, while the feed lacks some and adds others. Then checks that
 /// the mirror has stored them before the next checkpoint is due.
-fn run_inexact_feed(
+pub fn run_inexact_feed(
     cluster: &mut Cluster,
     update_count: usize,
     lost_count: usize,
@@ -101,7 +101,7 @@ fn undecodable_sketch_falls_back_at_once_and_later_sketches_grow() {
     assert_eq!((counters.sketches_failed, counters.fallbacks_to_chunks), (1, 1));
     (0..9).for_each(|_| run_inexact_feed(&mut cluster, 2000, 100, 100));
     let counters = cluster.get_counters(MIRROR);
-    assert_eq!((counters.sketches_failed, counters.sketches_decoded), (2, 8));
+    assert_eq!((counters.sketches_failed, counters.sketches_decoded), (1, 9));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod cluster;
 mod disks;
 mod evidence;
 mod fairness;
+mod fallback;
 mod faults;
 mod freshness;
 mod live;

@@ -17,6 +17,8 @@ use crate::{
 const BASE_TIMEOUT: Duration = Duration::from_millis(300);
 /// Extends the timeout by the time that the expected replies take at 16 Mbit/s.
 const TIMEOUT_NANOS_PER_BYTE: u64 = 500;
+/// What 1 Gbit/s carries during a second exchange inside a zone.
+const MIN_SECOND_SUMMARY_SAVING: usize = 1 << 20;
 
 /// A peer's description of a checkpoint's set. It is only a hint: the certified root decides.
 #[derive(Clone, Copy, Debug)]
@@ -39,10 +41,18 @@ impl SummaryKind {
             Self::DigestList => manifest.header.update_count as usize * size_of::<UpdateDigest>(),
         }
     }
+
+    /// Estimates the gain over chunks if `missing_count` updates must be pulled. Chunks count as five
+    /// sixths of their bytes, since they need less hashing and come from many peers at once.
+    pub fn estimate_saved_bytes(self, manifest: &Manifest, missing_count: usize) -> usize {
+        (manifest.count_chunk_bytes() * 5 / 6).saturating_sub(
+            self.count_bytes(manifest) + estimate_pull_bytes(manifest, missing_count),
+        )
+    }
 }
 
 /// Estimates the bytes that pulling `update_count` updates of `manifest` by digest takes.
-pub(super) fn estimate_pull_bytes(manifest: &Manifest, update_count: usize) -> usize {
+fn estimate_pull_bytes(manifest: &Manifest, update_count: usize) -> usize {
     let mean_bytes = manifest.count_chunk_bytes() / manifest.header.update_count.max(1) as usize;
     update_count * (mean_bytes + size_of::<UpdateDigest>())
 }
@@ -55,6 +65,10 @@ pub(super) struct Attempt {
     pub started_at: Duration,
     /// The peer that was asked, and the deadline of its next reply.
     pub request: Option<(NodeId, Duration)>,
+    /// Whether that peer was the feed parent, and so supplied the guess too.
+    pub is_with_parent: bool,
+    /// The size of the difference, as the cell counts of the last sketch suggest it.
+    estimated_difference_count: usize,
     /// The deadline of the last outstanding reply.
     final_deadline: Duration,
     /// Present once the summary has been applied.
@@ -86,6 +100,8 @@ impl Attempt {
             summary_kind,
             started_at,
             request,
+            is_with_parent: false,
+            estimated_difference_count: 0,
             final_deadline,
             correction,
             pulls,
@@ -95,6 +111,30 @@ impl Attempt {
 
     pub fn has_pulls(&self) -> bool {
         !self.pulls.is_empty()
+    }
+
+    /// Estimates from a failed sketch how many updates of the guess stand in for missing ones.
+    pub fn estimate_replaced_count(&self) -> usize {
+        let certified_count = self.checkpoint.manifest().header.update_count as usize;
+        let guess_count = self.guess.update_count();
+        let count_gap = certified_count.abs_diff(guess_count);
+        (self.estimated_difference_count.saturating_sub(count_gap) / 2)
+            .min(certified_count.min(guess_count))
+    }
+
+    /// Tells whether a failed sketch was merely too small, and a digest list would save enough bytes
+    /// to justify another round trip.
+    pub fn is_list_worthwhile(&self) -> bool {
+        let SummaryKind::Sketch(cell_count) = self.summary_kind else { return false };
+        let manifest = self.checkpoint.manifest();
+        let missing_count = self.estimate_replaced_count()
+            + (manifest.header.update_count as usize).saturating_sub(self.guess.update_count());
+        self.is_with_parent
+            && self.correction.is_none()
+            && cell_count < CellCount::MAX
+            && self.estimated_difference_count > cell_count.get()
+            && SummaryKind::DigestList.estimate_saved_bytes(manifest, missing_count)
+                >= MIN_SECOND_SUMMARY_SAVING
     }
 
     pub fn request_summary(&mut self, context: &mut Context, peer: NodeId) {
@@ -158,12 +198,15 @@ impl Attempt {
         self.guess.pack_payload(self.checkpoint.manifest())
     }
 
-    fn compute_difference(&self, summary: Summary) -> Option<Difference> {
+    fn compute_difference(&mut self, summary: Summary) -> Option<Difference> {
         let manifest = self.checkpoint.manifest();
         match summary {
             _ if self.correction.is_some() => None,
             Summary::Sketch(cells) if cells.len() == self.summary_kind.count_bytes(manifest) => {
-                self.guess.decode_difference(derive_sketch_key(&manifest.header), cells).ok()
+                let key = derive_sketch_key(&manifest.header);
+                let sketch = self.guess.subtract_from_sketch(key, cells).ok()?;
+                self.estimated_difference_count = sketch.estimate_difference_count();
+                sketch.decode().ok()
             }
             Summary::DigestList(digests)
                 if digests.len() == manifest.header.update_count as usize =>

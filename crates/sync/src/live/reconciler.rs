@@ -1,10 +1,14 @@
 //! Turns a guess into a checkpoint's payload: one sketch, one round of pulls, one root check.
 //!
-//! Each step is tried once. On any failure the checkpoint goes to the range path, so a hostile
-//! peer costs at most one exchange.
+//! Each step is tried once, except that a digest list may follow the feed parent's undersized sketch.
+//! On any other failure the checkpoint goes to the range path.
+//!
+//! A failure does not show whether the guess or the summary was wrong. The parent supplies both, so its
+//! failures count against its feed. Asking other peers instead would repeat them, over new connections.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -16,7 +20,7 @@ use quorumsync_types::{
 
 use super::{
     FeedPool, Summary, UpdateSet,
-    attempt::{Attempt, SummaryKind, estimate_pull_bytes},
+    attempt::{Attempt, SummaryKind},
 };
 use crate::{
     context::{Context, DeliveryPath},
@@ -44,11 +48,20 @@ pub(crate) struct Reconciler {
     /// An extra and a missing update cancel in the certified count. This estimates such
     /// differences from earlier checkpoints.
     hidden_difference_count: usize,
+    /// The checkpoints for which the parent's feed proved useless only in reconciliation.
+    poor_guesses: VecDeque<CheckpointNumber>,
+    feed_parent: Option<NodeId>,
+    /// Whether the last guess from `feed_parent` failed. Until one succeeds, no other peer is asked.
+    is_feed_suspect: bool,
 }
 
 impl Reconciler {
     pub fn poll_resolution(&mut self) -> Option<Resolution> {
         self.resolutions.pop_front()
+    }
+
+    pub fn poll_poor_guess(&mut self) -> Option<CheckpointNumber> {
+        self.poor_guesses.pop_front()
     }
 
     pub fn has_attempts(&self) -> bool {
@@ -72,6 +85,7 @@ impl Reconciler {
             && let Ok(chunks) = guess.pack_payload(manifest)
         {
             context.counters.checkpoints_from_feed += 1;
+            self.is_feed_suspect = false;
             let header = Box::new(manifest.header);
             self.resolutions.push_back(Resolution::Complete(chunks, header, guess));
         } else if let Some(kind) = self.choose_summary(manifest, guess.update_count()) {
@@ -83,23 +97,44 @@ impl Reconciler {
         self.hidden_difference_count -= self.hidden_difference_count.div_ceil(8);
     }
 
-    pub fn advance(&mut self, context: &mut Context, feed_parent: Option<NodeId>) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        pool: &mut FeedPool,
+        feed_parent: Option<NodeId>,
+    ) {
+        // What a suspect parent leaves behind would only fail against other peers too.
+        let discards_guesses = mem::replace(&mut self.feed_parent, feed_parent) != feed_parent
+            && mem::take(&mut self.is_feed_suspect);
+        if discards_guesses {
+            *pool = FeedPool::new(&context.config);
+        }
         let expired = self.attempts.extract_if(.., |&number, attempt| match attempt.request {
             Some((_, deadline)) => context.clock.is_due(deadline),
-            None => !is_recent(number, context.progress.target()),
+            None if self.is_feed_suspect => {
+                context.clock.is_due(attempt.started_at + AUTHORITY_DELAY)
+            }
+            None => discards_guesses || !is_recent(number, context.progress.target()),
         });
         for (number, attempt) in expired.collect::<Vec<_>>() {
             if let Some((peer, _)) = attempt.request {
                 let detail = format_args!("no reconciliation reply for checkpoint {number}");
                 context.penalize_peer(peer, IncidentKind::Refusal, detail);
             }
+            self.poor_guesses.extend(self.is_feed_suspect.then_some(number));
             self.abandon_attempt(context, attempt);
         }
         for (&checkpoint, attempt) in &mut self.attempts {
             if attempt.request.is_none()
-                && let Some(peer) =
-                    choose_peer(context, checkpoint, attempt.started_at, feed_parent)
+                && let Some(peer) = choose_peer(
+                    context,
+                    checkpoint,
+                    attempt.started_at,
+                    feed_parent,
+                    self.is_feed_suspect,
+                )
             {
+                attempt.is_with_parent = Some(peer) == feed_parent;
                 attempt.request_summary(context, peer);
             }
         }
@@ -112,10 +147,11 @@ impl Reconciler {
         parent: NodeId,
         checkpoint: CheckpointNumber,
     ) {
-        if is_preferred_parent(context, parent)
+        if (self.is_feed_suspect || is_preferred_parent(context, parent))
             && let Some(attempt) = self.attempts.get_mut(&checkpoint)
             && attempt.request.is_none()
         {
+            attempt.is_with_parent = true;
             attempt.request_summary(context, parent);
         }
     }
@@ -146,11 +182,18 @@ impl Reconciler {
             context.counters.sketches_failed += sketch_count;
             if let SummaryKind::Sketch(cell_count) = attempt.summary_kind {
                 context.counters.largest_sketches_failed += u64::from(cell_count == CellCount::MAX);
-                self.hidden_difference_count = (2 * cell_count.get()).min(MAX_HIDDEN_DIFFERENCES);
+                self.hidden_difference_count = (2 * cell_count.get())
+                    .max(4 * attempt.estimate_replaced_count())
+                    .min(MAX_HIDDEN_DIFFERENCES);
             }
-            let detail = format_args!("the summary of checkpoint {checkpoint} does not decode");
-            context.penalize_peer(peer, IncidentKind::BadSketch, detail);
-            self.abandon_attempt(context, attempt);
+            if attempt.is_list_worthwhile() {
+                attempt.summary_kind = SummaryKind::DigestList;
+                attempt.request_summary(context, peer);
+                self.attempts.insert(checkpoint, attempt);
+            } else {
+                let detail = format_args!("the summary of checkpoint {checkpoint} does not decode");
+                self.fail_attempt(context, peer, attempt, detail);
+            }
         }
         true
     }
@@ -218,17 +261,36 @@ impl Reconciler {
                 counters.updates_missing_from_guess += correction.missing_count as u64;
                 counters.updates_recovered_by_sketch += correction.pulled_count as u64;
                 counters.extra_updates_in_guess += correction.extra_count as u64;
+                let replaced_count = correction.extra_count.min(correction.pulled_count);
+                self.is_feed_suspect =
+                    self.feed_parent.is_some() && replaced_count > header.update_count as usize / 4;
+                self.poor_guesses.extend(self.is_feed_suspect.then_some(header.number));
                 self.resolutions.push_back(Resolution::Complete(
                     chunks,
                     Box::new(header),
                     attempt.guess,
                 ));
             }
-            Err(error) => {
-                context.penalize_peer(peer, IncidentKind::BadSketch, error);
-                self.abandon_attempt(context, attempt);
-            }
+            Err(error) => self.fail_attempt(context, peer, attempt, error),
         }
+    }
+
+    /// Abandons an attempt in which the summary of `peer` did not correct the guess.
+    fn fail_attempt(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        attempt: Attempt,
+        detail: impl ToString,
+    ) {
+        if attempt.is_with_parent {
+            context.report_peer(peer, IncidentKind::BadSketch, detail);
+            self.poor_guesses.push_back(attempt.checkpoint.manifest().header.number);
+        } else {
+            context.penalize_peer(peer, IncidentKind::BadSketch, detail);
+        }
+        self.is_feed_suspect = self.feed_parent.is_some();
+        self.abandon_attempt(context, attempt);
     }
 
     fn abandon_attempt(&mut self, context: &mut Context, attempt: Attempt) {
@@ -237,8 +299,7 @@ impl Reconciler {
     }
 
     /// Chooses a sketch, or a digest list if the certified count shows that the difference exceeds
-    /// every sketch. Returns `None` unless that saves a sixth of the bytes, since chunks need less
-    /// hashing and come from many peers at once.
+    /// every sketch. Returns `None` if chunks are cheaper.
     fn choose_summary(&self, manifest: &Manifest, guess_count: usize) -> Option<SummaryKind> {
         let certified_count = manifest.header.update_count as usize;
         let count_gap = certified_count.abs_diff(guess_count);
@@ -251,10 +312,8 @@ impl Reconciler {
         } else {
             return None;
         };
-        let pull_bytes = estimate_pull_bytes(manifest, certified_count.saturating_sub(guess_count));
-        (guess_count > 0
-            && kind.count_bytes(manifest) + pull_bytes < manifest.count_chunk_bytes() * 5 / 6)
-            .then_some(kind)
+        let missing_count = certified_count.saturating_sub(guess_count);
+        (guess_count > 0 && kind.estimate_saved_bytes(manifest, missing_count) > 0).then_some(kind)
     }
 }
 
@@ -274,13 +333,17 @@ fn choose_peer(
     checkpoint: CheckpointNumber,
     waiting_since: Duration,
     feed_parent: Option<NodeId>,
+    is_feed_suspect: bool,
 ) -> Option<NodeId> {
     let now = context.clock.now;
     let has_checkpoint = |peer: &Peer| peer.stored_through >= checkpoint;
+    let parent = feed_parent.and_then(|id| context.peers.get(id));
+    if is_feed_suspect {
+        return feed_parent.filter(|_| parent.is_some_and(has_checkpoint));
+    }
     if context.progress.is_starved {
         return context.choose_source(false, has_checkpoint);
     }
-    let parent = feed_parent.and_then(|id| context.peers.get(id));
     if parent.is_some_and(|peer| has_checkpoint(peer) && is_preferred_parent(context, peer.id)) {
         return feed_parent;
     }

@@ -47,6 +47,8 @@ struct Parent {
     /// The last checkpoint that is not judged. It is set when the first checkpoint arrives.
     warm_up_through: Option<CheckpointNumber>,
     poor_score: u32,
+    /// The last checkpoint that has added to `poor_score`.
+    last_poor: CheckpointNumber,
     /// Received bytes that certified checkpoints do not account for.
     surplus_bytes: usize,
 }
@@ -81,7 +83,13 @@ impl Subscription {
     /// Returns the relays above this mirror; none while it has no parent or a poor one.
     pub fn get_ancestors(&self) -> &[NodeId] {
         match &self.state {
-            State::Attached(parent) if parent.poor_score < DETACHED_POOR_SCORE => &parent.path,
+            // The children have seen the same path without a root. Repeating that would count against
+            // this mirror, for longer at each level of the tree.
+            State::Attached(parent)
+                if parent.has_reported_root_loss || parent.poor_score < DETACHED_POOR_SCORE =>
+            {
+                &parent.path
+            }
             _ => &[],
         }
     }
@@ -153,6 +161,7 @@ impl Subscription {
                 announced: CheckpointNumber::GENESIS,
                 warm_up_through: None,
                 poor_score: 0,
+                last_poor: CheckpointNumber::GENESIS,
                 surplus_bytes: 0,
             });
         }
@@ -228,7 +237,28 @@ impl Subscription {
             parent.has_reported_root_loss &= parent.poor_score > 0;
             return;
         };
-        parent.poor_score += 2;
+        self.raise_poor_score(context, manifest.header.number, 2, fault);
+    }
+
+    /// Revises the score of checkpoint `number`, whose guess had enough updates but proved useless.
+    pub fn record_poor_guess(&mut self, context: &mut Context, number: CheckpointNumber) {
+        let State::Attached(parent) = &self.state else { return };
+        if parent.warm_up_through.is_some_and(|last| number > last.max(parent.last_poor)) {
+            // The checkpoint has subtracted one.
+            self.raise_poor_score(context, number, 3, "delivers wrong updates or wrong sketches");
+        }
+    }
+
+    fn raise_poor_score(
+        &mut self,
+        context: &mut Context,
+        number: CheckpointNumber,
+        increment: u32,
+        fault: &str,
+    ) {
+        let State::Attached(parent) = &mut self.state else { return };
+        parent.poor_score += increment;
+        parent.last_poor = number;
         let max_score = if parent.has_reported_root_loss {
             MAX_POOR_SCORE_AFTER_ROOT_LOSS
         } else {

@@ -67,18 +67,18 @@ impl UpdateSet {
         remaining.next().is_none()
     }
 
-    /// Subtracts this set from an encoded sketch. `inserted` is then what this set lacks.
-    pub(super) fn decode_difference(
+    /// Subtracts this set from an encoded sketch. The decoded `inserted` is then what this set lacks.
+    pub(super) fn subtract_from_sketch(
         &self,
         key: HashKey,
         cells: &[u8],
-    ) -> Result<Difference, SketchError> {
+    ) -> Result<Sketch, SketchError> {
         let mut sketch = Sketch::from_bytes(key, cells)?;
         self.digests().for_each(|digest| sketch.remove(&digest.0));
-        sketch.decode()
+        Ok(sketch)
     }
 
-    /// The counterpart of [`Self::decode_difference`]. Returns `None` unless `digests` ascend.
+    /// Returns what a sketch of `digests` would decode to, or `None` unless `digests` ascend.
     pub(super) fn compare_with_list(&self, digests: &[UpdateDigest]) -> Option<Difference> {
         if !digests.is_sorted_by(|first, second| first < second) {
             return None;

@@ -105,7 +105,10 @@ impl SyncMachine {
             .take_if(|bootstrap| bootstrap.advance(&mut self.context, &mut self.store_queue));
         self.admit_checkpoints();
         let feed_parent = self.subscription.parent();
-        self.reconciler.advance(&mut self.context, feed_parent);
+        self.reconciler.advance(&mut self.context, &mut self.pool, feed_parent);
+        while let Some(number) = self.reconciler.poll_poor_guess() {
+            self.subscription.record_poor_guess(&mut self.context, number);
+        }
         while let Some(resolution) = self.reconciler.poll_resolution() {
             match resolution {
                 Resolution::Complete(chunks, header, updates) => {

@@ -77,7 +77,7 @@ enum Method {
     DigestList,
     /// The source sends no feed.
     Chunks,
-    /// The source corrupts its sketches.
+    /// The source corrupts its sketches and digest lists.
     HostileSketch,
 }
 
@@ -181,6 +181,9 @@ fn summarize_runs(mut runs: Vec<Measurement>) -> ResultRow {
 fn print_row(ResultRow { median, slowest_ms }: &ResultRow) {
     let Measurement { kind, gap, method, elapsed_ms, byte_count, .. } = median;
     let path = match median {
+        Measurement { sketches_failed: 1.., checkpoints_from_chunks: 0, .. } => {
+            "IBLT, then digest list"
+        }
         Measurement { sketches_failed: 1.., .. } => "IBLT, then chunks",
         Measurement { checkpoints_from_chunks: 1.., .. } => "chunks",
         Measurement { sketches_decoded: 1.., .. } => "IBLT",

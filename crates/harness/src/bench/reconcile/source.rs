@@ -139,11 +139,16 @@ impl Inbound for Filter {
 
 impl Outbound for Filter {
     fn send(&self, recipient: NodeId, mut message: Message, lease: Lease) {
-        use SyncMessage::{Holdings, Sketch, Window};
+        use SyncMessage::{DigestList, Holdings, Sketch, Window};
         let hidden_after = *self.hidden_after.lock();
         match (&mut message, hidden_after) {
             (Message::Sync(Sketch { cells, .. }), _) if self.method == Method::HostileSketch => {
                 *cells = cells.iter().map(|byte| !byte).collect();
+            }
+            (Message::Sync(DigestList { digests, .. }), _)
+                if self.method == Method::HostileSketch =>
+            {
+                digests.reverse();
             }
             (Message::Sync(Window(_)), Some(_)) => return,
             (Message::ProbeReply { height, .. }, Some(number)) => *height = number,
