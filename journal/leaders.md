@@ -166,13 +166,58 @@ The attack had no effect while attackers led between the victims, because their 
 With `withhold_proposals` too, so that every honest vote is needed, only the attackers were suspended. The longer
 grace period left the consecutive censors' visible p99 at 1,651 ms, against 1,636.
 
+## Views that are notarized too late
+
+While looking for slack in the view deadline, we saw that any notarization reset it. `delay_notarizations` exploits
+that: the colluders keep a notarization to themselves until honest voters time out. The view is then neither skipped
+nor finalized, and the chain shows no gap. Thirteen leaders stalled the ledger for 7.9 s, lost one member to
+complaints, and began again 2 s later. That was twice as bad as the worst attack known until then.
+
+Our first version of the attack reached only 5.8 s. Its nodes finalized in private, and then stopped voting for lack
+of certificates.
+
+`bench leaders --zones 3 --mirrors 3 --consecutive --duration-s 30`; simulated, one seed. The figures are visible
+p50 / p99 / maximum in milliseconds.
+
+| change | `delay_notarizations` | the same after censoring and delaying |
+|---|---|---|
+| none | 3,371 / 7,864 / 8,200 | 2,757 / 7,449 / 7,814 |
+| Only a finalization resets the deadline or yields a sample; no pacing after two unfinalized views | 842 / 3,179 / 3,815 | |
+| That, and complaints about a view that is unfinalized after 600 ms | 440 / 3,154 / 3,816 | 424 / 3,785 / 4,141 |
+
+With the complaints all 13 attackers were suspended within the run, and without them 7. No honest leader was.
+The last leaders of a run escape at first, since an honest view finalizes theirs in time. Blaming a view as soon as
+the next one ends would catch them, but we rejected it by argument: attackers and the fastest 14 honest voters can end
+that view before the slowest has finalized the one before, and so frame an honest leader. For the same reason a leader
+paces only on a finalization from its own engine. One that a peer showed to it alone would make it miss the voters' deadline.
+
+Views that are slow but finalized could inflate the deadline too: nine of 32 samples set the upper quartile. A median
+of the voting times is no replacement, because voters outside the leader's zone measure far less than those inside it
+need. From the second failure, the median time to finalization now caps the voting time. In the test
+`slow_views_of_a_minority_do_not_stretch_a_run_of_failed_views`, nine dead leaders after nine slow views took 5.2 s of
+virtual time without the cap and 3.0 s with it. The harness has no such attack. Its first two failed views would still
+take 1 s each.
+
 ## Unsolved
 
-The schedule is public, so 13 attackers in consecutive positions can still fail their views. The worst attack
-that we found censors and delays until commitments are overdue, and then withholds (`--behavior
+The schedule is public, so 13 attackers in consecutive positions can still fail their views. The attack
+that we profiled censors and delays until commitments are overdue, and then withholds (`--behavior
 censor_updates --behavior delay_proposals --behavior withhold_proposals --stagger-ms 1300`). Its simulated
-p99 is 3.6 s in three zones, against a target of 3 s. A similar one takes 1.7 s in one zone. Each failed view must
-allow for an honest leader's round trips: about 90 ms across zones, of the 144 ms that it now gets.
+p99 is 3.7 s in three zones, against a target of 3 s. A similar one takes 1.7 s in one zone. Each failed view must
+allow for an honest leader's round trips: about 90 ms across zones, of the 144 ms that it now gets. Ending with
+`delay_notarizations` instead adds 0.1 s.
+
+Of the slowest update's 3.95 s, the trace shows 2.88 s between two finalizations; the rest is mostly the censors' second.
+By the deadline's formula, the first three of the 11 failed views take 1.4 s and the others 0.17 s each.
+
+| attempt | result |
+|---|---|
+| The shortest deadline from the first failure on | p99 fell from 3,654 to 3,233 ms, still a miss. Under seven behaviors by authorities 0-12, an honest leader was then suspended, against none in two seeds without it. Not kept. |
+| An earlier deadline for a view whose cut has not arrived | Not built. It would beat our attack only: a leader that sends its cut to 14 honest voters gets the full time again. |
+
+The seven behaviors with `--random-clients` give a p99 of 4.4 s whether or not the attackers are consecutive (over 30 s
+and 8 s). The simulator's clients resend at random each second, so a third of every round is swallowed. The client
+library avoids such authorities, so that figure says little about the product.
 
 Attackers can also fill a cut's bytes from their own saved allowance, which excuses about four cuts.
 The harness does not try that.
@@ -181,7 +226,7 @@ On 41 machines in three zones, the consecutive censors' p99 fell from 9.5 s to 1
 leaders gave 6.2 s, with a pause of 3.7 s between checkpoints, at a quarter of the rate on overloaded two-core
 machines. The report of a run at the full rate was lost. A second one gave 2.0 s, but its attackers withheld no
 proposal, evidently because their turn had passed at the onset and they were suspended before the next. So it says
-nothing about consecutive views, and the scenario's onset depends on how long the cluster ran before the load.
+nothing about consecutive views. The scenarios now use `await_turn`, but have not run on separate machines since.
 
 We rejected shuffles by argument, without a trial:
 

@@ -186,7 +186,35 @@ To separate code from machines, both builds then alternated on one 32-core machi
 | then saved, thousands per second | 30.0, 25.1, 26.4 | 25.1, 34.9, 21.1 |
 
 The design load shows no regression. At 35,000, checkpoints slowed in every run of both builds, but several seconds
-earlier with the new one. The disk that all 25 nodes share is a suspect; that was not checked.
+earlier with the new one. We suspected the disk that all 25 nodes share, the window, the eight checks and the
+mirrors' fallback to authorities.
+
+## The regression that did not reproduce
+
+We repeated that comparison with the new build first, and with a timeline of the host's counters. Each round had one
+run on the disk as before, without the failure, and one on tmpfs with 22 s at 35,000 updates/s before three
+authorities died. Steal is the cores, of 32, that the host withheld, in the worst 5 s of the phase.
+
+| | before (`77c88d8`) | steal | after (`c65446b`) | steal |
+|---|---|---|---|---|
+| disk: longest `behind`, ms | 637, 287, 125 | 14, 10, 0 | 196, 119, 144 | 4, 0, 3 |
+| disk: saved, thousands per second | 21.1, 27.7, 35.6 | | 34.9, 35.5, 34.5 | |
+| tmpfs: longest `behind`, ms | 174, 95, 82 | 4, 1, 0 | 476, 112, 85 | 10, 6, 0 |
+| the same after three die | 199, 106, 95 | 1, 1, 0 | 208, 178, 94 | 16, 4, 0 |
+| then saved, thousands per second | 35.4, 34.2, 34.3 | | 21.1, 35.7, 35.7 | |
+
+The three bad runs are the three with a steal of 10 or more, in either build and on either file system. In the two
+worst the load generator itself ran 7 and 8 s late. Without steal the builds are equal. No suspect remained: the
+disk took up to 980 MB/s at 5 ms per write or less, no mirror fetched a checkpoint as chunks after its first 5 s, and
+updates were refused in one run only, 3,000 at the worst authority. So we changed nothing. The first
+comparison kept no such timeline, so steal is its likely cause and not a proven one.
+
+The 41 machines' report points the same way for the 43,300. After the zone died, the median machine's idle cores rose
+from 2.9 to 4.1, and replication p99 only from 281 to 320 ms. But the p99 for a quorum of probe replies, which pass
+no window and no check queue, rose from 116 to 518 ms, and the worst machine's steal from 1.1 to 1.9 cores. With 27
+left, any one machine's pause is everybody's. That is an inference from one run. The 2.4 to 3.0 s `behind` were not
+general: before the zone died, the median mirror satisfied its probes with a p99 of 0.2 to 0.4 s and the worst with
+1.7 to 2.5 s. The report does not name that mirror, so its machine and its feed were not told apart.
 
 ## Signature batches
 
