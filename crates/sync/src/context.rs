@@ -142,8 +142,13 @@ impl Context {
     }
 
     /// Stops using `peer` for a while and records why. Faults during a back-off count as one.
+    /// A node outside the peer table is not used anyway, and only its invalid messages are recorded.
     pub fn penalize_peer(&mut self, peer: NodeId, kind: IncidentKind, detail: impl ToString) {
-        if self.peers.start_back_off(peer, kind, self.clock.now) {
+        let is_recorded = match self.peers.get(peer) {
+            Some(_) => self.peers.start_back_off(peer, kind, self.clock.now),
+            None => matches!(kind, IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage),
+        };
+        if is_recorded {
             self.report_peer(peer, kind, detail);
         }
     }

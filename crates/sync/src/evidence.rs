@@ -25,6 +25,8 @@ const MAX_LISTED_OFFENDERS: usize = 1024;
 /// The most outstanding requests to one peer.
 const MAX_REQUESTS_PER_PEER: usize = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// After an invalid proof, its sender's unsolicited proofs are dropped unverified for this long.
+const INVALID_PROOF_BACK_OFF: Duration = Duration::from_secs(60);
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Records that await the disk.
@@ -51,6 +53,8 @@ pub(crate) struct EvidenceExchange {
     saved_offenders: BTreeSet<NodeId>,
     /// The deadline of each request, by peer and offender.
     requests: BTreeMap<(NodeId, NodeId), Duration>,
+    /// At most one entry per certified identity, since any node may send proofs.
+    back_off_until: BTreeMap<NodeId, Duration>,
     retry_save_at: Duration,
     incident_timer: Timer,
     is_saving_incidents: bool,
@@ -116,20 +120,27 @@ impl EvidenceExchange {
         needs_push.then(|| unlisted.choose(&mut context.rng).copied())?
     }
 
-    /// Returns `false` if `evidence` was neither requested nor against a new offender.
+    /// Returns `false` if `evidence` was dropped unverified: it was not requested, and either its
+    /// offender is banned, or `peer` is banned or has recently sent an invalid proof.
     pub fn handle_proof(
         &mut self,
         context: &mut Context,
         peer: NodeId,
         evidence: Evidence,
     ) -> bool {
-        let offender = evidence.offender();
-        if !self.cancel_request(peer, offender) && context.peers.is_banned(offender) {
+        let (offender, now) = (evidence.offender(), context.clock.now);
+        let accepts_unsolicited = !context.peers.is_banned(offender)
+            && !context.peers.is_banned(peer)
+            && self.back_off_until.get(&peer).is_none_or(|&time| time <= now);
+        if !self.cancel_request(peer, offender) && !accepts_unsolicited {
             return false;
         }
         match evidence.verify(&context.config.committee) {
             Ok(evidence) => context.record_evidence(evidence),
-            Err(error) => context.penalize_peer(peer, IncidentKind::InvalidMessage, error),
+            Err(error) => {
+                self.back_off_until.insert(peer, now + INVALID_PROOF_BACK_OFF);
+                context.penalize_peer(peer, IncidentKind::InvalidMessage, error);
+            }
         }
         true
     }

@@ -38,16 +38,16 @@ impl Repairer {
         missing.add_chunks(damage.chunks, now);
     }
 
-    /// Returns whether a window from `first` was requested from `peer` for a repair.
+    /// Closes the repair request that a verified window from `first` answers.
     pub fn handle_window(
         &mut self,
         context: &mut Context,
         peer: NodeId,
         first: CheckpointNumber,
         manifest_count: usize,
-    ) -> bool {
+    ) {
         let is_needed = self.first_manifest == Some(first);
-        self.windows.handle_reply(context, peer, first, manifest_count, is_needed)
+        self.windows.handle_reply(context, peer, first, manifest_count, is_needed);
     }
 
     pub fn advance(&mut self, context: &mut Context, missing: &MissingChunks) {

@@ -1,7 +1,8 @@
 //! Proofs against servers: how they arise, spread and persist.
 
 use quorumsync_types::{
-    DataClaim, Evidence, IncidentKind, Message, NodeId, SignedClaim, SyncMessage,
+    CheckpointNumber, DataClaim, Evidence, IncidentKind, Message, NodeId, SignedClaim, SyncMessage,
+    UpdateDigest, UpdatesReply,
 };
 
 use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror};
@@ -10,6 +11,24 @@ use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror};
 fn list_proofs(cluster: &Cluster, id: NodeId) -> Vec<(NodeId, &'static str)> {
     let proofs = cluster.get_process(id).evidence.list_evidence();
     proofs.iter().map(|proof| (proof.evidence.offender(), proof.evidence.kind())).collect()
+}
+
+fn sign_contradictory_claim(cluster: &Cluster, signer: NodeId, body: &[u8]) -> SignedClaim {
+    let claim = DataClaim::for_received_updates(&[UpdateDigest::compute(b"")], &[body]);
+    SignedClaim::new(claim, &cluster.chain.ledger.derive_identity(signer))
+}
+
+fn wrap_in_evidence(claim: SignedClaim) -> Message {
+    Message::Sync(SyncMessage::Evidence(Box::new(Evidence::WrongUpdates { claim })))
+}
+
+fn wrap_in_updates_reply(claim: SignedClaim) -> Message {
+    let reply = UpdatesReply { checkpoint: CheckpointNumber(1), claim, bodies: Vec::new() };
+    Message::Sync(SyncMessage::Updates(Box::new(reply)))
+}
+
+pub fn create_proof(cluster: &Cluster, offender: NodeId) -> Message {
+    wrap_in_evidence(sign_contradictory_claim(cluster, offender, b"signed"))
 }
 
 #[test]
@@ -63,4 +82,37 @@ fn true_claim_is_no_proof_against_its_signer() {
     cluster.run_load(4, 0);
     assert_eq!(cluster.get_status(mirror(0)).banned_peers, []);
     assert!(cluster.has_incident(mirror(0), mirror(1), IncidentKind::InvalidMessage));
+}
+
+#[test]
+fn invalid_proof_is_an_incident_and_suspends_the_verification_of_its_senders_proofs() {
+    let (sender, offender) = (mirror(1), mirror(2));
+    // The sender is in the peer table of the mirror, but not in that of the authority.
+    for recipient in [authority(0), mirror(0)] {
+        for wrap_claim in [wrap_in_evidence, wrap_in_updates_reply] {
+            let mut cluster = Cluster::start_with_feed(4, 2);
+            let valid = sign_contradictory_claim(&cluster, offender, b"signed");
+            let mut forged = sign_contradictory_claim(&cluster, offender, b"forged");
+            forged.signature = valid.signature;
+            cluster.send_message(sender, recipient, wrap_claim(forged));
+            cluster.run_load(4, 0);
+            assert!(cluster.has_incident(recipient, sender, IncidentKind::InvalidMessage));
+            for expected in [vec![], vec![], vec![offender]] {
+                cluster.send_message(sender, recipient, wrap_claim(valid));
+                cluster.run_load(4 * 55, 0);
+                assert_eq!(cluster.get_status(recipient).banned_peers, expected, "{recipient}");
+            }
+        }
+    }
+}
+
+#[test]
+fn proofs_from_a_banned_sender_are_not_verified() {
+    let mut cluster = Cluster::start_with_feed(5, 2);
+    for (sender, offender, banned_count) in [(0, 1, 1), (1, 2, 1), (0, 2, 2)] {
+        let proof = create_proof(&cluster, mirror(offender));
+        cluster.send_message(mirror(sender), authority(0), proof);
+        cluster.run_load(1, 0);
+        assert_eq!(cluster.get_status(authority(0)).banned_peers.len(), banned_count);
+    }
 }

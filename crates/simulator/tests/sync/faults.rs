@@ -33,6 +33,8 @@ pub enum Fault {
     HideFeedRoot,
     /// Answers a request for a window with one manifest, just within the timeout.
     TrickleManifests,
+    /// Sets the number in each window's certificate to zero, and sends it just within the timeout.
+    WrongCertificateNumber,
     /// Like `Drip`, but also drops the feed and advertises each checkpoint before it exists.
     AdvertiseEarlyAndDrip(Duration),
     /// Alters feed frames after their root has signed them.
@@ -117,6 +119,10 @@ impl Fault {
             (Self::TrickleManifests, Window(window)) => {
                 window.manifests.truncate(1);
                 window.certificate = ledger.certify(window.manifests[0].header);
+                return Some(Duration::from_millis(280));
+            }
+            (Self::WrongCertificateNumber, Window(window)) => {
+                window.certificate.header.number = CheckpointNumber::GENESIS;
                 return Some(Duration::from_millis(280));
             }
             (Self::AdvertiseEarlyAndDrip(_), Feed(_)) => return None,

@@ -10,6 +10,7 @@ mod evidence;
 mod fairness;
 mod fallback;
 mod faults;
+mod feed_children;
 mod freshness;
 mod live;
 mod measurements;

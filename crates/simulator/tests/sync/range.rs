@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::NodeId;
+use quorumsync_types::{IncidentKind, NodeId};
 
 use crate::{MILLISECOND, SECOND, authority, cluster::Cluster, faults::Fault, mirror};
 
@@ -105,6 +105,24 @@ fn trickling_mirror_among_seemingly_lagging_ones_cannot_hide_the_authorities() {
     cluster.set_fault([mirror(1)], Fault::TrickleManifests);
     cluster.start_node(LAGGING);
     cluster.wait_until_current(LAGGING, 10 * SECOND);
+}
+
+#[test]
+fn window_that_ends_before_its_first_manifest_is_penalized() {
+    let [baseline, elapsed] = [Fault::Silent, Fault::WrongCertificateNumber].map(|fault| {
+        let mut cluster = Cluster::start(11, 4, 2);
+        cluster.stop_node(LAGGING);
+        cluster.create_history(5000, 0);
+        cluster.run_for(3 * SECOND);
+        cluster.set_fault([mirror(1)], fault);
+        // The faulty mirror is discovered before the authorities have delivered every window.
+        cluster.set_fault((0..4).map(authority), Fault::Drip(100 * MILLISECOND));
+        let elapsed = measure_catch_up(&mut cluster);
+        let has_incident = cluster.has_incident(LAGGING, mirror(1), IncidentKind::UnsignedGarbage);
+        assert_eq!(has_incident, fault != Fault::Silent, "{fault:?} took {elapsed:?}");
+        elapsed
+    });
+    assert!(elapsed < baseline + SECOND / 2, "{elapsed:?}, baseline {baseline:?}");
 }
 
 #[test]

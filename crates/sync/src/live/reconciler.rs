@@ -14,8 +14,8 @@ use std::{
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, DataRequest, Evidence, IncidentKind, Manifest, NodeId,
-    UpdatesReply, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, DataRequest, IncidentKind, Manifest, NodeId, UpdatesReply,
+    VerifiedChunk,
 };
 
 use super::{
@@ -206,16 +206,7 @@ impl Reconciler {
         reply: UpdatesReply,
     ) -> bool {
         let checkpoint = reply.checkpoint;
-        let Some(mut attempt) = self.take_attempt(peer, checkpoint) else {
-            // Wrong data that arrives after its deadline is still a proof.
-            if reply.claim.claim.is_contradictory()
-                && let Ok(evidence) = (Evidence::WrongUpdates { claim: reply.claim })
-                    .verify(&context.config.committee)
-            {
-                context.record_evidence(evidence);
-            }
-            return false;
-        };
+        let Some(mut attempt) = self.take_attempt(peer, checkpoint) else { return false };
         let byte_count = reply.bodies.iter().map(|body| body.len()).sum();
         context.count_update_bytes(peer, DeliveryPath::Digest, byte_count);
         match attempt.add_updates(reply, &context.config.committee) {

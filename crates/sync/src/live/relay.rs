@@ -100,6 +100,8 @@ impl FeedRelay {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
+        let banned = self.children.extract_if(.., |&id| context.peers.is_banned(id)).collect();
+        context.multicast_message(banned, SyncMessage::FeedPath(Vec::new()));
         if self.flush_at.is_some_and(|time| context.clock.is_due(time)) {
             self.flush_frame(context);
         }

@@ -1,8 +1,9 @@
 //! Dispatches network events.
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkReply, Contact, DataRequest, Envelope, FeedFrame, Holdings,
+    CheckpointNumber, ChunkReply, Contact, DataRequest, Envelope, Evidence, FeedFrame, Holdings,
     IncidentKind, Lane, ManifestWindow, Message, MirrorId, NodeId, PollReply, Signed, SyncMessage,
+    UpdatesReply,
 };
 use std::sync::Arc;
 
@@ -118,9 +119,7 @@ impl SyncMachine {
             SyncMessage::DigestList { checkpoint, digests } => {
                 return self.handle_summary(peer, checkpoint, Summary::DigestList(&digests));
             }
-            SyncMessage::Updates(reply) => {
-                return self.reconciler.handle_updates(context, peer, *reply);
-            }
+            SyncMessage::Updates(reply) => return self.handle_updates(peer, *reply),
             SyncMessage::Evidence(evidence) => {
                 return self.evidence.handle_proof(context, peer, *evidence);
             }
@@ -267,39 +266,58 @@ impl SyncMachine {
         let Some(first) = window.manifests.first().map(|manifest| manifest.header.number) else {
             return false;
         };
-        let (context, last) = (&mut self.context, window.certificate.header.number);
-        let length = window.manifests.len();
-        let is_repair = self.repairer.handle_window(context, peer, first, length);
-        let is_needed = first > context.progress.verified.number;
-        let is_requested =
-            is_repair || self.windows.handle_reply(context, peer, first, length, is_needed);
+        let (last, length) = (window.certificate.header.number, window.manifests.len());
+        let is_repair = self.repairer.windows.has_request(peer, first);
+        let is_requested = is_repair || self.windows.has_request(peer, first);
         let is_from_parent = self.subscription.parent() == Some(peer);
         let is_new = (first..=last).contains(&self.context.progress.verified.number.next());
         if is_from_parent && !is_requested {
             self.subscription.record_announcement(first);
         }
-        if !(is_repair
-            || is_new && (is_requested || is_from_parent && self.has_manifest_capacity()))
-        {
-            return is_requested;
+        if !(is_requested || is_new && is_from_parent && self.has_manifest_capacity()) {
+            return false;
         }
-        match window.verify(&self.context.config.committee) {
-            Ok(window) => {
-                if !self.extend_manifests(&window) {
-                    self.store_queue.push_window(window);
-                } else if is_from_parent && !is_requested {
-                    self.subscription.record_push(last);
-                }
-                self.repairer.first_manifest.take_if(|number| (first..=last).contains(number));
-            }
+        let context = &mut self.context;
+        // A reply that is no longer needed is verified too, since it affects the next requests.
+        let window = match window.verify(&context.config.committee) {
+            Ok(window) => window,
             Err(error) => {
-                self.context.penalize_peer(peer, IncidentKind::UnsignedGarbage, error);
+                let fetcher =
+                    if is_repair { &mut self.repairer.windows } else { &mut self.windows };
+                fetcher.cancel_request(peer, first);
+                context.penalize_peer(peer, IncidentKind::UnsignedGarbage, error);
                 if is_from_parent {
-                    self.subscription.cancel_subscription(&mut self.context);
+                    self.subscription.cancel_subscription(context);
                 }
+                return true;
             }
+        };
+        if is_repair {
+            self.repairer.handle_window(context, peer, first, length);
+        } else {
+            let is_needed = first > context.progress.verified.number;
+            self.windows.handle_reply(context, peer, first, length, is_needed);
+        }
+        if is_repair || is_new {
+            if !self.extend_manifests(&window) {
+                self.store_queue.push_window(window);
+            } else if !is_requested {
+                self.subscription.record_push(last);
+            }
+            self.repairer.first_manifest.take_if(|number| (first..=last).contains(number));
         }
         true
+    }
+
+    fn handle_updates(&mut self, peer: NodeId, reply: UpdatesReply) -> bool {
+        let context = &mut self.context;
+        let wrong_claim = reply.claim.claim.is_contradictory().then_some(reply.claim);
+        let was_expected = self.reconciler.handle_updates(context, peer, reply);
+        // Wrong data that arrives after its deadline is still a proof.
+        if !was_expected && let Some(claim) = wrong_claim {
+            self.evidence.handle_proof(context, peer, Evidence::WrongUpdates { claim });
+        }
+        was_expected
     }
 
     fn handle_summary(&mut self, peer: NodeId, number: CheckpointNumber, summary: Summary) -> bool {

@@ -106,7 +106,8 @@ fn repair_timeout_adapts_to_the_latency_of_long_windows() {
         repairer.advance(&mut context, &MissingChunks::default());
         context.clock.now += Duration::from_millis(latency_ms);
         repairer.advance(&mut context, &MissingChunks::default());
-        assert!(repairer.handle_window(&mut context, PEER, first, length));
+        assert!(repairer.windows.has_request(PEER, first));
+        repairer.handle_window(&mut context, PEER, first, length);
         first.0 += length as u64;
         context.peers.get(PEER).unwrap().count_failures(context.clock.now)
     });

@@ -143,8 +143,12 @@ impl WindowFetcher {
         self.requests.values().any(|request| request.first == first)
     }
 
-    /// Returns whether a window from `first` was requested from `peer`. `is_needed` tells whether the
-    /// caller still lacks the manifest of `first`.
+    pub fn has_request(&self, peer: NodeId, first: CheckpointNumber) -> bool {
+        self.requests.get(&peer).is_some_and(|request| request.first == first)
+    }
+
+    /// Closes the request, if any, that a verified window of `manifest_count` manifests answers.
+    /// `is_needed` tells whether the caller still lacks the manifest of `first`.
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
@@ -152,8 +156,8 @@ impl WindowFetcher {
         first: CheckpointNumber,
         manifest_count: usize,
         is_needed: bool,
-    ) -> bool {
-        let Some(request) = self.take_request(peer, first) else { return false };
+    ) {
+        let Some(request) = self.take_request(peer, first) else { return };
         let is_truncated = manifest_count < SHORT_LENGTH.into();
         let next = CheckpointNumber(first.0 + manifest_count as u64);
         let has_omitted =
@@ -178,7 +182,6 @@ impl WindowFetcher {
                 peer.record_failure(context.clock.now);
             }
         }
-        true
     }
 
     /// Returns whether the request was outstanding.
@@ -191,8 +194,7 @@ impl WindowFetcher {
     }
 
     fn take_request(&mut self, peer: NodeId, first: CheckpointNumber) -> Option<Request> {
-        self.requests.get(&peer).filter(|request| request.first == first)?;
-        self.requests.remove(&peer)
+        self.has_request(peer, first).then(|| self.requests.remove(&peer))?
     }
 
     fn choose_peer(

@@ -2,6 +2,7 @@
 
 mod advertiser;
 mod congestion;
+mod corrections;
 mod ingress;
 mod live_delay;
 mod request_marks;

@@ -14,7 +14,9 @@ use quorumsync_types::{
     MAX_UPDATE_BYTES, MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage, TokenBucket,
 };
 
-use super::{FlowId, congestion::CongestionWindow, request_marks::RequestMarks};
+use super::{
+    FlowId, congestion::CongestionWindow, corrections::Corrections, request_marks::RequestMarks,
+};
 use crate::{
     Action, Job, ReplyTicket, SyncConfig,
     context::{Clock, Context, Timer},
@@ -79,6 +81,8 @@ pub(crate) struct Server {
     quota_timer: Timer,
     /// At most one entry per certified identity.
     request_marks: BTreeMap<NodeId, RequestMarks>,
+    /// Kept after a subscription ends, so that a new one does not reset them.
+    corrections: BTreeMap<NodeId, Corrections>,
     budget: Option<TokenBucket>,
     window: CongestionWindow,
     /// The trades since the last reply without preference, and when trading counts as idle.
@@ -100,6 +104,7 @@ impl Server {
             quotas: BTreeMap::new(),
             quota_timer: Timer::default(),
             request_marks: BTreeMap::new(),
+            corrections: BTreeMap::new(),
             budget: config
                 .served_bytes_per_second
                 .map(|rate| TokenBucket::new(rate.get(), rate.get() / 10)),
@@ -122,8 +127,8 @@ impl Server {
         let cost = estimate_reply_bytes(&request, &context.progress).clamp(MIN_COST, MAX_COST);
         let flow = FlowId { peer, lane: request.lane() };
         let Context { peers, progress, clock, .. } = context;
-        let is_history = matches!(request, DataRequest::Window { first, .. } if !is_recent(first, progress.target()));
-        let is_feed = flow.lane == Lane::Live && !is_history && feed_children.contains(&peer);
+        let is_feed = feed_children.contains(&peer)
+            && self.corrections.entry(peer).or_default().record_request(&request, progress);
         let has_priority = (peer.is_authority() || is_feed) && !peers.is_banned(peer);
         let queue = if has_priority { &mut self.priority_queue } else { &mut self.shared_queue };
         let is_within_backlog_limit = match request {
