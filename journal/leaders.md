@@ -185,6 +185,7 @@ p50 / p99 / maximum in milliseconds.
 | Only a finalization resets the deadline or yields a sample; no pacing after two unfinalized views | 842 / 3,179 / 3,815 | |
 | That, and complaints about a view that is unfinalized after 600 ms | 440 / 3,154 / 3,816 | 424 / 3,785 / 4,141 |
 
+The p99 varies between builds: the final one gave 3,000 and 3,767.
 With the complaints all 13 attackers were suspended within the run, and without them 7. No honest leader was.
 The last leaders of a run escape at first, since an honest view finalizes theirs in time. Blaming a view as soon as
 the next one ends would catch them, but we rejected it by argument: attackers and the fastest 14 honest voters can end
@@ -203,7 +204,7 @@ take 1 s each.
 The schedule is public, so 13 attackers in consecutive positions can still fail their views. The attack
 that we profiled censors and delays until commitments are overdue, and then withholds (`--behavior
 censor_updates --behavior delay_proposals --behavior withhold_proposals --stagger-ms 1300`). Its simulated
-p99 is 3.7 s in three zones, against a target of 3 s. A similar one takes 1.7 s in one zone. Each failed view must
+p99 is 3.6 s in three zones, against a target of 3 s. A similar one takes 1.7 s in one zone. Each failed view must
 allow for an honest leader's round trips: about 90 ms across zones, of the 144 ms that it now gets. Ending with
 `delay_notarizations` instead adds 0.1 s.
 
