@@ -43,6 +43,8 @@ const BULK_CHUNK_COUNT: usize = 256;
 const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer whose reply is this long overdue counts as withholding it.
 const WITHHOLDING_DELAY: Duration = Duration::from_millis(1500);
+/// How long a recent chunk waits for a new connection if an idle source is faster than this.
+const FIRST_REPLY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 struct Request {
@@ -71,7 +73,7 @@ impl Request {
 pub(crate) struct Downloader {
     pub missing: MissingChunks,
     requests: BTreeMap<(NodeId, ChunkPosition), Request>,
-    sources: BTreeMap<NodeId, Source>,
+    pub(super) sources: BTreeMap<NodeId, Source>,
     limit: ByteLimit,
     /// The bytes in flight, by [`Tier`].
     in_flight_bytes: [u64; Tier::COUNT],
@@ -240,6 +242,32 @@ impl Downloader {
             }
         }
         self.review_overdue_requests(context);
+        self.review_first_requests(context);
+    }
+
+    /// The first chunk from another zone takes about eight round trips, for the handshakes and slow start.
+    /// While reads wait for it, it is also requested elsewhere once a fast source is idle.
+    fn review_first_requests(&mut self, context: &mut Context) {
+        let Context { peers, progress, clock, .. } = context;
+        let now = clock.now;
+        for (&(id, position), request) in &mut self.requests {
+            let is_idle_source = |peer: &Peer| {
+                let (kind, source) = (RequestKind::new(peer, progress), self.sources.get(&peer.id));
+                peer.has_chunk(position)
+                    && source.is_some_and(|source| source.is_connected && source.request_count == 0)
+                    && self.timeouts.estimate_latency(kind, peer, source, now) < FIRST_REPLY_DELAY
+            };
+            if !request.kind.is_lagging
+                && !request.has_failed
+                && self.sources.get(&id).is_some_and(|source| !source.is_connected)
+                && peers.get(id).is_some_and(|peer| !peer.is_in_zone)
+                && clock.is_due(request.sent_at + FIRST_REPLY_DELAY)
+                && peers.list_usable(now).any(is_idle_source)
+            {
+                request.has_failed = true;
+                self.missing.mark_failed(position);
+            }
+        }
     }
 
     /// While many chunks are unrequested a late one delays nothing, and requesting it twice only wastes

@@ -113,3 +113,24 @@ fn repair_timeout_adapts_to_the_latency_of_long_windows() {
     });
     assert_eq!(failure_counts, [0, 0, 0]);
 }
+
+#[test]
+fn first_request_to_another_zone_is_repeated_only_to_a_fast_idle_source() {
+    const DISTANT_PEER: NodeId = NodeId::Mirror(MirrorId(2));
+    for (latency_ms, is_repeated) in [(10, true), (150, false)] {
+        let (mut downloader, mut context, position) = create_downloader();
+        add_source(&mut context, DISTANT_PEER);
+        context.peers.get_mut(DISTANT_PEER).unwrap().is_in_zone = false;
+        downloader.send_requests(&mut context, None);
+        add_source(&mut context, PEER);
+        let source = downloader.sources.entry(PEER).or_default();
+        source.is_connected = true;
+        source.record_latency(Duration::from_millis(latency_ms), context.clock.now);
+        for expected in [false, is_repeated] {
+            context.clock.now += Duration::from_millis(50);
+            downloader.expire_requests(&mut context);
+            downloader.send_requests(&mut context, None);
+            assert_eq!(downloader.has_request(PEER, position), expected, "{latency_ms} ms");
+        }
+    }
+}
