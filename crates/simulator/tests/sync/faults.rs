@@ -33,6 +33,8 @@ pub enum Fault {
     HideFeedRoot,
     /// Answers a request for a window with one manifest, just within the timeout.
     TrickleManifests,
+    /// Answers a request for a long window with 16 manifests, after this long.
+    ShortenWindows(Duration),
     /// Sets the number in each window's certificate to zero, and sends it just within the timeout.
     WrongCertificateNumber,
     /// Like `Drip`, but also drops the feed and advertises each checkpoint before it exists.
@@ -120,6 +122,11 @@ impl Fault {
                 window.manifests.truncate(1);
                 window.certificate = ledger.certify(window.manifests[0].header);
                 return Some(Duration::from_millis(280));
+            }
+            (Self::ShortenWindows(delay), Window(window)) if window.manifests.len() > 16 => {
+                window.manifests.truncate(16);
+                window.certificate = ledger.certify(window.manifests[15].header);
+                return Some(delay);
             }
             (Self::WrongCertificateNumber, Window(window)) => {
                 window.certificate.header.number = CheckpointNumber::GENESIS;

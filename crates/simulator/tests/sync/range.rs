@@ -126,6 +126,22 @@ fn window_that_ends_before_its_first_manifest_is_penalized() {
 }
 
 #[test]
+fn ever_slower_valid_windows_cannot_keep_the_gap_open() {
+    let mut cluster = Cluster::start(11, 1, 13);
+    cluster.stop_node(LAGGING);
+    cluster.create_history(3000, 0);
+    cluster.run_for(3 * SECOND);
+    cluster.set_fault([authority(0)], Fault::Drip(200 * MILLISECOND));
+    cluster.start_node(LAGGING);
+    for second in 0..120 {
+        // The delay grows slowly enough for the adaptive timeout to follow it.
+        cluster.set_fault((1..13).map(mirror), Fault::ShortenWindows((4 + second) * SECOND / 8));
+        cluster.run_load(4, 0);
+    }
+    cluster.wait_until_current(LAGGING, 10 * SECOND);
+}
+
+#[test]
 fn empty_checkpoints_sync_in_seconds_and_penalize_no_peer() {
     let mut cluster = Cluster::start(5, 1, 1);
     cluster.stop_node(LAGGING);
