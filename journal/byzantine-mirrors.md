@@ -22,7 +22,10 @@ The price is the verification of duplicates, which the mirror's own requests bou
 The first test failed for the wrong reason: with 100 checkpoints the faulty mirror caused no incident with the fix
 either, apparently because the authorities delivered everything before it was asked.
 
-Not fixed or tested: valid windows that arrive just in time also raise the timeout, up to 20 s. A thin link looks the same.
+Valid windows that arrive just in time also raise the timeout, up to 20 s. A thin link looks the same. We guessed that
+12 mirrors which answer with only 16 manifests, ever more slowly, would keep a gap open for good, and capped the timeout
+of a starved mirror at 2 s. The guess was wrong: of a gap of 3,000 checkpoints, 108 were left after 60 s without the cap
+and none with it, because a starved mirror asks an authority next. The cap was dropped, and the test kept.
 
 ## Invalid proofs had no consequence
 
