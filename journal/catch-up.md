@@ -329,6 +329,9 @@ suspected a regression. Alternated alone, `77c88d8` gave 1.63, 1.59 and 1.58, an
 in the comparison, where this case follows the most writes. The vCPUs waited 1,398 s for the host in the product's second round and 621 s in the baseline's
 third, and under 10 s in the others.
 
+Before and after the commit marker and the scrub of snapshots, alternately on one core with 12 million updates: `c65446b`
+gave 1.74, 1.74 and 1.81 million updates/s, and `d1e59b5` 1.69, 1.96 and 1.86.
+
 ## What is left
 
 - BLAKE3, AES-GCM and the copy from the socket cannot be removed, and are about 40% of the replica's time

@@ -35,7 +35,7 @@ Reviews traced five more gaps. The sizes are calculated.
 
 | Gap | Fix |
 |---|---|
-| hyper buffers 408 KiB of a header before authentication: 6.5 GB for one address's connections | 32 KiB, and at most 16,384 connections |
+| hyper buffers 408 KiB of a header before authentication: 6.5 GB for one address's connections | 32 KiB (spare capacity let 40,000 bytes pass, but not 57,000), and at most 16,384 connections |
 | Unread replies were not charged: 5 MiB per history page, up to 30 MiB per stream | The reply's bytes own a permit until they are sent |
 | One POST of 1,000 old updates read up to 256 MiB of chunks in one job of the read pool, twice | 64 lookups per job, and one job per checkpoint's proof |
 | A stream outlived the removal of its token | The token is checked before each line |
@@ -57,7 +57,15 @@ alternately, with this change alone.
 | 256 | 162, 173, 160; 4.7 to 5.2 | 172, 221, 178; 3.9 to 4.7 |
 
 The earlier figure of 98,000/s also had a flaw of method: the mirror was confined to four cores after it had started 32
-threads.
+threads. Started on four cores of the 32-core machine, syncing 20,000 updates/s, in release builds and alternately:
+
+| Commit | Thousand reads/s | p99 in ms |
+|---|---|---|
+| `c65446b`, work stealing | 145, 154, 131 | 1.2, 1.3, 1.4 |
+| `d1e59b5`, one loop per core | 173, 180, 176 | 3.4, 2.9, 3.9 |
+
+So the old build met the target too, and the gain of 22% costs 2 ms at p99. The probable cause is that no other thread
+can take over a connection while sync work preempts its own. Both meet the 5 ms limit; we kept the higher rate.
 
 ## Read overload
 
