@@ -216,6 +216,22 @@ left, any one machine's pause is everybody's. That is an inference from one run.
 general: before the zone died, the median mirror satisfied its probes with a p99 of 0.2 to 0.4 s and the worst with
 1.7 to 2.5 s. The report does not name that mirror, so its machine and its feed were not told apart.
 
+The comparison was repeated on that machine's disk after the changes to view deadlines, the fallback and the HTTP server,
+alternately, with the load raised at 20 s and three authorities killed at 28 s:
+
+| | `c65446b` | `d1e59b5` |
+|---|---|---|
+| visibility p99 at 20,000/s, ms | 403, 387, 398 | 386, 464, 483 |
+| `current` read p99, ms | 42, 45, 52 | 43, 54, 52 |
+| longest `behind` at 35,000/s, ms | 82, 85, 96 | 99, 133, 151 |
+| the same after three die | 112, 317, 298 | 1,359, 1,674, 111 |
+| then saved, thousands per second | 35.7, 29.5, 29.8 | 35.9, 28.5, 34.4 |
+
+Every target is met, but the new build is worse in most pairs. We tried to reproduce the two long times on eight cores, with 7
+authorities of which 2 die, 10 mirrors, and the same byte rate in 4 KiB updates. There the order was reversed: 1,191,
+700, 221 and 193 ms before, and 145, 240, 156 and 131 ms after. So both builds have such outliers. Their cause is not
+known, and a regression is neither shown nor excluded.
+
 ## Signature batches
 
 CPU time per signature with distinct keys, median of three runs on the shared machine:
