@@ -100,3 +100,10 @@ and leaves its cause, so the first version stays as `scenarios/slow-links.toml`.
   range, where any outgoing connection from 127.0.0.1 can take them. Such networks now listen on 127.0.0.2.
 - The combined attack failed again, because `false_receipt` had no action. The client avoided its authority after
   39 updates, and the random draws gave all of them to other behaviors. Each attack now answers one submission first.
+
+## The combined attack needs the whole machine
+
+At commit `d1e59b5`, `combined::at_40_authorities` saved 99.72% of its updates within the drain timeout, and so failed, while
+low-priority simulations shared its eight cores. No promise was violated. To tell load from a regression, its scenario then
+ran alone, alternating with `c65446b`. All runs saved every update, with a visibility p99 of 13, 23, 10 and 20 s against 21 and 14 s.
+Its 60 processes saturate that machine.

@@ -383,6 +383,21 @@ beside it. Simulated at that size, it takes 13.0 s now and 13.0-13.3 s before, a
 With cores of its own it passed three times of three (1.04-1.05, against 1.15-1.24), and `drip` and `all` missed only in
 the round in which the host was contended. `restart-herd` (1.02), `commitment-replay` and `reconciliation-blowup` passed.
 
+### After the changes to the fallback and to feed corrections
+
+Commit `d1e59b5`, on eight cores. Every answer was right. The first runs shared the machine with three other scenarios and
+four simulations; the later ones with two scenarios.
+
+| Scenario | First run | Later runs | `c65446b` beside those |
+|---|---|---|---|
+| `restart-herd`, `waves`, `sources-die`, `mixed-links` | 1.09, 1.07, 1.05, 1.03 | | |
+| `drip`, `wrong-data`, `flood` | 1.15, 1.12, 1.26 | | |
+| `all` | **1.50** | **1.26**, 1.22, **1.30** | 1.16, **1.28**, **1.30** |
+| `commitment-replay`: the worse rate over the silent phase | **1.08** | 1.01, **1.09** | not run |
+
+The replay's three catch-ups take about 10 s each, and the silent one alone varied by 6% between runs.
+Simulated at full size with seed 71: `zone` 1.01, `wrong-data` 1.11, `flood` 1.14, `mixed-links` 1.17 and `drip` 1.24.
+
 ## Unsolved
 
 - **All mirrors return.** One of two seeds misses at full size, and so do real processes on a busy machine. With 3 honest
