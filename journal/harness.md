@@ -107,3 +107,9 @@ At commit `d1e59b5`, `combined::at_40_authorities` saved 99.72% of its updates w
 low-priority simulations shared its eight cores. No promise was violated. To tell load from a regression, its scenario then
 ran alone, alternating with `c65446b`. All runs saved every update, with a visibility p99 of 13, 23, 10 and 20 s against 21 and 14 s.
 Its 60 processes saturate that machine.
+
+## A junk feed sometimes has no subscriber
+
+`junk_feed::at_10_authorities` failed once with "no action": no mirror had subscribed to a faulty authority, so the attack
+never ran. The scenario relies on the mirrors' preference for a root in their zone, which is no guarantee. A shortened
+copy did the same in 1 of 9 runs with each of `c65446b` and `d1e59b5`. The test is unchanged, and `make attacks` can fail this way.
