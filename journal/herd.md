@@ -396,7 +396,7 @@ four simulations; the later ones with two scenarios.
 | `commitment-replay`: the worse rate over the silent phase | **1.08** | 1.01, **1.09** | not run |
 
 The replay's three catch-ups take about 10 s each, and the silent one alone varied by 6% between runs.
-Simulated at full size with seed 71: `zone` 1.01, `wrong-data` 1.11, `flood` 1.14, `mixed-links` 1.17 and `drip` 1.24.
+Simulated at full size with seed 71: `zone` 1.01, `wrong-data` 1.11, `flood` 1.14, `mixed-links` 1.17, `drip` 1.24 and `all` 1.25.
 
 ## Unsolved
 
