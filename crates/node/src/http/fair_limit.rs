@@ -48,20 +48,14 @@ impl FairLimit {
     }
 
     pub fn try_acquire(&self, connection: &ClientConnection, amount: usize) -> Option<Permit> {
-        self.try_acquire_without_eviction(connection, amount).or_else(|| {
-            let mut allocations = self.0.lock();
-            let total = allocations.get_total(connection.client) + amount;
-            let (&holder, largest) =
-                allocations.by_client.iter().max_by_key(|(_, allocation)| allocation.total)?;
-            (2 * total <= largest.total).then(|| {
-                while allocations.free < amount {
-                    allocations
-                        .evict_oldest_permit(holder)
-                        .expect("the holder has twice the amount");
-                }
-                self.add_permit(&mut allocations, connection, amount)
-            })
-        })
+        let mut allocations = self.0.lock();
+        if !allocations.fits_free_capacity(connection.client, amount) {
+            let holder = allocations.find_evictable_holder(connection.client, amount)?;
+            while allocations.free < amount {
+                allocations.evict_oldest_permit(holder).expect("the holder has twice the amount");
+            }
+        }
+        Some(self.add_permit(&mut allocations, connection, amount))
     }
 
     pub fn try_acquire_without_eviction(
@@ -70,8 +64,8 @@ impl FairLimit {
         amount: usize,
     ) -> Option<Permit> {
         let mut allocations = self.0.lock();
-        let total = allocations.get_total(connection.client) + amount;
-        (total <= allocations.free.checked_sub(amount)?)
+        allocations
+            .fits_free_capacity(connection.client, amount)
             .then(|| self.add_permit(&mut allocations, connection, amount))
     }
 
@@ -94,6 +88,18 @@ impl FairLimit {
 impl Allocations {
     fn get_total(&self, client: ClientId) -> usize {
         self.by_client.get(&client).map_or(0, |allocation| allocation.total)
+    }
+
+    /// Tells whether `client` would hold no more than stays free after it acquires `amount`.
+    fn fits_free_capacity(&self, client: ClientId, amount: usize) -> bool {
+        self.get_total(client) + 2 * amount <= self.free
+    }
+
+    /// Returns the largest holder if it has twice what `client` would hold with `amount` more.
+    fn find_evictable_holder(&self, client: ClientId, amount: usize) -> Option<ClientId> {
+        let (&holder, largest) =
+            self.by_client.iter().max_by_key(|(_, allocation)| allocation.total)?;
+        (2 * (self.get_total(client) + amount) <= largest.total).then_some(holder)
     }
 
     fn evict_oldest_permit(&mut self, client: ClientId) -> Option<()> {

@@ -32,8 +32,8 @@ use crate::{NodeError, access::AccessPolicy, task::propagate_panic};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 16_384;
-/// Bounds a request's header, which a client sends before it is authenticated. It holds the longest
-/// account list of a stream.
+/// A header, which a client sends before it is authenticated, is refused if it is still incomplete
+/// once this much is buffered. One read may pass the limit. It holds a stream's longest account list.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 
 #[derive(Clone)]
