@@ -108,8 +108,11 @@ low-priority simulations shared its eight cores. No promise was violated. To tel
 ran alone, alternating with `c65446b`. All runs saved every update, with a visibility p99 of 13, 23, 10 and 20 s against 21 and 14 s.
 Its 60 processes saturate that machine.
 
-## A junk feed sometimes has no subscriber
+## A junk feed that reached no honest mirror
 
-`junk_feed::at_10_authorities` failed once with "no action": no mirror had subscribed to a faulty authority, so the attack
-never ran. The scenario relies on the mirrors' preference for a root in their zone, which is no guarantee. A shortened
-copy did the same in 1 of 9 runs with each of `c65446b` and `d1e59b5`. The test is unchanged, and `make attacks` can fail this way.
+`junk_feed::at_10_authorities` failed once with "no action", and a shortened copy did so in 1 of 9 runs with each of
+`c65446b` and `d1e59b5`. We first assumed that no mirror had chosen a faulty root, and then that mirrors chose before they
+knew the authorities' zones. Both were wrong. The mirrors' status showed a faulty root whose only child was a Byzantine
+mirror, with all others below it. Colluders give each other true data, and only a root forged frames, so nobody got junk.
+
+A colluding relay now forges the frames with its root's key. The test's scenario and limits are unchanged.

@@ -25,25 +25,23 @@ impl Attacker {
     }
 
     fn with_behaviors(behaviors: &[Behavior], share: f64, rate_multiple: f64) -> Self {
-        let create_window = |&behavior| BehaviorWindow {
-            behavior,
-            from_s: 1.0,
-            until_s: 10.0,
-            await_turn: false,
+        let windows = behaviors.iter().map(|&behavior| BehaviorWindow {
             share,
             rate_multiple,
-        };
-        Self::with_windows(behaviors.iter().map(create_window).collect(), 4, vec![MIRROR_1])
+            ..create_window(behavior)
+        });
+        Self::with_windows(AUTHORITY_3, windows.collect(), 4, vec![MIRROR_1])
     }
 
     fn with_windows(
+        node: NodeId,
         windows: Vec<BehaviorWindow>,
         authority_count: u16,
         colluders: Vec<NodeId>,
     ) -> Self {
         let ledger = TestLedger::new(1, authority_count, 16);
         let mut adversary = Adversary::new(AdversaryConfig {
-            node: AUTHORITY_3,
+            node,
             ledger: ledger.clone(),
             windows,
             colluders,
@@ -93,6 +91,17 @@ impl Attacker {
     }
 }
 
+fn create_window(behavior: Behavior) -> BehaviorWindow {
+    BehaviorWindow {
+        behavior,
+        from_s: 1.0,
+        until_s: 10.0,
+        await_turn: false,
+        share: 1.0,
+        rate_multiple: 1.0,
+    }
+}
+
 #[test]
 fn behavior_applies_to_its_share_of_messages_within_its_window() {
     let mut attacker = Attacker::new(Behavior::Silent, 0.25, 1.0);
@@ -107,18 +116,11 @@ fn behavior_applies_to_its_share_of_messages_within_its_window() {
 
 #[test]
 fn behavior_that_awaits_its_turn_starts_before_the_longest_run_of_colluders() {
-    let window = BehaviorWindow {
-        behavior: Behavior::Silent,
-        from_s: 1.0,
-        until_s: 10.0,
-        await_turn: true,
-        share: 1.0,
-        rate_multiple: 1.0,
-    };
+    let window = BehaviorWindow { await_turn: true, ..create_window(Behavior::Silent) };
     // Authorities 3 and 0 lead views 9 and 10 of each 10, and authority 1 leads view 3.
     let colluders = vec![AUTHORITY_0, AuthorityIndex(1).into()];
     for (view_at_from_s, expected_view) in [(1, 8), (8, 8), (9, 18), (10, 18)] {
-        let mut attacker = Attacker::with_windows(vec![window], 10, colluders.clone());
+        let mut attacker = Attacker::with_windows(AUTHORITY_3, vec![window], 10, colluders.clone());
         attacker.now.unix_ms = view_at_from_s;
         let last_view_before_onset = (1..30).find(|&view| {
             let cut = Cut { view, timestamp_ms: view, ..Cut::default() };
@@ -225,6 +227,22 @@ fn each_attack_of_a_combination_answers_one_of_the_first_submissions() {
             attacker.adversary.action_counts().by_behavior.contains_key(&behavior),
             "{behavior}"
         );
+    }
+}
+
+#[test]
+fn relay_forges_junk_feed_only_below_a_colluding_root() {
+    let windows = vec![create_window(Behavior::JunkFeed)];
+    let mut relay = Attacker::with_windows(MIRROR_1, windows, 4, vec![AUTHORITY_3]);
+    let updates = relay.create_bodies().into_iter().flat_map(Update::parse).collect();
+    let body =
+        FeedFrame { batches: vec![FeedBatch { commitment: CommitmentDigest::default(), updates }] };
+    for (root, expects_junk) in [(AuthorityIndex(0), false), (AuthorityIndex(3), true)] {
+        let frame = relay.ledger.sign_as_authority(root, body.clone());
+        let sent = relay.send_message(&[MIRROR_0], Message::Sync(SyncMessage::Feed(frame.into())));
+        let [(_, Message::Sync(SyncMessage::Feed(frame)))] = &sent[..] else { panic!("{sent:?}") };
+        frame.verify(&relay.ledger.committee).unwrap();
+        assert_eq!((frame.signer, frame.body != body), (root, expects_junk));
     }
 }
 

@@ -41,7 +41,7 @@ fn create_scenario(authority_count: u32, duration_s: u32, behaviors: &[Behavior]
             {{ metric = 'proven_peer_count', min = {proven_count} }},
         ]\n"
     );
-    // Only the root of a feed can alter it, and a mirror prefers a root in its own zone.
+    // A feed can be altered only with its root's key, and a mirror prefers a root in its own zone.
     if behaviors == [JunkFeed] {
         text += &format!(
             "zone = [

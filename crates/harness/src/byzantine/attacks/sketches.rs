@@ -41,8 +41,10 @@ impl Attack for JunkFeed {
         outgoing: &Outgoing,
     ) -> Option<Vec<Outgoing>> {
         let Message::Sync(SyncMessage::Feed(frame)) = &outgoing.message else { return None };
-        let mut frame = context.node.is_authority().then(|| frame.as_ref().clone())?;
-        for batch in &mut frame.body.batches {
+        // A root gives colluders true data, so a colluding relay forges the frame with the root's key.
+        let root = frame.signer;
+        let mut frame = (!context.is_honest(root.into())).then(|| frame.body.clone())?;
+        for batch in &mut frame.batches {
             let junk_count = (batch.updates.len() as f64 * self.0).ceil() as usize;
             let create_junk = |update: &Update| {
                 let mut body = update.bytes().to_vec();
@@ -52,7 +54,7 @@ impl Attack for JunkFeed {
             batch.updates =
                 batch.updates.iter().cycle().take(junk_count).flat_map(create_junk).collect();
         }
-        frame.signature = context.identity.sign(&frame.body);
+        let frame = context.ledger.sign_as_authority(root, frame);
         context.count_actions(ActionKind::AlteredFrames, outgoing.recipients.len());
         Some(vec![outgoing.with_message(Message::Sync(SyncMessage::Feed(Arc::new(frame))))])
     }
