@@ -55,6 +55,19 @@ Its 6 Mbit/s links were below an honest authority's egress; the file has the ari
 
 The attackers' own links limit them to about twice the fair rate, so this scenario understates the cap's gain.
 
+The scenario later missed its 5% in two of three runs at `d1e59b5`, and we suspected a regression. Two builds then ran side
+by side on a busy machine. The figures are catch-up times over that of the silent phase, which took 9.9 to 10.4 s.
+
+| build | fair rate | 10× |
+|---|---|---|
+| `c65446b` | 1.03, 1.00, 0.97 | **1.18**, 0.94, 1.03 |
+| `d1e59b5` | 0.95, 1.00, 1.01 | **1.06**, 1.04, 1.04 |
+
+Our next guess was that the herd waits for attackers whose uplinks are full. Each phase then ran as a scenario of its own,
+with the herd's status sampled twice a second: 10.0, 10.2 and 9.3 s at 10×, against 9.8, 9.9 and 9.5 s. In the two pairs that
+we read, no byte of the backlog came from an authority, and downlinks were near their caps throughout. So the attack's mean cost is a
+few percent at most. The limit is 0.5 s, or two checkpoints, and runs without any attack differ by as much.
+
 ## Congestion collapse
 
 On separate machines (40 eight-core authorities in three zones, `stream_rate` 5,000), a rising load
