@@ -83,6 +83,9 @@ impl Simulation<'_> {
                 }
             }
             HostAction::SetClockOffset { milliseconds } => host.clock_offset_ms = milliseconds,
+            HostAction::LimitUplink { bytes_per_second } => {
+                self.network.set_uplink_rate(index, bytes_per_second)
+            }
             HostAction::ResetConnections => {
                 self.network.reset_connections(&mut self.scheduler, index)
             }

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use quorumsync_types::SyncCounters;
+use quorumsync_types::{NodeId, SyncCounters};
 
 use super::WARM_UP;
 
@@ -24,6 +24,8 @@ pub struct ReplicaReport {
     pub sent_bytes_by_second: Vec<u64>,
     /// As they were at `current_at`, or else at the last failed read.
     pub counters: SyncCounters,
+    /// At the end of the simulation.
+    pub feed_parent: Option<NodeId>,
 }
 
 #[derive(Default)]

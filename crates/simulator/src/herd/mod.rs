@@ -13,7 +13,7 @@ mod store;
 use std::time::Duration;
 
 pub use self::{measurements::ReplicaReport, simulation::run_herd_simulation};
-use crate::{HostPlan, NetworkPlan};
+use crate::{FaultAction, HostPlan, NetworkPlan};
 
 /// How long the other nodes run before the end of the outage. Its second half is measured.
 pub const WARM_UP: Duration = Duration::from_secs(10);
@@ -29,8 +29,10 @@ pub struct HerdPlan {
     pub max_chunk_bytes: usize,
     /// At least ten seconds.
     pub outage: Duration,
-    /// The simulation ends this long after the outage, if not every honest mirror is current.
+    /// The simulation ends this long after the outage, unless a herd returns and is current earlier.
     pub time_limit: Duration,
+    /// Kills, power losses and uplink limits, with their times from the end of the outage.
+    pub faults: Vec<(Duration, FaultAction)>,
 }
 
 /// Times count from the end of the outage.

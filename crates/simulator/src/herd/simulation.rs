@@ -55,11 +55,16 @@ pub fn run_herd_simulation(
         batch_count: 0,
     };
     simulation.run_events();
-    simulation.measurements.into_iter().map(|measurements| measurements.report).collect()
+    let reports = simulation.measurements.into_iter().zip(simulation.replicas);
+    Vec::from_iter(reports.map(|(measurements, replica)| ReplicaReport {
+        feed_parent: replica.and_then(|replica| replica.machine.get_status().feed_parent),
+        ..measurements.report
+    }))
 }
 
 fn create_plan(herd: &HerdPlan) -> Plan {
-    let mut faults = Vec::new();
+    let mut faults = herd.faults.clone();
+    faults.iter_mut().for_each(|(time, _)| *time += WARM_UP);
     for (index, host) in herd.hosts.iter().enumerate() {
         let start_time = host.returns_at.map_or(Duration::ZERO, |time| WARM_UP + time);
         faults.push((start_time, FaultAction::Host(index, HostAction::Start)));
@@ -117,6 +122,15 @@ impl<'a> Simulation<'a> {
                     self.replicas[host] = None;
                     self.network.detach_host(&mut self.scheduler, host);
                 }
+                Event::Fault(FaultAction::Host(host, HostAction::Kill)) => {
+                    self.replicas[host] = None;
+                    self.network.detach_host(&mut self.scheduler, host);
+                    self.network.reset_connections(&mut self.scheduler, host);
+                }
+                Event::Fault(FaultAction::Host(
+                    host,
+                    HostAction::LimitUplink { bytes_per_second },
+                )) => self.network.set_uplink_rate(host, bytes_per_second),
                 Event::Fault(action) => unreachable!("a herd plan has no {action:?}"),
                 Event::ClientTick => self.publish_batch(),
                 Event::ConvergenceCheck if self.has_ended() => return,
@@ -134,12 +148,16 @@ impl<'a> Simulation<'a> {
     fn has_ended(&self) -> bool {
         let time = self.scheduler.now - WARM_UP;
         time >= self.herd.time_limit
-            || self.herd.hosts.iter().zip(&self.measurements).all(|(host, measurements)| {
-                host.returns_at.is_none()
-                    || host.loses_power_at.is_some()
-                    || host.plan.role != Role::Honest
-                    || measurements.report.current_at.is_some_and(|at| at + STABLE_PERIOD <= time)
-            })
+            || self.herd.hosts.iter().any(|host| host.returns_at.is_some())
+                && self.herd.hosts.iter().zip(&self.measurements).all(|(host, measurements)| {
+                    host.returns_at.is_none()
+                        || host.loses_power_at.is_some()
+                        || host.plan.role != Role::Honest
+                        || measurements
+                            .report
+                            .current_at
+                            .is_some_and(|at| at + STABLE_PERIOD <= time)
+                })
     }
 
     fn log_progress(&self) {

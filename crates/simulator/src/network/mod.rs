@@ -189,6 +189,10 @@ impl<E: From<NetworkStep>> Network<E> {
         interface.downlink.bytes_per_second = downlink;
     }
 
+    pub fn set_uplink_rate(&mut self, host: HostIndex, bytes_per_second: u64) {
+        self.topology.interfaces[host].uplink.bytes_per_second = bytes_per_second;
+    }
+
     pub fn run_step(&mut self, scheduler: &mut Scheduler<E>, step: NetworkStep) {
         let NetworkStep { endpoint, generation, kind } = step;
         let connection = &mut self.connections[endpoint.connection];

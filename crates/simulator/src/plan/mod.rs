@@ -132,6 +132,9 @@ pub enum HostAction {
         milliseconds: i64,
     },
     ResetConnections,
+    LimitUplink {
+        bytes_per_second: u64,
+    },
 }
 
 impl Plan {

@@ -12,7 +12,7 @@ fn occupy_feed_slots(cluster: &mut Cluster, child: NodeId, parents: &[NodeId]) {
     cluster.impersonate_node(child);
     cluster.run_for(10 * MILLISECOND);
     for &parent in parents {
-        cluster.send_message(child, parent, Message::Sync(SyncMessage::Subscribe));
+        cluster.send_message(child, parent, Message::Sync(SyncMessage::Subscribe(None)));
     }
     cluster.run_for(100 * MILLISECOND);
 }

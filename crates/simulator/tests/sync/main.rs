@@ -17,6 +17,7 @@ mod measurements;
 mod random;
 mod range;
 mod replica;
+mod resumption;
 mod retention;
 
 use std::time::Duration;

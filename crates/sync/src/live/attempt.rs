@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use quorumsync_iblt::{CellCount, Difference};
 use quorumsync_types::{
-    Committee, DataRequest, InvalidData, Manifest, NodeId, SyncMessage, UpdateDigest, UpdatesReply,
-    VerifiedChunk,
+    Committee, DataRequest, InvalidData, MAX_CHUNK_BYTES, Manifest, NodeId, SyncMessage,
+    UpdateDigest, UpdatesReply, VerifiedChunk,
 };
 
 use super::{FeedPool, UpdateSet, derive_sketch_key, update_set::HashedUpdate};
@@ -19,6 +19,8 @@ const BASE_TIMEOUT: Duration = Duration::from_millis(300);
 const TIMEOUT_NANOS_PER_BYTE: u64 = 500;
 /// What 1 Gbit/s carries during a second exchange inside a zone.
 const MIN_SECOND_SUMMARY_SAVING: usize = 1 << 20;
+/// What an authority serves in about 80 ms under its default limit.
+const MIN_LARGE_GAP_BYTES: usize = 1 << 20;
 
 /// A peer's description of a checkpoint's set. It is only a hint: the certified root decides.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +57,12 @@ impl SummaryKind {
 fn estimate_pull_bytes(manifest: &Manifest, update_count: usize) -> usize {
     let mean_bytes = manifest.count_chunk_bytes() / manifest.header.update_count.max(1) as usize;
     update_count * (mean_bytes + size_of::<UpdateDigest>())
+}
+
+/// Returns the number of digests in one pull. Its reply is about a chunk at most, whatever the size of
+/// the updates, which bounds the timeout after which silence is noticed.
+fn compute_pull_length(manifest: &Manifest) -> usize {
+    (MAX_CHUNK_BYTES / estimate_pull_bytes(manifest, 1)).clamp(1, DataRequest::MAX_PULLED_UPDATES)
 }
 
 #[derive(Debug)]
@@ -107,6 +115,15 @@ impl Attempt {
             pulls,
             recovered,
         }
+    }
+
+    /// Tells whether only the parent can fill the gap faster than chunks would. Any other peer paces its
+    /// replies, and may be asked by the whole subtree, whereas chunks come from many peers and are traded.
+    pub fn has_large_gap(&self) -> bool {
+        let manifest = self.checkpoint.manifest();
+        let certified_count = manifest.header.update_count as usize;
+        estimate_pull_bytes(manifest, certified_count.saturating_sub(self.guess.update_count()))
+            > MIN_LARGE_GAP_BYTES.max(manifest.count_chunk_bytes() / 8)
     }
 
     pub fn has_pulls(&self) -> bool {
@@ -165,7 +182,8 @@ impl Attempt {
         let mut missing = missing.into_iter().map(UpdateDigest).collect();
         self.recovered = pool.take_updates(&mut missing);
         let pulled = Vec::from_iter(missing);
-        self.pulls = pulled.chunks(DataRequest::MAX_PULLED_UPDATES).map(<[_]>::to_vec).collect();
+        let pull_length = compute_pull_length(self.checkpoint.manifest());
+        self.pulls = pulled.chunks(pull_length).map(<[_]>::to_vec).collect();
         self.correction =
             Some(Correction { missing_count, pulled_count: pulled.len(), extra_count });
         self.correction
@@ -226,8 +244,8 @@ impl Attempt {
     pub fn await_next_reply(&mut self, context: &mut Context, peer: NodeId) {
         let mut timeout = self.final_deadline.saturating_sub(context.clock.now);
         if self.has_pulls() {
-            let byte_count =
-                estimate_pull_bytes(self.checkpoint.manifest(), DataRequest::MAX_PULLED_UPDATES);
+            let manifest = self.checkpoint.manifest();
+            let byte_count = estimate_pull_bytes(manifest, compute_pull_length(manifest));
             timeout = timeout.min(compute_timeout(byte_count));
         }
         self.request = Some((peer, context.clock.schedule_after(timeout)));

@@ -38,11 +38,16 @@ impl IncompleteGuesses {
         let index = self.0.iter().position(|(checkpoint, guess)| {
             let manifest = checkpoint.manifest();
             guess.update_count() + pool.count_updates(&manifest.cut)
-                == manifest.header.update_count as usize
+                >= manifest.header.update_count as usize
         })?;
-        let (checkpoint, mut guess) = self.0.remove(index)?;
+        let (checkpoint, guess) = &mut self.0[index];
+        pool.extend_guess(guess, &checkpoint.manifest().cut);
+        // A replay may repeat batches that the guess already held.
+        if guess.update_count() < checkpoint.manifest().header.update_count as usize {
+            return self.poll_complete(context, pool);
+        }
+        let (checkpoint, guess) = self.0.remove(index)?;
         let manifest = checkpoint.manifest();
-        pool.extend_guess(&mut guess, &manifest.cut);
         Some((guess.pack_payload(manifest).ok()?, manifest.header))
     }
 }

@@ -6,6 +6,7 @@ mod late;
 mod pool;
 mod reconciler;
 mod relay;
+mod replay;
 mod subscription;
 mod update_set;
 

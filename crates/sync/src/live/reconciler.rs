@@ -124,7 +124,7 @@ impl Reconciler {
             self.poor_guesses.extend(self.is_feed_suspect.then_some(number));
             self.abandon_attempt(context, attempt);
         }
-        for (&checkpoint, attempt) in &mut self.attempts {
+        let oversized = self.attempts.extract_if(.., |&checkpoint, attempt| {
             if attempt.request.is_none()
                 && let Some(peer) = choose_peer(
                     context,
@@ -135,9 +135,17 @@ impl Reconciler {
                 )
             {
                 attempt.is_with_parent = Some(peer) == feed_parent;
+                // A root has few children, so their pulls cannot pile up at one server.
+                let is_root_child = feed_parent.is_some_and(|id| id.is_authority());
+                if !attempt.is_with_parent && !is_root_child && attempt.has_large_gap() {
+                    return true;
+                }
                 attempt.request_summary(context, peer);
             }
-        }
+            false
+        });
+        self.resolutions
+            .extend(oversized.map(|(_, attempt)| Resolution::NeedsChunks(attempt.checkpoint)));
     }
 
     /// Asks the feed parent, which can reconcile `checkpoint` although it has not stored it yet.

@@ -2,9 +2,14 @@
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
-use quorumsync_types::{FeedBatch, FeedFrame, NodeId, Signed, SyncMessage, VerifiedWindow};
+use quorumsync_types::{
+    CommitmentDigest, FeedBatch, FeedFrame, NodeId, Signed, SyncMessage, VerifiedWindow,
+};
 
-use super::{MAX_FEED_DEPTH, has_root};
+use super::{
+    MAX_FEED_DEPTH, has_root,
+    replay::{Frame, ReplayBuffer},
+};
 use crate::{context::Context, progress::is_recent};
 
 /// Each child costs one live rate of uplink.
@@ -21,6 +26,7 @@ pub(crate) struct FeedRelay {
     /// The newest window, which a new child may have missed between two parents. Only one
     /// subscriber gets it, so that repeated subscriptions cannot multiply the traffic.
     last_window: Option<VerifiedWindow>,
+    replay: ReplayBuffer,
     frame: FeedFrame,
     frame_bytes: usize,
     flush_at: Option<Duration>,
@@ -54,7 +60,12 @@ impl FeedRelay {
         }
     }
 
-    pub fn handle_subscribe(&mut self, context: &mut Context, peer: NodeId) {
+    pub fn handle_subscribe(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        last_commitment: Option<CommitmentDigest>,
+    ) {
         self.children.remove(&peer);
         let is_accepted = self.get_offered_depth().is_some()
             && !peer.is_authority()
@@ -63,6 +74,11 @@ impl FeedRelay {
         self.children.extend(is_accepted.then_some(peer));
         let path = if is_accepted { self.path.clone() } else { Vec::new() };
         context.send_message(peer, SyncMessage::FeedPath(path));
+        if is_accepted && let Some(commitment) = last_commitment {
+            for message in self.replay.replay_frames(context, commitment) {
+                context.send_message(peer, message);
+            }
+        }
         if is_accepted && let Some(window) = self.last_window.take() {
             context.send_message(peer, SyncMessage::Window(Box::new(window.to_window())));
         }
@@ -88,7 +104,7 @@ impl FeedRelay {
     }
 
     pub fn publish_batch(&mut self, context: &mut Context, batch: FeedBatch) {
-        if self.children.is_empty() || batch.updates.is_empty() {
+        if batch.updates.is_empty() {
             return;
         }
         self.frame_bytes += batch.count_bytes();
@@ -105,17 +121,27 @@ impl FeedRelay {
         if self.flush_at.is_some_and(|time| context.clock.is_due(time)) {
             self.flush_frame(context);
         }
+        self.replay.evict_frames(context.clock.now);
+    }
+
+    pub fn forward_frame(&mut self, context: &mut Context, frame: Arc<Signed<FeedFrame>>) {
+        self.send_frame(context, Frame::Signed(frame));
+    }
+
+    fn send_frame(&mut self, context: &mut Context, mut frame: Frame) {
+        if !self.children.is_empty()
+            && let Some(message) = frame.create_message(context)
+        {
+            self.send_to_children(context, message);
+        }
+        self.replay.add_frame(frame, MAX_CHILDREN - self.children.len(), context.clock.now);
     }
 
     fn flush_frame(&mut self, context: &mut Context) {
         self.frame_bytes = 0;
         let body = mem::take(&mut self.frame);
-        if self.flush_at.take().is_some()
-            && let Some(signer) = context.node_id().as_authority()
-        {
-            let signature = context.config.identity.sign(&body);
-            let frame = Arc::new(Signed { signer, body, signature });
-            self.send_to_children(context, SyncMessage::Feed(frame));
+        if self.flush_at.take().is_some() {
+            self.send_frame(context, Frame::Unsigned(body));
         }
     }
 }

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use quorumsync_types::{
-    CheckpointNumber, FeedFrame, IncidentKind, Manifest, NodeId, Signed, SyncMessage, encoded_len,
+    CheckpointNumber, CommitmentDigest, FeedFrame, IncidentKind, Manifest, NodeId, Signed,
+    SyncMessage, encoded_len,
 };
 use rand::{Rng, RngExt};
 
 use super::{MAX_FEED_DEPTH, has_root, pool::compute_pool_capacity};
 use crate::{
     context::{Context, Timer},
-    peers::Peer,
+    peers::{Peer, poll_peer},
 };
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,6 +35,19 @@ const SURPLUS_ALLOWANCE: usize = 64 << 10;
 /// The few relays that hold a larger checkpoint cannot supply a subtree with it as well as feed it.
 const LARGE_CHECKPOINT_BYTES: usize = 4 << 20;
 
+/// A parent whose frames stop for this long is polled, since a host that loses power closes no connection.
+const MAX_FRAME_GAP: Duration = Duration::from_millis(150);
+/// It is replaced unless a reply or a frame arrives within this time.
+const LIVENESS_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Distinguishes a dead parent from one that has nothing to relay.
+#[derive(Clone, Copy, Debug)]
+enum Liveness {
+    Idle,
+    Streaming { poll_at: Duration },
+    Polled { deadline: Duration },
+}
+
 #[derive(Debug)]
 struct Parent {
     id: NodeId,
@@ -51,6 +65,7 @@ struct Parent {
     last_poor: CheckpointNumber,
     /// Received bytes that certified checkpoints do not account for.
     surplus_bytes: usize,
+    liveness: Liveness,
 }
 
 #[derive(Debug, Default)]
@@ -70,6 +85,8 @@ pub(crate) struct Subscription {
     search_timer: Timer,
     /// Until then the search considers only mirrors in the zone. `None` until a search starts.
     root_allowed_at: Option<Duration>,
+    /// The tag of the newest batch, from which the next parent resumes.
+    last_commitment: Option<CommitmentDigest>,
 }
 
 impl Subscription {
@@ -123,6 +140,7 @@ impl Subscription {
             }
             _ => {}
         }
+        self.check_liveness(context);
         let root_allowed_at =
             *self.root_allowed_at.get_or_insert_with(|| draw_root_time(context, MAX_ROOT_DELAY));
         if matches!(self.state, State::Searching)
@@ -131,7 +149,30 @@ impl Subscription {
         {
             let deadline = context.clock.schedule_after(SUBSCRIBE_TIMEOUT);
             self.state = State::Requested { peer, deadline };
-            context.send_message(peer, SyncMessage::Subscribe);
+            context.send_message(peer, SyncMessage::Subscribe(self.last_commitment));
+        }
+    }
+
+    /// Leaves a silent parent. It only loses rank, since the cause may be a pause of this process.
+    fn check_liveness(&mut self, context: &mut Context) {
+        let State::Attached(parent) = &mut self.state else { return };
+        match parent.liveness {
+            Liveness::Streaming { poll_at } if context.clock.is_due(poll_at) => {
+                poll_peer(context, parent.id);
+                let deadline = context.clock.schedule_after(LIVENESS_TIMEOUT);
+                parent.liveness = Liveness::Polled { deadline };
+            }
+            Liveness::Polled { deadline } if context.clock.is_due(deadline) => {
+                parent.liveness = Liveness::Idle;
+                if let Some(peer) = context.peers.get_mut(parent.id)
+                    && peer.polled_at.is_some_and(|time| time + LIVENESS_TIMEOUT <= deadline)
+                {
+                    peer.record_failure(context.clock.now);
+                    refresh_feed_offers(context);
+                    self.cancel_subscription(context);
+                }
+            }
+            _ => {}
         }
     }
 
@@ -163,6 +204,7 @@ impl Subscription {
                 poor_score: 0,
                 last_poor: CheckpointNumber::GENESIS,
                 surplus_bytes: 0,
+                liveness: Liveness::Idle,
             });
         }
         true
@@ -180,6 +222,9 @@ impl Subscription {
                 IncidentKind::UnsignedGarbage,
                 format!("feed frame: {error}"),
             );
+        } else if let Some(batch) = frame.body.batches.last() {
+            self.last_commitment = Some(batch.commitment);
+            parent.liveness = Liveness::Streaming { poll_at: context.clock.now + MAX_FRAME_GAP };
         }
         self.parent().is_some()
     }
@@ -275,6 +320,10 @@ impl Subscription {
         if self.get_upstream_peer() != Some(peer) {
             return;
         }
+        if let State::Attached(parent) = &self.state {
+            // Deeper peers may be descendants, whose offers this loss has made void.
+            context.peers.forget_feed_offers(parent.path.len() + 1);
+        }
         match self.parent() {
             Some(NodeId::Authority(_)) => self.root_allowed_at = Some(context.clock.now),
             Some(NodeId::Mirror(_)) => {
@@ -299,6 +348,14 @@ impl Subscription {
             context.send_message(peer, SyncMessage::Unsubscribe);
             self.remove_upstream_peer(context, peer);
         }
+    }
+}
+
+/// Forgets all feed offers, and polls the peers that made them. Those may have failed together with the
+/// parent, and a subscription to each would then take [`SUBSCRIBE_TIMEOUT`].
+fn refresh_feed_offers(context: &mut Context) {
+    for id in context.peers.forget_feed_offers(0) {
+        poll_peer(context, id);
     }
 }
 

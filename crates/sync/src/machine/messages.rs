@@ -80,7 +80,9 @@ impl SyncMachine {
             SyncMessage::Poll { follow } => self.handle_poll(peer, follow),
             SyncMessage::PollReply(reply) => self.handle_poll_reply(peer, reply),
             SyncMessage::Holdings(holdings) => self.handle_holdings(peer, holdings),
-            SyncMessage::Subscribe => self.relay.handle_subscribe(context, peer),
+            SyncMessage::Subscribe(last_commitment) => {
+                self.relay.handle_subscribe(context, peer, last_commitment)
+            }
             SyncMessage::Unsubscribe => self.relay.remove_child(peer),
             SyncMessage::SketchOffer(number) if self.subscription.parent() == Some(peer) => {
                 self.reconciler.accept_offer(context, peer, number);
@@ -348,7 +350,7 @@ impl SyncMachine {
             context.count_update_bytes(peer, DeliveryPath::Feed, batch.count_bytes());
             self.pool.add_batch(batch, context.clock.now);
         }
-        self.relay.send_to_children(context, SyncMessage::Feed(frame));
+        self.relay.forward_frame(context, frame);
         true
     }
 }

@@ -215,6 +215,13 @@ impl PeerTable {
         self.get(id).is_some_and(|peer| peer.is_usable(now))
     }
 
+    /// Forgets the feed offers of peers at `min_depth` or deeper, and returns those peers.
+    pub fn forget_feed_offers(&mut self, min_depth: usize) -> Vec<NodeId> {
+        Vec::from_iter(self.peers.iter_mut().filter_map(|peer| {
+            peer.feed_depth.take_if(|depth| usize::from(*depth) >= min_depth).map(|_| peer.id)
+        }))
+    }
+
     /// Starts a back-off that doubles with each recent failure. Returns `false`, and does nothing,
     /// if `id` is not a peer or is already in back-off.
     pub fn start_back_off(&mut self, id: NodeId, kind: IncidentKind, now: Duration) -> bool {

@@ -102,7 +102,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         SyncMessage::Register(_)
         | SyncMessage::PeersRequest { .. }
         | SyncMessage::Peers(_)
-        | SyncMessage::Subscribe
+        | SyncMessage::Subscribe(_)
         | SyncMessage::FeedPath(_) => RARE_MESSAGE_COST,
     };
     base_cost + count_byte_tokens(byte_count)

@@ -26,7 +26,7 @@ async fn bad_frame_closes_its_connection_and_delivers_nothing() {
         ("empty", vec![0; 4]),
         ("unknown tag", encode(&vec![255u8])),
         ("trailing byte", encode(&encode(&(&probe, 0u8)))),
-        ("wrong lane", encode(&encode(&Message::Sync(SyncMessage::Subscribe)))),
+        ("wrong lane", encode(&encode(&Message::Sync(SyncMessage::Subscribe(None))))),
     ];
     for (name, bad_frame) in bad_frames {
         let stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();

@@ -54,8 +54,9 @@ pub enum SyncMessage {
         bytes: Bytes,
     },
 
-    /// Asks to become a feed child. The reply is a `FeedPath`.
-    Subscribe,
+    /// Asks to become a feed child. The reply is a `FeedPath`. The field is the tag of the last batch
+    /// that the sender received from any parent; the feed resumes there if that batch is recent.
+    Subscribe(Option<CommitmentDigest>),
     Unsubscribe,
     /// The relays from the root authority to the sender. A path that starts at a mirror shows that
     /// this mirror has lost its feed and seeks another. An empty path ends the subscription.
@@ -99,7 +100,7 @@ impl SyncMessage {
             | Self::Sketch { .. }
             | Self::DigestList { .. }
             | Self::Updates(_)
-            | Self::Subscribe
+            | Self::Subscribe(_)
             | Self::Unsubscribe
             | Self::FeedPath(_)
             | Self::SketchOffer(_)

@@ -107,6 +107,7 @@ impl HerdCase {
             max_chunk_bytes: usize::from(size.chunk_kib) << 10,
             outage: Duration::from_secs(size.outage_s),
             time_limit: 4 * compute_floor(size) + Duration::from_secs(20),
+            faults: Vec::new(),
         }
     }
 

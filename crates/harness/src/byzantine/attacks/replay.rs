@@ -77,7 +77,7 @@ fn is_request(message: &Message) -> bool {
                     | Poll { .. }
                     | Request(_)
                     | ChunkRequest(_)
-                    | Subscribe
+                    | Subscribe(_)
                     | Unsubscribe
             )
     )
