@@ -17,6 +17,8 @@ mod link;
 mod listener;
 mod peer_table;
 mod record;
+#[cfg(target_os = "linux")]
+mod send_buffer;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -74,6 +74,9 @@ impl Socket {
             // has taken the frame. History may queue two write batches, so that the kernel has data
             // to pace while the writer wakes.
             socket.set_tcp_notsent_lowat(if lane == Lane::Bulk { 2 << 20 } else { 256 << 10 })?;
+            if lane == Lane::Bulk {
+                crate::send_buffer::enlarge_send_buffer(&socket)?;
+            }
         }
         Ok(())
     }
