@@ -41,6 +41,8 @@ struct Transfer {
     flow: FlowId,
     nonce: u64,
     byte_count: u64,
+    /// All unacknowledged bytes of the flow at `sent_at`, these included.
+    flow_bytes: u64,
     sent_at: Duration,
 }
 
@@ -56,6 +58,8 @@ struct PathDelay {
     base_latency: BaseLatency,
     latency: Duration,
     excess_delay: Duration,
+    /// The bytes in flight that would have caused no excess delay.
+    capacity_bytes: u64,
     unit_count: u32,
     acknowledged_at: Duration,
 }
@@ -104,22 +108,26 @@ impl CongestionWindow {
     /// last delay among `competitor_count` other peers.
     ///
     /// A link between zones is shared by so many servers that one reply from each overloads it, although
-    /// none of their uplinks is congested.
+    /// none of their uplinks is congested. A flow without competitors only shrinks to the capacity of its
+    /// path, because draining a long path leaves it idle for two round trips.
     pub fn is_path_clear(
         &self,
         clock: &mut Clock,
         flow: FlowId,
-        has_unsent_reply: bool,
+        unsent_bytes: u64,
         competitor_count: usize,
     ) -> bool {
-        let is_idle = !has_unsent_reply && self.is_acknowledged(flow);
-        let Some(path) = self.paths.get(&flow) else { return is_idle };
+        let flow_bytes = self.count_unacknowledged_bytes(flow).max(unsent_bytes);
+        let Some(path) = self.paths.get(&flow) else { return flow_bytes == 0 };
         if path.excess_delay.is_zero() {
             let limit = path.base_latency.get_latency_limit();
             let oldest = self.transfers.iter().find(|transfer| transfer.flow == flow);
             return oldest.is_none_or(|transfer| clock.measure_since(transfer.sent_at) <= limit);
         }
-        is_idle
+        if competitor_count == 0 {
+            return flow_bytes <= path.capacity_bytes.saturating_sub(REPLY_UNIT_BYTES);
+        }
+        flow_bytes == 0
             && clock.is_due(path.compute_resume_time(path.excess_delay * competitor_count as u32))
     }
 
@@ -187,21 +195,28 @@ impl CongestionWindow {
         let path = self.paths.entry(flow).or_default();
         path.latency = now.saturating_sub(transfer.sent_at);
         path.excess_delay = path.base_latency.record_latency(path.latency, now);
+        let limit = path.base_latency.get_latency_limit();
+        path.capacity_bytes = transfer.flow_bytes * limit.as_micros() as u64
+            / path.latency.max(limit).as_micros() as u64;
         (path.unit_count, path.acknowledged_at) = (transfer.count_units(), now);
         true
     }
 
     fn is_acknowledged(&self, flow: FlowId) -> bool {
-        !self.unmarked_bytes.contains_key(&flow)
-            && self.transfers.iter().all(|transfer| transfer.flow != flow)
+        self.count_unacknowledged_bytes(flow) == 0
+    }
+
+    fn count_unacknowledged_bytes(&self, flow: FlowId) -> u64 {
+        let transfers = self.transfers.iter().filter(|transfer| transfer.flow == flow);
+        transfers.map(|transfer| &transfer.byte_count).chain(self.unmarked_bytes.get(&flow)).sum()
     }
 
     fn request_acks(&mut self, context: &mut Context) {
         for (flow, byte_count) in mem::take(&mut self.unmarked_bytes) {
             let (nonce, sent_at) = (context.rng.next_u64(), context.clock.now);
             context.send_message(flow.peer, SyncMessage::AckRequest { lane: flow.lane, nonce });
-            let transfer = Transfer { flow, nonce, byte_count, sent_at };
-            self.transfers.push_back(transfer);
+            let flow_bytes = self.count_unacknowledged_bytes(flow) + byte_count;
+            self.transfers.push_back(Transfer { flow, nonce, byte_count, flow_bytes, sent_at });
         }
     }
 
@@ -225,5 +240,36 @@ impl CongestionWindow {
             }
             !is_removed
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumsync_types::MirrorId;
+
+    use super::*;
+
+    const FLOW: FlowId = FlowId { peer: NodeId::Mirror(MirrorId(1)), lane: Lane::Bulk };
+
+    #[test]
+    fn delayed_flow_drains_only_among_competitors() {
+        let (mut window, mut now) = (CongestionWindow::default(), Duration::ZERO);
+        // The second latency is twice the limit of 50 + 40 ms, so the path holds 8 MiB.
+        for (flow_bytes, latency_ms) in [(1 << 18, 50), (16 << 20, 180)] {
+            let transfer =
+                Transfer { flow: FLOW, nonce: 0, byte_count: 1 << 18, flow_bytes, sent_at: now };
+            window.reserve_bytes(transfer.byte_count);
+            window.transfers.push_back(transfer);
+            now += Duration::from_millis(latency_ms);
+            assert!(window.handle_ack(FLOW, 0, now));
+        }
+        let mut clock = Clock { now, unix_ms: 0, deadline: now };
+        for (in_flight_mib, competitor_count, expected) in
+            [(7, 0, true), (8, 0, false), (7, 1, false)]
+        {
+            window.unmarked_bytes.insert(FLOW, in_flight_mib << 20);
+            let is_clear = window.is_path_clear(&mut clock, FLOW, 0, competitor_count);
+            assert_eq!(is_clear, expected, "{in_flight_mib} MiB, {competitor_count} competitors");
+        }
     }
 }

@@ -289,7 +289,7 @@ impl Server {
                     } else if request.is_redundant {
                         unsent_bytes == 0 && self.window.has_flooder_paused(clock, flow, peer_count)
                     } else {
-                        self.window.is_path_clear(clock, flow, unsent_bytes > 0, peer_count - 1)
+                        self.window.is_path_clear(clock, flow, unsent_bytes, peer_count - 1)
                     }
                 };
                 let fits_window =
