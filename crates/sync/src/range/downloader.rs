@@ -349,7 +349,7 @@ impl Downloader {
         if self.in_flight_bytes[tier as usize] >= tier_limit {
             None
         } else if policy.is_scarce(peer, tier, progress) {
-            choose_import(context, &self.missing, id)
+            choose_import(context, &self.missing, id, policy.allows_duplicate_import(tier))
         } else {
             self.missing.view_available(peer).find_oldest()
         }

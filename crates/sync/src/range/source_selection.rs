@@ -85,7 +85,10 @@ enum Scope {
     Zone,
     /// Some mirror has that chunk, or may soon have it.
     Mirrors,
-    /// No mirror has it.
+    /// All mirror peers lag, so new chunks come from authorities only, and each zone needs its own
+    /// uplinks. Every member of the herd imports its share, and only chunks that no cheaper peer has.
+    NewImports,
+    /// No mirror has the oldest chunk.
     All,
     /// The replica is starved, or reads wait for a chunk whose request has failed. Only speed counts.
     Fastest,
@@ -107,6 +110,12 @@ impl Scope {
             Self::Zone
         } else if progress.is_starved {
             Self::Fastest
+        } else if !is_live
+            && mirrors.clone().any(|peer| peer.is_in_zone)
+            && mirrors.clone().all(|peer| !is_recent(peer.stored_through, progress.target()))
+            && clock.is_due(oldest.added_at + AUTHORITY_DELAY)
+        {
+            Self::NewImports
         } else if suppliers.next().is_some()
             || mirrors.next().is_some() && !clock.is_due(oldest.added_at + AUTHORITY_DELAY)
         {
@@ -152,7 +161,7 @@ impl SourcePolicy {
         let is_allowed = match self.scope {
             Scope::Zone => peer.is_local_mirror() && !peer.is_withholding(self.now),
             Scope::Mirrors => tier != Tier::Authority || Some(peer.id) == self.feed_parent,
-            Scope::All => true,
+            Scope::NewImports | Scope::All => true,
             Scope::Fastest => return Some(1),
         };
         is_allowed.then(|| tier.get_cost_factor())
@@ -164,6 +173,10 @@ impl SourcePolicy {
             _ if peer.is_withholding(self.now) => Priority::Last,
             _ if peer.is_local_mirror() => Priority::Normal,
             MAX_REMOTE_PERIOD.. => Priority::First,
+            // A member that imports nothing has nothing to trade, and the herd loses its uplink.
+            count if self.scope == Scope::NewImports && u64::from(count) >= self.herd_size / 2 => {
+                Priority::First
+            }
             count if u64::from(count) < min_period && self.scope != Scope::Fastest => {
                 Priority::Last
             }
@@ -194,6 +207,11 @@ impl SourcePolicy {
             }
             Tier::OtherZone | Tier::Authority => total_limit / member_count,
         }
+    }
+
+    /// Tells whether a scarce source of `tier` may be asked for a chunk that a cheaper peer has.
+    pub fn allows_duplicate_import(&self, tier: Tier) -> bool {
+        self.scope != Scope::NewImports || tier < Tier::OtherZone
     }
 
     /// Tells whether the whole herd depends on `peer`, so that each member should ask it for other chunks.

@@ -35,20 +35,24 @@ fn add_source(context: &mut Context, id: NodeId) {
     peer.record_holdings(holdings, CheckpointNumber::GENESIS);
 }
 
-fn create_chunk(ledger: &TestLedger) -> ExpectedChunk {
-    let timestamp_ms = ledger.genesis.to_header().timestamp_ms + 1;
-    let id = UpdateId { expires_at_ms: timestamp_ms + 1000, payer: AccountId(0), nonce: 0 };
-    let update =
-        ledger.sign_update(id, Operation::Transfer { payee: AccountId(1), amount: 1 }, &[]);
-    let cut = Cut { number: NUMBER, timestamp_ms, ..Cut::default() };
-    let (window, _) = TestChain::new(ledger.clone()).certify_cuts([(cut, vec![update])]);
-    ExpectedChunk::list_in_window(&window).next().unwrap()
+/// Returns the only chunk of each of the first `N` checkpoints.
+fn create_chunks<const N: usize>(ledger: &TestLedger) -> [ExpectedChunk; N] {
+    let cuts: [_; N] = std::array::from_fn(|index| {
+        let number = CheckpointNumber(index as u64 + 1);
+        let timestamp_ms = ledger.genesis.to_header().timestamp_ms + number.0;
+        let id = UpdateId { expires_at_ms: timestamp_ms + 1000, payer: AccountId(0), nonce: 0 };
+        let update =
+            ledger.sign_update(id, Operation::Transfer { payee: AccountId(1), amount: 1 }, &[]);
+        (Cut { number, timestamp_ms, ..Cut::default() }, vec![update])
+    });
+    let (window, _) = TestChain::new(ledger.clone()).certify_cuts(cuts);
+    Vec::from_iter(ExpectedChunk::list_in_window(&window)).try_into().unwrap()
 }
 
 /// Returns a downloader that lacks one chunk.
 fn create_downloader() -> (Downloader, Context, ChunkPosition) {
     let ledger = TestLedger::new(1, 1, 2);
-    let (context, chunk) = (create_context(&ledger), create_chunk(&ledger));
+    let (context, [chunk]) = (create_context(&ledger), create_chunks(&ledger));
     let (mut downloader, position) = (Downloader::default(), chunk.position());
     downloader.missing.add_chunks([chunk], context.clock.now);
     (downloader, context, position)
@@ -133,4 +137,37 @@ fn first_request_to_another_zone_is_repeated_only_to_a_fast_idle_source() {
             assert_eq!(downloader.has_request(PEER, position), expected, "{latency_ms} ms");
         }
     }
+}
+
+/// Returns which of two chunks a lagging mirror requests from `source`, outside its zone, while a busy
+/// member of its herd has the first.
+fn list_imports(source: NodeId, source_height: u64, is_starved: bool) -> [bool; 2] {
+    let ledger = TestLedger::new(1, 1, 2);
+    let (mut context, chunks) = (create_context(&ledger), create_chunks(&ledger));
+    let header = CheckpointHeader { number: CheckpointNumber(100), ..context.progress.stored };
+    context.progress.record_verified(header, context.clock.now);
+    context.progress.is_starved = is_starved;
+    let mut downloader = Downloader::default();
+    downloader.missing.add_chunks(chunks.clone(), context.clock.now);
+    add_source(&mut context, PEER);
+    downloader.sources.entry(PEER).or_default().limit.acquire_bytes(1 << 20);
+    add_source(&mut context, source);
+    let peer = context.peers.get_mut(source).unwrap();
+    (peer.is_in_zone, peer.stored_through) = (false, CheckpointNumber(source_height));
+    context.clock.now += Duration::from_secs(1);
+    downloader.send_requests(&mut context, None);
+    chunks.map(|chunk| downloader.has_request(source, chunk.position()))
+}
+
+#[test]
+fn herd_without_current_mirrors_imports_only_new_chunks_unless_starved() {
+    for (source, height) in [(AuthorityIndex(0).into(), 100), (MirrorId(2).into(), 2)] {
+        assert_eq!(list_imports(source, height, false), [false, true], "{source}");
+        assert_eq!(list_imports(source, height, true), [true, true], "{source}, starved");
+    }
+}
+
+#[test]
+fn current_mirror_is_asked_for_chunks_that_a_busy_herd_member_has() {
+    assert_eq!(list_imports(MirrorId(2).into(), 100, false), [true, true]);
 }
