@@ -97,3 +97,69 @@ authorities.
 
 41 machines did not confirm a gain: 2.4, 3.0 and 2.9 s `behind` in the three phases, against 2.7, 2.6 and 2.0 s, in one
 run each. The median mirror fetched only 5 checkpoints as chunks, and the worst 21.
+
+## The gap after a change of parent
+
+After three of ten authorities died, one build was `behind` for 1.4, 1.7 and 0.1 s and an earlier one for 0.1 to 0.3 s. Smaller
+runs gave the reverse order. Neither controlled whether a feed root was among the dead, and a zone usually has only one.
+
+`tests/failover.rs` simulates 40 + 60 nodes at 60,000 updates/s, and reads the trees before it chooses whom to kill. Its figure
+is the longest time from a certificate until a surviving mirror has stored it. Killing 13 authorities without children gave 213
+to 221 ms in four seeds. Killing the roots gave 714 to 1,869 ms.
+
+The messages of one such run, in ms after the kill:
+
+| time | event | floor |
+|---|---|---|
+| 0 | the connection closes | 0; after a power loss, a timeout |
+| 0 to 210 | the orphan asks four of its own descendants, whose offers are stale, and then an authority | one handshake |
+| | the new parent sends only new frames, so all 20 mirrors lack 0.2 s of the feed, about 6 MB | no gap |
+| 630 | they have waited 150 ms for their parents, and each asks one random authority for a sketch | |
+| 760 to 2,645 | the slowest pulls its gap from that authority, at 2 to 3 MB/s, and ignores its parent's later offer | 50 ms at 1 Gbit/s |
+
+We had guessed that the mirrors fetch whole checkpoints as chunks, slowly. In fact chunks are the faster path: pulls have
+one source, which paces them and shares 100 Mbit/s among all who chose it. They are not traded, and time out only below 16 Mbit/s.
+That fits the 41 machines, where most mirrors fetched few chunks, but their logs are too coarse to prove it.
+
+**Each change by itself.** Means of four seeds in ms. A temporary patch added TCP slow start between zones. All rows limit a pull
+to a chunk's bytes, without which the simulator's large updates would bypass the pacing.
+
+| change | roots killed | 15 mirrors killed | a zone's authorities lose power | 15 mirrors lose power |
+|---|---|---|---|---|
+| none | 1,558 | 1,213 | 1,143 | 1,261 |
+| A: an orphan forgets the offers of deeper peers | 501 | 1,100 | 1,148 | 1,174 |
+| B: the new parent replays its recent frames | 385 | 439 | 1,141 | 1,185 |
+| C: a silent parent is polled and left, and all offers are refreshed | 1,574 | 1,012 | 1,759 | 1,116 |
+| D: a large gap is pulled from the parent or fetched as chunks | 950 | 695 | 932 | 924 |
+| **all four (kept)** | 227 | 452 | 917 | 612 |
+
+- C alone can do harm, probably because a new parent turns an empty guess into a partial one, and so chunks into pulls. Added to
+  A and B, it took the roots' power loss from 1,712 to 804 ms, and the mirrors' from 1,204 to 731.
+- Refreshing the offers changed no lag beyond the noise (592, 917 and 612 ms against 504, 928 and 639). It is kept because
+  without it a zone could still lack a root after 4 s: each dead candidate costs a 1 s timeout.
+- Returning to the parent when its offer arrives, instead of D, was as good after kills (364 against 406 ms), but worse after the
+  roots' power loss (737 against 420) and below slow relays (1,357 against 1,144). Dropped.
+- Waiting 450 ms for the parent instead of 150, with D: 611 against 406 ms after kills. Dropped.
+- D exempts the children of roots, which are too few to pile up. The rows above lack that exemption; docs/performance.md has it.
+
+**Real processes,** scaled down: 7 authorities and 8 mirrors on eight shared cores, 4,400 updates/s of 4 KiB (144 Mbit/s), optimized
+development builds, alternating. Two authorities share the mirrors' zone, and so are the roots. The longest time `behind` in ms:
+
+| two authorities fail | before | after |
+|---|---|---|
+| others killed, no delay between zones | 143, 2,298*, 114 | 83, 172, 122 |
+| roots killed, no delay | 262, 1,379, 636, 1,320 | 127, 200, 124, 169 |
+| roots killed, zones 50 ms apart | 2,290, 1,072, 719, 1,313, 586, 995 | 221, never current again*, 222, 200, 175, 179 |
+| roots paused, zones 50 ms apart | 3,004, 1,672, 2,721 | 706, 736, 427 |
+
+\* Another cluster saturated the machine (load average 190 to 200), and the authorities' own checkpoints were 1.5 s apart. The run ended 4 s after the kill.
+
+Commit `c65446b` gave 288, 206 and 1,129 ms in the second row, so it has the same defect.
+
+**Costs.** Each node retains up to 28 MiB of frames. Simulated herds (10 + 80, 120 s, two seeds, before and after) are unchanged:
+zone 0.94, 0.94 and 0.97, 0.96; all 2.11, 2.13 and 2.07, 2.11; drip 1.16, 1.19 in both; flood 1.16, 1.11 and 1.09, 1.15;
+sources die 0.97, 0.97 and 0.93, 0.98.
+
+**Open.** On 41 machines a few mirrors were `behind` before any failure. Relays on overloaded hosts are the likely cause. The
+nearest simulated case, 15 mirrors whose uplinks fall to three quarters of the live rate, has hardly improved: 1,311 against
+1,432 ms. Slow roots went from 1,781 to 1,015 ms. A feed from another zone still needs about 0.6 s for handshakes and slow start.
