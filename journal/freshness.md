@@ -133,6 +133,9 @@ to a chunk's bytes, without which the simulator's large updates would bypass the
 | D: a large gap is pulled from the parent or fetched as chunks | 950 | 695 | 932 | 924 |
 | **all four (kept)** | 227 | 452 | 917 | 612 |
 
+- B departs from a feed without retransmission. That design assumed that a gap concerns one mirror, and that a sketch repairs
+  it cheaply; a change of parent gives a whole subtree the same large gap. The feed is still only a prefetch, with no
+  acknowledgements, and no promise depends on a replay.
 - C alone can do harm, probably because a new parent turns an empty guess into a partial one, and so chunks into pulls. Added to
   A and B, it took the roots' power loss from 1,712 to 804 ms, and the mirrors' from 1,204 to 731.
 - Refreshing the offers changed no lag beyond the noise (592, 917 and 612 ms against 504, 928 and 639). It is kept because

@@ -84,6 +84,7 @@ fn measure_max_lag(seed: u64, parents: &[NodeId], target: Target, action: HostAc
         Target::Zone => authorities.filter(|host| host % ZONE_COUNT == 1).collect(),
         Target::Mirrors => mirrors.clone().take(MIRROR_COUNT / 4).collect(),
     };
+    assert_eq!(hosts.iter().any(is_parent), !matches!(target, Target::NonRoots), "{target:?}");
     // The seed also selects the phase in the checkpoint interval.
     let time = Duration::from_millis(seed * 70 % 250 + 1);
     plan.faults = hosts.iter().map(|&host| (time, FaultAction::Host(host, action))).collect();

@@ -8,7 +8,7 @@ use quorumsync_sync::{Action, Command, Completion, Job};
 use quorumsync_transport::LaneLimits;
 use quorumsync_types::{
     CheckpointNumber, Envelope, FeedBatch, Incident, IncidentKind, Lease, Message, NetworkEvent,
-    NodeId, SyncCounters, SyncStatus, VerifiedChunk, VerifiedWindow, encoded_len,
+    NodeId, SyncCounters, SyncMessage, SyncStatus, VerifiedChunk, VerifiedWindow, encoded_len,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -279,6 +279,8 @@ impl Cluster {
     ) {
         let byte_count = encoded_len(&message);
         assert!(byte_count <= LaneLimits::new(sender, message.lane()).max_message_bytes);
+        self.get_replica(sender).sent_frame_count +=
+            usize::from(matches!(message, Message::Sync(SyncMessage::Feed(_))));
         let replica = &self.replicas[&sender];
         let delay = replica.fault.map_or(Some(Duration::ZERO), |fault| {
             fault.alter_message(&mut message, &replica.identity, &self.chain.ledger)

@@ -32,6 +32,8 @@ pub struct Replica {
     pub highest_watermark: Option<CheckpointNumber>,
     /// Events that were scheduled for an earlier process are dropped.
     pub start_count: u32,
+    /// Counts each copy of a feed frame.
+    pub sent_frame_count: usize,
 }
 
 pub struct Process {
@@ -63,6 +65,7 @@ impl Replica {
             starts_from_snapshot: false,
             highest_watermark: None,
             start_count: 0,
+            sent_frame_count: 0,
         }
     }
 

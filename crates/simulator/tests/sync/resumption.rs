@@ -2,9 +2,7 @@
 
 use quorumsync_types::{Message, NodeId, SyncMessage};
 
-use crate::{
-    MILLISECOND, SECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, faults::Fault, mirror,
-};
+use crate::{MILLISECOND, SECOND, authority, cluster::Cluster, faults::Fault, mirror};
 
 const MIRROR: NodeId = mirror(0);
 
@@ -50,17 +48,40 @@ fn parent_without_frames_to_relay_is_kept() {
 }
 
 #[test]
-fn repeated_subscriptions_yield_one_copy_of_a_frame_per_feed_slot() {
-    let mut cluster = Cluster::start_with_feed(3, 1);
-    let parent = cluster.get_status(MIRROR).feed_parent.unwrap();
+fn frame_is_replayed_once_per_peer_and_to_two_peers_at_most() {
+    let mut cluster = Cluster::start_with_feed(3, 3);
+    let root = cluster.get_status(cluster.find_busiest_root_relay()).feed_parent.unwrap();
+    (0..3).for_each(|id| cluster.impersonate_node(mirror(id)));
+    cluster.run_for(10 * MILLISECOND);
     let batch = cluster.chain.create_batch(10);
     cluster.publish_batch(&batch);
-    for _ in 0..10 {
-        cluster.run_for(60 * MILLISECOND);
-        let request = SyncMessage::Subscribe(Some(batch.commitment));
-        cluster.send_message(MIRROR, parent, Message::Sync(request));
+    cluster.run_for(60 * MILLISECOND);
+    for (id, expected_count) in [(0, 1), (0, 1), (1, 2), (2, 2)] {
+        for request in [SyncMessage::Subscribe(Some(batch.commitment)), SyncMessage::Unsubscribe] {
+            cluster.send_message(mirror(id), root, Message::Sync(request));
+            cluster.run_for(20 * MILLISECOND);
+        }
+        assert_eq!(cluster.get_replica(root).sent_frame_count, expected_count, "mirror {id}");
     }
-    assert_eq!(cluster.get_counters(MIRROR).update_bytes_by_feed, 2 * 10 * UPDATE_BYTES as u64);
+}
+
+#[test]
+fn reconciliation_timeout_is_an_incident_only_after_the_warm_up_of_the_parent() {
+    let mut cluster = Cluster::start_with_feed(6, 1);
+    cluster.stop_node(cluster.get_status(MIRROR).feed_parent.unwrap());
+    cluster.run_for(200 * MILLISECOND);
+    let parent = cluster.get_status(MIRROR).feed_parent.unwrap();
+    cluster.set_fault([parent], Fault::DropPayloadReplies);
+    for (fallback_count, expected) in [(1, false), (2, true)] {
+        let [timely, lost] = [500, 10].map(|count| cluster.chain.create_batch(count));
+        cluster.publish_batch(&timely);
+        cluster.certify_group(vec![timely, lost]);
+        let has_timed_out =
+            |cluster: &Cluster| cluster.get_counters(MIRROR).fallbacks_to_chunks == fallback_count;
+        cluster.run_until(SECOND, has_timed_out).unwrap();
+        assert_eq!(cluster.get_counters(MIRROR).incidents > 0, expected);
+        cluster.run_load(4, 10);
+    }
 }
 
 #[test]

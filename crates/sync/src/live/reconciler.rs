@@ -53,6 +53,8 @@ pub(crate) struct Reconciler {
     feed_parent: Option<NodeId>,
     /// Whether the last guess from `feed_parent` failed. Until one succeeds, no other peer is asked.
     is_feed_suspect: bool,
+    /// Whether a request to `feed_parent` timed out during its warm-up.
+    has_warm_up_timeout: bool,
 }
 
 impl Reconciler {
@@ -97,18 +99,17 @@ impl Reconciler {
         self.hidden_difference_count -= self.hidden_difference_count.div_ceil(8);
     }
 
+    /// Returns whether the caller must discard the feed that it holds: what a suspect parent leaves
+    /// behind would only fail against other peers too.
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &mut FeedPool,
         feed_parent: Option<NodeId>,
-    ) {
-        // What a suspect parent leaves behind would only fail against other peers too.
+        warm_up_through: Option<CheckpointNumber>,
+    ) -> bool {
+        self.has_warm_up_timeout &= self.feed_parent == feed_parent;
         let discards_guesses = mem::replace(&mut self.feed_parent, feed_parent) != feed_parent
             && mem::take(&mut self.is_feed_suspect);
-        if discards_guesses {
-            *pool = FeedPool::new(&context.config);
-        }
         let expired = self.attempts.extract_if(.., |&number, attempt| match attempt.request {
             Some((_, deadline)) => context.clock.is_due(deadline),
             None if self.is_feed_suspect => {
@@ -117,7 +118,17 @@ impl Reconciler {
             None => discards_guesses || !is_recent(number, context.progress.target()),
         });
         for (number, attempt) in expired.collect::<Vec<_>>() {
-            if let Some((peer, _)) = attempt.request {
+            if attempt.request.is_some_and(|(peer, _)| Some(peer) == feed_parent)
+                && Some(number) <= warm_up_through
+            {
+                // The replies may be queued behind a replay. Together they count as one failure, which
+                // is tolerated once, so that a parent cannot stall for free in each new subscription.
+                if !mem::replace(&mut self.has_warm_up_timeout, true)
+                    && let Some(parent) = feed_parent.and_then(|id| context.peers.get_mut(id))
+                {
+                    parent.record_failure(context.clock.now);
+                }
+            } else if let Some((peer, _)) = attempt.request {
                 let detail = format_args!("no reconciliation reply for checkpoint {number}");
                 context.penalize_peer(peer, IncidentKind::Refusal, detail);
             }
@@ -146,6 +157,7 @@ impl Reconciler {
         });
         self.resolutions
             .extend(oversized.map(|(_, attempt)| Resolution::NeedsChunks(attempt.checkpoint)));
+        discards_guesses
     }
 
     /// Asks the feed parent, which can reconcile `checkpoint` although it has not stored it yet.

@@ -13,7 +13,7 @@ use super::{
 use crate::{context::Context, progress::is_recent};
 
 /// Each child costs one live rate of uplink.
-const MAX_CHILDREN: usize = 2;
+pub(super) const MAX_CHILDREN: usize = 2;
 /// Every mirror verifies one signature per frame, so batches share frames for this long.
 const FRAME_DELAY: Duration = Duration::from_millis(50);
 const FRAME_BYTES: usize = 256 << 10;
@@ -75,7 +75,7 @@ impl FeedRelay {
         let path = if is_accepted { self.path.clone() } else { Vec::new() };
         context.send_message(peer, SyncMessage::FeedPath(path));
         if is_accepted && let Some(commitment) = last_commitment {
-            for message in self.replay.replay_frames(context, commitment) {
+            for message in self.replay.replay_frames(context, peer, commitment) {
                 context.send_message(peer, message);
             }
         }
@@ -124,6 +124,10 @@ impl FeedRelay {
         self.replay.evict_frames(context.clock.now);
     }
 
+    pub fn discard_retained_frames(&mut self) {
+        self.replay = ReplayBuffer::default();
+    }
+
     pub fn forward_frame(&mut self, context: &mut Context, frame: Arc<Signed<FeedFrame>>) {
         self.send_frame(context, Frame::Signed(frame));
     }
@@ -134,7 +138,7 @@ impl FeedRelay {
         {
             self.send_to_children(context, message);
         }
-        self.replay.add_frame(frame, MAX_CHILDREN - self.children.len(), context.clock.now);
+        self.replay.add_frame(frame, self.children.iter().copied().collect(), context.clock.now);
     }
 
     fn flush_frame(&mut self, context: &mut Context) {

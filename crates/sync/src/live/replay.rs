@@ -4,8 +4,9 @@
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use quorumsync_types::{CommitmentDigest, FeedFrame, Signed, SyncMessage, encoded_len};
+use quorumsync_types::{CommitmentDigest, FeedFrame, NodeId, Signed, SyncMessage, encoded_len};
 
+use super::relay::MAX_CHILDREN;
 use crate::context::Context;
 
 /// Outlasts the detection of a silent parent and the search for another.
@@ -52,9 +53,9 @@ struct Entry {
     frame: Frame,
     cost: usize,
     added_at: Duration,
-    /// The feed slots that have not carried this frame. So replays add nothing to the feed's budget,
-    /// however often peers subscribe.
-    remaining_send_count: usize,
+    /// The peers that were sent this frame, once each. There are at most [`MAX_CHILDREN`], however often
+    /// peers subscribe.
+    recipients: Vec<NodeId>,
 }
 
 #[derive(Debug, Default)]
@@ -64,17 +65,18 @@ pub(super) struct ReplayBuffer {
 }
 
 impl ReplayBuffer {
-    pub fn add_frame(&mut self, frame: Frame, remaining_send_count: usize, now: Duration) {
+    pub fn add_frame(&mut self, frame: Frame, recipients: Vec<NodeId>, now: Duration) {
         let cost = encoded_len(frame.get_body()).max(MIN_FRAME_COST);
         self.total_cost += cost;
-        self.entries.push_back(Entry { frame, cost, added_at: now, remaining_send_count });
+        self.entries.push_back(Entry { frame, cost, added_at: now, recipients });
         self.evict_frames(now);
     }
 
-    /// Returns the frames from `last_commitment` on, or none if that commitment is not retained.
+    /// Returns the frames from `last_commitment` on that `peer` may get; none if that one is not retained.
     pub fn replay_frames(
         &mut self,
         context: &Context,
+        peer: NodeId,
         last_commitment: CommitmentDigest,
     ) -> Vec<SyncMessage> {
         let last_received = self.entries.iter().find(|entry| {
@@ -84,7 +86,10 @@ impl ReplayBuffer {
         let entries = self.entries.iter_mut();
         let missed = entries.skip_while(|entry| entry.added_at + REORDER_MARGIN < resume_time);
         Vec::from_iter(missed.filter_map(|entry| {
-            entry.remaining_send_count = entry.remaining_send_count.checked_sub(1)?;
+            if entry.recipients.len() >= MAX_CHILDREN || entry.recipients.contains(&peer) {
+                return None;
+            }
+            entry.recipients.push(peer);
             entry.frame.create_message(context)
         }))
     }

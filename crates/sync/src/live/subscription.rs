@@ -111,6 +111,12 @@ impl Subscription {
         }
     }
 
+    /// Returns the last checkpoint on which the parent is not judged.
+    pub fn get_warm_up_through(&self) -> Option<CheckpointNumber> {
+        let State::Attached(parent) = &self.state else { return None };
+        parent.warm_up_through
+    }
+
     /// Returns the parent, or the peer that was asked to become it.
     pub fn get_upstream_peer(&self) -> Option<NodeId> {
         match self.state {

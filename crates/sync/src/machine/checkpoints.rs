@@ -8,7 +8,7 @@ use quorumsync_types::{CheckpointHeader, VerifiedChunk, VerifiedWindow};
 use super::SyncMachine;
 use crate::{
     Job, Payload, StoreReport,
-    live::Resolution,
+    live::{FeedPool, Resolution},
     range::{REORDER_WINDOW_BYTES, REORDER_WINDOW_CHUNKS},
     verification::CertifiedCheckpoint,
 };
@@ -105,7 +105,11 @@ impl SyncMachine {
             .take_if(|bootstrap| bootstrap.advance(&mut self.context, &mut self.store_queue));
         self.admit_checkpoints();
         let feed_parent = self.subscription.parent();
-        self.reconciler.advance(&mut self.context, &mut self.pool, feed_parent);
+        let warm_up_through = self.subscription.get_warm_up_through();
+        if self.reconciler.advance(&mut self.context, feed_parent, warm_up_through) {
+            self.pool = FeedPool::new(&self.context.config);
+            self.relay.discard_retained_frames();
+        }
         while let Some(number) = self.reconciler.poll_poor_guess() {
             self.subscription.record_poor_guess(&mut self.context, number);
         }
