@@ -14,7 +14,6 @@ const FALLBACK_SCAN_LENGTH: usize = 16;
 const CHECKPOINT_STRIDE: u64 = 101;
 
 /// Chooses a chunk that `source` advertises, preferably one that no cheaper peer has or will import.
-/// One that such a peer has is chosen only if `allows_duplicate`.
 ///
 /// This replica and those peers shard the chunks by their rank in ID order. That is exact while they
 /// all know each other. In a larger herd several share a rank, so the scan starts at a random chunk.
@@ -22,7 +21,6 @@ pub(super) fn choose_import(
     context: &mut Context,
     missing: &MissingChunks,
     source: NodeId,
-    allows_duplicate: bool,
 ) -> Option<ChunkPosition> {
     let node_id = context.node_id();
     let Context { peers, progress, clock, rng, .. } = context;
@@ -45,7 +43,7 @@ pub(super) fn choose_import(
         |position: &ChunkPosition| !cheaper_peers.iter().any(|peer| peer.has_chunk(*position));
     (scan.clone().filter(is_own).find(is_new))
         .or_else(|| scan.clone().take(FALLBACK_SCAN_LENGTH).find(is_new))
-        .or_else(|| scan.next().filter(|_| allows_duplicate))
+        .or_else(|| scan.next())
 }
 
 fn compute_shard(position: ChunkPosition, shard_count: usize) -> usize {

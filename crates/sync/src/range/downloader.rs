@@ -45,6 +45,9 @@ const MIN_BULK_TIMEOUT: Duration = Duration::from_secs(1);
 const WITHHOLDING_DELAY: Duration = Duration::from_millis(1500);
 /// How long a recent chunk waits for a new connection if an idle source is faster than this.
 const FIRST_REPLY_DELAY: Duration = Duration::from_millis(100);
+/// An offer prevents no import from a source that is more than this many times faster. Otherwise a slow
+/// peer that advertises every chunk would set this replica's rate.
+const SLOW_OFFER_FACTOR: u32 = 4;
 
 #[derive(Debug)]
 struct Request {
@@ -349,10 +352,29 @@ impl Downloader {
         if self.in_flight_bytes[tier as usize] >= tier_limit {
             None
         } else if policy.is_scarce(peer, tier, progress) {
-            choose_import(context, &self.missing, id, policy.allows_duplicate_import(tier))
+            choose_import(context, &self.missing, id).filter(|&position| {
+                policy.allows_duplicate_import(tier, self.requests_since_remote)
+                    || !self.has_fast_offer(context, id, position)
+            })
         } else {
             self.missing.view_available(peer).find_oldest()
         }
+    }
+
+    /// Tells whether a peer of a cheaper tier than `source` advertises the chunk, and is not much slower.
+    fn has_fast_offer(&self, context: &Context, source: NodeId, position: ChunkPosition) -> bool {
+        let Context { peers, progress, clock, .. } = context;
+        let Some(source) = peers.get(source) else { return false };
+        let estimate_latency = |peer: &Peer| {
+            let kind = RequestKind::new(peer, progress);
+            self.timeouts.estimate_latency(kind, peer, self.sources.get(&peer.id), clock.now)
+        };
+        peers.list_usable(clock.now).any(|peer| {
+            peer.overdue_count == 0
+                && peer.has_chunk(position)
+                && Tier::new(peer, progress) < Tier::new(source, progress)
+                && estimate_latency(peer) <= SLOW_OFFER_FACTOR * estimate_latency(source)
+        })
     }
 
     /// Ranks one more request to `peer`, or returns `None` if it is not to be asked.

@@ -86,7 +86,7 @@ enum Scope {
     /// Some mirror has that chunk, or may soon have it.
     Mirrors,
     /// All mirror peers lag, so new chunks come from authorities only, and each zone needs its own
-    /// uplinks. Every member of the herd imports its share, and only chunks that no cheaper peer has.
+    /// uplinks. Every member of the herd imports its share, but nothing that a fast, cheaper peer has.
     NewImports,
     /// No mirror has the oldest chunk.
     All,
@@ -209,9 +209,11 @@ impl SourcePolicy {
         }
     }
 
-    /// Tells whether a scarce source of `tier` may be asked for a chunk that a cheaper peer has.
-    pub fn allows_duplicate_import(&self, tier: Tier) -> bool {
-        self.scope != Scope::NewImports || tier < Tier::OtherZone
+    /// Tells whether a scarce source of `tier` may be asked for a chunk that a fast, cheaper peer has.
+    pub fn allows_duplicate_import(&self, tier: Tier, requests_since_remote: u32) -> bool {
+        self.scope != Scope::NewImports
+            || tier < Tier::OtherZone
+            || requests_since_remote >= MAX_REMOTE_PERIOD
     }
 
     /// Tells whether the whole herd depends on `peer`, so that each member should ask it for other chunks.

@@ -139,35 +139,69 @@ fn first_request_to_another_zone_is_repeated_only_to_a_fast_idle_source() {
     }
 }
 
-/// Returns which of two chunks a lagging mirror requests from `source`, outside its zone, while a busy
-/// member of its herd has the first.
-fn list_imports(source: NodeId, source_height: u64, is_starved: bool) -> [bool; 2] {
-    let ledger = TestLedger::new(1, 1, 2);
-    let (mut context, chunks) = (create_context(&ledger), create_chunks(&ledger));
-    let header = CheckpointHeader { number: CheckpointNumber(100), ..context.progress.stored };
-    context.progress.record_verified(header, context.clock.now);
-    context.progress.is_starved = is_starved;
-    let mut downloader = Downloader::default();
-    downloader.missing.add_chunks(chunks.clone(), context.clock.now);
-    add_source(&mut context, PEER);
-    downloader.sources.entry(PEER).or_default().limit.acquire_bytes(1 << 20);
-    add_source(&mut context, source);
-    let peer = context.peers.get_mut(source).unwrap();
-    (peer.is_in_zone, peer.stored_through) = (false, CheckpointNumber(source_height));
-    context.clock.now += Duration::from_secs(1);
-    downloader.send_requests(&mut context, None);
-    chunks.map(|chunk| downloader.has_request(source, chunk.position()))
+/// A lagging mirror that lacks two chunks. [`PEER`] is a busy member of its herd, and has the first.
+struct HerdMember {
+    context: Context,
+    downloader: Downloader,
+    chunks: [ExpectedChunk; 2],
 }
+
+impl HerdMember {
+    fn new() -> Self {
+        let ledger = TestLedger::new(1, 1, 2);
+        let (mut context, chunks) = (create_context(&ledger), create_chunks(&ledger));
+        let header = CheckpointHeader { number: CheckpointNumber(100), ..context.progress.stored };
+        context.progress.record_verified(header, context.clock.now);
+        let mut downloader = Downloader::default();
+        downloader.missing.add_chunks(chunks.clone(), context.clock.now);
+        add_source(&mut context, PEER);
+        downloader.sources.entry(PEER).or_default().limit.acquire_bytes(1 << 20);
+        context.clock.now += Duration::from_secs(1);
+        Self { context, downloader, chunks }
+    }
+
+    /// Returns which chunks are requested from `source`, which is outside the zone and has stored `height`.
+    fn list_imports(mut self, (source, height): (NodeId, u64)) -> [bool; 2] {
+        add_source(&mut self.context, source);
+        let peer = self.context.peers.get_mut(source).unwrap();
+        (peer.is_in_zone, peer.stored_through) = (false, CheckpointNumber(height));
+        self.downloader.send_requests(&mut self.context, None);
+        self.chunks.map(|chunk| self.downloader.has_request(source, chunk.position()))
+    }
+}
+
+/// An authority and a lagging mirror, with their heights.
+const SCARCE_SOURCES: [(NodeId, u64); 2] =
+    [(NodeId::Authority(AuthorityIndex(0)), 100), (NodeId::Mirror(MirrorId(2)), 2)];
 
 #[test]
 fn herd_without_current_mirrors_imports_only_new_chunks_unless_starved() {
-    for (source, height) in [(AuthorityIndex(0).into(), 100), (MirrorId(2).into(), 2)] {
-        assert_eq!(list_imports(source, height, false), [false, true], "{source}");
-        assert_eq!(list_imports(source, height, true), [true, true], "{source}, starved");
+    for source in SCARCE_SOURCES {
+        assert_eq!(HerdMember::new().list_imports(source), [false, true], "{source:?}");
+        let mut member = HerdMember::new();
+        member.context.progress.is_starved = true;
+        assert_eq!(member.list_imports(source), [true, true], "{source:?}, starved");
     }
 }
 
 #[test]
 fn current_mirror_is_asked_for_chunks_that_a_busy_herd_member_has() {
-    assert_eq!(list_imports(MirrorId(2).into(), 100, false), [true, true]);
+    assert_eq!(HerdMember::new().list_imports((MirrorId(2).into(), 100)), [true, true]);
+}
+
+#[test]
+fn slow_lagging_peer_that_advertises_every_chunk_prevents_no_import() {
+    for source in SCARCE_SOURCES {
+        for (latency_ms, is_imported) in [(100, false), (900, true)] {
+            let mut member = HerdMember::new();
+            member.context.peers.get_mut(PEER).unwrap().stored_through = CheckpointNumber(91);
+            (member.downloader.sources.entry(PEER).or_default())
+                .record_latency(Duration::from_millis(latency_ms), member.context.clock.now);
+            assert_eq!(
+                member.list_imports(source),
+                [is_imported; 2],
+                "{source:?}, {latency_ms} ms"
+            );
+        }
+    }
 }

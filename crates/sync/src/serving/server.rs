@@ -272,12 +272,15 @@ impl Server {
     }
 
     fn dequeue_request(&mut self, context: &mut Context) -> Option<(FlowId, QueuedRequest)> {
+        let are_both_queues_used = !self.priority_queue.is_empty() && !self.shared_queue.is_empty();
         let mut queues = [(&mut self.priority_queue, 1), (&mut self.shared_queue, -1)];
         if self.priority_excess > 0 {
             queues.reverse();
         }
         queues.into_iter().find_map(|(queue, sign)| {
             let peer_count = count_peers(queue);
+            // The other queue has the share of one peer, however many wait in it.
+            let competitor_count = peer_count.saturating_sub(1).max(are_both_queues_used.into());
             let (flow, request) = queue.pop_if(|&flow, request| {
                 let (is_authority, clock) = (context.is_authority(), &mut context.clock);
                 let unsent_bytes = self.unsent_bytes.get(&flow).copied().unwrap_or(0);
@@ -289,7 +292,7 @@ impl Server {
                     } else if request.is_redundant {
                         unsent_bytes == 0 && self.window.has_flooder_paused(clock, flow, peer_count)
                     } else {
-                        self.window.is_path_clear(clock, flow, unsent_bytes, peer_count - 1)
+                        self.window.is_path_clear(clock, flow, unsent_bytes, competitor_count)
                     }
                 };
                 let fits_window =
