@@ -85,7 +85,7 @@ impl WindowFetcher {
             request.is_overdue
                 || id.is_authority() && context.clock.is_due(request.sent_at + SHORT_TIMEOUT)
         });
-        if !allows_mirror {
+        if !allows_mirror && !self.is_overtaken(context, first) {
             return;
         }
         let timeout_factor = (parallel.count() as u32 + 1).min(MAX_TIMEOUT_FACTOR);
@@ -121,6 +121,21 @@ impl WindowFetcher {
         context.send_message(peer, SyncMessage::Request(request.to_data_request()));
         self.requests.insert(peer, request);
         self.import_due.take_if(|(number, _)| peer.is_authority() && *number != first);
+    }
+
+    /// Tells whether this replica is idle, waiting for one lagging mirror's window that most peers have
+    /// by now. The first holders of a window serve the whole herd at once, and so are the slowest.
+    fn is_overtaken(&self, context: &mut Context, first: CheckpointNumber) -> bool {
+        let Context { peers, progress, clock, .. } = context;
+        let mut requests = (self.requests.iter())
+            .filter(|(id, request)| !id.is_authority() && request.first == first);
+        let (Some((&id, request)), None) = (requests.next(), requests.next()) else { return false };
+        let mirrors = peers.list_usable(clock.now).filter(|peer| !peer.id.is_authority());
+        progress.count_pending_checkpoints() == 0
+            && peers.get(id).is_some_and(|peer| !is_recent(peer.stored_through, progress.target()))
+            && clock.is_due(request.sent_at + self.long_timeout.median())
+            && 2 * mirrors.clone().filter(|peer| peer.manifests_through >= first).count()
+                > mirrors.count()
     }
 
     /// Withdraws the requests for windows that are at least half verified. A peer that trickles
