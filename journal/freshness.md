@@ -158,6 +158,7 @@ development builds, alternating. Two authorities share the mirrors' zone, and so
 \* Another cluster saturated the machine (load average 190 to 200), and the authorities' own checkpoints were 1.5 s apart. The run ended 4 s after the kill.
 
 Commit `c65446b` gave 288, 206 and 1,129 ms in the second row, so it has the same defect.
+These runs, and the herds below, predate the limit of one replay per peer and the tolerance of timeouts during a warm-up.
 
 **Costs.** Each node retains up to 28 MiB of frames. Simulated herds (10 + 80, 120 s, two seeds, before and after) are unchanged:
 zone 0.94, 0.94 and 0.97, 0.96; all 2.11, 2.13 and 2.07, 2.11; drip 1.16, 1.19 in both; flood 1.16, 1.11 and 1.09, 1.15;
