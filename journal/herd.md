@@ -93,8 +93,8 @@ link was capped.
 
 In the last three, the mirror had only two mirrors as sources, both 50 ms away. We first suspected the servers'
 congestion window. But the kernel reported both connections as limited by their 4 MiB send buffers for 62% of the
-time. `SO_SNDBUF` would not help: `net.core.wmem_max` caps it, and it turns autotuning off. Several connections per
-peer would, but a third source does the same, so the sizing notes state the limit instead.
+time. We assumed that `SO_SNDBUF` would not help, since `net.core.wmem_max` caps it. That was wrong, and the buffers
+were only one of two causes: see "Few distant sources".
 
 The sketch phase then ran alone at `c65446b`, with 640 processes on 41 machines and 10,000 updates/s. Each of three
 mirrors shared its zone only with a junk root. The largest sketch failed 7, 8 and 4 times, and their longest pauses were
@@ -398,9 +398,84 @@ four simulations; the later ones with two scenarios.
 The replay's three catch-ups take about 10 s each, and the silent one alone varied by 6% between runs.
 Simulated at full size with seed 71: `zone` 1.01, `wrong-data` 1.11, `flood` 1.14, `mixed-links` 1.17, `drip` 1.24 and `all` 1.25.
 
+## Few distant sources
+
+The harness's proxy terminates TCP, so we used two network namespaces. The kernel had no netem; a throwaway relay between
+two TUN devices gave 1 Gbit/s, a 50 ms round trip and a 25 ms drop-tail queue. With BBR, `iperf3` carried 503 Mbit/s on one
+connection and 939 on two, as on the real machines. An empty mirror then took the 2 million updates (1.04 GB) of
+`bench catch-up --generate-only`, with mock authorities and no live load. The target is 12.2 s. Sources were development builds.
+
+| seconds to the first watermark | one source | two sources |
+|---|---|---|
+| before | 21.4, 22.7, 22.2 | 12.8, 12.9, 12.8 |
+| `tcp_wmem` at 16 MiB alone | 15.9 | 13.7 |
+| A: `SO_SNDBUF`, which gave 8 MiB | 18.6, 18.9, 16.3 | 13.6, 13.8, 13.8 |
+| B: a lone flow shrinks instead of draining | 19.0 | 10.2 |
+| **A and B (kept)**, alternating with "before" | 11.6, **12.6**, 11.0 | 10.2, 10.6, 10.5 |
+| B, and `tcp_wmem` at 16 MiB | 11.4 | 10.5 |
+| A and B at `00c09a8` | **12.7** | 11.0 |
+
+**The advice to raise `tcp_wmem` gained nothing with two sources.** With a larger buffer, `ss` showed the socket empty but
+for one chunk, several times a second. A client outside the server's peer table loses preference when it queues requests.
+Any delay of 40 ms, also in the server's own send queue, then stopped the flow until all of it was acknowledged.
+
+`SO_SNDBUF` is capped at twice `wmem_max`, which was 4 MiB here and is 208 KiB on older kernels. So it is set only where it
+beats autotuning, and such older hosts get row B until the operator raises the limit. Several connections per peer would not
+need that, but they reorder acknowledgements and give one identity several shares of a link; we did not build them.
+The cost of A is loss in a short queue: with two sources, 7 to 11% of the segments were retransmitted, against under 1%.
+One source sometimes stays at 590 Mbit/s for up to 7 s. The cause is unknown.
+
+## All mirrors return: the stragglers
+
+We logged every request and reply of `scenarios/herd/all.toml`. The two small zones imported over three copies of each chunk,
+largely from the large zone's uplinks. That zone's slowest members had filled their limits with local requests, so they imported
+little and had little to trade; they ran at 80% of their links. Once that was evened out, authorities were not asked for
+seconds, because some peer had the oldest chunk.
+
+Simulated with `--cases all --authorities 4 --mirrors 24 --outage-s 102 --link-mbit-s 24 --updates-per-s 640`, patched to
+1.2 kB cuts and, in the first column, to no faulty authority. Means of the worst mirror over six or eight seeds; 0.03 is noise.
+
+| change | 4 honest authorities | 3 |
+|---|---|---|
+| before | 1.19 | 1.24 |
+| P: imports have priority after half the herd's size in local requests | 1.14 | |
+| N: no import of a chunk that a cheaper peer has | | 1.21 |
+| N for authorities only | 1.19 | |
+| **P, N, and authorities are asked for any unoffered chunk** | 1.02 | 1.15 |
+| the same, ignoring offers that are twice as slow as the source | 1.14 | 1.13 |
+| **the same, four times as slow (kept)** | 1.02 | 1.15 |
+| R: the rarest of a local peer's 16 oldest chunks | 1.14 | |
+| W: windows are queued at their measured size | 1.16 | |
+| P, R and W | 1.07 | 1.20 |
+| R and W on top of the first bold row | | 1.14 |
+| shards that count overdue peers | 1.16 | |
+| 24 chunks in flight | 1.12 | 1.20 |
+| at most 3 imports per member | | 1.21 |
+| windows of at most 64; of at most 500 ms | 1.22; 1.18 | |
+| random first chunks; a 1 s timeout from 32 chunks on; holdings every 30 ms | 1.19; 1.18; 1.18 | |
+
+P, R and W gave 1.38 with real processes, on a busy machine; that trace showed the unasked authorities. Review found that N let one
+slow peer that advertises everything hold a mirror just above starvation, hence the rule for slow offers. Only a unit test covers that attack.
+
+That rule made `all_mirrors_catch_up_from_few_authorities` fail at 3.58, through an older fault. One mirror idled for 21 s, waiting for
+a window from its first holder while nearly all peers had it. Asking a second mirror took six seeds from 2.49-3.58 to 2.30-2.80.
+
+| `all.toml`, development builds on eight shared cores | old | new |
+|---|---|---|
+| four clusters, started 30 s apart, at `84be6a1` | **1.41**, **1.25** | 1.13, 1.22 |
+| the same on a busier machine | **1.71**, **1.33** | **1.59**, **1.29** |
+| two clusters, at `00c09a8` | 1.20 | 1.09, 1.11, 1.12 |
+
+At a load of 58 to 245, two runs of old and two of new code never became current.
+
+Other simulated cases, old to new. At `84be6a1`: `all` with 40 + 300, 1.24 to 1.19; with 40 + 160, 1.33-1.47 to 1.23-1.37; with
+10 + 80, 2.11 to 2.10; thin, flood unchanged at 1.97. At `00c09a8`, with 10 + 80, a 120 s outage and one seed: zone 0.94 to 0.97,
+drip 1.16 both, flood 1.16 to 1.05, waves 1.28 to 1.30, wrong data 1.09 to 1.08, sources die 0.97 to 0.93. **Mixed links may be
+worse:** 1.01-1.16 to 1.07-1.30 over four seeds, with the same median. That commit also has the feed's replay. Full size was not rerun.
+
 ## Unsolved
 
-- **All mirrors return.** One of two seeds misses at full size, and so do real processes on a busy machine. With 3 honest
-  authorities on 24 Mbit/s and 8 KiB cuts, 30 mirrors take 2.3 to 3.3 x floor, mostly waiting for manifests.
+- **All mirrors return.** One of two seeds missed at full size, before the changes above, and real processes miss on a busy machine.
+  With 3 honest authorities on 24 Mbit/s and 8 KiB cuts, 30 mirrors take 2.3 to 2.8 x floor, mostly waiting for manifests.
 - **Thin zone links** take 1.8 to 2.2 x floor under a flood.
 - **Attackers that adapt.** No behavior poses as a lagging mirror, or uploads just enough to avoid a mark.
