@@ -471,11 +471,29 @@ At a load of 58 to 245, two runs of old and two of new code never became current
 Other simulated cases, old to new. At `84be6a1`: `all` with 40 + 300, 1.24 to 1.19; with 40 + 160, 1.33-1.47 to 1.23-1.37; with
 10 + 80, 2.11 to 2.10; thin, flood unchanged at 1.97. At `00c09a8`, with 10 + 80, a 120 s outage and one seed: zone 0.94 to 0.97,
 drip 1.16 both, flood 1.16 to 1.05, waves 1.28 to 1.30, wrong data 1.09 to 1.08, sources die 0.97 to 0.93. **Mixed links may be
-worse:** 1.01-1.16 to 1.07-1.30 over four seeds, with the same median. That commit also has the feed's replay. Full size was not rerun.
+worse:** 1.01-1.16 to 1.07-1.30 over four seeds, with the same median. That commit also has the feed's replay.
+
+Release builds, with (time - 2 s) / floor of the worst mirror. At `c65446b` the real processes shared a 32-core machine, and at
+`00c09a8` an eight-core one, so only the simulations compare directly.
+
+| case | simulated at full size: `c65446b`, seeds from 71 | `00c09a8`, seed 71 | real: `c65446b` | `00c09a8` |
+|---|---|---|---|---|
+| zone | 1.02, 1.01, 1.01 | 1.01 | | |
+| waves | 1.04, 1.06, 1.07 | 1.04 | 1.10, 1.07, 1.10 | 1.15 |
+| sources die | 1.01, 1.00, 1.00 | 1.01 | 1.22, 1.05, 1.07 | 1.06 |
+| flood | 1.08, 1.06 | 1.10 | 1.31, 1.30, 1.26 | 1.11 |
+| wrong data | 1.10, 1.09, 1.10 | 1.10 | 1.14, 1.17, 1.09 | 1.11 |
+| mixed links | 1.14, 1.12, 1.17 | 1.24 | **1.45**, 1.19, 1.04 | 1.02, 1.19 |
+| drip | 1.24, 1.20, 1.24 | 1.22 | 1.13, **1.27**, 1.18 | 1.18 |
+| all | **1.32**, 1.22 | 1.22 | 1.14, **1.30**, 1.16 | **1.30**, 1.13, 1.19 |
+| thin links | | | 1.10 with survivors **89%** current, **1.31**, 1.09 | 1.18 |
+
+Mixed links' slowest mirror got worse at full size too, from 1.17 at `d1e59b5`; we have not found which change did that.
+`restart-herd` took 1.18 on the busy machine. Side by side with `d1e59b5`, it then took 1.04 against 1.14.
 
 ## Unsolved
 
-- **All mirrors return.** One of two seeds missed at full size, before the changes above, and real processes miss on a busy machine.
+- **All mirrors return.** Real processes sometimes miss on a busy machine.
   With 3 honest authorities on 24 Mbit/s and 8 KiB cuts, 30 mirrors take 2.3 to 2.8 x floor, mostly waiting for manifests.
 - **Thin zone links** take 1.8 to 2.2 x floor under a flood.
 - **Attackers that adapt.** No behavior poses as a lagging mirror, or uploads just enough to avoid a mark.
