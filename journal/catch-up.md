@@ -341,3 +341,16 @@ gave 1.74, 1.74 and 1.81 million updates/s, and `d1e59b5` 1.69, 1.96 and 1.86.
 - Runs enter the page cache, 41 bytes of fresh memory per update, so that `as_of` is fast at once.
 - An `as_of` read of an idle account reads one block per later run. That is 47 runs for 12 million updates,
   but about 7,000 for a day at full load, which needs merged runs or a filter per run.
+
+## After the changes to send buffers and lone flows
+
+Alternating on an eight-core machine whose speed varied, with 12 million updates and one core per mirror. These rates are about
+half of those on the 32-core machine with either build, and would show only a large regression.
+
+| commit | million updates/s | restart in s |
+|---|---|---|
+| `d1e59b5` | 0.80, 1.11, 0.70 | **2.4**, 0.53, 0.69 |
+| `00c09a8` | 0.82, 0.90, 0.86 | **2.8**, 0.70, 0.50 |
+
+Two four-core runs of the new build restarted in **3.4** and 0.61 s. The three restarts that miss 2 s were in consecutive runs,
+just after 6 GB of history had been generated.

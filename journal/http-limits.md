@@ -67,6 +67,17 @@ threads. Started on four cores of the 32-core machine, syncing 20,000 updates/s,
 So the old build met the target too, and the gain of 22% costs 2 ms at p99. The probable cause is that no other thread
 can take over a connection while sync work preempts its own. Both meet the 5 ms limit; we kept the higher rate.
 
+## What the limits cost
+
+In a 5 s profile of `bounded` reads at `00c09a8`, the symbols that identify the caller and track its connection had 0.3% of the
+mirror's samples. Inlined code is not counted, and we built no server without limits.
+
+Timing the routes on eight cores seemed to show a larger cost: 1,000 balances with proof had a p99 of 113 to 152 ms in five of
+six runs, against 15 and 19 ms at `c65446b` on 32 cores. That was no regression. On the same machine, that route alone has a p99
+of 20 to 24 ms with either build, in five runs each. Straight after the other routes, it was 158, 20 and 124 ms at `c65446b` and
+198, 23 and 23 ms now, with unchanged medians and no retransmission. The cause is not isolated; this virtual machine's slow
+first use of memory is our guess.
+
 ## Read overload
 
 2,000 connections of `bounded` reads got no 429. That is intended: such a read is answered from memory, so a refusal
