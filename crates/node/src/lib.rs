@@ -9,6 +9,7 @@ pub mod clock;
 mod context;
 mod error;
 pub mod files;
+mod health;
 mod http;
 mod middleware;
 mod node;

@@ -1,6 +1,8 @@
 //! What a node reports about itself and its peers.
 
-use quorumsync_types::{AuthorityStatus, CheckpointNumber, Incident, LedgerId, NodeId, SyncStatus};
+use quorumsync_types::{
+    AuthorityStatus, CheckpointNumber, Incident, LedgerId, NodeId, Problem, ProblemKind, SyncStatus,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -19,12 +21,25 @@ pub struct StatusReply {
     pub stored_through: CheckpointNumber,
     /// The node's wall clock minus the certified timestamp of `stored_through`.
     pub lag_ms: i64,
-    /// Authorities that fail authentication, such as by having another ledger ID.
+    /// What halts or degrades the node at present, causes first.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
+    /// The details of the problems of kind `connection_rejected`.
     pub warnings: Vec<String>,
     pub sync: SyncStatus,
     /// Absent on a mirror.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authority: Option<AuthorityStatus>,
+}
+
+impl StatusReply {
+    pub fn has_problem(&self, kind: ProblemKind) -> bool {
+        self.problems.iter().any(|problem| problem.kind == kind)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.problems.iter().any(|problem| problem.kind.fails_readiness())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

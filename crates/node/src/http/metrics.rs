@@ -5,11 +5,15 @@ use std::fmt;
 use axum::{http::header::CONTENT_TYPE, response::IntoResponse};
 use prometheus_client::{
     encoding::text,
-    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    metrics::{
+        counter::ConstCounter,
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
     registry::Registry,
 };
 use quorumsync_client::api::StatusReply;
-use quorumsync_types::{AuthorityPhase, BehindCause};
+use quorumsync_types::{AuthorityPhase, BehindCause, ProblemKind};
 use serde_json::{Value, json};
 
 use super::{
@@ -40,6 +44,11 @@ fn encode_metrics(status: &StatusReply) -> Result<String, fmt::Error> {
     }
     let mut registry = Registry::with_prefix("quorumsync");
     register_fields(&mut registry, &fields, false);
+    let problems = Family::<[(&str, String); 1], Gauge>::default();
+    for &kind in ProblemKind::ALL {
+        problems.get_or_create(&[("kind", kind.to_string())]).set(status.has_problem(kind).into());
+    }
+    registry.register("problem", "Whether the node has a problem of this kind", problems);
     let mut body = String::new();
     text::encode(&mut body, &registry).map(|()| body)
 }

@@ -5,13 +5,16 @@ use quorumsync_client::api::{
     ApiError, Base64, Consistency, ErrorCode, EvidenceRecord, EvidenceReply, StatusReply,
 };
 use quorumsync_storage::StoredEvidence;
-use quorumsync_types::read_unix_ms;
+use quorumsync_types::{Problem, ProblemKind, read_unix_ms};
 
 use super::{
     caller::Caller,
     error::{HttpError, HttpResult},
 };
-use crate::authority::AuthorityHandle;
+use crate::{
+    authority::AuthorityHandle,
+    health::{self, HealthInputs},
+};
 
 /// Read the node's progress, warnings and counters.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = StatusReply)))]
@@ -23,8 +26,13 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
     let context = &caller.context;
     let sync = caller.sync.get_status();
     let stored_header = context.store.get_stored_header();
-    let describe_rejection =
-        |peer| Some(format!("{peer}: {}", caller.transport.get_rejection(peer)?));
+    let authority = caller.authority.as_ref().map(AuthorityHandle::get_status);
+    let problems = health::list_problems(&HealthInputs {
+        context,
+        transport: &caller.transport,
+        sync: &sync,
+        authority: authority.as_ref(),
+    });
     StatusReply {
         ledger_id: context.committee.ledger_id(),
         node: context.identity.node_id(),
@@ -33,14 +41,14 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
         watermark: sync.watermark,
         stored_through: stored_header.number,
         lag_ms: read_unix_ms().wrapping_sub(stored_header.timestamp_ms).cast_signed(),
-        warnings: context
-            .committee
-            .indexes()
-            .map(Into::into)
-            .filter_map(describe_rejection)
+        warnings: problems
+            .iter()
+            .filter(|problem| problem.kind == ProblemKind::ConnectionRejected)
+            .map(|problem| problem.detail.clone())
             .collect(),
+        problems,
         sync,
-        authority: caller.authority.as_ref().map(AuthorityHandle::get_status),
+        authority,
     }
 }
 
@@ -75,20 +83,37 @@ pub(super) async fn check_liveness() -> &'static str {
     "ok\n"
 }
 
-/// Succeeds on a mirror that is current, and on an authority that votes.
+/// Succeeds on a mirror that is current and on an authority that votes, while the ledger advances.
+/// Either reply names the node's problems.
 #[utoipa::path(
     get,
     path = "/readyz",
     responses((status = 200, body = str), (status = 503, body = ApiError)),
 )]
-pub(super) async fn check_readiness(caller: Caller) -> HttpResult<&'static str> {
-    match caller.authority.as_ref().map(|authority| authority.get_status().describe_inactivity()) {
-        None => caller.wait_for_consistency(Consistency::Current).await,
-        Some(Some(cause)) => Err(HttpError::new(
-            ErrorCode::Unavailable,
-            format!("this authority does not vote: {cause}"),
-        )),
-        Some(None) => Ok(()),
+pub(super) async fn check_readiness(caller: Caller) -> HttpResult<String> {
+    let probe_result = match caller.authority {
+        None => Some(caller.wait_for_consistency(Consistency::Current).await),
+        Some(_) => None,
+    };
+    let mut status = collect_status(&caller);
+    if let Some(Ok(())) = probe_result {
+        // A current mirror is briefly catching up after every checkpoint.
+        status.problems.retain(|problem| problem.kind != ProblemKind::Behind);
     }
-    .map(|()| "ok\n")
+    // This route needs no token, and details name files and addresses.
+    let hides_details = caller.access_policy.borrow().token_digests.is_some();
+    let describe_problem = |problem: &Problem| {
+        if hides_details { problem.kind.to_string() } else { problem.to_string() }
+    };
+    let causes: Vec<_> = status.problems.iter().map(describe_problem).collect();
+    let message = format!("this node is not ready: {}", causes.join("; "));
+    let HttpError(error) = match probe_result {
+        Some(Err(error)) if status.is_ready() => return Err(error),
+        _ if status.is_ready() => {
+            return Ok(causes.iter().fold("ok\n".to_owned(), |body, cause| body + cause + "\n"));
+        }
+        Some(Err(error)) => error,
+        Some(Ok(())) | None => HttpError::new(ErrorCode::Unavailable, &message),
+    };
+    Err(ApiError { message, ..error }.into())
 }

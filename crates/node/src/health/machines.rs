@@ -1,0 +1,37 @@
+//! Problems that the state machines report in their status.
+
+use quorumsync_types::{BehindCause, Problem, ProblemKind};
+
+use super::HealthInputs;
+
+pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
+    let HealthInputs { context, sync, authority, .. } = inputs;
+    let mut problems = Vec::new();
+    let mut add_problem = |kind, detail: String| problems.push(Problem { kind, detail });
+    if sync.behind == Some(BehindCause::DiskFull)
+        || authority.is_some_and(|authority| authority.is_disk_full)
+    {
+        let path = context.settings.data_directory.display();
+        add_problem(ProblemKind::DiskFull, format!("the disk is full: {path}"));
+    }
+    if let Some(cause) = sync.behind {
+        add_problem(ProblemKind::Behind, cause.to_string());
+    }
+    if sync.damaged_item_count > 0 {
+        let detail = format!("chunks and manifests that await repair: {}", sync.damaged_item_count);
+        add_problem(ProblemKind::DamagedData, detail);
+    }
+    for peer in &sync.banned_peers {
+        add_problem(ProblemKind::ProvenOffender, format!("{peer} is proven faulty"));
+    }
+    if let Some(authority) = authority {
+        if let Some(cause) = authority.describe_inactivity() {
+            add_problem(ProblemKind::NotVoting, cause);
+        }
+        if authority.is_clock_skewed {
+            let detail = format!("the clock is off by {} ms", authority.clock_offset_ms);
+            add_problem(ProblemKind::ClockSkewed, detail);
+        }
+    }
+    problems
+}

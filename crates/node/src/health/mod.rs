@@ -1,0 +1,30 @@
+//! Lists what halts or degrades this node. Status, `/readyz` and the metrics derive from the list.
+//!
+//! Each file is one source of problems. A source runs on an HTTP thread, also while the disk or a
+//! task hangs, so it does no I/O and takes no lock that is held during I/O.
+
+mod connections;
+mod machines;
+
+use quorumsync_transport::Transport;
+use quorumsync_types::{AuthorityStatus, Problem, SyncStatus};
+
+use crate::NodeContext;
+
+/// What the sources of problems may read.
+pub(crate) struct HealthInputs<'a> {
+    pub context: &'a NodeContext,
+    pub transport: &'a Transport,
+    pub sync: &'a SyncStatus,
+    /// `None` on a mirror.
+    pub authority: Option<&'a AuthorityStatus>,
+}
+
+/// Returns the problems of all sources, in the order of their kinds.
+pub(crate) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    problems.extend(connections::list_problems(inputs));
+    problems.extend(machines::list_problems(inputs));
+    problems.sort_by_key(|problem| problem.kind);
+    problems
+}
