@@ -5,7 +5,7 @@ use std::{mem, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{
     AuthorityIndex, CheckpointNumber, CommitmentBatch, ConsensusFloor, Cut, CutDigest,
-    Finalization, NewestVotes, encoded_len,
+    Finalization, encoded_len,
 };
 
 /// The log is compacted when it has grown to this multiple of its last snapshot.
@@ -20,8 +20,7 @@ pub enum LogRecord {
     Commitment(Arc<CommitmentBatch>),
     /// A cut that this authority voted for or is about to sign. Its commitments precede it.
     Cut(Arc<Cut>),
-    /// What this authority answers to a peer's start check.
-    PeerVotes(AuthorityIndex, Box<NewestVotes>),
+    // Logs of version 0.1.0 also hold records with tag 2, which are skipped. Do not reuse it.
 }
 
 /// With the consensus journal, the state whose loss fences an authority.
@@ -45,13 +44,13 @@ pub struct EpochStart {
     pub leaders: Vec<AuthorityIndex>,
 }
 
-/// Whether the signing state can be trusted to cover every earlier vote.
+/// Whether an authority must wait for its nonce to be ordered before it votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FenceState {
-    /// Trusted, if the start check agrees.
+    /// Intact, though possibly old.
     Clear,
     Fenced,
-    /// An operator has lifted the fence: the next start resumes without a start check.
+    /// An operator has lifted the fence: the start check alone precedes the next vote.
     Overridden,
 }
 
@@ -64,6 +63,12 @@ impl SigningState {
             signed_cut: CutDigest::default(),
             finalization: None,
             epoch_start: None,
+        }
+    }
+
+    pub(crate) fn raise_signed_through(&mut self, number: CheckpointNumber, cut: CutDigest) {
+        if number > self.signed_through {
+            (self.signed_through, self.signed_cut) = (number, cut);
         }
     }
 

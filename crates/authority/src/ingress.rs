@@ -129,7 +129,7 @@ pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
 fn compute_cost(envelope: &Envelope) -> Cost {
     use AuthorityMessage::{
         Certificate, CheckpointVote, Commitment, Fence, Finalization, Have, Overdue,
-        PulledCommitment,
+        PulledCommitment, StartCheck,
     };
     let (message_count, digest_count) = match &envelope.message {
         Message::Authority(Commitment(batch) | PulledCommitment { batch, .. }) => {
@@ -137,7 +137,7 @@ fn compute_cost(envelope: &Envelope) -> Cost {
         }
         Message::Authority(Have(have)) => (1, have.digests.len()),
         Message::Authority(Overdue(entries)) => (1, entries.len()),
-        Message::Authority(Finalization(_) | Certificate(_) | Fence(_)) => {
+        Message::Authority(Finalization(_) | Certificate(_) | Fence(_) | StartCheck { .. }) => {
             (SIGNED_MESSAGE_WEIGHT, 0)
         }
         Message::Authority(CheckpointVote(_)) => (CHECKPOINT_VOTE_WEIGHT, 0),

@@ -28,6 +28,7 @@ mod peer;
 mod pool;
 mod pull;
 mod recent;
+mod start_check;
 mod stream;
 mod timings;
 mod window;

@@ -2,17 +2,13 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{
-    AuthorityProgress, CheckpointNumber, CheckpointVote, ConsensusMessage, NewestVotes, Signed,
-};
+use quorumsync_types::{AuthorityProgress, CheckpointNumber};
 
 use crate::{Limits, budget::Budget, limits::OWNER_BACKLOG_SECONDS, pull::PULL_RATE_MULTIPLE};
 
 /// First sends and resends together stay below what the receiver allows, so that resending never
 /// delays new commitments.
 const SEND_RATE_PERCENT: u64 = 115;
-/// Far above the size of any real vote.
-const MAX_VOTE_BYTES: usize = 512;
 /// A peer sends at least two `Have`s a second.
 pub(crate) const RESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -34,10 +30,8 @@ pub(crate) struct Peer {
     pub next_incident_time: Duration,
     /// When the peer's next vote for an uncertified header may be relayed.
     pub next_relay_time: Duration,
-    /// Unverified. They come from the peer itself, which can only harm its own start check with them.
-    pub newest_votes: NewestVotes,
-    /// Whether `newest_votes` changed since it was last appended to the log.
-    pub has_unlogged_votes: bool,
+    /// The newest checkpoint for which the peer has sent a vote. Unverified.
+    pub signed_through: CheckpointNumber,
 }
 
 impl Peer {
@@ -59,8 +53,7 @@ impl Peer {
             ),
             next_incident_time: Duration::ZERO,
             next_relay_time: Duration::ZERO,
-            newest_votes: NewestVotes::default(),
-            has_unlogged_votes: false,
+            signed_through: CheckpointNumber::GENESIS,
         }
     }
 
@@ -76,26 +69,5 @@ impl Peer {
     ) -> Option<AuthorityProgress> {
         let (arrival_time, progress) = self.last_report?;
         (now < arrival_time + timeout).then_some(progress)
-    }
-
-    /// The newest checkpoint for which the peer has sent a vote.
-    pub fn get_signed_through(&self) -> CheckpointNumber {
-        self.newest_votes.checkpoint.map(|vote| vote.body.number).unwrap_or_default()
-    }
-
-    pub fn record_consensus_message(&mut self, message: &ConsensusMessage) {
-        let newest_round =
-            self.newest_votes.consensus.as_ref().and_then(ConsensusMessage::get_vote_round);
-        if message.get_vote_round() > newest_round && message.payload.len() <= MAX_VOTE_BYTES {
-            self.newest_votes.consensus = Some(message.clone());
-            self.has_unlogged_votes = true;
-        }
-    }
-
-    pub fn record_checkpoint_vote(&mut self, vote: Signed<CheckpointVote>) {
-        if self.newest_votes.checkpoint.is_none_or(|newest| vote.body.number > newest.body.number) {
-            self.newest_votes.checkpoint = Some(vote);
-            self.has_unlogged_votes = true;
-        }
     }
 }

@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    OrderingError,
+    OrderingError, SimplexVerifier, VoteBody, VotedProposal,
     application::Output,
     early_messages::EarlyMessages,
     engine::Engine,
@@ -22,7 +22,7 @@ use crate::{
     scheme::VoteScheme,
     timeouts::{NOTARIZATION_TIMEOUT, TimeoutPolicy},
     view_deadline::ViewDeadline,
-    votes::EngineDigest,
+    votes::{EngineDigest, sign_with_scheme},
 };
 
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,6 +39,7 @@ pub struct ConsensusConfig {
 /// Call [`Self::take_events`] after [`Self::open`] and after any number of `handle_*` calls. Every
 /// `now` is a reading of one monotonic clock. Do not call it from an asynchronous task: it blocks.
 pub struct Consensus {
+    index: AuthorityIndex,
     scheme: VoteScheme,
     rng: ChaCha20Rng,
     journal: Arc<Mutex<Journal>>,
@@ -69,11 +70,12 @@ impl Consensus {
     pub fn open(directory: &DataDirectory, config: ConsensusConfig) -> Result<Self, OrderingError> {
         let ConsensusConfig { committee, key, seed } = config;
         let journal = Journal::open(directory)?;
+        let create_key_error = || OrderingError::UnknownKey(key.public_key());
         Ok(Self {
+            index: committee.find_index(&key.public_key()).ok_or_else(create_key_error)?,
             timeouts: TimeoutPolicy::new(committee.max_faulty()),
             view_deadline: ViewDeadline::new(committee.max_faulty()),
-            scheme: VoteScheme::new_signer(committee, &key)
-                .ok_or_else(|| OrderingError::UnknownKey(key.public_key()))?,
+            scheme: VoteScheme::new_signer(committee, &key).ok_or_else(create_key_error)?,
             rng: ChaCha20Rng::from_seed(seed),
             events: vec![ConsensusEvent::JournalOpened(journal.get_state())],
             journal: Arc::new(Mutex::new(journal)),
@@ -111,6 +113,7 @@ impl Consensus {
                     let _ = reply.send(valid);
                 }
             }
+            ConsensusCommand::Refinalize { round, digest } => self.refinalize_cut(round, digest),
             ConsensusCommand::Deliver { sender, message } => {
                 if self.engine.as_ref().is_none_or(|engine| message.epoch > engine.epoch) {
                     self.early_messages.push_message(sender, message);
@@ -202,6 +205,18 @@ impl Consensus {
         self.timeouts.reset_views(self.now);
         self.view_deadline.reset_views(self.now);
         Ok(())
+    }
+
+    fn refinalize_cut(&mut self, round: Round, digest: CutDigest) {
+        // No engine looks below its floor, so `parent_view` only has to be the same for all voters.
+        let proposal = VotedProposal { round, parent_view: round.view.saturating_sub(1), digest };
+        let own_vote = sign_with_scheme(&self.scheme, VoteBody::Finalize(proposal));
+        let own_vote = own_vote.expect("the scheme has a key");
+        let messages = self.early_messages.iter_messages().chain([(self.index, &own_vote)]);
+        let verifier = SimplexVerifier::new(self.scheme.get_committee().clone());
+        let finalization = verifier.assemble_finalization(proposal, messages);
+        self.events.push(ConsensusEvent::Send { recipient: None, message: own_vote });
+        self.events.extend(finalization.map(ConsensusEvent::Finalized));
     }
 
     fn run_engine(&mut self) -> Result<(), OrderingError> {

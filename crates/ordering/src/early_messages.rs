@@ -28,6 +28,12 @@ impl EarlyMessages {
         queue.push_back(message);
     }
 
+    pub fn iter_messages(&self) -> impl Iterator<Item = (AuthorityIndex, &ConsensusMessage)> {
+        self.0
+            .iter()
+            .flat_map(|(&sender, queue)| queue.iter().map(move |message| (sender, message)))
+    }
+
     pub fn take_messages(&mut self) -> impl Iterator<Item = (AuthorityIndex, ConsensusMessage)> {
         let queues = std::mem::take(&mut self.0).into_iter();
         queues.flat_map(|(sender, queue)| queue.into_iter().map(move |message| (sender, message)))

@@ -46,7 +46,7 @@ impl VoteScheme {
         Some(Self { signer, ..Self::new_verifier(committee) })
     }
 
-    pub fn get_committee(&self) -> &Committee {
+    pub fn get_committee(&self) -> &Arc<Committee> {
         &self.committee
     }
 

@@ -1,6 +1,6 @@
 //! Votes and finalizations outside a running engine, and conversions to the engine's types.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
@@ -10,6 +10,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::certificate::{Scheme, Verifier};
 use commonware_parallel::Sequential;
+use commonware_utils::iter::NonEmpty;
 use quorumsync_types::{
     AuthorityIndex, Committee, ConsensusChannel, ConsensusMessage, ConsensusVerifier, CutDigest,
     Finalization, Round, SecretKey,
@@ -100,16 +101,20 @@ pub fn sign_vote(
     key: &SecretKey,
     body: VoteBody,
 ) -> Option<ConsensusMessage> {
-    let scheme = VoteScheme::new_signer(committee.clone(), key)?;
+    sign_with_scheme(&VoteScheme::new_signer(committee.clone(), key)?, body)
+}
+
+/// Returns `None` if `scheme` has no key.
+pub(crate) fn sign_with_scheme(scheme: &VoteScheme, body: VoteBody) -> Option<ConsensusMessage> {
     let vote: EngineVote = match body {
         VoteBody::Notarize(proposal) => {
-            Vote::Notarize(Notarize::sign(&scheme, proposal.to_engine())?)
+            Vote::Notarize(Notarize::sign(scheme, proposal.to_engine())?)
         }
         VoteBody::Nullify(round) => {
-            Vote::Nullify(Nullify::sign::<EngineDigest>(&scheme, to_engine_round(round))?)
+            Vote::Nullify(Nullify::sign::<EngineDigest>(scheme, to_engine_round(round))?)
         }
         VoteBody::Finalize(proposal) => {
-            Vote::Finalize(Finalize::sign(&scheme, proposal.to_engine())?)
+            Vote::Finalize(Finalize::sign(scheme, proposal.to_engine())?)
         }
     };
     let Round { epoch, view } = body.get_round();
@@ -124,10 +129,31 @@ impl SimplexVerifier {
     pub fn new(committee: Arc<Committee>) -> Self {
         Self(VoteScheme::new_verifier(committee))
     }
-}
 
-impl ConsensusVerifier for SimplexVerifier {
-    fn verify_vote(&self, signer: AuthorityIndex, message: &ConsensusMessage) -> Option<Round> {
+    /// Returns the finalization of `proposal`, if a quorum of the senders of `messages` voted for it.
+    pub(crate) fn assemble_finalization<'a>(
+        &self,
+        proposal: VotedProposal,
+        messages: impl Iterator<Item = (AuthorityIndex, &'a ConsensusMessage)>,
+    ) -> Option<Finalization> {
+        let is_supporting = |message| decode_vote(message) == Some(VoteBody::Finalize(proposal));
+        let votes: BTreeMap<_, _> =
+            messages.filter(|&(_, message)| is_supporting(message)).collect();
+        let mut finalizes = votes.into_iter().filter_map(|(sender, message)| {
+            self.verify_vote(sender, message)?;
+            match EngineVote::decode(message.payload.clone()) {
+                Ok(Vote::Finalize(finalize)) => Some(finalize),
+                _ => None,
+            }
+        });
+        let finalizes = NonEmpty::new(finalizes.next()?, finalizes);
+        let finalization =
+            EngineFinalization::from_owned_finalizes(&self.0, finalizes, &Sequential);
+        finalization.ok().as_ref().map(encode_finalization)
+    }
+
+    /// The round of `message`, if it is a vote that `signer` signed for this ledger.
+    pub fn verify_vote(&self, signer: AuthorityIndex, message: &ConsensusMessage) -> Option<Round> {
         let vote = EngineVote::decode(message.payload.clone()).ok()?;
         let round = VoteBody::from_engine(&vote).get_round();
         let (subject, attestation) = match &vote {
@@ -146,7 +172,9 @@ impl ConsensusVerifier for SimplexVerifier {
             && self.0.verify_attestation(&mut rand::rng(), subject, attestation, &Sequential);
         is_valid.then_some(round)
     }
+}
 
+impl ConsensusVerifier for SimplexVerifier {
     fn verify_finalization(&self, finalization: &Finalization) -> bool {
         decode_verified_finalization(&self.0, finalization).is_some()
     }

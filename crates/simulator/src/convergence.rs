@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumsync_storage::StoreReader;
-use quorumsync_types::{AuthorityPhase, CheckpointNumber, SyncStatus};
+use quorumsync_types::{CheckpointNumber, SyncStatus};
 
 use crate::{
     HostPlan, Role, Violation, checker::Checker, host::Host, process::Process, report::ensure,
@@ -64,9 +64,7 @@ fn find_unmet_host_condition(
     match &process.authority {
         _ if store.get_stored_through() < target => Some("has not caught up"),
         None if machine.get_fresh_time() < Some(target_time) => Some("is not current"),
-        Some(task) if task.machine.get_status().phase != AuthorityPhase::Active => {
-            Some("is not active")
-        }
+        Some(task) if !task.machine.is_ready() => Some("is not ready"),
         Some(task) if task.machine.get_status().built_through < target => {
             Some("builds no checkpoints")
         }
@@ -106,8 +104,9 @@ fn describe_process(process: &Process) -> String {
     let Some(authority) = &process.authority else { return sync };
     let status = authority.machine.get_status();
     format!(
-        "{:?}, view {}, timeouts x{}, finalized {}, built {}, signed {}, certified {}, {sync}",
+        "{:?}, {:?}, view {}, timeouts x{}, finalized {}, built {}, signed {}, certified {}, {sync}",
         status.phase,
+        status.recovery_step,
         status.finalized_view,
         authority.consensus.get_timeout_multiplier(),
         status.finalized_through,

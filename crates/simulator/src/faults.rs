@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumsync_node::{NodeError, authority::unfence};
-use quorumsync_storage::{DataDirectory, Fault, MemoryFileSystem};
+use quorumsync_storage::{Corruption, DataDirectory, Fault, MemoryFileSystem};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
@@ -24,6 +24,7 @@ impl Simulation<'_> {
             FaultAction::Partition(hosts) => {
                 self.network.set_partition(&mut self.scheduler, &hosts)
             }
+            FaultAction::CutLinks(links) => self.network.cut_links(&mut self.scheduler, links),
             FaultAction::RouteTwins(hosts) => self.network.route_twins(&mut self.scheduler, &hosts),
             FaultAction::StallStreams(streams) => {
                 self.network.stall_streams(&mut self.scheduler, streams)
@@ -34,11 +35,14 @@ impl Simulation<'_> {
     }
 
     fn apply_host_action(&mut self, index: HostIndex, action: HostAction) -> Result<(), Violation> {
-        if let HostAction::WipeDisk | HostAction::RestoreDisk | HostAction::CorruptDisk(_) = action
-        {
+        use HostAction::{CorruptDisk, RestoreDisk, TruncateVoteLogs, WipeDisk};
+        if let WipeDisk | RestoreDisk | TruncateVoteLogs | CorruptDisk(_) = action {
             self.kill_process(index);
+            if !self.can_lose_data(index) {
+                return Ok(());
+            }
             // An empty disk is always detected, so its authority must still never vote twice.
-            self.checker.allow_data_loss(index, !matches!(action, HostAction::WipeDisk));
+            self.checker.allow_data_loss(index, matches!(action, WipeDisk));
             self.statistics.add_count("disks_damaged", 1);
         }
         let (host, rng) = (&mut self.hosts[index], &mut self.scheduler.rng);
@@ -76,6 +80,7 @@ impl Simulation<'_> {
             HostAction::RestoreDisk => {
                 host.disk = host.backup.as_ref().unwrap_or(&host.disk).create_backup()
             }
+            HostAction::TruncateVoteLogs => truncate_vote_logs(&host.disk),
             HostAction::CorruptDisk(corruption) => {
                 if let Some(path) = host.disk.list_files().choose(rng) {
                     tracing::info!("corrupting {path}");
@@ -93,7 +98,14 @@ impl Simulation<'_> {
         Ok(())
     }
 
+    fn can_lose_data(&self, index: HostIndex) -> bool {
+        let other_count = self.checker.iter_recovering().filter(|&host| host != index).count();
+        !self.plan.hosts[index].node.is_authority()
+            || self.plan.max_recovering_count.is_none_or(|max_count| other_count < max_count)
+    }
+
     pub fn start_process(&mut self, index: HostIndex) -> Result<(), Violation> {
+        self.checker.observe_start(index);
         let host = &mut self.hosts[index];
         host.process_id.start_count += 1;
         (host.paused_inputs, host.timer_time) = (None, Duration::MAX);
@@ -154,6 +166,18 @@ impl Simulation<'_> {
         (host.interceptor, host.is_restart_pending) = (None, false);
         if let Some(process) = host.process.take() {
             add_counters(&mut self.statistics, &process);
+        }
+    }
+}
+
+fn truncate_vote_logs(disk: &MemoryFileSystem) {
+    for log in ["signing/", "consensus/"] {
+        let paths = disk.list_files().into_iter().filter(|path| path.starts_with(log));
+        let (heads, segments): (Vec<_>, Vec<_>) = paths.partition(|path| path.contains("/head"));
+        let deletions = heads.iter().map(|path| (path, Corruption::Delete));
+        let truncation = segments.iter().max().map(|path| (path, Corruption::Truncate));
+        for (path, corruption) in deletions.chain(truncation) {
+            disk.corrupt_file(path, corruption).expect("the listed file exists");
         }
     }
 }

@@ -59,8 +59,12 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
     header.compute_digest().hash(&mut trace);
     statistics.add_count("checkpoints", header.number.0);
     statistics.add_count("updates_saved", header.cumulative_update_count);
+    let rolled_back_count = checker.rolled_back_hosts.len() as u64;
+    statistics.add_count("authorities_rolled_back", rolled_back_count);
+    let is_beyond_f = 3 * rolled_back_count >= u64::from(plan.count_authorities());
+    statistics.add_count("runs_beyond_f_rollbacks", is_beyond_f.into());
     Report {
-        violation: result.err(),
+        violation: checker.conclude_run(result.err()),
         end_time: scheduler.now,
         trace_hash: trace.finish(),
         latencies: clients.recorder.latencies,
@@ -200,6 +204,9 @@ impl<'a> Simulation<'a> {
         if let Some(process) = &self.hosts[index].process {
             let (machine, store) = (&process.sync.machine, &process.sync.store);
             self.checker.observe_replica(index, machine, store)?;
+            if process.authority.as_ref().is_some_and(|task| task.machine.is_ready()) {
+                self.checker.observe_readiness(index);
+            }
             let (fresh_time, stored_through) =
                 (machine.get_fresh_time(), store.get_stored_through());
             self.clients.recorder.observe_replica(now.monotonic, index, fresh_time, stored_through);
@@ -223,7 +230,7 @@ impl<'a> Simulation<'a> {
     fn apply_effect(&mut self, host: HostIndex, now: Now, effect: Effect) -> Result<(), Violation> {
         match effect {
             Effect::Send { recipients, message, lease } => {
-                self.checker.observe_message(now.monotonic, host, &message)?;
+                self.checker.observe_message(now.monotonic, host, &message);
                 match &mut self.hosts[host].interceptor {
                     Some(interceptor) => {
                         interceptor.handle_outbound(now, &recipients, message, lease)

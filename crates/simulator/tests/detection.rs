@@ -4,8 +4,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use quorumsync_simulator::{
-    FaultAction, HostAction, HostPlan, Interceptor, InterceptorOutput, Plan, Property, Report,
-    Role, run_simulation,
+    FaultAction, HostAction, Interceptor, InterceptorOutput, Plan, Property, Report, Role,
+    run_simulation,
 };
 use quorumsync_types::{
     CheckpointNumber, Lane, Lease, Message, NetworkEvent, NodeId, Now, Parameters,
@@ -75,12 +75,9 @@ fn fault_free_cluster_converges_and_replays_exactly() {
 fn more_than_f_twins_fork_the_ledger() {
     assert_violation(Property::Durability, |plan| {
         plan.hosts.truncate(MIRROR);
-        for host in 0..2 {
-            plan.hosts[host].role = Role::Twin { side: false };
-            plan.hosts
-                .push(HostPlan { role: Role::Twin { side: true }, ..plan.hosts[host].clone() });
-        }
-        let split = [FaultAction::RouteTwins(vec![3]), FaultAction::Partition(vec![3, 4, 5])];
+        let twins = [0, 1].map(|host| plan.add_twin(host));
+        let split =
+            [FaultAction::RouteTwins(vec![3]), FaultAction::Partition(vec![3, twins[0], twins[1]])];
         plan.faults.extend(split.map(|action| (Duration::ZERO, action)));
     });
 }
@@ -96,25 +93,30 @@ fn quorum_of_false_probe_replies_makes_a_stale_answer_current() {
 }
 
 #[test]
-fn wiped_authority_without_a_fence_contradicts_its_votes() {
+fn wiped_quorum_without_a_fence_contradicts_its_votes() {
     use HostAction::{Start, Unfence, WipeDisk};
     // Without a mirror there is no probe, so only the consensus votes show the missing fence.
     for (host_count, expected) in [(MIRROR, "lost its votes"), (MIRROR + 1, "reported height")] {
-        let find_violation = |actions: &[HostAction]| {
-            let schedule_action = |&action| (Duration::from_secs(5), FaultAction::Host(0, action));
+        let find_violation = |hosts: &[usize], actions: &[HostAction]| {
+            let time = Duration::from_secs(5);
             let report = run_plan(|plan| {
                 plan.hosts.truncate(host_count);
                 plan.load.interval = Duration::from_millis(20);
                 plan.parameters = Parameters::default();
-                // The authority cannot learn of later views and heights before it uses old ones.
-                plan.faults.push((Duration::from_secs(5), FaultAction::Partition(vec![0, MIRROR])));
-                plan.faults.extend(actions.iter().map(schedule_action));
+                // The authorities cannot learn of later views and heights before they use old ones.
+                plan.faults.push((time, FaultAction::Partition([hosts, &[MIRROR]].concat())));
+                for &action in actions {
+                    plan.faults
+                        .extend(hosts.iter().map(|&host| (time, FaultAction::Host(host, action))));
+                }
                 plan.faults.push((plan.heal_time, FaultAction::Partition(Vec::new())));
             });
             report.violation
         };
-        assert_eq!(find_violation(&[WipeDisk, Start]), None);
-        let violation = find_violation(&[WipeDisk, Unfence, Start]).expect("the run must fail");
+        assert_eq!(find_violation(&[0], &[WipeDisk, Start]), None);
+        assert_eq!(find_violation(&[0], &[WipeDisk, Unfence, Start]), None);
+        let violation =
+            find_violation(&[0, 2, 3], &[WipeDisk, Unfence, Start]).expect("the run must fail");
         assert!(violation.detail.contains(expected), "{violation}");
     }
 }

@@ -87,7 +87,7 @@ pub struct ProposalContext {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ConsensusCommand {
     /// Starts voting, and replaces the running engine if there is one. Until the first `Start`,
-    /// nothing is signed and every other command is ignored.
+    /// only `Refinalize` signs anything.
     Start {
         floor: ConsensusFloor,
         /// The leader of view `v` is `leaders[v % leaders.len()]`. It must not be empty, and all
@@ -102,6 +102,10 @@ pub enum ConsensusCommand {
     Proposed { round: Round, digest: Option<CutDigest> },
     /// Answers [`ConsensusEvent::Verify`]. The verdict is final: while data is missing, send none.
     Verified { round: Round, digest: CutDigest, valid: bool },
+    /// Votes to finalize the certified cut `digest` again, and reports the finalization if a quorum
+    /// of such votes was delivered. Precedes the first `Start`, and is repeated until it succeeds.
+    /// It consults no journal, so it needs an operator's consent.
+    Refinalize { round: Round, digest: CutDigest },
     /// A message from the authenticated `sender`. The caller limits each sender's rate.
     Deliver { sender: AuthorityIndex, message: ConsensusMessage },
 }
@@ -146,9 +150,6 @@ pub enum ConsensusEvent {
 
 /// Checks consensus signatures with no engine running.
 pub trait ConsensusVerifier: Send + Sync {
-    /// The round of `message`, if it is a vote that `signer` signed for this ledger.
-    fn verify_vote(&self, signer: AuthorityIndex, message: &ConsensusMessage) -> Option<Round>;
-
     /// Whether `proof` holds a quorum's votes to finalize `digest` in `round`.
     fn verify_finalization(&self, finalization: &Finalization) -> bool;
 }

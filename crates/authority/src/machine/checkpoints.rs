@@ -110,10 +110,15 @@ impl Authority {
         }
     }
 
+    /// Covers every checkpoint that this authority knows to be certified, or remembers signing.
+    pub(super) fn get_reported_height(&self) -> CheckpointNumber {
+        self.heights.signed_through.max(self.heights.get_certified_through())
+    }
+
     /// Any certificate has an honest signer among any quorum of replies, whose height covers it.
     pub(super) fn answer_probe(&mut self, sender: NodeId, nonce: u64) {
         if self.is_active() {
-            let height = self.heights.signed_through.max(self.heights.get_certified_through());
+            let height = self.get_reported_height();
             self.actions.push_back(Action::Send(sender, Message::ProbeReply { nonce, height }));
         }
     }
@@ -179,7 +184,7 @@ impl Authority {
     /// The payload is durable as the cut and its commitments, from which a restart builds the same
     /// header. Nothing that is written depends on the build, so the fsync overlaps with it.
     pub(super) fn sign_checkpoints(&mut self) {
-        if !self.is_active() {
+        if !self.can_sign_checkpoints() {
             return;
         }
         let Heights { built_through, activity, signable_through, voted_through, .. } = self.heights;
@@ -192,8 +197,7 @@ impl Authority {
         if logged_through > self.signing_state.signed_through.max(certified_through)
             && let Some(cut) = self.chain.get_finalized(logged_through)
         {
-            self.signing_state.signed_through = logged_through;
-            self.signing_state.signed_cut = cut.digest;
+            self.signing_state.raise_signed_through(logged_through, cut.digest);
             self.writes.store_signing_state(&self.signing_state);
         }
         let unsigned = self.certifier.iter_built(voted_through.max(certified_through));
@@ -218,7 +222,9 @@ impl Authority {
         }
         // Votes are recorded unverified, so only the signer's own connection may supply one.
         if vote.signer == sender {
-            self.peers.entry(sender).and_modify(|peer| peer.record_checkpoint_vote(vote));
+            self.peers
+                .entry(sender)
+                .and_modify(|peer| peer.signed_through = peer.signed_through.max(vote.body.number));
             self.certifier.add_vote(vote);
             if self.certify_checkpoints() {
                 self.advance_chain();

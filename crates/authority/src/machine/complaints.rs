@@ -122,7 +122,7 @@ impl Authority {
             let is_absent = self.peers.get(leader).is_some_and(|peer| {
                 let progress =
                     peer.get_progress_within(self.now.monotonic, RESPONSIVE_TIMEOUT * slowdown);
-                peer.get_signed_through().0 < min_signed_through
+                peer.signed_through.0 < min_signed_through
                     || progress.is_none_or(|last| {
                         last.certified_through.0 < head.number.0.saturating_sub(MAX_UNSTORED_CUTS)
                     })

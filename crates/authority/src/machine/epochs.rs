@@ -14,9 +14,16 @@ pub(super) struct EngineState {
     /// The epoch of the newest vote in the journal at start-up.
     pub journal_epoch: u64,
     /// Whether the next engine must not use the journal.
-    pub is_journal_obsolete: bool,
+    is_journal_obsolete: bool,
     /// The write that records the signing state's epoch.
     epoch_write: WriteId,
+}
+
+impl EngineState {
+    /// Makes the next engine start with an empty journal.
+    pub fn discard_journal(&mut self) {
+        (self.is_journal_obsolete, self.journal_epoch) = (true, 0);
+    }
 }
 
 impl Authority {

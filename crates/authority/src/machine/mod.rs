@@ -30,7 +30,7 @@ use rand_chacha::ChaCha20Rng;
 pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
 use self::{
     checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, haves::HaveQueue,
-    proposals::Proposal, receiving::Reception, recovery::Phase, sending::IntakeSchedule,
+    proposals::Proposal, receiving::Reception, recovery::Recovery, sending::IntakeSchedule,
 };
 use crate::{
     Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
@@ -77,7 +77,7 @@ pub struct Authority {
     next_retry_time: Duration,
     actions: VecDeque<Action>,
 
-    phase: Phase,
+    recovery: Recovery,
     /// The latest value, which may not be durable yet.
     signing_state: SigningState,
     engine: EngineState,
@@ -99,7 +99,7 @@ pub struct Authority {
     recent_updates: RecentUpdates,
 
     clock_readings: ClockReadings,
-    /// The verified nonces of fenced peers that no finalized cut holds yet.
+    /// The verified nonces that no finalized cut holds yet, this authority's own included.
     fence_requests: BTreeMap<AuthorityIndex, Signed<FenceNonce>>,
     chain: CutChain,
     /// The last few cuts that this authority logged in order to vote, so signing need not.
@@ -131,8 +131,10 @@ impl Authority {
         let signing_state =
             recovered.signing_state.unwrap_or(SigningState::new(FenceState::Fenced));
         let others = committee.indexes().filter(|&other| other != index);
+        let nonce =
+            Signed::new(FenceNonce(rng.random()), index, identity.key(), committee.ledger_id());
         let mut authority = Self {
-            phase: Phase::OpeningJournal,
+            recovery: Recovery::new(nonce),
             engine: EngineState::default(),
             writes: WriteQueue::new(),
             ingress: Ingress::new(limits, size),
@@ -148,7 +150,7 @@ impl Authority {
             overdue: OverdueReports::new(&limits, &committee),
             recent_updates: RecentUpdates::default(),
             clock_readings: ClockReadings::default(),
-            fence_requests: BTreeMap::new(),
+            fence_requests: [(index, nonce)].into(),
             chain: CutChain::new(&genesis),
             voted_cuts: VecDeque::new(),
             proposal: None,
@@ -237,7 +239,6 @@ impl Authority {
     fn run_retries(&mut self) {
         self.pacing.update_slowdown(self.now.monotonic);
         self.send_recovery_requests();
-        self.log_peer_votes();
         self.recent_updates.remove_expired(self.now.monotonic);
         self.retry_checkpoints();
         if self.heights.is_ledger_current() {
@@ -258,10 +259,10 @@ impl Authority {
             });
             self.enter_epoch();
         }
-        self.lift_fence();
-        self.start_engine();
         self.start_ledger_job();
         self.sign_checkpoints();
+        self.advance_recovery();
+        self.start_engine();
         self.certify_checkpoints();
     }
 
@@ -305,9 +306,6 @@ impl Authority {
                     }
                 }
                 LogRecord::Cut(cut) => self.chain.add_candidate(HashedCut::new(cut)),
-                LogRecord::PeerVotes(index, votes) => {
-                    self.peers.entry(index).and_modify(|peer| peer.newest_votes = *votes);
-                }
             }
         }
     }
@@ -320,11 +318,7 @@ impl Authority {
         let commitments = unstored.map(|held| LogRecord::Commitment(held.batch.clone()));
         let cuts =
             self.chain.iter_unstored(stored_through).map(|cut| LogRecord::Cut(cut.cut.clone()));
-        let votes = self
-            .peers
-            .iter()
-            .map(|(&index, peer)| LogRecord::PeerVotes(index, Box::new(peer.newest_votes.clone())));
-        commitments.chain(cuts).chain(votes).collect()
+        commitments.chain(cuts).collect()
     }
 
     fn sign<T: Signable>(&self, body: T) -> Signed<T> {

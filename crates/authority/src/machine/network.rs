@@ -47,8 +47,7 @@ impl Authority {
     }
 
     fn deliver_consensus_message(&mut self, sender: AuthorityIndex, message: ConsensusMessage) {
-        self.peers.entry(sender).and_modify(|peer| peer.record_consensus_message(&message));
-        if self.is_active() {
+        if self.is_active() || self.is_fence_overridden() {
             self.send_consensus_command(ConsensusCommand::Deliver { sender, message });
         }
     }
@@ -79,9 +78,11 @@ impl Authority {
             }
             AuthorityMessage::Complaint(complaint) => self.receive_complaint(sender, complaint),
             AuthorityMessage::Fence(nonce) => self.receive_fence_request(sender, nonce),
-            AuthorityMessage::StartCheck { nonce } => self.answer_start_check(sender, nonce),
-            AuthorityMessage::StartCheckReply { nonce, votes } => {
-                self.receive_start_check_reply(sender, nonce, &votes)
+            AuthorityMessage::StartCheck { nonce, finalized_round } => {
+                self.answer_start_check(sender, nonce, finalized_round)
+            }
+            AuthorityMessage::StartCheckReply { nonce, incarnation, height } => {
+                self.receive_start_check_reply(sender, nonce, incarnation, height)
             }
         }
     }

@@ -1,161 +1,185 @@
-//! The start check and the fence, which keep an authority with a lost or old disk from voting twice.
+//! From a start to readiness. No disk can show that it is the newest, so every start treats its
+//! disk as possibly old. docs/protocol.md gives the safety argument.
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, AuthorityPhase, FenceNonce, JournalState, NewestVotes, Round,
-    Signed,
+    AuthorityIndex, AuthorityMessage, AuthorityPhase, CheckpointNumber, ConsensusCommand,
+    FenceNonce, JournalState, RecoveryStep, Round, Signed,
 };
 use rand::RngExt;
 
 use super::Authority;
-use crate::{FenceState, LogRecord, authority_set::AuthoritySet, chain::HashedCut};
+use crate::{
+    FenceState, WriteId,
+    chain::HashedCut,
+    start_check::{Incarnation, StartCheck},
+};
 
-pub(super) enum Phase {
+pub(super) struct Recovery {
+    phase: Phase,
+    /// New at every start, so no vote of an earlier process is in a later round than its cut.
+    nonce: Signed<FenceNonce>,
+    nonce_state: NonceState,
+}
+
+enum Phase {
     /// Waits for consensus to report the state of its journal.
     OpeningJournal,
     Checking(StartCheck),
-    Fenced(Fence),
+    Fenced,
     Active,
 }
 
-pub(super) struct StartCheck {
-    nonce: u64,
-    /// The disk accounts for every vote through this round: the journal holds it, or consensus
-    /// restarts above it.
-    known_round: Round,
-    /// The peers that hold no newer vote.
-    confirmations: AuthoritySet,
+enum NonceState {
+    Unordered,
+    /// The first known finalized cut that holds the nonce.
+    Ordered(HashedCut),
+    /// The checkpoint of that cut is stored, and this write raises the signing state to it.
+    Stored(WriteId),
 }
 
-pub(super) struct Fence {
-    /// New at every start, so no vote of an earlier incarnation can follow its finalization.
-    nonce: Signed<FenceNonce>,
-    /// The first finalized cut that holds `nonce`.
-    ordered_at: Option<HashedCut>,
-}
+impl Recovery {
+    pub fn new(nonce: Signed<FenceNonce>) -> Self {
+        Self { phase: Phase::OpeningJournal, nonce, nonce_state: NonceState::Unordered }
+    }
 
-impl Phase {
-    pub fn to_status(&self) -> AuthorityPhase {
-        match self {
-            Self::OpeningJournal | Self::Checking(_) => AuthorityPhase::Starting,
-            Self::Fenced(_) => AuthorityPhase::Fenced,
-            Self::Active => AuthorityPhase::Active,
+    pub fn get_phase(&self) -> AuthorityPhase {
+        match self.phase {
+            Phase::OpeningJournal | Phase::Checking(_) => AuthorityPhase::Starting,
+            Phase::Fenced => AuthorityPhase::Fenced,
+            Phase::Active => AuthorityPhase::Active,
         }
     }
 }
 
 impl Authority {
     pub(super) fn is_active(&self) -> bool {
-        matches!(self.phase, Phase::Active)
+        matches!(self.recovery.phase, Phase::Active)
+    }
+
+    /// A finalized cut has only one header, so a signature cannot contradict a forgotten one. After
+    /// a restart of the whole cluster, the start checks wait for such signatures.
+    pub(super) fn can_sign_checkpoints(&self) -> bool {
+        matches!(self.recovery.phase, Phase::Checking(_) | Phase::Active)
+    }
+
+    pub(super) fn is_fence_overridden(&self) -> bool {
+        self.signing_state.fence == FenceState::Overridden
+    }
+
+    /// Whether this authority has stopped counting among the f faulty ones, however old its disk was.
+    pub fn is_ready(&self) -> bool {
+        self.is_active()
+            && matches!(self.recovery.nonce_state, NonceState::Stored(write) if self.writes.is_durable(write))
+    }
+
+    pub(super) fn find_recovery_step(&self) -> Option<RecoveryStep> {
+        Some(match (&self.recovery.phase, &self.recovery.nonce_state) {
+            _ if self.is_ready() => return None,
+            (Phase::OpeningJournal, _) => RecoveryStep::AwaitingQuorum,
+            (Phase::Checking(check), _) => match check.find_required_height() {
+                None => RecoveryStep::AwaitingQuorum,
+                Some(height) if height > self.heights.get_settled_through() => {
+                    RecoveryStep::CatchingUp
+                }
+                Some(_) => RecoveryStep::AwaitingFinalization,
+            },
+            (_, NonceState::Unordered) if self.heights.is_ledger_current() => {
+                RecoveryStep::AwaitingNonce
+            }
+            _ => RecoveryStep::CatchingUp,
+        })
     }
 
     pub(super) fn begin_recovery(&mut self, journal: JournalState) {
         if let JournalState::Intact { newest_vote: Some(round) } = journal {
             self.engine.journal_epoch = round.epoch;
         }
-        match (self.signing_state.fence, journal) {
-            (FenceState::Overridden, _) => self.enter_active_phase(journal == JournalState::Lost),
-            (FenceState::Fenced, _) => {
+        let is_journal_lost = journal == JournalState::Lost;
+        let is_journal_newer = self.engine.journal_epoch > self.signing_state.get_epoch();
+        match self.signing_state.fence {
+            FenceState::Fenced => {
                 self.raise_fence("its signing state is missing, damaged or already fenced")
             }
-            (FenceState::Clear, JournalState::Lost) => {
+            FenceState::Clear if is_journal_lost => {
                 self.raise_fence("its consensus journal is missing or damaged")
             }
-            (FenceState::Clear, _)
-                if self.engine.journal_epoch > self.signing_state.get_epoch() =>
-            {
+            FenceState::Clear if is_journal_newer => {
                 self.raise_fence("its signing state is older than its consensus journal")
             }
-            (FenceState::Clear, JournalState::Intact { newest_vote }) => {
-                let known_round = newest_vote.unwrap_or_default().max(self.get_finalized_round());
-                let check = StartCheck {
-                    nonce: self.rng.random(),
-                    known_round,
-                    confirmations: AuthoritySet::default(),
-                };
-                self.phase = Phase::Checking(check);
-                self.confirm_signing_state(self.index);
-                self.send_recovery_requests();
+            FenceState::Overridden if is_journal_lost || is_journal_newer => {
+                self.engine.discard_journal();
+                self.begin_start_check();
             }
+            FenceState::Clear | FenceState::Overridden => self.begin_start_check(),
         }
+        self.send_recovery_requests();
     }
 
-    pub(super) fn send_recovery_requests(&mut self) {
-        match self.phase {
-            Phase::Checking(StartCheck { nonce, .. }) => {
-                self.broadcast_message(AuthorityMessage::StartCheck { nonce })
-            }
-            Phase::Fenced(Fence { nonce, ordered_at: None }) => {
-                self.broadcast_message(AuthorityMessage::Fence(nonce))
-            }
-            _ => {}
-        }
-    }
-
-    /// Answers in every phase, or a restart of the whole cluster could never finish.
-    pub(super) fn answer_start_check(&mut self, sender: AuthorityIndex, nonce: u64) {
-        if let Some(peer) = self.peers.get(&sender) {
-            let votes = Box::new(peer.newest_votes.clone());
-            self.send_message(sender, AuthorityMessage::StartCheckReply { nonce, votes });
-        }
-    }
-
-    /// Keeps the answers to start checks across this authority's own restart.
-    pub(super) fn log_peer_votes(&mut self) {
-        if self.writes.is_disk_full() {
-            return;
-        }
-        for (&index, peer) in &mut self.peers {
-            if std::mem::take(&mut peer.has_unlogged_votes) {
-                self.writes.append_record(LogRecord::PeerVotes(
-                    index,
-                    Box::new(peer.newest_votes.clone()),
-                ));
-            }
-        }
-    }
-
-    /// Only this authority's own signature counts, so a Byzantine peer cannot cause a fence.
-    pub(super) fn receive_start_check_reply(
-        &mut self,
-        sender: AuthorityIndex,
-        nonce: u64,
-        votes: &NewestVotes,
-    ) {
-        let Phase::Checking(check) = &self.phase else { return };
-        if nonce != check.nonce || check.confirmations.contains(sender) {
-            return;
-        }
-        let voted_round =
-            votes.consensus.as_ref().and_then(|vote| self.verifier.verify_vote(self.index, vote));
-        let own_vote = votes
-            .checkpoint
-            .filter(|vote| vote.signer == self.index && vote.verify(&self.committee).is_ok());
-        let signed_number = own_vote.map(|vote| vote.body.number);
-        if voted_round > Some(check.known_round)
-            || signed_number > Some(self.signing_state.signed_through)
-        {
-            self.raise_fence("a peer holds a vote that is newer than its disk");
-        } else {
-            self.confirm_signing_state(sender);
-            self.advance_chain();
-        }
-    }
-
-    fn confirm_signing_state(&mut self, peer: AuthorityIndex) {
-        let Phase::Checking(check) = &mut self.phase else { return };
-        check.confirmations.insert(peer);
-        if check.confirmations.len() >= self.committee.quorum() {
-            self.enter_active_phase(false);
-        }
+    fn begin_start_check(&mut self) {
+        let check = StartCheck::new(self.committee.quorum(), self.index, self.recovery.nonce.body);
+        self.recovery.phase = Phase::Checking(check);
     }
 
     fn raise_fence(&mut self, cause: &str) {
         tracing::warn!("authority {} is fenced because {cause}", self.index);
         self.signing_state.fence = FenceState::Fenced;
         self.writes.store_signing_state(&self.signing_state);
-        let nonce = FenceNonce(self.rng.random());
-        self.phase = Phase::Fenced(Fence { nonce: self.sign(nonce), ordered_at: None });
-        self.send_recovery_requests();
+        self.engine.discard_journal();
+        self.recovery.phase = Phase::Fenced;
+    }
+
+    pub(super) fn send_recovery_requests(&mut self) {
+        if let NonceState::Unordered = self.recovery.nonce_state {
+            self.broadcast_message(AuthorityMessage::Fence(self.recovery.nonce));
+        }
+        self.send_start_check();
+        // Only signing states hold finalizations, so the newest may be lost on every disk.
+        if self.is_fence_overridden()
+            && self.find_recovery_step() == Some(RecoveryStep::AwaitingFinalization)
+        {
+            let head = self.chain.get_head();
+            let (round, digest) = (head.get_round(), head.digest);
+            self.send_consensus_command(ConsensusCommand::Refinalize { round, digest });
+        }
+    }
+
+    fn send_start_check(&mut self) {
+        let (height, finalized_round) = (self.get_reported_height(), self.get_finalized_round());
+        let Phase::Checking(check) = &mut self.recovery.phase else { return };
+        let nonce = self.rng.random();
+        check.add_request(nonce);
+        check.record_reply(self.index, nonce, self.recovery.nonce.body, height);
+        self.broadcast_message(AuthorityMessage::StartCheck { nonce, finalized_round });
+    }
+
+    /// Answers in every phase, or a restart of the whole cluster could never finish.
+    pub(super) fn answer_start_check(
+        &mut self,
+        sender: AuthorityIndex,
+        nonce: u64,
+        finalized_round: Round,
+    ) {
+        let finalization = self.signing_state.finalization.clone();
+        if let Some(newer) = finalization.filter(|own| own.round > finalized_round) {
+            self.send_message(sender, AuthorityMessage::Finalization(newer));
+        }
+        let (incarnation, height) = (self.recovery.nonce.body, self.get_reported_height());
+        self.send_message(sender, AuthorityMessage::StartCheckReply { nonce, incarnation, height });
+    }
+
+    pub(super) fn receive_start_check_reply(
+        &mut self,
+        sender: AuthorityIndex,
+        nonce: u64,
+        incarnation: Incarnation,
+        height: CheckpointNumber,
+    ) {
+        let Phase::Checking(check) = &mut self.recovery.phase else { return };
+        check.record_reply(sender, nonce, incarnation, height);
+        if check.is_request_due() {
+            self.send_start_check();
+        }
+        self.advance_chain();
     }
 
     pub(super) fn receive_fence_request(
@@ -171,33 +195,52 @@ impl Authority {
 
     pub(super) fn record_ordered_fences(&mut self, cut: &HashedCut) {
         self.fence_requests.retain(|_, nonce| !cut.fences.contains(nonce));
-        if let Phase::Fenced(fence) = &mut self.phase
-            && cut.fences.contains(&fence.nonce)
+        if let NonceState::Unordered = self.recovery.nonce_state
+            && cut.fences.contains(&self.recovery.nonce)
         {
-            fence.ordered_at.get_or_insert_with(|| cut.clone());
+            self.recovery.nonce_state = NonceState::Ordered(cut.clone());
         }
     }
 
-    /// Resumes once the store and the consensus floor have both reached the cut with the nonce.
-    /// Every vote and signature of an earlier incarnation is at or below that cut.
-    pub(super) fn lift_fence(&mut self) {
-        if let Phase::Fenced(Fence { ordered_at: Some(cut), .. }) = &self.phase
+    pub(super) fn advance_recovery(&mut self) {
+        // Every forgotten signature is below the nonce's cut. The signing state records that height,
+        // because damage to the store raises no fence.
+        if let NonceState::Ordered(cut) = &self.recovery.nonce_state
             && self.heights.stored_through >= cut.number
-            && self.get_finalized_round() >= cut.get_round()
+            && self.has_reached(cut.number)
         {
-            self.signing_state.signed_through = cut.number;
-            self.signing_state.signed_cut = cut.digest;
-            self.enter_active_phase(true);
+            self.signing_state.raise_signed_through(cut.number, cut.digest);
+            let write = self.writes.store_signing_state(&self.signing_state);
+            self.recovery.nonce_state = NonceState::Stored(write);
         }
+        let can_vote = match &self.recovery.phase {
+            Phase::Checking(check) => {
+                check.find_required_height().is_some_and(|height| self.has_reached(height))
+            }
+            Phase::Fenced => matches!(self.recovery.nonce_state, NonceState::Stored(_)),
+            Phase::OpeningJournal | Phase::Active => false,
+        };
+        if can_vote {
+            self.enter_active_phase();
+        }
+    }
+
+    /// Whether probe replies cover checkpoint `number`, and consensus would start above its cut.
+    fn has_reached(&self, number: CheckpointNumber) -> bool {
+        let mut cuts = self.chain.iter_finalized(CheckpointNumber::GENESIS);
+        let is_below_floor = cuts
+            .find(|cut| cut.number >= number)
+            .is_some_and(|cut| cut.get_round() <= self.get_finalized_round());
+        self.heights.stored_through.max(self.heights.signed_through) >= number
+            && (is_below_floor || number == CheckpointNumber::GENESIS)
     }
 
     /// Voting need not wait for the cleared fence to be durable: a crash before then fences again.
-    fn enter_active_phase(&mut self, discard_journal: bool) {
-        self.phase = Phase::Active;
+    fn enter_active_phase(&mut self) {
+        self.recovery.phase = Phase::Active;
         if self.signing_state.fence != FenceState::Clear {
             self.signing_state.fence = FenceState::Clear;
             self.writes.store_signing_state(&self.signing_state);
         }
-        self.engine.is_journal_obsolete = discard_journal;
     }
 }

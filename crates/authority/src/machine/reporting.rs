@@ -23,7 +23,8 @@ impl Authority {
         let head = self.chain.get_head();
         let suspensions = head.penalties.iter().filter(|penalty| penalty.is_suspended);
         AuthorityStatus {
-            phase: self.phase.to_status(),
+            phase: self.recovery.get_phase(),
+            recovery_step: self.find_recovery_step(),
             epoch: head.get_child_epoch(),
             suspended_leaders: suspensions.map(|penalty| penalty.leader).collect(),
             finalized_view: self.get_finalized_round().view,

@@ -124,14 +124,22 @@ impl Node {
         }));
     }
 
-    pub fn answer_start_check(&mut self, sender: u16, votes: NewestVotes) {
-        let nonce = collect_sent!(self, AuthorityMessage::StartCheck { nonce } => *nonce)[0];
-        self.receive_from(sender, AuthorityMessage::StartCheckReply { nonce, votes: votes.into() });
+    pub fn reply_to_start_check(&mut self, sender: u16, incarnation: FenceNonce, height: u64) {
+        let mut nonces = collect_sent!(self, AuthorityMessage::StartCheck { nonce, .. } => *nonce);
+        let (nonce, height) = (nonces.pop().unwrap(), CheckpointNumber(height));
+        self.receive_from(sender, AuthorityMessage::StartCheckReply { nonce, incarnation, height });
+    }
+
+    /// Replies twice with each sender's height, because the first reply only names its process.
+    pub fn answer_start_check(&mut self, heights: &[(u16, u64)]) {
+        for (sender, height) in heights.repeat(2) {
+            self.reply_to_start_check(sender, FenceNonce(sender.into()), height);
+        }
     }
 
     pub fn pass_start_check(&mut self) {
         self.open_intact_journal();
-        (1..=2).for_each(|sender| self.answer_start_check(sender, NewestVotes::default()));
+        self.answer_start_check(&[(1, 0), (2, 0)]);
     }
 
     pub fn set_disk_mode(&mut self, mode: DiskMode) {

@@ -12,14 +12,10 @@ pub const EXPIRY_MS: u64 = START_MS + 120_000;
 pub const STREAM_RATE: u64 = 50;
 pub const VALID_PROOF: Bytes = Bytes::from_static(b"valid");
 
-/// Accepts exactly the votes and finalizations whose payload is [`VALID_PROOF`].
+/// Accepts exactly the finalizations whose proof is [`VALID_PROOF`].
 pub struct FakeVerifier;
 
 impl ConsensusVerifier for FakeVerifier {
-    fn verify_vote(&self, _signer: AuthorityIndex, message: &ConsensusMessage) -> Option<Round> {
-        message.get_vote_round().filter(|_| message.payload == VALID_PROOF)
-    }
-
     fn verify_finalization(&self, finalization: &Finalization) -> bool {
         finalization.proof == VALID_PROOF
     }

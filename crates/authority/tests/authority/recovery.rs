@@ -1,13 +1,9 @@
-//! The start check and the fence.
+//! The start check, the fence and readiness.
 
 use quorumsync_authority::*;
 use quorumsync_types::*;
 
-use crate::{fixture::*, peers::*};
-
-fn create_consensus_vote(view: u64) -> ConsensusMessage {
-    ConsensusMessage { epoch: 0, channel: ConsensusChannel::Vote { view }, payload: VALID_PROOF }
-}
+use crate::fixture::*;
 
 #[track_caller]
 fn assert_inactive(node: &mut Node, expected_phase: AuthorityPhase) {
@@ -17,59 +13,98 @@ fn assert_inactive(node: &mut Node, expected_phase: AuthorityPhase) {
     assert_eq!(node.list_checkpoint_votes(), []);
 }
 
-#[test]
-fn restart_resumes_only_after_a_quorum_confirms_the_disk() {
-    let mut node = Node::new().restart();
+fn restart_intact(node: Node) -> Node {
+    let mut node = node.restart();
     node.open_intact_journal();
-    node.answer_start_check(1, NewestVotes::default());
-    node.answer_start_check(1, NewestVotes::default());
-    node.receive_from(2, AuthorityMessage::StartCheckReply { nonce: 0, votes: Box::default() });
+    node
+}
+
+#[test]
+fn restart_resumes_only_after_a_quorum_of_fresh_replies() {
+    let mut node = restart_intact(Node::new());
+    let (incarnation, height) = (FenceNonce(0), CheckpointNumber(1));
+    for _ in 0..2 {
+        node.answer_start_check(&[(1, 1), (1, 1)]);
+        node.receive_from(2, AuthorityMessage::StartCheckReply { nonce: 0, incarnation, height });
+        node.advance_ms(500);
+    }
     assert_inactive(&mut node, AuthorityPhase::Starting);
-    node.answer_start_check(2, NewestVotes::default());
+    assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingQuorum));
+    node.answer_start_check(&[(1, 1), (2, 1)]);
     assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 1 }, false)]);
     assert_eq!(node.probe_height(), Some(1));
 }
 
 #[test]
-fn forged_votes_cannot_fence_an_authority() {
-    let mut node = Node::new().restart();
-    node.open_intact_journal();
-    let vote = CheckpointVote { number: CheckpointNumber(9), digest: CheckpointDigest([1; 32]) };
-    let foreign = node.peers.sign(1, vote);
-    let consensus = Some(ConsensusMessage { payload: "forged".into(), ..create_consensus_vote(9) });
-    node.answer_start_check(1, NewestVotes { consensus, checkpoint: Some(foreign) });
-    let checkpoint = Some(Signed { signer: OWN, ..foreign });
-    node.answer_start_check(2, NewestVotes { consensus: None, checkpoint });
+fn false_height_cannot_block_a_start() {
+    let mut node = restart_intact(Node::new());
+    node.answer_start_check(&[(1, u64::MAX), (2, 1)]);
+    assert_inactive(&mut node, AuthorityPhase::Starting);
+    node.answer_start_check(&[(3, 1)]);
+    node.advance_ms(500);
+    node.answer_start_check(&[(1, u64::MAX), (2, 1), (3, 1)]);
     assert_eq!(node.get_status().phase, AuthorityPhase::Active);
 }
 
 #[test]
-fn vote_newer_than_the_disk_raises_a_durable_fence() {
-    let vote = CheckpointVote { number: CheckpointNumber(2), digest: CheckpointDigest([1; 32]) };
-    for votes in [
-        NewestVotes { consensus: Some(create_consensus_vote(2)), checkpoint: None },
-        NewestVotes { consensus: None, checkpoint: Some(Peers::new(4).sign(OWN.0, vote)) },
-    ] {
-        let mut node = Node::new().restart();
-        node.open_intact_journal();
-        node.answer_start_check(1, votes);
-        assert_inactive(&mut node, AuthorityPhase::Fenced);
-        let mut node = node.restart();
-        node.open_intact_journal();
-        assert_inactive(&mut node, AuthorityPhase::Fenced);
-    }
+fn old_disk_builds_and_signs_the_reported_height_before_it_votes() {
+    let mut node = restart_intact(Node::new());
+    node.answer_start_check(&[(1, 0), (2, 2)]);
+    assert_inactive(&mut node, AuthorityPhase::Starting);
+    node.set_disk_mode(DiskMode::Stalled);
+    node.finalize_cut(node.create_cut(&[]));
+    assert_inactive(&mut node, AuthorityPhase::Starting);
+    assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::CatchingUp));
+    node.set_disk_mode(DiskMode::Working);
+    assert_eq!(node.list_checkpoint_votes()[0].number.0, 2);
+    assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 2 }, false)]);
+    assert_eq!(node.probe_height(), Some(2));
 }
 
 #[test]
-fn missing_signing_state_or_journal_raises_a_fence() {
+fn reply_from_a_process_that_started_after_the_request_does_not_count() {
+    let mut node = restart_intact(Node::new());
+    node.reply_to_start_check(1, FenceNonce(1), 1);
+    node.reply_to_start_check(2, FenceNonce(2), 1);
+    node.reply_to_start_check(1, FenceNonce(1), 1);
+    node.reply_to_start_check(2, FenceNonce(3), 1);
+    assert_inactive(&mut node, AuthorityPhase::Starting);
+    node.advance_ms(500);
+    node.reply_to_start_check(1, FenceNonce(1), 1);
+    node.reply_to_start_check(2, FenceNonce(3), 1);
+    assert_eq!(node.get_status().phase, AuthorityPhase::Active);
+}
+
+#[test]
+fn authority_is_ready_once_the_checkpoint_with_its_current_nonce_is_durable() {
+    let node = restart_intact(Node::new());
+    let old_nonce = collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0];
+    let mut node = node.restart();
+    node.pass_start_check();
+    let nonce = collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0];
+    for fence in [old_nonce, nonce] {
+        assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingNonce));
+        node.finalize_cut(Cut { fences: vec![fence], ..node.create_cut(&[]) });
+        let vote = node.list_checkpoint_votes().pop().unwrap();
+        assert!(!node.machine.is_ready());
+        node.set_disk_mode(DiskMode::Stalled);
+        (1..=2).for_each(|sender| node.receive_vote(sender, vote));
+        assert!(!node.machine.is_ready());
+        node.set_disk_mode(DiskMode::Working);
+    }
+    assert_eq!(node.get_status().recovery_step, None);
+}
+
+#[test]
+fn missing_signing_state_or_journal_raises_a_durable_fence() {
     let mut node = Node::new().restart();
     node.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));
     assert_inactive(&mut node, AuthorityPhase::Fenced);
+    let mut node = restart_intact(node);
+    assert_inactive(&mut node, AuthorityPhase::Fenced);
 
     node.disk = Disk::default();
-    let mut node = node.restart();
-    node.open_intact_journal();
-    assert_inactive(&mut node, AuthorityPhase::Fenced);
+    assert_inactive(&mut restart_intact(node), AuthorityPhase::Fenced);
 }
 
 #[test]
@@ -97,24 +132,36 @@ fn fence_lifts_once_the_cut_with_the_current_nonce_is_stored() {
 #[test]
 fn fenced_authority_answers_start_checks_from_its_disk() {
     let mut node = Node::new();
-    node.receive_message(AuthorityIndex(1), Message::Consensus(create_consensus_vote(5)));
-    node.advance_ms(500);
+    node.finalize_cut(node.create_cut(&[]));
     let mut node = node.restart();
     node.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));
-    node.receive_from(1, AuthorityMessage::StartCheck { nonce: 1 });
-    let votes = collect_sent!(node, AuthorityMessage::StartCheckReply { votes, .. } => votes)[0];
-    assert_eq!(votes.consensus, Some(create_consensus_vote(5)));
-    assert_eq!(votes.checkpoint.unwrap().body.number.0, 1);
+    let finalized_round = Round::default();
+    node.receive_from(1, AuthorityMessage::StartCheck { nonce: 1, finalized_round });
+    let heights = collect_sent!(node, AuthorityMessage::StartCheckReply { height, .. } => height.0);
+    let views = collect_sent!(node, AuthorityMessage::Finalization(newest) => newest.round.view);
+    assert_eq!((heights, views), (vec![2], vec![2]));
 }
 
 #[test]
-fn operator_override_applies_to_one_start() {
+fn operator_override_keeps_the_start_check_and_applies_once() {
     let mut node = Node::new();
     node.disk.state.signing_state = Some(SigningState::new(FenceState::Overridden));
     let mut node = node.restart();
     node.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));
-    assert_eq!(node.list_engine_starts(), [(Round::default(), true)]);
-    let mut node = node.restart();
-    node.open_intact_journal();
+    node.answer_start_check(&[(1, 1), (2, 1)]);
+    node.advance_ms(500);
     assert_inactive(&mut node, AuthorityPhase::Starting);
+
+    let finalization = node.peers.finalize_cut(node.peers.head.clone());
+    let refinalized = collect_actions!(
+        node,
+        Action::Consensus(ConsensusCommand::Refinalize { round, digest }) => (*round, *digest)
+    );
+    assert_eq!(refinalized, [(finalization.round, finalization.digest)]);
+    node.report_event(ConsensusEvent::Finalized(finalization));
+    assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 1 }, true)]);
+
+    let mut node = node.restart();
+    node.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));
+    assert_inactive(&mut node, AuthorityPhase::Fenced);
 }

@@ -12,7 +12,7 @@ use quorumsync::testnet::{Layout, Testnet, generate_load};
 use quorumsync_client::{Client, NodeClient, Url, api::StatusReply, create_http_builder};
 use quorumsync_node::files::write_key;
 use quorumsync_types::{
-    AccountId, AuthorityPhase, CheckpointNumber, MAX_AUTHORITIES, Parameters, testing::TestLedger,
+    AccountId, CheckpointNumber, MAX_AUTHORITIES, Parameters, testing::TestLedger,
 };
 
 use super::run_until_signal;
@@ -110,14 +110,13 @@ impl Arguments {
     }
 }
 
-/// Completes when every node holds a checkpoint, every authority votes and every mirror is current.
+/// Completes when every node holds a checkpoint, every authority is ready and every mirror is current.
 async fn wait_until_ready(urls: impl Iterator<Item = &Url>) -> Result<()> {
     let http = create_http_builder().build()?;
     let is_ready = |status: StatusReply| {
-        let is_active =
-            status.authority.is_some_and(|status| status.phase == AuthorityPhase::Active);
+        let has_recovered = status.authority.is_some_and(|status| status.recovery_step.is_none());
         status.stored_through > CheckpointNumber::GENESIS
-            && (is_active || status.watermark.is_some())
+            && (has_recovered || status.watermark.is_some())
     };
     for node in urls.map(|url| NodeClient::with_http_client(url.clone(), http.clone())) {
         while !node.get_status().await.is_ok_and(is_ready) {

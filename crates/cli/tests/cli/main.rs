@@ -7,6 +7,8 @@ mod fixture;
 mod genesis;
 mod history;
 mod partition;
+mod proxied_committee;
 mod reads;
+mod recovery;
 mod retention;
 mod settings;

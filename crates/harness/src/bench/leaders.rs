@@ -169,6 +169,7 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
             avoids_byzantine: !arguments.random_clients,
         },
         faults: Vec::new(),
+        max_recovering_count: None,
         heal_time: Duration::from_secs(ATTACK_START_S + u64::from(arguments.duration_s)),
     }
 }

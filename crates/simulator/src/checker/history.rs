@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Manifest, Parameters, UpdateId, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, Manifest, Parameters, Round, UpdateId, VerifiedChunk,
     VerifiedWindow, testing::TestLedger,
 };
 
@@ -12,6 +12,8 @@ use crate::{Violation, report::ensure};
 
 pub(crate) struct Checkpoint {
     pub header: CheckpointHeader,
+    /// The round of its cut.
+    pub round: Round,
     /// The model's balances.
     pub balances: Vec<u64>,
 }
@@ -29,6 +31,7 @@ impl History {
     pub fn new(ledger: &TestLedger, parameters: &Parameters, quorum: usize) -> Self {
         let genesis = Checkpoint {
             header: ledger.genesis.to_header(),
+            round: Round::default(),
             balances: ledger.create_accounts().balances,
         };
         Self {
@@ -44,8 +47,12 @@ impl History {
         self.checkpoints.get(number.0 as usize)
     }
 
+    pub fn get_newest_checkpoint(&self) -> &Checkpoint {
+        self.checkpoints.last().expect("genesis is never removed")
+    }
+
     pub fn get_newest_header(&self) -> CheckpointHeader {
-        self.checkpoints.last().expect("genesis is never removed").header
+        self.get_newest_checkpoint().header
     }
 
     pub fn is_saved(&self, id: UpdateId) -> bool {
@@ -108,7 +115,7 @@ impl History {
             self.validity.execute_checkpoint(&header, chunks.flat_map(|chunk| chunk.bodies()))?;
         let excesses = self.fairness.charge_entries(&header, &manifest.cut.entries);
         ensure!(Fairness, excesses.is_empty(), "{}", excesses[0]);
-        self.checkpoints.push(Checkpoint { header, balances });
+        self.checkpoints.push(Checkpoint { header, round: manifest.cut.get_round(), balances });
         Ok(())
     }
 }

@@ -28,14 +28,17 @@ pub(crate) struct Checker {
     /// By host; `None` for one that is not honest.
     hosts: Vec<Option<HonestHost>>,
     faulty_nodes: BTreeSet<NodeId>,
+    /// The honest authorities that ever lost disk contents.
+    pub rolled_back_hosts: BTreeSet<HostIndex>,
+    /// The first one. The run continues, to show whether a promise breaks too.
+    vote_violation: Option<Violation>,
 }
 
 struct HonestHost {
     node: NodeId,
     replica: ReplicaChecker,
     last_notarize_time: Duration,
-    /// `None` once the disk may have lost votes undetectably.
-    votes: Option<VoteChecker>,
+    votes: VoteChecker,
 }
 
 impl Checker {
@@ -50,7 +53,7 @@ impl Checker {
             node,
             replica: ReplicaChecker::default(),
             last_notarize_time: Duration::ZERO,
-            votes: Some(VoteChecker::default()),
+            votes: VoteChecker::default(),
         };
         let parameters = plan.checked_parameters.as_ref().unwrap_or(&plan.parameters);
         Self {
@@ -62,6 +65,8 @@ impl Checker {
                 .map(|host| (host.role == Role::Honest).then(|| create_host(host.node)))
                 .collect(),
             faulty_nodes,
+            rolled_back_hosts: BTreeSet::new(),
+            vote_violation: None,
         }
     }
 
@@ -70,11 +75,42 @@ impl Checker {
         self.hosts[host].as_ref().is_some_and(|host| host.last_notarize_time > time)
     }
 
-    pub fn allow_data_loss(&mut self, host: HostIndex, may_be_undetectable: bool) {
+    pub fn allow_data_loss(&mut self, index: HostIndex, is_detectable: bool) {
+        let Some(host) = &mut self.hosts[index] else { return };
+        host.replica.allow_data_loss();
+        if host.node.is_authority() {
+            host.votes.record_data_loss(is_detectable);
+            self.rolled_back_hosts.insert(index);
+        }
+    }
+
+    /// Iterates over the honest authorities that lost disk contents and are not ready again.
+    pub fn iter_recovering(&self) -> impl Iterator<Item = HostIndex> {
+        let hosts = self.rolled_back_hosts.iter().copied();
+        hosts.filter(|&index| {
+            self.hosts[index].as_ref().is_some_and(|host| host.votes.is_recovering)
+        })
+    }
+
+    pub fn observe_start(&mut self, host: HostIndex) {
         if let Some(host) = &mut self.hosts[host] {
-            host.replica.allow_data_loss();
-            host.votes.take_if(|_| may_be_undetectable);
-            host.votes.iter_mut().for_each(VoteChecker::expect_fence);
+            host.votes.record_start(self.history.get_newest_checkpoint());
+        }
+    }
+
+    pub fn observe_readiness(&mut self, host: HostIndex) {
+        if let Some(host) = &mut self.hosts[host] {
+            host.votes.is_recovering = false;
+        }
+    }
+
+    /// Combines the violation that ended the run, if any, with an earlier inconsistent vote.
+    pub fn conclude_run(self, last_violation: Option<Violation>) -> Option<Violation> {
+        match (last_violation, self.vote_violation) {
+            (Some(Violation { property, detail }), Some(earlier)) => {
+                Some(Violation { property, detail: format!("{detail}; earlier, {earlier}") })
+            }
+            (last, earlier) => last.or(earlier),
         }
     }
 
@@ -88,34 +124,32 @@ impl Checker {
         self.history.add_window(window, chunks)
     }
 
-    pub fn observe_message(
-        &mut self,
-        now: Duration,
-        sender: HostIndex,
-        message: &Message,
-    ) -> Result<(), Violation> {
-        let Some(host) = &mut self.hosts[sender] else { return Ok(()) };
-        match (message, &mut host.votes) {
-            (Message::Consensus(message), votes) => {
-                let Some(vote) = decode_vote(message) else { return Ok(()) };
+    pub fn observe_message(&mut self, now: Duration, sender: HostIndex, message: &Message) {
+        let Some(HonestHost { node, votes, last_notarize_time, .. }) = &mut self.hosts[sender]
+        else {
+            return;
+        };
+        let result = match message {
+            Message::Consensus(message) => {
+                let Some(vote) = decode_vote(message) else { return };
                 if let VoteBody::Notarize(_) = vote {
-                    host.last_notarize_time = now;
+                    *last_notarize_time = now;
                 }
-                votes.as_mut().map_or(Ok(()), |votes| votes.check_consensus_vote(host.node, vote))
+                votes.check_consensus_vote(*node, vote)
             }
-            (Message::Authority(AuthorityMessage::CheckpointVote(vote)), votes)
-                if host.node == vote.signer.into() =>
+            Message::Authority(AuthorityMessage::CheckpointVote(vote))
+                if *node == vote.signer.into() =>
             {
                 self.freshness.record_honest_vote(now, vote.signer, vote.body.number);
-                votes
-                    .as_mut()
-                    .map_or(Ok(()), |votes| votes.check_checkpoint_vote(host.node, vote.body))
+                votes.check_checkpoint_vote(*node, vote.body)
             }
-            (Message::ProbeReply { height, .. }, Some(votes)) => {
-                votes.check_probe_reply(host.node, *height)
+            Message::Authority(AuthorityMessage::StartCheckReply { height, .. }) => {
+                votes.check_start_check_reply(*node, *height)
             }
-            _ => Ok(()),
-        }
+            Message::ProbeReply { height, .. } => votes.check_probe_reply(*node, *height),
+            _ => return,
+        };
+        self.vote_violation = self.vote_violation.take().or(result.err());
     }
 
     pub fn observe_replica(

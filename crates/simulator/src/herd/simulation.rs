@@ -79,6 +79,7 @@ fn create_plan(herd: &HerdPlan) -> Plan {
         network: herd.network.clone(),
         load: LoadPlan::default(),
         faults,
+        max_recovering_count: None,
         heal_time: WARM_UP,
     }
 }

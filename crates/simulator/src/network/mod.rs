@@ -162,6 +162,11 @@ impl<E: From<NetworkStep>> Network<E> {
         self.apply_reachability(scheduler, |_| true);
     }
 
+    pub fn cut_links(&mut self, scheduler: &mut Scheduler<E>, links: Vec<[HostIndex; 2]>) {
+        self.topology.cut_links = links.into_iter().collect();
+        self.apply_reachability(scheduler, |_| true);
+    }
+
     pub fn route_twins(&mut self, scheduler: &mut Scheduler<E>, hosts: &[HostIndex]) {
         for (host, interface) in self.topology.interfaces.iter_mut().enumerate() {
             interface.twin_side = hosts.contains(&host);

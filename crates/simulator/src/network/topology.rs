@@ -16,6 +16,8 @@ pub(crate) struct Topology {
     pub plan: Plan,
     pub conditions: NetworkConditions,
     pub interfaces: Vec<Interface>,
+    /// Pairs of hosts, each in any order.
+    pub cut_links: foldhash::HashSet<[HostIndex; 2]>,
     /// Indexed by the sending and then the receiving zone.
     zone_links: Vec<Vec<Bandwidth>>,
     hosts_by_node: foldhash::HashMap<NodeId, Vec<HostIndex>>,
@@ -51,6 +53,7 @@ impl Topology {
             plan: plan.clone(),
             conditions: NetworkConditions::default(),
             interfaces,
+            cut_links: foldhash::HashSet::default(),
             zone_links,
             hosts_by_node,
         }
@@ -81,6 +84,7 @@ impl Topology {
             && second.is_listening
             && first.partition_side == second.partition_side
             && self.has_route(hosts)
+            && ![hosts, [hosts[1], hosts[0]]].iter().any(|link| self.cut_links.contains(link))
     }
 
     /// Charges a segment to every link on its path, and returns when the slowest has carried it.

@@ -1,6 +1,7 @@
 //! The description of one simulation.
 
 mod random;
+mod rollbacks;
 
 use std::{ops::Range, time::Duration};
 
@@ -26,6 +27,9 @@ pub struct Plan {
     pub load: LoadPlan,
     /// Actions with the same time run in this order. Every host starts at time 0.
     pub faults: Vec<(Duration, FaultAction)>,
+    /// The most authorities that may have lost disk contents without being ready again. A fault that
+    /// would exceed it only kills its process.
+    pub max_recovering_count: Option<usize>,
     /// From this time on, the honest hosts that run must converge.
     pub heal_time: Duration,
 }
@@ -95,6 +99,8 @@ pub enum FaultAction {
     Host(HostIndex, HostAction),
     /// The listed hosts reach only each other. An empty list ends the partition.
     Partition(Vec<HostIndex>),
+    /// The two hosts of each entry cannot reach each other, until a later list omits that entry.
+    CutLinks(Vec<[HostIndex; 2]>),
     /// The listed hosts reach the twins of side `true`, and all others those of side `false`.
     RouteTwins(Vec<HostIndex>),
     /// Holds back what the first host of each entry sends to the second on one lane, until a later
@@ -126,6 +132,9 @@ pub enum HostAction {
     Unfence,
     BackUpDisk,
     RestoreDisk,
+    /// Deletes the `head` files of `signing/` and `consensus/` and shortens their newest segments, so
+    /// that the loss of synced votes passes for a torn tail.
+    TruncateVoteLogs,
     /// Damages one random file.
     CorruptDisk(Corruption),
     SetClockOffset {
@@ -141,5 +150,16 @@ impl Plan {
     pub fn count_authorities(&self) -> u16 {
         let indexes = self.hosts.iter().filter_map(|host| host.node.as_authority());
         indexes.map(|index| index.0 + 1).max().unwrap_or(0)
+    }
+
+    /// Makes `host` the twin of side `false`, and returns the new twin of side `true`.
+    pub fn add_twin(&mut self, host: HostIndex) -> HostIndex {
+        self.hosts[host].role = Role::Twin { side: false };
+        self.hosts.push(HostPlan { role: Role::Twin { side: true }, ..self.hosts[host].clone() });
+        self.hosts.len() - 1
+    }
+
+    fn iter_links(&self) -> impl Iterator<Item = [HostIndex; 2]> + use<> {
+        (0..self.hosts.len()).flat_map(|second| (0..second).map(move |first| [first, second]))
     }
 }

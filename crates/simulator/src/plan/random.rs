@@ -17,12 +17,14 @@ use strum::VariantArray;
 
 use super::{
     FaultAction, HostAction, HostIndex, HostPlan, LoadPlan, NetworkConditions, NetworkPlan, Plan,
-    Role,
+    Role, rollbacks::add_rollbacks,
 };
 
 const BYTES_PER_MBIT: u64 = 125_000;
 /// The share of plans that are six times as long, and the share with five times the mirrors.
 const LARGE_PLAN_PROBABILITY: f64 = 0.02;
+/// The share of plans that follow the schedule of [`add_rollbacks`].
+const ROLLBACK_PLAN_PROBABILITY: f64 = 0.2;
 /// The share of faults that affect many hosts at the same instant.
 const CORRELATED_FAULT_PROBABILITY: f64 = 0.15;
 
@@ -35,9 +37,11 @@ enum FaultKind {
     FullDisk,
     WipedDisk,
     OldDisk,
+    LostVotes,
     CorruptDisk,
     ClockStep,
     Partition,
+    CutLinks,
     SlowNetwork,
     LossyNetwork,
     ConnectionReset,
@@ -52,7 +56,7 @@ impl Plan {
     }
 
     /// Draws a plan under which every promise must hold: the authorities that are Byzantine, have
-    /// a twin, lose disk contents or never return are at most f in all.
+    /// a twin, never return, or have lost disk contents and are not ready again, are never more than f.
     pub fn generate(seed: u64, authority_counts: RangeInclusive<u16>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let authority_count = rng.random_range(authority_counts);
@@ -62,23 +66,35 @@ impl Plan {
         if rng.random_bool(LARGE_PLAN_PROBABILITY) {
             plan.heal_time *= 6;
         }
-        let mirrors: Vec<_> = (authority_count.into()..plan.hosts.len()).collect();
-        let mut generator = FaultGenerator {
-            rng,
-            plan,
-            unreliable_disks: mirrors.clone(),
-            unreliable_clocks: mirrors,
-            lost_hosts: Vec::new(),
-        };
-        generator.assign_roles();
-        generator.add_faults();
-        generator.add_healing();
-        generator.plan.faults.sort_by_key(|(time, _)| *time);
-        generator.plan
+        let mut generator = FaultGenerator::new(rng, plan);
+        if authority_count >= 4 && generator.rng.random_bool(ROLLBACK_PLAN_PROBABILITY) {
+            use HostAction::{RestoreDisk, TruncateVoteLogs, WipeDisk};
+            let actions = [&[RestoreDisk][..], &[RestoreDisk, TruncateVoteLogs, WipeDisk]];
+            let actions = choose_value(&mut generator.rng, &actions);
+            add_rollbacks(&mut generator.rng, &mut generator.plan, actions);
+            if generator.rng.random() {
+                generator.add_faults();
+            }
+        } else {
+            generator.assign_roles();
+            generator.add_faults();
+            generator.add_twin_routes();
+        }
+        generator.finish_plan()
+    }
+
+    /// Draws a plan in which `action` rolls back one authority after another, across a partition.
+    ///
+    /// Panics if `authority_count` is below 4.
+    pub fn generate_rollbacks(seed: u64, authority_count: u16, action: HostAction) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut plan = draw_cluster(&mut rng, seed, authority_count, 2);
+        add_rollbacks(&mut rng, &mut plan, &[action]);
+        FaultGenerator::new(rng, plan).finish_plan()
     }
 }
 
-fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
+pub(super) fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
     *values.choose(rng).expect("values is not empty")
 }
 
@@ -123,6 +139,7 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
             avoids_byzantine: false,
         },
         faults: Vec::new(),
+        max_recovering_count: None,
         heal_time: Duration::from_millis(rng.random_range(4_000..16_000)),
     }
 }
@@ -132,17 +149,36 @@ struct FaultGenerator {
     plan: Plan,
     /// The hosts whose disks may be wiped, restored or corrupted.
     unreliable_disks: Vec<HostIndex>,
+    /// Further hosts whose disks may be wiped or restored.
+    replaced_disks: Vec<HostIndex>,
     unreliable_clocks: Vec<HostIndex>,
     /// The hosts that stay down after healing, so that progress needs every other authority.
     lost_hosts: Vec<HostIndex>,
 }
 
 impl FaultGenerator {
+    fn new(rng: ChaCha8Rng, plan: Plan) -> Self {
+        let mirrors: Vec<_> = (plan.count_authorities().into()..plan.hosts.len()).collect();
+        Self {
+            rng,
+            plan,
+            unreliable_disks: mirrors.clone(),
+            replaced_disks: Vec::new(),
+            unreliable_clocks: mirrors,
+            lost_hosts: Vec::new(),
+        }
+    }
+
+    fn finish_plan(mut self) -> Plan {
+        self.add_healing();
+        self.plan.faults.sort_by_key(|(time, _)| *time);
+        self.plan
+    }
+
     fn assign_roles(&mut self) {
         let authority_count = usize::from(self.plan.count_authorities());
-        let hosts = &mut self.plan.hosts;
         // The first mirror is always honest and keeps all history.
-        for mirror in &mut hosts[authority_count + 1..] {
+        for mirror in &mut self.plan.hosts[authority_count + 1..] {
             if self.rng.random_bool(0.2) {
                 mirror.role = Role::Byzantine;
             }
@@ -154,14 +190,21 @@ impl FaultGenerator {
         authorities.shuffle(&mut self.rng);
         // Wrong clocks and Byzantine authorities together must not be a majority.
         self.unreliable_clocks.extend(&authorities[..authority_count / 2]);
+        let mut max_recovering_count = 0;
         for &host in &authorities[..(authority_count - 1) / 3] {
-            match self.rng.random_range(0..10) {
-                0..4 => hosts[host].role = Role::Byzantine,
-                4..6 => {
-                    hosts[host].role = Role::Twin { side: false };
-                    hosts.push(HostPlan { role: Role::Twin { side: true }, ..hosts[host].clone() });
+            match self.rng.random_range(0..13) {
+                0..4 => self.plan.hosts[host].role = Role::Byzantine,
+                4..6 => _ = self.plan.add_twin(host),
+                6..9 => {
+                    max_recovering_count += 1;
+                    self.unreliable_disks.extend([host; 3]);
                 }
-                6..9 => self.unreliable_disks.extend([host; 3]),
+                // This one of the f faults moves from one authority to the next.
+                9..12 => {
+                    max_recovering_count += 1;
+                    self.replaced_disks.extend(&authorities);
+                    continue;
+                }
                 _ => self.lost_hosts.push(host),
             }
             // A faulty authority may help to finalize a cut, and then leave with the data.
@@ -169,12 +212,14 @@ impl FaultGenerator {
                 self.lost_hosts.push(host);
             }
         }
+        self.plan.max_recovering_count = Some(max_recovering_count);
     }
 
     fn add_faults(&mut self) {
         let kind_count = self.rng.random_range(1..=6);
-        let kinds: Vec<_> =
+        let mut kinds: Vec<_> =
             FaultKind::VARIANTS.sample(&mut self.rng, kind_count).copied().collect();
+        kinds.extend((!self.replaced_disks.is_empty()).then_some(FaultKind::OldDisk));
         for _ in 0..self.rng.random_range(2..=2 * self.plan.hosts.len()) {
             let kind = choose_value(&mut self.rng, &kinds);
             let start = self.draw_duration(self.plan.heal_time);
@@ -185,6 +230,9 @@ impl FaultGenerator {
                 self.add_fault(kind, start, end);
             }
         }
+    }
+
+    fn add_twin_routes(&mut self) {
         if self.plan.hosts.iter().any(|host| matches!(host.role, Role::Twin { .. })) {
             let mut time = Duration::ZERO;
             while time < self.plan.heal_time {
@@ -198,9 +246,11 @@ impl FaultGenerator {
     fn add_fault(&mut self, kind: FaultKind, start: Duration, end: Duration) {
         use HostAction::*;
         let host = match kind {
-            FaultKind::WipedDisk | FaultKind::OldDisk | FaultKind::CorruptDisk => {
-                choose_value(&mut self.rng, &self.unreliable_disks)
-            }
+            FaultKind::WipedDisk | FaultKind::OldDisk | FaultKind::LostVotes => choose_value(
+                &mut self.rng,
+                &[&self.unreliable_disks[..], &self.replaced_disks].concat(),
+            ),
+            FaultKind::CorruptDisk => choose_value(&mut self.rng, &self.unreliable_disks),
             FaultKind::ClockStep => choose_value(&mut self.rng, &self.unreliable_clocks),
             _ => self.rng.random_range(0..self.plan.hosts.len()),
         };
@@ -231,6 +281,7 @@ impl FaultGenerator {
                 self.plan.faults.push((backup_time, FaultAction::Host(host, BackUpDisk)));
                 address_host(RestoreDisk, Start)
             }
+            FaultKind::LostVotes => address_host(TruncateVoteLogs, Start),
             FaultKind::CorruptDisk => {
                 let modes = [Corruption::Flip, Corruption::Truncate, Corruption::Delete];
                 address_host(CorruptDisk(choose_value(&mut self.rng, &modes)), Start)
@@ -250,6 +301,11 @@ impl FaultGenerator {
             FaultKind::Partition => {
                 let share = choose_value(&mut self.rng, &[0.2, 0.5]);
                 [self.draw_hosts(share), Vec::new()].map(FaultAction::Partition)
+            }
+            FaultKind::CutLinks => {
+                let share = choose_value(&mut self.rng, &[0.05, 0.2, 0.5]);
+                let links = self.plan.iter_links().filter(|_| self.rng.random_bool(share));
+                [links.collect(), Vec::new()].map(FaultAction::CutLinks)
             }
             FaultKind::SlowNetwork => degrade_network(NetworkConditions {
                 extra_delay: self.draw_duration(self.plan.heal_time / 15),
@@ -277,6 +333,7 @@ impl FaultGenerator {
         }
         let network = [
             FaultAction::Partition(Vec::new()),
+            FaultAction::CutLinks(Vec::new()),
             FaultAction::StallStreams(Vec::new()),
             FaultAction::SetConditions(NetworkConditions::default()),
         ];

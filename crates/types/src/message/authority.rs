@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Certificate, CheckpointNumber, CheckpointVote, ClockReading, CommitmentBatch, CommitmentDigest,
-    Complaint, ConsensusMessage, Cut, CutDigest, CutEntry, FenceNonce, Finalization, Lane, Round,
-    Signed, SignedClaim,
+    Complaint, Cut, CutDigest, CutEntry, FenceNonce, Finalization, Lane, Round, Signed,
+    SignedClaim,
 };
 
 /// The most digests in one [`Have`].
@@ -35,13 +35,17 @@ pub enum AuthorityMessage {
     Certificate(Box<Certificate>),
     /// Asks the leaders to order the sender's nonce.
     Fence(Signed<FenceNonce>),
-    /// Asks for the sender's newest votes that the recipient holds.
+    /// Asks for the recipient's height, and for its finalization if that is after `finalized_round`.
     StartCheck {
         nonce: u64,
+        finalized_round: Round,
     },
     StartCheckReply {
         nonce: u64,
-        votes: Box<NewestVotes>,
+        /// The nonce of the sender's own start.
+        incarnation: FenceNonce,
+        /// As in the reply to a probe.
+        height: CheckpointNumber,
     },
     /// Replaces the sender's previous complaint.
     Complaint(Signed<Complaint>),
@@ -81,11 +85,4 @@ pub struct AuthorityProgress {
 pub enum PullTarget {
     Cut(CutDigest),
     Commitment(CommitmentDigest),
-}
-
-/// One authority's newest votes, as a peer received them. Only their signer verifies them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct NewestVotes {
-    pub consensus: Option<ConsensusMessage>,
-    pub checkpoint: Option<Signed<CheckpointVote>>,
 }

@@ -1,5 +1,7 @@
 //! The authority state machine's part of a node's status.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -8,6 +10,9 @@ use crate::{AuthorityIndex, BehindCause, CheckpointNumber, Samples};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuthorityStatus {
     pub phase: AuthorityPhase,
+    /// What this start still waits for; null once it has stored a checkpoint that holds its nonce.
+    /// Until then, an authority whose disk is old counts among the f faulty ones.
+    pub recovery_step: Option<RecoveryStep>,
     /// The epoch of the next cut. It rises whenever the leader schedule changes.
     pub epoch: u64,
     /// The authorities that lead no view of `epoch` because they failed, delayed or censored.
@@ -33,14 +38,15 @@ pub struct AuthorityStatus {
 }
 
 impl AuthorityStatus {
-    /// Returns why the authority does not vote; `None` if it does.
+    /// Returns why the authority does not vote or is not ready; `None` if it is.
     pub fn describe_inactivity(&self) -> Option<String> {
-        match self.phase {
-            _ if self.is_disk_full => Some(BehindCause::DiskFull.to_string()),
-            AuthorityPhase::Starting => Some("starting".to_owned()),
-            AuthorityPhase::Fenced => Some("fenced".to_owned()),
-            AuthorityPhase::Active => None,
-        }
+        let state = match self.phase {
+            _ if self.is_disk_full => return Some(BehindCause::DiskFull.to_string()),
+            AuthorityPhase::Starting => "starting",
+            AuthorityPhase::Fenced => "fenced",
+            AuthorityPhase::Active => "recovering",
+        };
+        self.recovery_step.map(|step| format!("{state}: {step}"))
     }
 }
 
@@ -88,16 +94,39 @@ impl<const CAPACITY: usize> From<&Samples<CAPACITY>> for Percentiles {
     }
 }
 
-/// Only an active authority votes, signs, accepts updates and answers freshness probes.
+/// Only an active authority votes, accepts updates and answers freshness probes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AuthorityPhase {
-    /// Waits for its peers to confirm that its signing state is current.
+    /// Catches up to the heights that a quorum reports, since its disk may be old.
     #[default]
     Starting,
-    /// Its signing state was missing, damaged or old. Waits for the others to finalize its nonce.
+    /// Its signing state was missing or damaged. Waits for the others to finalize its nonce.
     Fenced,
     Active,
+}
+
+/// What an authority waits for between its start and its readiness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryStep {
+    AwaitingQuorum,
+    CatchingUp,
+    AwaitingFinalization,
+    AwaitingNonce,
+}
+
+impl fmt::Display for RecoveryStep {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::AwaitingQuorum => "fewer than a quorum of authorities answer its start check",
+            Self::CatchingUp => "catching up",
+            Self::AwaitingFinalization => {
+                "no peer has sent the finalization of its newest checkpoint"
+            }
+            Self::AwaitingNonce => "no checkpoint holds the nonce of this start yet",
+        })
+    }
 }
 
 /// Totals since the process started.

@@ -29,7 +29,10 @@ impl Attack for FalseHeights {
             FALSIFIERS[context.get_period_index(FALSIFIER_PERIOD_S) as usize % FALSIFIERS.len()];
         let (mut message, mut kind) = (outgoing.message.clone(), ActionKind::FalseHeights);
         match &mut message {
-            Message::ProbeReply { height, .. } => height.0 = falsify(height.0),
+            Message::ProbeReply { height, .. }
+            | Message::Authority(AuthorityMessage::StartCheckReply { height, .. }) => {
+                height.0 = falsify(height.0)
+            }
             Message::Authority(AuthorityMessage::Have(have)) => {
                 falsify_have(context, have, falsify)
             }
