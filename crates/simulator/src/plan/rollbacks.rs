@@ -49,10 +49,12 @@ impl RollbackSchedule<'_> {
         self.split_network(&minority, &targets, &[]);
         self.advance_time(0..1_000);
         targets.iter().for_each(|&host| self.add_actions(host, &[HostAction::BackUpDisk]));
-        self.advance_time(4_000..12_000);
+        // Few leaders reach a quorum now, so a checkpoint takes several seconds.
+        self.advance_time(8_000..25_000);
 
-        let rejoin_probability = choose_value(self.rng, &[0.0, 0.5, 1.0, 1.0]);
-        for position in (0..targets.len()).cycle().take(targets.len() + 2) {
+        let rejoin_probability = choose_value(self.rng, &[0.0, 0.0, 0.5, 1.0]);
+        let repeat_count = if rejoin_probability > 0.0 { 2 } else { 0 };
+        for position in (0..targets.len()).cycle().take(targets.len() + repeat_count) {
             let (host, later_targets) = (targets[position], &targets[position + 1..]);
             let action = choose_value(self.rng, actions);
             self.add_actions(host, &[action, HostAction::Start]);
@@ -63,7 +65,7 @@ impl RollbackSchedule<'_> {
             }
             let open_links: Vec<_> = later_targets.iter().map(|&other| [host, other]).collect();
             self.split_network(&minority, later_targets, &open_links);
-            self.advance_time(100..1_200);
+            self.advance_time(300..1_000);
             self.split_network(&minority, later_targets, &[]);
             self.advance_time(500..3_000);
             // Only a quorum can make `host` ready, and so permit the next rollback.
@@ -73,6 +75,7 @@ impl RollbackSchedule<'_> {
                 self.advance_time(2_000..6_000);
             }
         }
+        self.advance_time(3_000..10_000);
         self.plan.heal_time = self.time;
     }
 
