@@ -1,0 +1,61 @@
+# Recovery from old disks
+
+## The problem
+
+Three of seven authorities were restored from backups, one at a time and each once the previous reported ready. The
+ledger forked. The start check asked peers only for the starting authority's own newest votes. With the links among
+the three cut, no peer that answered held one, so each passed and joined two lagging authorities. The runbook's
+remedy, deleting `signing/` from a backup, rested on the operator and could not cover a rollback that nobody notices.
+
+`authorities_restored_one_at_a_time_cannot_fork_the_ledger` reproduces it with real processes: at `ab818bb` it ends
+with two digests for one checkpoint.
+
+## Options
+
+| option | result |
+|---|---|
+| Fence at every start | Safe, but a fence needs a quorum of other voters. A restart of the whole cluster, or of one more authority while f are silent, would halt for good. Not built. |
+| Ask for own votes (`ab818bb`) | Forks, as above. |
+| Reach the heights in any quorum of fresh replies, and be ready only once this start's nonce is certified | Safe for one rollback at a time. Not safe for two that overlap; see below. Not built. |
+| The same, counting only processes that were known before the request | Chosen. It costs a second round trip at each start. |
+| Keep the question for own votes as well | It adds nothing within f faults. Beyond f it turns a recovery into a halt, depending on who answers first. Removed, with a log record per peer every 500 ms. |
+
+**Why fresh replies are not enough.** Take 11 Byzantine and 13 lagging authorities of 40, and a restored one whose
+check is slow. Two more are restored and become ready one after the other, so never more than 13 are faulty. Each
+answers the slow check while its disk is old. That makes 27 low replies. With the second round trip, a restart between
+the two voids the reply, so the counted processes all ran at one instant.
+
+**Wrong guesses.**
+- The first version required the reported heights to be *stored*. An authority that had signed a checkpoint just before
+  a power loss then answered no probe until it had the certificate; two existing tests caught that. Having signed it is enough.
+- Readiness seemed to need the running engine to be past the nonce's round. It does not: the argument counts an
+  offender in a round whenever it casts the vote.
+- Readiness does need a write to `signing/`. Otherwise later damage to the store, which raises no fence, would lower the reported height.
+
+## Resuming when every signing state is lost
+
+Only `signing/` holds a finalization, and the engine needs one as its floor. With all of them lost, unfenced
+authorities started at view 0 of epoch 0, far below their stores, and the ledger stayed halted.
+
+| option | result |
+|---|---|
+| Start a new epoch from the stored cut | An authority with a current signing state would stay in the old epoch, and neither group has a quorum. Not built. |
+| Give the engine a floor that only this node trusts | The engine would pass it to peers, which must take it for invalid. Not built. |
+| Vote to finalize the certified cut again | Chosen. The result is an ordinary finalization. Only unfenced authorities do it, because the vote may contradict a vote to skip that view. |
+
+`unfence` also no longer skips the start check, so one unfenced authority in a partition stays silent.
+
+## Finding it in the simulator
+
+The simulator missed the fork because it kept rollbacks to f in all, cut no single links, and stopped checking an
+authority's votes after a restore.
+
+| schedule | `ab818bb`, 200 seeds | old rule planted |
+|---|---|---|
+| First attempt: 4 to 12 s of lag, healing right after the last rollback | 29 failed: no fork, 1 stale answer | no fork in 400 seeds, 1 stale answer |
+| 8 to 25 s of lag, 3 to 10 s before healing | 31 failed: 1 fork, 2 stale answers, 1 halt | 2 forks in 200 seeds, 1 stale answer |
+
+The other failures are inconsistent votes. With the links among the restored authorities cut, most leaders fail and
+timeouts double, so the first schedule often certified nothing that the minority lacked. The check that no authority
+votes below a checkpoint certified before its start is far more sensitive than waiting for a fork. A run now
+continues after such a vote, so that it also shows whether a promise breaks.
