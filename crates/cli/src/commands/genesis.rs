@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use quorumsync_node::files;
 use quorumsync_types::{AccountId, Genesis, Parameters, PublicKey, read_unix_ms};
 
@@ -32,6 +32,12 @@ pub struct Arguments {
     /// The CSV file's separator: one character, or `tab`
     #[arg(long, default_value = ",", value_parser = parse_delimiter)]
     delimiter: u8,
+    /// Fail unless the balances add up to this amount
+    #[arg(long, value_name = "AMOUNT")]
+    expected_supply: Option<u64>,
+    /// Fail unless the file has this many accounts
+    #[arg(long, value_name = "COUNT")]
+    expected_account_count: Option<u64>,
     /// The only account that may open accounts
     #[arg(long, value_name = "ACCOUNT", default_value = "0")]
     registrar: AccountId,
@@ -45,8 +51,9 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> Result<()> {
-        let accounts = read_accounts_csv(&self.accounts, self.delimiter)
-            .with_context(|| self.accounts.display().to_string())?;
+        let accounts =
+            read_accounts_csv(&self.accounts, self.delimiter, self.expected_supply.is_some())
+                .with_context(|| self.accounts.display().to_string())?;
         let parameters = Parameters::with_stream_rate(self.stream_rate);
         let genesis = Genesis::new(
             read_unix_ms(),
@@ -56,6 +63,15 @@ impl Arguments {
             parameters,
             &accounts,
         )?;
+        for (option, expected, found) in [
+            ("--expected-account-count", self.expected_account_count, genesis.account_count),
+            ("--expected-supply", self.expected_supply, genesis.supply),
+        ] {
+            if let Some(expected) = expected {
+                let path = self.accounts.display();
+                ensure!(found == expected, "{option} is {expected}, but {path} has {found}");
+            }
+        }
         files::write_genesis(&self.output_directory, &genesis, &accounts)?;
         let committee = genesis.to_committee();
         writeln!(stdout(), "ledger {}", committee.ledger_id())?;
