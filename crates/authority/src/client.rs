@@ -19,14 +19,14 @@ pub enum Rejection {
     Malformed(InvalidData),
     #[error("signature does not verify for the signer key and this ledger")]
     InvalidSignature,
-    #[error("payer {payer} is not an account")]
+    #[error("payer {payer} is not an account in this authority's latest checkpoint")]
     UnknownPayer { payer: AccountId },
     #[error("signer key is not the key of payer {payer}")]
     WrongKey { payer: AccountId },
     #[error("expires_at_ms {expires_at_ms} is not after the certified time {certified_time_ms}")]
     Expired { expires_at_ms: u64, certified_time_ms: u64 },
     #[error(
-        "expires_at_ms {expires_at_ms} is after {max_expires_at_ms}, the latest allowed expiry"
+        "expires_at_ms {expires_at_ms} is after {max_expires_at_ms}, the latest expiry that this authority allows at present"
     )]
     ExpiryTooLate { expires_at_ms: u64, max_expires_at_ms: u64 },
     /// Not the client's fault: another authority may accept the update.

@@ -52,7 +52,8 @@ pub enum SubmitError {
     #[error("a different update with ID {} is saved in checkpoint {}", .0.id, .0.checkpoint)]
     Conflict(Receipt),
     /// More than f authorities, so at least one honest one, found the update invalid. A client with
-    /// at most f URLs has only the word of all of those.
+    /// at most f URLs has only the word of all of those. `unknown_payer` needs a whole quorum, and
+    /// `unauthorized` every URL.
     #[error("the update was rejected: {0}")]
     Rejected(ApiError),
     #[error("no receipt for update {id} arrived before the timeout; last failure: {last_failure}")]

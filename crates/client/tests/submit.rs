@@ -79,7 +79,7 @@ async fn create_reply(ledger: &TestLedger, behavior: Behavior, updates: &[Update
 }
 
 impl MockCommittee {
-    async fn start(behaviors: [Behavior; 4], policy: RetryPolicy) -> Self {
+    async fn start<const N: usize>(behaviors: [Behavior; N], policy: RetryPolicy) -> Self {
         let (ledger, received) = (TestLedger::new(1, 4, 2), Arc::new(Mutex::new(Vec::new())));
         let mut urls = Vec::new();
         for (index, behavior) in behaviors.into_iter().enumerate() {
@@ -213,4 +213,26 @@ async fn a_resend_goes_to_an_authority_that_has_saved_a_later_submission() {
         received.lock().unwrap().iter().map(|&(index, _)| index).collect();
     authorities.sort();
     assert_eq!(authorities, [0, 0, 0, 0, 2, 2, 2, 2, 2]);
+}
+
+#[tokio::test]
+async fn unknown_payer_is_final_only_from_a_quorum() {
+    let behavior = Behavior::Reject(ErrorCode::UnknownPayer);
+    let committee = MockCommittee::start([behavior; 3], NO_TIMED_RESEND).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
+
+    let policy = RetryPolicy { timeout: Duration::from_secs(1), ..NO_TIMED_RESEND };
+    let committee = MockCommittee::start([behavior; 2], policy).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::TimedOut { .. })]));
+}
+
+#[tokio::test]
+async fn a_wrong_token_is_final_only_from_every_authority() {
+    let refuse = Behavior::Reject(ErrorCode::Unauthorized);
+    let committee = MockCommittee::start([refuse; 4], NO_TIMED_RESEND).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
+
+    let committee =
+        MockCommittee::start([refuse, refuse, refuse, Behavior::Save], NO_TIMED_RESEND).await;
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
 }

@@ -47,9 +47,11 @@ pub enum ErrorCode {
     InvalidRequest,
     MalformedUpdate,
     InvalidSignature,
+    /// The authority does not know the payer yet. It may lag.
     UnknownPayer,
     WrongKey,
     Expired,
+    /// The expiry is too far ahead of the authority's time, which may lag.
     ExpiryTooLate,
     Unauthorized,
     NotFound,
@@ -61,14 +63,14 @@ pub enum ErrorCode {
     Internal,
     /// The mirror cannot answer with the requested consistency yet.
     Behind,
-    /// The authority accepts no updates at present.
+    /// The authority cannot serve the request at present.
     Unavailable,
 }
 
 impl ErrorCode {
     /// Tells whether the same request may succeed later.
     pub fn is_transient(self) -> bool {
-        matches!(self, Self::RateLimited | Self::Behind | Self::Unavailable)
+        matches!(self.http_status(), 429 | 503)
     }
 
     pub fn http_status(self) -> u16 {
@@ -76,10 +78,8 @@ impl ErrorCode {
             Self::InvalidRequest
             | Self::MalformedUpdate
             | Self::InvalidSignature
-            | Self::UnknownPayer
             | Self::WrongKey
-            | Self::Expired
-            | Self::ExpiryTooLate => 400,
+            | Self::Expired => 400,
             Self::Unauthorized => 401,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
@@ -87,7 +87,7 @@ impl ErrorCode {
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::Internal => 500,
-            Self::Behind | Self::Unavailable => 503,
+            Self::Behind | Self::Unavailable | Self::UnknownPayer | Self::ExpiryTooLate => 503,
         }
     }
 }

@@ -137,26 +137,31 @@ impl<'a> Batch<'a> {
     fn handle_rejection(&mut self, authority: usize, index: usize, error: ApiError) {
         self.record_failure(authority, error.message.clone());
         let id = self.updates[index].id();
-        let is_permanent = match error.code {
-            // Certified time lags after a stall, so the authority will accept this expiry later.
-            ErrorCode::ExpiryTooLate => id.expires_at_ms > read_unix_ms() + self.client.max_ttl_ms,
-            code => code.http_status() == 400,
-        };
-        let Some(PendingUpdate { rejections, .. }) =
-            self.pending.get_mut(&(id, index)).filter(|_| is_permanent)
-        else {
+        let Some(required_count) = self.count_required_rejections(id, error.code) else { return };
+        let Some(PendingUpdate { rejections, .. }) = self.pending.get_mut(&(id, index)) else {
             return;
         };
         rejections.insert(authority, error.code);
-        let required_count = match error.code {
-            // An honest authority that lags does not know a new account yet.
-            ErrorCode::UnknownPayer => self.client.committee.quorum(),
-            _ => self.client.committee.max_faulty() + 1,
-        };
-        let matching_count = rejections.values().filter(|&&code| code == error.code).count();
-        if matching_count >= required_count.min(self.client.authorities.len()) {
+        if rejections.values().filter(|&&code| code == error.code).count() >= required_count {
             self.pending.remove(&(id, index));
             self.results[index] = Some(Err(SubmitError::Rejected(error)));
+        }
+    }
+
+    /// Returns how many authorities must answer `code` to end the attempts; `None` if no number does.
+    fn count_required_rejections(&self, id: UpdateId, code: ErrorCode) -> Option<usize> {
+        let Client { committee, authorities, max_ttl_ms, .. } = self.client;
+        let one_honest_count = authorities.len().min(committee.max_faulty() + 1);
+        match code {
+            // Any fewer may all lag or lie. A quorum has an honest signer of every certificate.
+            ErrorCode::UnknownPayer => Some(committee.quorum()),
+            // An authority's time may lag, so the client's own clock must agree.
+            ErrorCode::ExpiryTooLate => {
+                (id.expires_at_ms > read_unix_ms() + max_ttl_ms).then_some(one_honest_count)
+            }
+            // Each authority has its own tokens.
+            ErrorCode::Unauthorized => Some(authorities.len()),
+            code => (code.http_status() == 400).then_some(one_honest_count),
         }
     }
 

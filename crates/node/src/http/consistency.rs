@@ -41,7 +41,11 @@ impl ApiState {
         })
     }
 
+    /// Returns the role's retryable error for data that this node lacks at present.
     pub fn create_behind_error(&self, cause: impl Display) -> HttpError {
+        if self.authority.is_some() {
+            return HttpError::new(ErrorCode::Unavailable, format!("this node is behind: {cause}"));
+        }
         let progress = Some(Box::new(Progress::from(&self.sync.get_status())));
         ApiError {
             progress,

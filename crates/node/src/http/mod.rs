@@ -12,6 +12,7 @@ mod history;
 mod limits;
 mod metrics;
 mod middleware;
+mod proxy_headers;
 mod read_pool;
 mod server;
 mod state;

@@ -25,6 +25,7 @@ use super::{
     authentication::{authenticate_request, identify_address},
     count_cores,
     fair_limit::{ClientConnection, FairLimit},
+    proxy_headers::forbid_caching,
 };
 use crate::{NodeError, access::AccessPolicy, task::propagate_panic};
 
@@ -103,6 +104,7 @@ impl HttpServer {
                 }
                 Err(error) => future::ok(error.into_response()).right_future(),
             }
+            .map(|result| result.map(forbid_caching))
         });
         http1::Builder::new()
             .timer(TokioTimer::new())

@@ -19,7 +19,8 @@ use quorumsync_types::{AccountId, CheckpointNumber};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    caller::Caller, error::HttpResult, extract::Query, fair_limit::Permit, updates::create_record,
+    caller::Caller, error::HttpResult, extract::Query, fair_limit::Permit,
+    proxy_headers::NO_BUFFERING, updates::create_record,
 };
 
 /// With no new checkpoint for about this long, the stream ends with `behind`.
@@ -65,7 +66,7 @@ pub(super) async fn stream_checkpoints(
     });
     let lines = stream::once(future::ready(first_line)).chain(later_lines);
     Ok((
-        [(CONTENT_TYPE, "application/x-ndjson")],
+        [(CONTENT_TYPE, "application/x-ndjson"), NO_BUFFERING],
         Body::from_stream(lines.map(Ok::<_, Infallible>)),
     ))
 }
