@@ -5,10 +5,8 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any, NamedTuple
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-
-from encoding import Reader, VerificationError, hash_bytes, require
+from encoding import Reader, hash_bytes, require
+from signatures import is_valid_signature
 from slice_proof import verify_slice
 
 HEADER = struct.Struct("<H 32s Q 32s 32s Q I Q Q Q 32s 32s Q 32s")
@@ -108,10 +106,8 @@ class Verifier:
         message = hash_bytes("sign-checkpoint", self.ledger_id + vote)
         for index, signature in votes:
             require(index < len(self._keys), f"authority {index} does not exist")
-            try:
-                Ed25519PublicKey.from_public_bytes(self._keys[index]).verify(signature, message)
-            except InvalidSignature:
-                raise VerificationError(f"the signature of authority {index} is invalid") from None
+            is_valid = is_valid_signature(self._keys[index], message, signature)
+            require(is_valid, f"the signature of authority {index} is invalid")
         return header
 
 

@@ -3,11 +3,14 @@
 import json
 from collections.abc import Callable
 from contextlib import suppress
+from hashlib import sha512
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from encoding import VerificationError
-from proofs import HEADER, Transfer, Verifier, decode_transfer
+from encoding import Reader, VerificationError, hash_bytes
+from proofs import HEADER, Transfer, Verifier, decode_transfer, hash_header, read_header
+from signatures import ENCODED_BASE_POINT, GROUP_ORDER
 from support import REPOSITORY
 
 VECTORS = json.loads((REPOSITORY / "docs/test-vectors.json").read_bytes())
@@ -77,3 +80,24 @@ def test_no_altered_byte_changes_the_result(
         # A pruned subtree does not fix its length, so some values of input_length are equivalent.
         with suppress(VerificationError):
             assert verify_proof(bytes(altered)) == expected, f"offset {offset}"
+
+
+def test_certificate_with_a_signature_that_only_zip215_accepts_is_valid() -> None:
+    honest_keys = [Ed25519PrivateKey.from_private_bytes(bytes([seed] * 32)) for seed in range(3)]
+    # The secret scalar of authority 0 is 1.
+    keys = [ENCODED_BASE_POINT, *(key.public_key().public_bytes_raw() for key in honest_keys)]
+    verifier = Verifier(VECTORS["genesis"] | {"authority_keys": [key.hex() for key in keys]})
+    reader = Reader(BALANCE_PROOF[4:])
+    header = read_header(reader)._replace(ledger_id=verifier.ledger_id)
+    certificate_end = 8 + HEADER.size + 66 * reader.read_uint(32)
+    vote = header.number.to_bytes(8, "little") + hash_header(header)
+    digest = hash_bytes("sign-checkpoint", verifier.ledger_id + vote)
+
+    small_order_r = bytes(32)
+    s = int.from_bytes(sha512(small_order_r + keys[0] + digest).digest(), "little") % GROUP_ORDER
+    signatures = [small_order_r + s.to_bytes(32, "little")]
+    signatures += [key.sign(digest) for key in honest_keys[:2]]
+    proof = bytes(4) + HEADER.pack(*header) + len(signatures).to_bytes(4, "little")
+    for index, signature in enumerate(signatures):
+        proof += index.to_bytes(2, "little") + signature
+    assert verifier.verify_balance(proof + BALANCE_PROOF[certificate_end:], 1)[0] == header

@@ -14,3 +14,4 @@ mod recovery;
 mod retention;
 mod retryable_errors;
 mod settings;
+mod signature_vectors;
