@@ -1,20 +1,46 @@
 # Prometheus rules for one ledger. `runbook` names the procedure to follow.
+#
+# A faulty node can export any series and value, but cannot choose its `job` or `instance`. So each
+# rule reduces a node to one series. Otherwise a node could count twice, or make the whole rule fail
+# with two series that differ only in a label that the rule overwrites.
 groups:
   - name: quorumsync
     rules:
-      - alert: QuorumsyncLedgerHalted
-        # The median, because a faulty authority can report false progress.
-        expr: (quantile(0.5, changes(quorumsync_authority_certified_through[1m])) or vector(0)) == 0
-        for: 30s
+      - alert: QuorumsyncNodeProblem
+        # A proof never expires, so it has an alert of its own.
+        expr: group by (job, instance, kind) (quorumsync_problem{kind!="proven_offender"} == 1)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}. Its status has the details."
+          runbook: docs/monitoring.md#problems
+
+      - alert: QuorumsyncLedgerForked
+        expr: count(group by (instance) (quorumsync_problem{kind="ledger_forked"} == 1))
         labels: { severity: critical }
         annotations:
-          summary: "No checkpoint was certified for a minute."
+          summary: "{{ $value }} nodes report that the ledger has forked."
+          runbook: docs/monitoring.md#problems
+
+      - alert: QuorumsyncLedgerHalted
+        # Up to f authorities can report false progress.
+        expr: |
+          (
+            count(group by (instance) (
+              changes(quorumsync_authority_certified_through{job="quorumsync-authority"}[1m]) > 0
+                unless on (job, instance) quorumsync_problem{kind="ledger_stalled"} == 1
+            )) or vector(0)
+          ) < count(group by (instance) (up{job="quorumsync-authority"})) / 3
+            or absent(up{job="quorumsync-authority"})
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The authorities certify no checkpoints."
           runbook: docs/runbook.md#lost-quorum
 
       - alert: QuorumsyncQuorumAtRisk
         expr: |
-          (sum(quorumsync_authority_is_active unless quorumsync_authority_is_disk_full == 1) or vector(0))
-            <= floor(2 * count(up{job="quorumsync-authority"}) / 3) + 1
+          (count(group by (instance) (quorumsync_authority_is_active{job="quorumsync-authority"} == 1)) or vector(0))
+            <= floor(2 * count(group by (instance) (up{job="quorumsync-authority"})) / 3) + 1
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -22,7 +48,7 @@ groups:
           runbook: docs/runbook.md#lost-quorum
 
       - alert: QuorumsyncNodeDown
-        expr: up{job=~"quorumsync-.+"} == 0
+        expr: group by (job, instance) (up{job=~"quorumsync-.+"} == 0)
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -30,7 +56,7 @@ groups:
           runbook: docs/runbook.md#a-node-is-down
 
       - alert: QuorumsyncMirrorBehind
-        expr: quorumsync_sync_behind{job="quorumsync-mirror"} == 1
+        expr: group by (job, instance) (quorumsync_sync_behind{job="quorumsync-mirror"} == 1)
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -39,9 +65,11 @@ groups:
 
       - alert: QuorumsyncNodeNotGaining
         expr: |
-          quorumsync_lag_ms > 60000
-            and deriv(quorumsync_lag_ms[5m]) >= 0
-            and deriv(quorumsync_sync_missing_bytes[5m]) >= 0
+          group by (job, instance) (
+            quorumsync_lag_ms > 60000
+              and deriv(quorumsync_lag_ms[5m]) >= 0
+              and deriv(quorumsync_sync_missing_bytes[5m]) >= 0
+          )
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -49,44 +77,56 @@ groups:
           runbook: docs/runbook.md#a-mirror-is-behind
 
       - alert: QuorumsyncAuthorityInactive
-        expr: quorumsync_authority_is_active == 0
+        expr: group by (job, instance) (quorumsync_authority_is_active{job="quorumsync-authority"} != 1)
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is starting or fenced, and does not vote."
-          runbook: docs/runbook.md#an-authority-lost-its-disk
+          summary: "{{ $labels.instance }} does not vote. Its status has the cause."
+          runbook: docs/monitoring.md#problems
 
       - alert: QuorumsyncDiskFull
-        expr: quorumsync_sync_is_disk_full == 1 or quorumsync_authority_is_disk_full == 1
+        expr: group by (job, instance) (quorumsync_sync_is_disk_full == 1 or quorumsync_authority_is_disk_full == 1)
         labels: { severity: critical }
         annotations:
           summary: "The disk of {{ $labels.instance }} is full."
           runbook: docs/runbook.md#a-disk-is-full
 
       - alert: QuorumsyncDiskDamaged
-        expr: quorumsync_sync_damaged_item_count > 0 or increase(quorumsync_sync_chunks_repaired_total[1h]) > 0
+        expr: |
+          group by (job, instance) (
+            quorumsync_sync_damaged_item_count > 0 or increase(quorumsync_sync_chunks_repaired_total[1h]) > 0
+          )
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged data on its disk."
           runbook: docs/runbook.md#a-disk-is-damaged
 
       - alert: QuorumsyncClockSkewed
-        expr: quorumsync_authority_is_clock_skewed == 1
+        expr: group by (job, instance) (quorumsync_authority_is_clock_skewed == 1)
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The clock of {{ $labels.instance }} is more than 5 s from the median. Check NTP."
 
       - alert: QuorumsyncAuthenticationFailing
-        expr: quorumsync_warnings > 0
+        expr: group by (job, instance) (quorumsync_warnings > 0)
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot authenticate an authority. Its status has the cause."
 
       - alert: QuorumsyncPeerProvenFaulty
-        expr: max(quorumsync_sync_banned_peers) > (max(quorumsync_sync_banned_peers offset 1d) or vector(0))
+        # A node knows more offenders than both it and the median authority did a day ago. The
+        # latter keeps a new node from reporting old offenders.
+        expr: |
+          group(
+            quorumsync_sync_banned_peers > scalar(quantile(0.5,
+              max by (instance) (quorumsync_sync_banned_peers{job="quorumsync-authority"} offset 1d >= 0)
+                or 0 * group by (instance) (up{job="quorumsync-authority"})
+            ))
+              unless quorumsync_sync_banned_peers <= quorumsync_sync_banned_peers offset 1d
+          )
         labels: { severity: critical }
         annotations:
-          summary: "A node was proven faulty within the last day."
+          summary: "A node was proven faulty within the last day. Status names it."
           runbook: docs/runbook.md#a-peer-is-proven-faulty

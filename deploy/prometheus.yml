@@ -1,30 +1,45 @@
-# A sample: replace the targets. The alerts and the dashboard rely on these job names.
+# A sample: replace the targets. The alerts and the dashboard rely on the two `job` labels.
 global:
-  scrape_interval: 15s
-  evaluation_interval: 15s
+  # A node takes up to 5 s to notice a problem, so its alert fires within 10 s.
+  scrape_interval: 2s
+  evaluation_interval: 2s
 
 rule_files:
   - alerts.yml
 
+# One entry and one token per node, because a faulty node could use a shared token at the others.
+# List every authority: the alerts derive the committee's size from these entries.
 scrape_configs:
-  # List every authority: the quorum alert derives the committee's size from this job.
-  - job_name: quorumsync-authority
+  - &node
+    job_name: authority-0
+    authorization: { credentials_file: authority-0.token }
+    static_configs: [{ targets: ["authority-0.example.com:7480"], labels: { job: quorumsync-authority } }]
     scheme: https
-    authorization:
-      credentials_file: quorumsync.token
-    static_configs:
-      - targets:
-          - authority-0.example.com:7480
-          - authority-1.example.com:7480
-          - authority-2.example.com:7480
-          - authority-3.example.com:7480
-
-  - job_name: quorumsync-mirror
-    scheme: https
-    authorization:
-      credentials_file: quorumsync.token
     # For a private certificate authority:
     # tls_config: { ca_file: ca.crt }
-    static_configs:
-      - targets:
-          - mirror-0.example.com:7480
+    # The remaining settings limit what a faulty node can do to Prometheus.
+    follow_redirects: false
+    honor_timestamps: false
+    body_size_limit: 1MB
+    sample_limit: 1000
+    metric_relabel_configs: [{ action: keep, source_labels: [__name__], regex: "quorumsync_.+" }]
+
+  - <<: *node
+    job_name: authority-1
+    authorization: { credentials_file: authority-1.token }
+    static_configs: [{ targets: ["authority-1.example.com:7480"], labels: { job: quorumsync-authority } }]
+
+  - <<: *node
+    job_name: authority-2
+    authorization: { credentials_file: authority-2.token }
+    static_configs: [{ targets: ["authority-2.example.com:7480"], labels: { job: quorumsync-authority } }]
+
+  - <<: *node
+    job_name: authority-3
+    authorization: { credentials_file: authority-3.token }
+    static_configs: [{ targets: ["authority-3.example.com:7480"], labels: { job: quorumsync-authority } }]
+
+  - <<: *node
+    job_name: mirror-0
+    authorization: { credentials_file: mirror-0.token }
+    static_configs: [{ targets: ["mirror-0.example.com:7480"], labels: { job: quorumsync-mirror } }]

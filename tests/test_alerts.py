@@ -15,6 +15,7 @@ HEALTHY_NODE: Metrics = {
     "up": (1, 0),
     "lag_ms": (300, 0),
     "warnings": (0, 0),
+    'problem{kind="ledger_stalled"}': (0, 0),
     "sync_banned_peers": (0, 0),
     "sync_behind": (0, 0),
     "sync_chunks_repaired_total": (0, 0),
@@ -41,7 +42,15 @@ CASES: list[tuple[list[str], Metrics, list[str]]] = [
     # The first two report false progress.
     (AUTHORITIES[2:], {"authority_certified_through": (9, 0)}, ["LedgerHalted"]),
     (AUTHORITIES[:1], {"authority_is_active": (0, 0)}, ["AuthorityInactive"]),
-    (AUTHORITIES[:2], {"authority_is_disk_full": (1, 0)}, ["DiskFull", "QuorumAtRisk"]),
+    (
+        AUTHORITIES[:2],
+        {"authority_is_disk_full": (1, 0), "authority_is_active": (0, 0)},
+        ["DiskFull", "AuthorityInactive", "QuorumAtRisk"],
+    ),
+    (AUTHORITIES[2:], DOWN, ["NodeDown", "QuorumAtRisk", "LedgerHalted"]),
+    (AUTHORITIES[2:], {'problem{kind="ledger_stalled"}': (1, 0)}, ["NodeProblem", "LedgerHalted"]),
+    (MIRRORS, {'problem{kind="ledger_forked"}': (1, 0)}, ["NodeProblem", "LedgerForked"]),
+    (MIRRORS, {'problem{kind="disk_slow"}': (1, 0)}, ["NodeProblem"]),
     (AUTHORITIES[:1], {"authority_is_clock_skewed": (1, 0)}, ["ClockSkewed"]),
     (MIRRORS, {"sync_behind": (1, 0)}, ["MirrorBehind"]),
     (MIRRORS, LAGGING, ["NodeNotGaining"]),
@@ -54,40 +63,80 @@ CASES: list[tuple[list[str], Metrics, list[str]]] = [
 ]
 
 
-def create_series(node: str, overrides: Metrics) -> list[dict[str, str]]:
-    role = node.split("-")[0]
-    labels = f'{{job="quorumsync-{role}",instance="{node}"}}'
-    metrics = (HEALTHY_AUTHORITY if role == "authority" else HEALTHY_NODE) | overrides
-    return [
-        {
-            "series": (name if name == "up" else f"quorumsync_{name}") + labels,
-            "values": f"{series[0]}{series[1]:+}x{SAMPLE_COUNT}",
-        }
+def format_series(node: str, metric: str, extra_label: str = "") -> str:
+    name, _, own_label = metric.removesuffix("}").partition("{")
+    labels = [
+        f'job="quorumsync-{node.split("-")[0]}"',
+        f'instance="{node}"',
+        own_label,
+        extra_label,
+    ]
+    return f"{name if name == 'up' else f'quorumsync_{name}'}{{{','.join(filter(None, labels))}}}"
+
+
+def create_series(node: str, overrides: Metrics) -> dict[str, str]:
+    metrics = (HEALTHY_AUTHORITY if node in AUTHORITIES else HEALTHY_NODE) | overrides
+    return {
+        format_series(node, name): f"{series[0]}{series[1]:+}x{SAMPLE_COUNT}"
         for name, series in metrics.items()
         if series
-    ]
+    }
+
+
+def create_fleet_series(nodes: list[str], overrides: Metrics) -> dict[str, str]:
+    series: dict[str, str] = {}
+    for node in AUTHORITIES + MIRRORS:
+        series |= create_series(node, overrides if node in nodes else {})
+    return series
+
+
+def create_false_series(node: str) -> dict[str, str]:
+    """Every metric several times, with odd values and with the labels that alerts overwrite."""
+    values = [f"{start}x{SAMPLE_COUNT}" for start in ("0+0", "1+0", "40+0", "90000+60")]
+    values += [" ".join([value] * SAMPLE_COUNT) for value in ("NaN", "Inf", "-Inf")]
+    return {
+        format_series(node, name, f'{label}="{index}"'): value
+        for name in HEALTHY_AUTHORITY
+        for label in ("severity", "alertname")
+        for index, value in enumerate(values)
+    }
+
+
+def check_alerts(
+    directory: Path, series: dict[str, str], expected: list[str], name_pattern: str = ".+"
+) -> None:
+    """Fail unless the firing alerts that match `name_pattern` are exactly `expected`."""
+    selector = f'alertstate="firing",alertname=~"Quorumsync({name_pattern})"'
+    query = {
+        "expr": f"group by (alertname) (ALERTS{{{selector}}})",
+        "eval_time": "15m",
+        "exp_samples": [
+            {"labels": f'{{alertname="Quorumsync{name}"}}', "value": 1} for name in expected
+        ],
+    }
+    input_series = [{"series": name, "values": values} for name, values in series.items()]
+    test = {"interval": "15s", "input_series": input_series, "promql_expr_test": [query]}
+    path = directory / "test.yml"
+    path.write_text(yaml.safe_dump({"rule_files": [str(RULES_PATH)], "tests": [test]}))
+    run_command("promtool", "test", "rules", path)
 
 
 @pytest.mark.parametrize(("nodes", "overrides", "expected"), CASES)
 def test_exactly_the_expected_alerts_fire(
     tmp_path: Path, nodes: list[str], overrides: Metrics, expected: list[str]
 ) -> None:
-    input_series = [
-        series
-        for node in AUTHORITIES + MIRRORS
-        for series in create_series(node, overrides if node in nodes else {})
-    ]
-    query = {
-        "expr": 'group by (alertname) (ALERTS{alertstate="firing"})',
-        "eval_time": "15m",
-        "exp_samples": [
-            {"labels": f'{{alertname="Quorumsync{name}"}}', "value": 1} for name in expected
-        ],
-    }
-    test = {"interval": "15s", "input_series": input_series, "promql_expr_test": [query]}
-    path = tmp_path / "test.yml"
-    path.write_text(yaml.safe_dump({"rule_files": [str(RULES_PATH)], "tests": [test]}))
-    run_command("promtool", "test", "rules", path)
+    check_alerts(tmp_path, create_fleet_series(nodes, overrides), expected)
+
+
+@pytest.mark.parametrize(("nodes", "overrides", "expected"), [case for case in CASES if case[2]])
+def test_faulty_nodes_cannot_silence_alerts_about_others(
+    tmp_path: Path, nodes: list[str], overrides: Metrics, expected: list[str]
+) -> None:
+    series = create_fleet_series(nodes, overrides)
+    faulty_authorities = [node for node in AUTHORITIES if node not in nodes][:2]
+    for node in [*faulty_authorities, "mirror-1"]:
+        series |= create_false_series(node)
+    check_alerts(tmp_path, series, expected, "|".join(expected))
 
 
 def test_every_alert_has_a_case() -> None:

@@ -12,7 +12,7 @@ import httpx
 import pytest
 import yaml
 
-from support import AUTHORITIES, MIRROR, REPOSITORY, TIMEOUT_S, Cluster, start_process, wait_until
+from support import AUTHORITIES, REPOSITORY, TIMEOUT_S, Cluster, start_process, wait_until
 
 DEPLOY = REPOSITORY / "deploy"
 RULES = yaml.safe_load((DEPLOY / "alerts.yml").read_bytes())["groups"][0]["rules"]
@@ -26,13 +26,12 @@ def prometheus(
 ) -> Iterator[httpx.Client]:
     """Prometheus with the sample configuration, once it has scraped every node of `cluster`."""
     config = yaml.safe_load((DEPLOY / "prometheus.yml").read_bytes())
-    config["global"] = {"scrape_interval": "2s", "evaluation_interval": "1s"}
-    for job, nodes in zip(config["scrape_configs"], [AUTHORITIES, [MIRROR]], strict=True):
-        job["scheme"] = "http"
-        job["static_configs"] = [{"targets": [cluster.get_address(node) for node in nodes]}]
     directory = tmp_path_factory.mktemp("prometheus")
+    for job in config["scrape_configs"]:
+        job["scheme"] = "http"
+        job["static_configs"][0]["targets"] = [cluster.get_address(job["job_name"])]
+        (directory / job["authorization"]["credentials_file"]).write_text("unused")
     (directory / "prometheus.yml").write_text(yaml.safe_dump(config))
-    (directory / "quorumsync.token").write_text("unused")
     shutil.copy(DEPLOY / "alerts.yml", directory)
 
     # A bound socket that does not listen keeps its port from everyone except Prometheus.
@@ -73,6 +72,16 @@ def get_active_alerts(prometheus: httpx.Client) -> set[str]:
     return {alert["labels"]["alertname"].removeprefix("Quorumsync") for alert in alerts}
 
 
+def test_no_token_goes_to_two_nodes() -> None:
+    token_paths = [
+        job["authorization"]["credentials_file"]
+        for job in yaml.safe_load((DEPLOY / "prometheus.yml").read_bytes())["scrape_configs"]
+        for group in job["static_configs"]
+        for _ in group["targets"]
+    ]
+    assert len(set(token_paths)) == len(token_paths)
+
+
 def test_every_rule_evaluates(prometheus: httpx.Client) -> None:
     def count_healthy_rules() -> int:
         rules = get_data(prometheus, "rules")["groups"][0]["rules"]
@@ -98,7 +107,7 @@ def test_every_panel_has_data(prometheus: httpx.Client) -> None:
 def test_lost_quorum_raises_alerts_until_it_returns(
     cluster: Cluster, prometheus: httpx.Client
 ) -> None:
-    expected = {"MirrorBehind", "NodeDown", "QuorumAtRisk"}
+    expected = {"MirrorBehind", "NodeDown", "NodeProblem", "QuorumAtRisk"}
     with cluster.kill_nodes(*AUTHORITIES[2:]):
         wait_until(lambda: get_active_alerts(prometheus) >= expected, f"{expected} are active")
     wait_until(lambda: not get_active_alerts(prometheus), "no alert is active")
