@@ -19,7 +19,7 @@ pub enum TransportError {
 pub(crate) enum ConnectionError {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("the peer uses format version {remote}, but this node uses version {local}")]
+    #[error("the peer uses peer protocol version {remote}, but this node uses version {local}")]
     WrongVersion { local: u16, remote: u16 },
     #[error("the peer belongs to ledger {remote}, but this node's genesis is ledger {local}")]
     WrongLedger { local: LedgerId, remote: LedgerId },

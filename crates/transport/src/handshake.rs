@@ -3,9 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumsync_types::{
-    Committee, Credential, FORMAT_VERSION, Identity, Lane, LedgerId, NodeId, decode, encode,
-};
+use quorumsync_types::{Committee, Credential, Identity, Lane, LedgerId, NodeId, decode, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -21,6 +19,9 @@ use crate::{
     tls,
 };
 
+/// The version of frames and messages, which is independent of the format of signed and stored data.
+/// Increment it in each release that changes either. Only nodes of one version connect.
+pub(crate) const PROTOCOL_VERSION: u16 = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HELLO_BYTES: usize = 512;
 
@@ -29,7 +30,7 @@ pub(crate) type Stream = TlsStream<Socket>;
 /// The first frame. Its layout is the same in every version, so that a mismatch can be named.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
-    format_version: u16,
+    protocol_version: u16,
     ledger_id: LedgerId,
     /// The encoding of (`Lane`, `Credential`).
     body: Vec<u8>,
@@ -39,6 +40,7 @@ pub(crate) struct Authenticator {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     pub credential: Credential,
+    pub protocol_version: u16,
     committee: Arc<Committee>,
 }
 
@@ -49,6 +51,7 @@ impl Authenticator {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             credential: identity.credential(),
+            protocol_version: PROTOCOL_VERSION,
             committee,
         })
     }
@@ -91,7 +94,7 @@ impl Authenticator {
 
     async fn write_hello(&self, stream: &mut Stream, lane: Lane) -> io::Result<()> {
         let hello = Hello {
-            format_version: FORMAT_VERSION,
+            protocol_version: self.protocol_version,
             ledger_id: self.committee.ledger_id(),
             body: encode(&(lane, self.credential)),
         };
@@ -104,11 +107,11 @@ impl Authenticator {
         stream.read_exact(&mut length).await?;
         let mut hello = vec![0; decode_length(&length, MAX_HELLO_BYTES)?];
         stream.read_exact(&mut hello).await?;
-        let Hello { format_version, ledger_id, body } = decode(&hello)?;
-        if format_version != FORMAT_VERSION {
+        let Hello { protocol_version, ledger_id, body } = decode(&hello)?;
+        if protocol_version != self.protocol_version {
             return Err(ConnectionError::WrongVersion {
-                local: FORMAT_VERSION,
-                remote: format_version,
+                local: self.protocol_version,
+                remote: protocol_version,
             });
         }
         let local = self.committee.ledger_id();

@@ -22,6 +22,21 @@ async fn wrong_ledger_error_names_both_ids() {
 }
 
 #[tokio::test]
+async fn peer_of_protocol_version_1_is_rejected_with_both_versions() {
+    let ledger = create_ledger();
+    let identity = ledger.derive_identity(SERVER);
+    let mut server = Authenticator::new(&identity, ledger.committee.clone()).unwrap();
+    server.protocol_version = 1;
+    let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let client = TestNode::start(&ledger, MIRROR);
+    client.transport.set_address(SERVER, listener.local_addr().unwrap().to_string());
+    let accept = async { server.accept(listener.accept().await.unwrap().0).await };
+    let (result, reason) = tokio::join!(accept, dial_until_rejected(&client));
+    assert!(matches!(result, Err(ConnectionError::WrongVersion { local: 1, remote: 2 })));
+    assert_eq!(reason, "the peer uses peer protocol version 1, but this node uses version 2");
+}
+
+#[tokio::test]
 async fn address_of_another_node_is_rejected() {
     let ledger = create_ledger();
     let other = TestNode::start(&ledger, AUTHORITY);
