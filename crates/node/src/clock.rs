@@ -15,6 +15,15 @@ pub fn read_clock() -> Now {
     }
 }
 
+/// Returns by how much the two clocks disagree on the time from `start` to `end`.
+///
+/// The monotonic clock may stop while a virtual machine is paused. The correction of the wall clock
+/// then reveals the missing time, so an upper bound on an age must include this value.
+pub fn measure_clock_divergence(start: Now, end: Now) -> Duration {
+    let to_wall_time = |reading: Now| Duration::from_millis(reading.unix_ms);
+    (to_wall_time(end) + start.monotonic).abs_diff(to_wall_time(start) + end.monotonic)
+}
+
 /// Completes when the monotonic clock reaches `deadline`.
 pub fn sleep_until(deadline: Duration) -> tokio::time::Sleep {
     tokio::time::sleep(deadline.saturating_sub(read_clock().monotonic))

@@ -7,8 +7,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, BehindCause, CheckpointNumber, Message, NodeId, Percentiles, ProbeLatencies,
-    Samples, TokenBucket,
+    AuthorityIndex, BehindCause, CheckpointNumber, Message, NodeId, Now, Percentiles,
+    ProbeLatencies, Samples, TokenBucket,
 };
 use rand::Rng;
 
@@ -30,28 +30,30 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the remembered probes, and so each authority's pending replies. The oldest are dropped.
 const MAX_PROBES: usize = 256;
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Probe {
-    nonce: u64,
-    /// Unique, so it also identifies the probe.
+    /// Unique, so it also identifies and orders probes.
     sent_at: Duration,
+    sent_at_unix_ms: u64,
+    nonce: u64,
 }
 
-/// One authority's replies. Probes are named by their send times.
+/// One authority's replies.
 #[derive(Clone, Debug, Default)]
 struct AuthorityReplies {
+    /// The send time of the newest answered probe.
     answered_probe: Option<Duration>,
     /// The height in the reply to `answered_probe`.
     height: CheckpointNumber,
     /// The newest probe whose reply the store has reached.
-    satisfied_probe: Option<Duration>,
+    satisfied_probe: Option<Probe>,
     /// Replies that the store has not reached, ascending in both probe and height.
-    pending: VecDeque<(Duration, CheckpointNumber)>,
+    pending: VecDeque<(Probe, CheckpointNumber)>,
 }
 
 impl AuthorityReplies {
-    fn record_reply(&mut self, probe: Duration, height: CheckpointNumber) {
-        (self.answered_probe, self.height) = (Some(probe), height);
+    fn record_reply(&mut self, probe: Probe, height: CheckpointNumber) {
+        (self.answered_probe, self.height) = (Some(probe.sent_at), height);
         while self.pending.pop_back_if(|(_, pending)| *pending >= height).is_some() {}
         if self.pending.len() == MAX_PROBES {
             self.pending.pop_front();
@@ -81,7 +83,8 @@ pub(crate) struct Freshness {
     read_interval: Duration,
     /// The send time of the newest probe that a quorum has answered.
     answered_at: Option<Duration>,
-    fresh_at: Option<Duration>,
+    /// The newest satisfied probe.
+    fresh_probe: Option<Probe>,
     has_new_replies: bool,
     evaluated_through: CheckpointNumber,
     pacing_times: Samples<MAX_PROBES>,
@@ -99,7 +102,7 @@ impl Freshness {
             unpaced_reads: TokenBucket::new(UNPACED_READS_PER_SECOND, UNPACED_READ_BURST),
             read_interval: SHARED_PROBE_INTERVAL,
             answered_at: None,
-            fresh_at: None,
+            fresh_probe: None,
             has_new_replies: false,
             evaluated_through: CheckpointNumber::GENESIS,
             pacing_times: Samples::default(),
@@ -110,7 +113,13 @@ impl Freshness {
 
     /// The send time of the newest satisfied probe.
     pub fn fresh_at(&self) -> Option<Duration> {
-        self.fresh_at
+        self.fresh_probe.map(|probe| probe.sent_at)
+    }
+
+    /// Like [`Self::fresh_at`], on both clocks.
+    pub fn get_fresh_reading(&self) -> Option<Now> {
+        self.fresh_probe
+            .map(|probe| Now { monotonic: probe.sent_at, unix_ms: probe.sent_at_unix_ms })
     }
 
     pub fn request_probe(&mut self, now: Duration, after: Duration) {
@@ -141,7 +150,7 @@ impl Freshness {
         let probe = self.probes.iter().rfind(|probe| probe.nonce == nonce);
         match (probe, self.responders.get_mut(authority.as_usize())) {
             (Some(probe), Some(responder)) if Some(probe.sent_at) > responder.answered_probe => {
-                responder.record_reply(probe.sent_at, height);
+                responder.record_reply(*probe, height);
                 self.has_new_replies = true;
                 true
             }
@@ -167,7 +176,7 @@ impl Freshness {
             .map(|probe| probe.sent_at)
             .rfind(|&sent_at| context.clock.measure_since(sent_at) >= PROBE_TIMEOUT);
         let is_timely = |probe: Option<Duration>| probe.is_some() && probe >= overdue_probe;
-        if is_timely(self.fresh_at) {
+        if is_timely(self.fresh_at()) {
             None
         } else if !is_timely(self.answered_at) {
             Some(BehindCause::NoQuorum)
@@ -185,11 +194,13 @@ impl Freshness {
         let committee = &context.config.committee;
         let answered_at =
             self.select_highest(committee.quorum(), |responder| responder.answered_probe);
-        let fresh_at =
+        let fresh_probe =
             self.select_highest(committee.quorum(), |responder| responder.satisfied_probe);
+        let [previous_fresh_at, fresh_at] =
+            [self.fresh_probe, fresh_probe].map(|probe| Some(probe?.sent_at));
         for (previous, newest, samples) in [
             (self.answered_at, answered_at, &mut self.answer_times),
-            (self.fresh_at, fresh_at, &mut self.satisfaction_times),
+            (previous_fresh_at, fresh_at, &mut self.satisfaction_times),
         ] {
             let pending =
                 self.probes.iter().rev().take_while(|probe| Some(probe.sent_at) > previous);
@@ -197,7 +208,7 @@ impl Freshness {
                 samples.add_sample(context.clock.measure_since(probe.sent_at));
             }
         }
-        (self.answered_at, self.fresh_at) = (answered_at, fresh_at);
+        (self.answered_at, self.fresh_probe) = (answered_at, fresh_probe);
         // At least one honest authority reported this height or a greater one.
         let height = self.select_highest(committee.max_faulty() + 1, |responder| responder.height);
         context.progress.raise_target(height, context.clock.now);
@@ -217,9 +228,9 @@ impl Freshness {
         let Some(&Probe { sent_at, .. }) = self.probes.back() else { return true };
         let interval = if self.requested_after >= Some(sent_at) && !context.progress.is_lagging() {
             self.read_interval
-        } else if self.requested_after >= self.fresh_at {
+        } else if self.requested_after >= self.fresh_at() {
             RETRY_INTERVAL
-        } else if self.fresh_at < Some(sent_at) {
+        } else if self.fresh_at() < Some(sent_at) {
             PROBE_TIMEOUT
         } else {
             IDLE_INTERVAL
@@ -235,7 +246,8 @@ impl Freshness {
             self.pacing_times.add_sample(context.clock.measure_since(time));
         }
         let nonce = context.rng.next_u64();
-        self.probes.push_back(Probe { nonce, sent_at: context.clock.now });
+        let (sent_at, sent_at_unix_ms) = (context.clock.now, context.clock.unix_ms);
+        self.probes.push_back(Probe { sent_at, sent_at_unix_ms, nonce });
         let authorities = context.config.committee.indexes().map(NodeId::from).collect();
         context.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
         context.counters.probes_sent += 1;

@@ -1,8 +1,4 @@
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    process::{Command, Stdio},
-};
+use std::{fs, process::Stdio};
 
 use quorumsync::testnet::{Layout, generate_load};
 use quorumsync_client::Client;
@@ -11,22 +7,15 @@ use tempfile::TempDir;
 use tokio::time::timeout;
 
 use crate::fixture::{
-    AUTHORITY, MIRROR, TIMEOUT, create_node_command, initialize_nodes, wait_until_ready,
+    AUTHORITY, MIRROR, TIMEOUT, compile_preload_library, create_node_command, initialize_nodes,
+    wait_until_ready,
 };
-
-fn compile_preload_library(output_directory: &Path) -> PathBuf {
-    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/failed_fsync.c");
-    let path = output_directory.join("failed_fsync.so");
-    let status =
-        Command::new("cc").args(["-shared", "-fPIC", source_path, "-o"]).arg(&path).status();
-    assert!(status.unwrap().success());
-    path
-}
 
 #[tokio::test]
 async fn one_failed_fsync_of_any_log_stops_the_node_with_status_74() {
     let root = TempDir::new().unwrap();
-    let (library_path, ledger) = (compile_preload_library(root.path()), TestLedger::new(5, 1, 100));
+    let (library_path, ledger) =
+        (compile_preload_library("failed_fsync", root.path()), TestLedger::new(5, 1, 100));
     for (failing_node, other_node, log_name) in [
         (AUTHORITY, MIRROR, "signing"),
         (AUTHORITY, MIRROR, "pending"),

@@ -1,5 +1,6 @@
 use std::{
     io::{BufRead, BufReader},
+    path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
     time::Duration,
 };
@@ -41,6 +42,16 @@ pub fn run_command(command: &mut Command) -> Result<String, String> {
         Some(1 | 2) => Err(String::from_utf8(output.stderr).unwrap()),
         _ => panic!("{command:?} crashed: {output:?}"),
     }
+}
+
+/// Compiles the C file `name` of this directory for `LD_PRELOAD`, and returns the library's path.
+pub fn compile_preload_library(name: &str, output_directory: &Path) -> PathBuf {
+    let source_path = format!("{}/tests/cli/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let path = output_directory.join(format!("{name}.so"));
+    let status =
+        Command::new("cc").args(["-shared", "-fPIC", &source_path, "-o"]).arg(&path).status();
+    assert!(status.unwrap().success());
+    path
 }
 
 /// A running `quorumsync testnet`.

@@ -1,6 +1,7 @@
 mod audit;
 mod bad_input;
 mod client_limits;
+mod clock_step;
 mod commands;
 mod failed_fsync;
 mod fixture;

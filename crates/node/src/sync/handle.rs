@@ -12,12 +12,12 @@ use parking_lot::Mutex;
 use quorumsync_storage::StoreReader;
 use quorumsync_sync::{Command, SyncMachine};
 use quorumsync_types::{
-    BehindCause, CheckpointNumber, CommitmentDigest, FeedBatch, Incident, Lease, SyncStatus,
+    BehindCause, CheckpointNumber, CommitmentDigest, FeedBatch, Incident, Lease, Now, SyncStatus,
     Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 use tokio::sync::{Notify, Semaphore, mpsc::UnboundedSender, watch};
 
-use crate::clock::read_clock;
+use crate::clock::{measure_clock_divergence, read_clock};
 
 /// Bounds the queued feed batches and incidents. Further ones are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -36,7 +36,7 @@ struct Shared {
     queue_budget: Arc<Semaphore>,
     stored_through: watch::Sender<CheckpointNumber>,
     watermark: watch::Sender<Option<CheckpointNumber>>,
-    fresh_time: watch::Sender<Option<Duration>>,
+    fresh_time: watch::Sender<Option<Now>>,
     status: Mutex<SyncStatus>,
     /// The latest time, in nanoseconds, after which a read needs a probe. One value instead of a
     /// queue, so that the sync task's work does not grow with the read rate.
@@ -56,7 +56,7 @@ impl SyncHandle {
             queue_budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             stored_through: watch::Sender::new(machine.get_stored_through()),
             watermark: watch::Sender::new(machine.get_watermark()),
-            fresh_time: watch::Sender::new(machine.get_fresh_time()),
+            fresh_time: watch::Sender::new(machine.get_fresh_reading()),
             status: Mutex::new(machine.get_status()),
             probe_needed_after: AtomicU64::new(0),
             probe_requested: Notify::new(),
@@ -72,15 +72,21 @@ impl SyncHandle {
     /// Completes once the store holds every checkpoint that was certified more than
     /// `max_staleness` before this call.
     pub async fn wait_until_fresh(&self, max_staleness: Duration) {
-        let now = read_clock().monotonic;
+        let now = read_clock();
+        // The monotonic time after which `probe_time` must lie to be younger than `max_age`.
+        let compute_cutoff = |probe_time: Now, max_age: Duration| {
+            let divergence = measure_clock_divergence(probe_time, now);
+            now.monotonic.saturating_sub(max_age.saturating_sub(divergence))
+        };
         // Probing at half the allowed age spares a steady reader from ever waiting.
-        let refresh_after = now.saturating_sub(max_staleness / 2);
-        if *self.0.fresh_time.borrow() <= Some(refresh_after) {
+        let fresh_time = self.0.fresh_time.borrow().unwrap_or_default();
+        let refresh_after = compute_cutoff(fresh_time, max_staleness / 2);
+        if fresh_time.monotonic <= refresh_after {
             self.0.probe_needed_after.fetch_max(refresh_after.as_nanos() as u64, Ordering::SeqCst);
             self.0.probe_requested.notify_one();
         }
-        let oldest_allowed = Some(now.saturating_sub(max_staleness));
-        wait_for_value(&self.0.fresh_time, |fresh_time| *fresh_time > oldest_allowed).await;
+        let is_within_bound = |time: Now| time.monotonic > compute_cutoff(time, max_staleness);
+        wait_for_value(&self.0.fresh_time, |time| time.is_some_and(is_within_bound)).await;
     }
 
     pub async fn wait_for_watermark(&self, number: CheckpointNumber) {
@@ -156,7 +162,7 @@ impl SyncHandle {
     pub(super) fn publish_progress(&self, machine: &SyncMachine) {
         publish_value(&self.0.stored_through, machine.get_stored_through());
         publish_value(&self.0.watermark, machine.get_watermark());
-        publish_value(&self.0.fresh_time, machine.get_fresh_time());
+        publish_value(&self.0.fresh_time, machine.get_fresh_reading());
     }
 
     pub(super) fn publish_status(&self, status: SyncStatus) {

@@ -212,6 +212,11 @@ impl SyncMachine {
         self.freshness.fresh_at()
     }
 
+    /// Like [`Self::get_fresh_time`], on both clocks.
+    pub fn get_fresh_reading(&self) -> Option<Now> {
+        self.freshness.get_fresh_reading()
+    }
+
     /// A mirror has no watermark until a probe is satisfied, because its disk may be older than a
     /// watermark that it reported before this start. For that reason an authority never has one.
     pub fn get_watermark(&self) -> Option<CheckpointNumber> {
