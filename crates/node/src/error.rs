@@ -12,6 +12,8 @@ pub enum NodeError {
     File { path: PathBuf, error: Box<dyn std::error::Error + Send + Sync> },
     #[error("cannot listen on http_address {address}: {error}")]
     Listen { address: SocketAddr, error: io::Error },
+    #[error("the limit on open files is {limit}, but this node needs at least {required}")]
+    OpenFileLimit { limit: usize, required: usize },
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(transparent)]

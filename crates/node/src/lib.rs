@@ -7,6 +7,7 @@ mod access;
 pub mod authority;
 pub mod clock;
 mod context;
+mod descriptor_budget;
 mod error;
 pub mod files;
 mod health;

@@ -15,7 +15,9 @@ use tokio::{
 use crate::{
     Middleware, NodeContext, NodeError, Settings,
     access::{AccessPolicy, reload_policy},
-    authority, files,
+    authority,
+    descriptor_budget::DescriptorBudget,
+    files,
     http::{self, HttpServer},
     process_limits,
     routing::EventRouter,
@@ -84,6 +86,8 @@ impl Node {
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
         let access_policy = AccessPolicy::load(&self.settings, &self.committee)?;
         let max_open_files = process_limits::raise_open_file_limit();
+        let descriptors =
+            DescriptorBudget::new(max_open_files, self.committee.size(), http::count_cores())?;
         #[cfg(target_os = "linux")]
         process_limits::limit_huge_pages(self.genesis.account_count);
         let directory = self.open_data_directory()?;
@@ -109,6 +113,7 @@ impl Node {
             committee: committee.clone(),
             listen_address: settings.peer_address,
             source_address: settings.source_address,
+            shared_descriptor_count: descriptors.shared_peer_descriptor_count,
         };
         let transport = Transport::start(config, inbound)?;
         access_policy.apply_revocations(&transport);
@@ -145,8 +150,7 @@ impl Node {
             authority,
             access_policy.clone(),
         ));
-        // Clients must not be able to take the descriptors that storage and peers need.
-        let max_connections = max_open_files / 2;
+        let max_connections = descriptors.max_http_connections;
         let address = context.settings.http_address;
         let http_task = HttpServer { address, router, access_policy, max_connections }.run();
         tracing::info!(

@@ -1,20 +1,26 @@
 //! Moves frames in both directions over one authenticated connection.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use quorumsync_types::{Envelope, Lease, NetworkEvent};
+use socket2::SockRef;
 use tokio::{
     io::AsyncWriteExt,
     net::tcp::{ReadHalf, WriteHalf},
+    sync::OwnedSemaphorePermit,
     task::spawn_blocking,
+    time::{Instant, timeout},
 };
 
 use crate::{
     ConnectionError, Inbound,
-    frame::{read_body, read_length},
+    frame::{Frame, read_body, read_length},
     handshake::{Stream, extract_keys},
     link::{ConnectionHandle, Direction, Link, QueuedFrame},
+    liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, STALL_TIMEOUT, StallDetector},
+    processes::PeerProcess,
     record::{RecordReader, TrafficKey},
+    transport::Endpoint,
 };
 
 /// Frames of about this total size are encrypted together and written in one system call.
@@ -25,22 +31,36 @@ const MIN_PIPELINED_BYTES: usize = 384 << 10;
 /// Waking a thread costs about a tenth of the work on this many bytes.
 const HANDOFF_BYTES: usize = 1 << 20;
 
-/// Serves `link` over `stream` until either side closes the connection.
+/// What admits a connection. It is held until the socket is closed.
+pub(crate) struct ConnectionPermit {
+    pub _descriptor: OwnedSemaphorePermit,
+    pub process: Arc<PeerProcess>,
+}
+
+/// Serves `link` over `stream` until either side closes the connection, or it stalls.
 pub(crate) async fn run_connection(
+    endpoint: &Endpoint,
     link: &Link,
     stream: Stream,
     direction: Direction,
-    inbound: &dyn Inbound,
+    permit: ConnectionPermit,
 ) {
+    let (inbound, connected_at) = (&*endpoint.inbound, Instant::now());
     let Some(connection) = link.add_connection(direction, inbound) else { return };
-    tokio::select! {
+    endpoint.peers.record_handshake(link.peer);
+    let error = tokio::select! {
         biased;
-        () = connection.closed.cancelled() => {}
-        Err(error) = exchange_frames(link, &connection, stream, inbound) => {
-            tracing::debug!(peer = %link.peer, lane = ?link.lane, %error, "connection closed");
-        }
-    }
+        () = connection.closed.cancelled() => None,
+        () = permit.process.replaced.cancelled() => None,
+        Err(error) = exchange_frames(link, &connection, stream, inbound) => Some(error),
+    };
     link.remove_connection(&connection, inbound);
+    let Some(error) = error else { return };
+    tracing::debug!(peer = %link.peer, lane = ?link.lane, %error, "connection closed");
+    if let ConnectionError::Stalled(_) = error {
+        endpoint.peers.record_stall(link.peer, connected_at);
+        endpoint.peers.record_error(link, &error);
+    }
 }
 
 async fn exchange_frames(
@@ -52,21 +72,32 @@ async fn exchange_frames(
     stream.get_ref().0.configure_for_lane(link.lane)?;
     let (mut stream, receiving_key, sending_key) = extract_keys(stream)?;
     let (reader, writer) = stream.split();
-    let reader = RecordReader::new(reader, receiving_key);
-    tokio::select! {
+    let reader = RecordReader::new(StallDetector::new(reader), receiving_key);
+    let Err(error) = tokio::select! {
         result = receive_messages(link, reader, inbound) => result,
         result = send_frames(link, connection, writer, sending_key) => Ok(result?),
+    };
+    if matches!(&error, ConnectionError::Io(error) if error.kind() == io::ErrorKind::TimedOut) {
+        // A normal close would wait behind the unsent bytes, and keep them in the kernel.
+        SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+        return Err(ConnectionError::Stalled(STALL_TIMEOUT));
     }
+    Err(error)
 }
 
 async fn receive_messages(
     link: &Link,
-    mut reader: RecordReader<ReadHalf<'_>>,
+    mut reader: RecordReader<StallDetector<ReadHalf<'_>>>,
     inbound: &dyn Inbound,
 ) -> Result<Infallible, ConnectionError> {
     let (limits, mut handoff) = (link.receive_limits, Handoff::default());
+    let mut heartbeat_limit = HeartbeatLimit::new();
     loop {
         let byte_count = read_length(&mut reader, limits.max_message_bytes).await?;
+        if byte_count == 0 {
+            heartbeat_limit.charge_heartbeat().await;
+            continue;
+        }
         let cost = limits.compute_receive_cost(byte_count) as u32;
         let lease = Lease::new(link.receive_budget.clone().acquire_many_owned(cost).await);
         let message = read_body(&mut reader, byte_count).await?;
@@ -87,7 +118,7 @@ async fn send_frames(
 ) -> io::Result<Infallible> {
     let (mut handoff, mut unsent) = (Handoff::default(), None::<SealedBatch>);
     loop {
-        let frames = link.take_frames(connection, WRITE_BATCH_BYTES);
+        let mut frames = link.take_frames(connection, WRITE_BATCH_BYTES);
         let byte_count: usize = frames.iter().map(|queued| queued.frame.get_body_length()).sum();
         match unsent.take() {
             // With a backlog, another thread encrypts the next batch during this write.
@@ -99,7 +130,14 @@ async fn send_frames(
                 continue;
             }
             Some(batch) => batch.write_records(&mut socket, &mut handoff).await?,
-            None if frames.is_empty() => connection.frames_queued.notified().await,
+            None if frames.is_empty() => {
+                if timeout(HEARTBEAT_INTERVAL, connection.frames_queued.notified()).await.is_err() {
+                    frames.push(QueuedFrame {
+                        frame: Frame::create_heartbeat(),
+                        lease: Lease::default(),
+                    });
+                }
+            }
             None => {}
         }
         unsent = SealedBatch::new(&mut key, frames)?;

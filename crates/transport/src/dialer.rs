@@ -3,21 +3,23 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
 
 use tokio::{
     net::{TcpStream, lookup_host},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until},
 };
 
 use crate::{
     ConnectionError,
-    connection::run_connection,
-    handshake::Stream,
+    connection::{ConnectionPermit, run_connection},
+    handshake::{AuthenticatedPeer, Stream},
     link::{Direction, Link},
     socket::create_socket,
+    timer::run_with_timeout,
     transport::Endpoint,
 };
 
@@ -40,36 +42,65 @@ pub(crate) async fn run_dialer(endpoint: Arc<Endpoint>, link: Arc<Link>) {
 /// Returns how long the connection lasted.
 async fn dial_and_serve(endpoint: &Endpoint, link: &Link) -> Duration {
     match dial_peer(endpoint, link).await {
-        Ok(stream) => {
+        Ok((stream, permit)) => {
             endpoint.peers.retain_peer(link.peer);
-            endpoint.peers.set_rejection(link.peer, None);
             let connected_at = Instant::now();
-            run_connection(link, stream, Direction::Dialed, &*endpoint.inbound).await;
+            run_connection(endpoint, link, stream, Direction::Dialed, permit).await;
             connected_at.elapsed()
         }
         Err(error) => {
-            if let ConnectionError::Io(error) = error {
-                tracing::debug!(peer = %link.peer, %error, "cannot connect");
-            } else {
-                endpoint.peers.set_rejection(link.peer, Some(error.to_string()));
-            }
+            tracing::debug!(peer = %link.peer, %error, "cannot connect");
+            endpoint.peers.record_error(link, &error);
             link.discard_undeliverable_frames();
             Duration::ZERO
         }
     }
 }
 
-async fn dial_peer(endpoint: &Endpoint, link: &Link) -> Result<Stream, ConnectionError> {
-    let mut error = io::Error::from(io::ErrorKind::AddrNotAvailable);
-    for address in lookup_host(link.get_address().unwrap_or_default()).await? {
-        match connect_socket(endpoint.source_address, address).await {
-            Ok(stream) => {
-                return endpoint.authenticator.connect(stream, link.peer, link.lane).await;
-            }
-            Err(connect_error) => error = connect_error,
+/// Tries the addresses of the peer's host name until a node answers at one.
+async fn dial_peer(
+    endpoint: &Endpoint,
+    link: &Link,
+) -> Result<(Stream, ConnectionPermit), ConnectionError> {
+    let descriptor = (endpoint.descriptors.try_acquire(link.peer, Direction::Dialed))
+        .ok_or(ConnectionError::NoDescriptor)?;
+    let mut result = Err(ConnectionError::Unresolvable(io::ErrorKind::NotFound.into()));
+    for address in resolve_address(endpoint, link).await? {
+        result = dial_address(endpoint, link, address).await;
+        if !matches!(result, Err(ConnectionError::Io(_) | ConnectionError::HandshakeTimeout(_))) {
+            break;
         }
     }
-    Err(error.into())
+    let (stream, peer) = result?;
+    let process = endpoint.processes.admit_process(&peer)?;
+    Ok((stream, ConnectionPermit { _descriptor: descriptor, process }))
+}
+
+/// A look-up occupies a thread and cannot be cancelled, so a late one is reported but not repeated.
+async fn resolve_address(
+    endpoint: &Endpoint,
+    link: &Link,
+) -> Result<Vec<SocketAddr>, ConnectionError> {
+    let mut lookup = pin!(lookup_host(link.get_address().unwrap_or_default()));
+    loop {
+        if let Some(result) = run_with_timeout(CONNECT_TIMEOUT, &mut lookup).await {
+            return result.map(Vec::from_iter).map_err(ConnectionError::Unresolvable);
+        }
+        let error = ConnectionError::Unresolvable(io::ErrorKind::TimedOut.into());
+        endpoint.peers.record_error(link, &error);
+    }
+}
+
+async fn dial_address(
+    endpoint: &Endpoint,
+    link: &Link,
+    address: SocketAddr,
+) -> Result<(Stream, AuthenticatedPeer), ConnectionError> {
+    if link.peer.is_authority() {
+        endpoint.authority_sources.lock().entry(link.peer).or_insert(address.ip().to_canonical());
+    }
+    let stream = connect_socket(endpoint.source_address, address).await?;
+    endpoint.authenticator.connect(stream, link.peer, link.lane).await
 }
 
 async fn connect_socket(source: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {
@@ -77,5 +108,7 @@ async fn connect_socket(source: Option<IpAddr>, address: SocketAddr) -> io::Resu
     if let Some(source) = source {
         socket.bind(SocketAddr::new(source, 0))?;
     }
-    timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
+    run_with_timeout(CONNECT_TIMEOUT, socket.connect(address))
+        .await
+        .ok_or(io::ErrorKind::TimedOut)?
 }

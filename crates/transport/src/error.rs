@@ -1,9 +1,16 @@
 //! Failures of the transport as a whole, and of one connection.
 
-use std::{io, net::SocketAddr};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{InvalidData, Lane, LedgerId, NodeId};
 use thiserror::Error;
+
+use crate::{FailureKind, PeerFailure};
 
 /// A fault of this node that prevents the transport from starting.
 #[derive(Debug, Error)]
@@ -14,11 +21,32 @@ pub enum TransportError {
     Tls(#[from] rustls::Error),
 }
 
+/// Why a listener refuses an authenticated dialer. The dialer receives and displays it.
+#[derive(Clone, Copy, Debug, Error, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Refusal {
+    #[error("this mirror's certificate is revoked")]
+    Revoked,
+    #[error("an older process with the same mirror certificate is connected from {address}")]
+    DuplicateIdentity { address: IpAddr },
+    #[error("the peer has no file descriptor for it")]
+    NoDescriptor,
+}
+
 /// A fault of the peer or the network that ends one connection.
 #[derive(Debug, Error)]
 pub(crate) enum ConnectionError {
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error("cannot resolve the host name: {0}")]
+    Unresolvable(io::Error),
+    #[error("the connection opened, but its handshake stalled for {0:?}")]
+    HandshakeTimeout(Duration),
+    #[error("the connection stalled: it delivered nothing for {0:?}")]
+    Stalled(Duration),
+    #[error("the connection is refused because {0}")]
+    Refused(#[from] Refusal),
+    #[error("this node has no file descriptor for the connection")]
+    NoDescriptor,
     #[error("the peer uses peer protocol version {remote}, but this node uses version {local}")]
     WrongVersion { local: u16, remote: u16 },
     #[error("the peer belongs to ledger {remote}, but this node's genesis is ledger {local}")]
@@ -33,4 +61,26 @@ pub(crate) enum ConnectionError {
     WrongLane { expected: Lane, actual: Lane },
     #[error(transparent)]
     Invalid(#[from] InvalidData),
+}
+
+impl ConnectionError {
+    pub fn to_failure(&self) -> PeerFailure {
+        let kind = match self {
+            Self::Unresolvable(_) => FailureKind::Unresolvable,
+            Self::Io(_) | Self::NoDescriptor | Self::Refused(Refusal::NoDescriptor) => {
+                FailureKind::Unreachable
+            }
+            Self::HandshakeTimeout(_) | Self::Stalled(_) => FailureKind::Stalled,
+            Self::Refused(Refusal::Revoked) => FailureKind::Revoked,
+            Self::Refused(Refusal::DuplicateIdentity { .. }) => FailureKind::DuplicateIdentity,
+            Self::WrongVersion { .. }
+            | Self::WrongLedger { .. }
+            | Self::WrongPeer { .. }
+            | Self::WrongKey { .. }
+            | Self::FrameTooLarge { .. }
+            | Self::WrongLane { .. }
+            | Self::Invalid(_) => FailureKind::Mismatch,
+        };
+        PeerFailure { kind, detail: self.to_string() }
+    }
 }

@@ -1,4 +1,5 @@
 //! A frame is a little-endian `u32` length followed by that many bytes of one borsh value.
+//! A frame of length zero is a heartbeat.
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -21,6 +22,10 @@ pub(crate) struct Frame {
 impl Frame {
     pub fn encode(value: &impl BorshSerialize) -> Self {
         Self::encode_with_payload(value, Bytes::new())
+    }
+
+    pub fn create_heartbeat() -> Self {
+        Self { head: Bytes::from_static(&[0; LENGTH_BYTES]), payload: Bytes::new() }
     }
 
     /// Shares the payload of `message` instead of copying it.

@@ -1,29 +1,36 @@
-//! Turns a TCP stream into an authenticated connection: TLS, then one hello in each direction.
+//! Turns a TCP stream into an authenticated connection: TLS, one hello in each direction, and the
+//! listener's admission or refusal.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{Committee, Credential, Identity, Lane, LedgerId, NodeId, decode, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     ConnectionError,
+    error::Refusal,
     frame::{Frame, LENGTH_BYTES, decode_length},
     record::TrafficKey,
     socket::Socket,
+    timer::run_with_timeout,
     tls,
 };
 
 /// The version of frames and messages, which is independent of the format of signed and stored data.
 /// Increment it in each release that changes either. Only nodes of one version connect.
-pub(crate) const PROTOCOL_VERSION: u16 = 2;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_HELLO_BYTES: usize = 512;
+const PROTOCOL_VERSION: u16 = 2;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(7);
+const MAX_FRAME_BYTES: usize = 512;
 
 pub(crate) type Stream = TlsStream<Socket>;
 
@@ -32,8 +39,17 @@ pub(crate) type Stream = TlsStream<Socket>;
 struct Hello {
     protocol_version: u16,
     ledger_id: LedgerId,
-    /// The encoding of (`Lane`, `Credential`).
+    /// The encoding of (`Lane`, `Credential`, [`AuthenticatedPeer::started_at_ns`]).
     body: Vec<u8>,
+}
+
+/// The other side of a connection.
+pub(crate) struct AuthenticatedPeer {
+    pub id: NodeId,
+    pub lane: Lane,
+    /// The Unix time at which its process started, by its own claim.
+    pub started_at_ns: u64,
+    pub address: IpAddr,
 }
 
 pub(crate) struct Authenticator {
@@ -41,6 +57,7 @@ pub(crate) struct Authenticator {
     acceptor: TlsAcceptor,
     pub credential: Credential,
     pub protocol_version: u16,
+    started_at_ns: u64,
     committee: Arc<Committee>,
 }
 
@@ -52,62 +69,67 @@ impl Authenticator {
             acceptor: Arc::new(server).into(),
             credential: identity.credential(),
             protocol_version: PROTOCOL_VERSION,
+            started_at_ns: UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
             committee,
         })
     }
 
-    /// Runs the dialer's side, and fails unless the other side is `expected`.
+    /// Runs the dialer's side, and fails unless the other side is `expected` and admits this node.
     pub async fn connect(
         &self,
         stream: TcpStream,
         expected: NodeId,
         lane: Lane,
-    ) -> Result<Stream, ConnectionError> {
-        let handshake = async {
-            let server_name = stream.peer_addr()?.ip().into();
+    ) -> Result<(Stream, AuthenticatedPeer), ConnectionError> {
+        run_handshake(async {
+            let address = stream.peer_addr()?.ip();
             let mut stream =
-                self.connector.connect(server_name, Socket::new(stream)?).await?.into();
+                self.connector.connect(address.into(), Socket::new(stream)?).await?.into();
             self.write_hello(&mut stream, lane).await?;
-            match self.read_hello(&mut stream).await? {
-                (actual, _) if actual == expected => Ok(stream),
-                (actual, _) => Err(ConnectionError::WrongPeer { expected, actual }),
+            let peer = self.read_hello(&mut stream, address).await?;
+            if peer.id != expected {
+                return Err(ConnectionError::WrongPeer { expected, actual: peer.id });
             }
-        };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+            let refusal: Option<Refusal> = read_frame(&mut stream).await?;
+            refusal.map_or(Ok((stream, peer)), |refusal| Err(refusal.into()))
+        })
+        .await
     }
 
-    /// Runs the listener's side, and returns the dialer with the lane that it chose.
-    pub async fn accept(
+    /// Runs the listener's side. If `admit_peer` refuses the dialer, the dialer is told why.
+    pub async fn accept<T>(
         &self,
         stream: TcpStream,
-    ) -> Result<(Stream, NodeId, Lane), ConnectionError> {
-        let handshake = async {
+        admit_peer: impl FnOnce(&AuthenticatedPeer) -> Result<T, Refusal>,
+    ) -> Result<(Stream, T), ConnectionError> {
+        run_handshake(async {
+            let address = stream.peer_addr()?.ip();
             let mut stream = self.acceptor.accept(Socket::new(stream)?).await?.into();
-            // Written first, so that a dialer of another ledger learns why it is refused.
+            // Written first, so that a dialer of another ledger or version learns why it is refused.
             // The dialer ignores the lane in it.
             self.write_hello(&mut stream, Lane::Control).await?;
-            let (peer, lane) = self.read_hello(&mut stream).await?;
-            Ok((stream, peer, lane))
-        };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+            let admission = admit_peer(&self.read_hello(&mut stream, address).await?);
+            write_frame(&mut stream, Frame::encode(&admission.as_ref().err())).await?;
+            Ok((stream, admission?))
+        })
+        .await
     }
 
     async fn write_hello(&self, stream: &mut Stream, lane: Lane) -> io::Result<()> {
         let hello = Hello {
             protocol_version: self.protocol_version,
             ledger_id: self.committee.ledger_id(),
-            body: encode(&(lane, self.credential)),
+            body: encode(&(lane, self.credential, self.started_at_ns)),
         };
-        stream.write_all(&Frame::encode(&hello).as_slices().concat()).await?;
-        stream.flush().await
+        write_frame(stream, Frame::encode(&hello)).await
     }
 
-    async fn read_hello(&self, stream: &mut Stream) -> Result<(NodeId, Lane), ConnectionError> {
-        let mut length = [0; LENGTH_BYTES];
-        stream.read_exact(&mut length).await?;
-        let mut hello = vec![0; decode_length(&length, MAX_HELLO_BYTES)?];
-        stream.read_exact(&mut hello).await?;
-        let Hello { protocol_version, ledger_id, body } = decode(&hello)?;
+    async fn read_hello(
+        &self,
+        stream: &mut Stream,
+        address: IpAddr,
+    ) -> Result<AuthenticatedPeer, ConnectionError> {
+        let Hello { protocol_version, ledger_id, body } = read_frame(stream).await?;
         if protocol_version != self.protocol_version {
             return Err(ConnectionError::WrongVersion {
                 local: self.protocol_version,
@@ -118,12 +140,37 @@ impl Authenticator {
         if ledger_id != local {
             return Err(ConnectionError::WrongLedger { local, remote: ledger_id });
         }
-        let (lane, credential): (Lane, Credential) = decode(&body)?;
+        let (lane, credential, started_at_ns): (Lane, Credential, u64) = decode(&body)?;
         if tls::get_peer_key(stream.get_ref().1) != Some(credential.verify(&self.committee)?) {
             return Err(ConnectionError::WrongKey { claimed: credential.node_id() });
         }
-        Ok((credential.node_id(), lane))
+        Ok(AuthenticatedPeer {
+            id: credential.node_id(),
+            lane,
+            started_at_ns,
+            address: address.to_canonical(),
+        })
     }
+}
+
+async fn run_handshake<T>(
+    handshake: impl Future<Output = Result<T, ConnectionError>>,
+) -> Result<T, ConnectionError> {
+    let result = run_with_timeout(HANDSHAKE_TIMEOUT, handshake).await;
+    result.ok_or(ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT))?
+}
+
+async fn write_frame(stream: &mut Stream, frame: Frame) -> io::Result<()> {
+    stream.write_all(&frame.as_slices().concat()).await?;
+    stream.flush().await
+}
+
+async fn read_frame<T: BorshDeserialize>(stream: &mut Stream) -> Result<T, ConnectionError> {
+    let mut length = [0; LENGTH_BYTES];
+    stream.read_exact(&mut length).await?;
+    let mut body = vec![0; decode_length(&length, MAX_FRAME_BYTES)?];
+    stream.read_exact(&mut body).await?;
+    Ok(decode(&body)?)
 }
 
 /// Takes an authenticated stream from rustls. Returns it with its receiving and its sending key.

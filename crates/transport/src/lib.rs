@@ -2,31 +2,39 @@
 //!
 //! A node sends through [`Outbound`] and receives through [`Inbound`]; [`Transport`] connects the
 //! two over TCP. Each [`Lane`](quorumsync_types::Lane) to a peer has its own connection, which is
-//! dialed when there is something to send and is used in both directions.
+//! dialed when there is something to send and is used in both directions. A connection that delivers
+//! nothing is closed, and [`Transport::get_failure`] tells why a peer cannot be reached.
 //!
 //! Delivery is best effort. Messages of one lane arrive in order, except that they may be lost or
 //! reordered around a [`NetworkEvent::Connected`], and are dropped when the send queue is full.
 
 mod connection;
+mod descriptors;
 mod dialer;
 mod error;
+mod failure;
 mod frame;
 mod handshake;
 mod limits;
 mod link;
 mod listener;
+mod liveness;
 mod peer_table;
+mod processes;
 mod record;
 #[cfg(target_os = "linux")]
 mod send_buffer;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod timer;
 mod tls;
 mod transport;
 
+pub use descriptors::DESCRIPTORS_PER_AUTHORITY;
 use error::ConnectionError;
 pub use error::TransportError;
+pub use failure::{FailureKind, PeerFailure};
 pub use limits::LaneLimits;
 use quorumsync_types::{Lease, Message, NetworkEvent, NodeId};
 pub use socket::bind_listener;

@@ -99,6 +99,14 @@ impl Link {
         self.state.lock().address.clone()
     }
 
+    pub fn is_connected(&self) -> bool {
+        !self.state.lock().connections.is_empty()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
+    }
+
     /// Returns true once, to the caller that must start the link's dialer.
     pub fn claim_dialer(&self) -> bool {
         let mut state = self.state.lock();

@@ -4,8 +4,9 @@ use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
 use quorumsync_types::{Lane, NodeId};
+use tokio::time::Instant;
 
-use crate::link::Link;
+use crate::{ConnectionError, FailureKind, PeerFailure, failure::FailureTracker, link::Link};
 
 /// One peer's links, indexed by [`Lane`].
 pub(crate) type Links = [Arc<Link>; Lane::ALL.len()];
@@ -14,8 +15,7 @@ struct PeerEntry {
     links: Links,
     /// See [`PeerTable::retain_peer`].
     is_retained: bool,
-    /// See [`crate::Transport::get_rejection`].
-    rejection: Option<String>,
+    failures: FailureTracker,
 }
 
 /// Methods return links instead of acting on them, because a link drops leases, whose code may send.
@@ -56,20 +56,38 @@ impl PeerTable {
         entries.remove(&peer).map(|entry| entry.links)
     }
 
-    pub fn get_rejection(&self, peer: NodeId) -> Option<String> {
-        self.entries.lock().get(&peer)?.rejection.clone()
+    pub fn get_failure(&self, peer: NodeId) -> Option<PeerFailure> {
+        let is_control_connected = self.get_link(peer, Lane::Control)?.is_connected();
+        self.entries.lock().get(&peer)?.failures.get_failure(Instant::now(), is_control_connected)
     }
 
-    /// Logs a misconfiguration once, however many peers and attempts show it.
-    pub fn set_rejection(&self, peer: NodeId, rejection: Option<String>) {
-        let mut entries = self.entries.lock();
-        if let Some(reason) = &rejection
-            && entries.values().all(|entry| entry.rejection != rejection)
-        {
-            tracing::error!("cannot connect to {peer}: {reason}");
+    pub fn record_handshake(&self, peer: NodeId) {
+        if let Some(entry) = self.entries.lock().get_mut(&peer) {
+            entry.failures.record_handshake();
         }
-        if let Some(entry) = entries.get_mut(&peer) {
-            entry.rejection = rejection;
+    }
+
+    pub fn record_stall(&self, peer: NodeId, connected_at: Instant) {
+        if let Some(entry) = self.entries.lock().get_mut(&peer) {
+            entry.failures.record_stall(Instant::now(), connected_at);
+        }
+    }
+
+    /// Records `error` unless `link` has another connection. Logs a misconfiguration once, however
+    /// many peers and attempts show it.
+    pub fn record_error(&self, link: &Link, error: &ConnectionError) {
+        use FailureKind::{DuplicateIdentity, Mismatch, Revoked};
+        let (failure, mut entries) = (error.to_failure(), self.entries.lock());
+        if link.is_connected() {
+            return;
+        }
+        if matches!(failure.kind, Mismatch | Revoked | DuplicateIdentity)
+            && entries.values().all(|entry| entry.failures.get_latest_error() != Some(&failure))
+        {
+            tracing::error!("cannot connect to {}: {error}", link.peer);
+        }
+        if let Some(entry) = entries.get_mut(&link.peer) {
+            entry.failures.record_error(Instant::now(), failure);
         }
     }
 
@@ -78,7 +96,7 @@ impl PeerTable {
         let entry = entries.entry(peer).or_insert_with(|| PeerEntry {
             links: Lane::ALL.map(|lane| Arc::new(Link::new(self.local, peer, lane))),
             is_retained,
-            rejection: None,
+            failures: FailureTracker::default(),
         });
         entry.is_retained |= is_retained;
         entry.links.clone()

@@ -5,11 +5,9 @@ use std::{
     net::SocketAddr,
     pin::{Pin, pin},
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use quorumsync_types::Lane;
-use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -17,7 +15,6 @@ use tokio::{
 
 use crate::record::{HEADER_BYTES, get_record_length};
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Sufficient for all mirrors, or all clients, to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -37,7 +34,8 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// A TCP stream whose reads end at each TLS record, so that rustls buffers nothing beyond the hello.
+/// A TCP stream whose reads end at each TLS record, so that rustls buffers nothing beyond the
+/// handshake.
 pub(crate) struct Socket {
     stream: TcpStream,
     /// The part of a record's header that was read.
@@ -56,20 +54,12 @@ impl Socket {
         self.stream
     }
 
-    /// Has the kernel close the connection when the peer stops acknowledging, idle or not.
+    /// Sizes the kernel's buffers. `TCP_USER_TIMEOUT` stays off, because it also expires while a
+    /// receiver applies backpressure.
     pub fn configure_for_lane(&self, lane: Lane) -> io::Result<()> {
-        // The timeout also runs while a receiver applies backpressure, so data lanes get longer.
-        let timeout = Duration::from_secs(match lane {
-            Lane::Control => 6,
-            Lane::Live => 12,
-            Lane::Bulk => 24,
-        });
-        let socket = SockRef::from(&self.stream);
-        let keepalive = TcpKeepalive::new().with_time(timeout / 3);
-        socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))?;
         #[cfg(target_os = "linux")]
         {
-            socket.set_tcp_user_timeout(Some(timeout))?;
+            let socket = socket2::SockRef::from(&self.stream);
             // With little unsent data in the kernel, a dropped send lease means that the link
             // has taken the frame. History may queue two write batches, so that the kernel has data
             // to pace while the writer wakes.

@@ -1,17 +1,20 @@
 //! A node's listener and its links to all peers.
 
 use std::{
+    collections::HashMap,
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
 
+use parking_lot::Mutex;
 use quorumsync_types::{Committee, Identity, Lane, Lease, Message, MirrorId, NodeId};
-use tokio::task::AbortHandle;
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Inbound, Outbound, TransportError, bind_listener, dialer::run_dialer, frame::Frame,
-    handshake::Authenticator, listener::run_listener, peer_table::PeerTable,
+    Inbound, Outbound, PeerFailure, TransportError, bind_listener, descriptors::DescriptorPools,
+    dialer::run_dialer, frame::Frame, handshake::Authenticator, listener::run_listener,
+    peer_table::PeerTable, processes::ProcessTable,
 };
 
 pub struct TransportConfig {
@@ -20,6 +23,9 @@ pub struct TransportConfig {
     pub listen_address: SocketAddr,
     /// The local address of outgoing connections; by default the operating system chooses.
     pub source_address: Option<IpAddr>,
+    /// The file descriptors for mirrors and unauthenticated connections. The transport also uses
+    /// [`DESCRIPTORS_PER_AUTHORITY`](crate::DESCRIPTORS_PER_AUTHORITY), and two for its listener.
+    pub shared_descriptor_count: usize,
 }
 
 /// The TCP implementation of [`Outbound`]. Dropping it closes the listener and all connections.
@@ -39,6 +45,12 @@ impl Transport {
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|error| TransportError::Listen { address, error })?;
         let endpoint = Arc::new(Endpoint {
+            descriptors: DescriptorPools::new(
+                config.committee.size(),
+                config.shared_descriptor_count,
+            ),
+            processes: ProcessTable::default(),
+            authority_sources: Mutex::default(),
             authenticator: Authenticator::new(&config.identity, config.committee)?,
             inbound,
             source_address: config.source_address,
@@ -54,10 +66,14 @@ impl Transport {
         self.local_address
     }
 
-    /// Why the node at the address of `peer` last failed authentication, such as by belonging to
-    /// another ledger. `None` after a successful dial. Network errors are not recorded.
-    pub fn get_rejection(&self, peer: NodeId) -> Option<String> {
-        self.endpoint.peers.get_rejection(peer)
+    /// Returns why this node has no working connection to `peer`. A brief interruption is no failure.
+    pub fn get_failure(&self, peer: NodeId) -> Option<PeerFailure> {
+        self.endpoint.peers.get_failure(peer)
+    }
+
+    /// Tells whether `shared_descriptor_count` recently prevented a connection with a mirror.
+    pub fn lacks_descriptors(&self) -> bool {
+        self.endpoint.descriptors.is_exhausted()
     }
 
     /// Closes the connections with `mirror`, and never dials or accepts another.
@@ -116,15 +132,22 @@ pub(crate) struct Endpoint {
     pub inbound: Arc<dyn Inbound>,
     pub source_address: Option<IpAddr>,
     pub peers: PeerTable,
+    pub descriptors: DescriptorPools,
+    pub processes: ProcessTable,
+    /// The address from which each authority last connected, or else at which it was first dialed.
+    pub authority_sources: Mutex<HashMap<NodeId, IpAddr>>,
     runtime: tokio::runtime::Handle,
     shutdown: CancellationToken,
 }
 
 impl Endpoint {
     /// Runs `task` until it ends or the transport is dropped.
-    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+    pub fn spawn_task(
+        &self,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> JoinHandle<Option<()>> {
         // A child token, because polling a token takes its lock.
         let shutdown = self.shutdown.child_token();
-        self.runtime.spawn(shutdown.run_until_cancelled_owned(Box::pin(task))).abort_handle()
+        self.runtime.spawn(shutdown.run_until_cancelled_owned(Box::pin(task)))
     }
 }

@@ -2,11 +2,14 @@ use std::{
     io::{BufRead, BufReader},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use quorumsync::testnet::{Layout, ReservedPorts};
-use quorumsync_client::{Client, ClientError, NodeClient, Url, api::ErrorCode};
+use quorumsync_client::{
+    Client, ClientError, NodeClient, Url,
+    api::{ErrorCode, StatusReply},
+};
 use quorumsync_node::{Node, Settings, StorageSettings};
 use quorumsync_types::{testing::TestLedger, *};
 use rustix::process::{Pid, Signal, kill_process};
@@ -194,4 +197,22 @@ pub async fn wait_until_ready(url: &Url) {
         }
     };
     tokio::time::timeout(TIMEOUT, poll_readiness).await.expect("the node did not become ready");
+}
+
+/// Returns the first status of the node at `url` that satisfies `condition`.
+pub async fn wait_for_status(url: &Url, condition: impl Fn(&StatusReply) -> bool) -> StatusReply {
+    let (node, deadline) = (NodeClient::new(url.clone()).unwrap(), Instant::now() + TIMEOUT);
+    loop {
+        match node.get_status().await {
+            Ok(status) if condition(&status) => return status,
+            result => assert!(Instant::now() < deadline, "the status stayed {result:?}"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Returns the detail of the first problem of `kind` that the node at `url` reports.
+pub async fn wait_for_problem(url: &Url, kind: ProblemKind) -> String {
+    let status = wait_for_status(url, |status| status.has_problem(kind)).await;
+    status.problems.into_iter().find(|problem| problem.kind == kind).unwrap().detail
 }

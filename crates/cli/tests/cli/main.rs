@@ -8,6 +8,7 @@ mod fixture;
 mod genesis;
 mod history;
 mod partition;
+mod peer_connections;
 mod proxied_committee;
 mod proxy_headers;
 mod reads;

@@ -37,6 +37,7 @@ impl MockAuthority {
                 committee: ledger.committee.clone(),
                 listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
                 source_address: None,
+                shared_descriptor_count: 4096,
             };
             let (sender, mut events) = unbounded_channel();
             let transport = Transport::start(config, Arc::new(EventQueue(sender)))?;

@@ -1,13 +1,34 @@
-//! Problems of the connections to authorities.
+//! Problems of peer connections.
 
+use quorumsync_transport::{FailureKind, PeerFailure};
 use quorumsync_types::{NodeId, Problem, ProblemKind};
 
 use super::HealthInputs;
 
+/// Failures of mirrors are left out: any number of them may be faulty, and sync replaces them.
 pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
-    let find_rejection = |peer: NodeId| {
-        let reason = inputs.transport.get_rejection(peer)?;
-        Some(Problem::new(ProblemKind::ConnectionRejected, format!("{peer}: {reason}")))
+    let HealthInputs { context, transport, .. } = inputs;
+    let find_problem = |(peer, address): (NodeId, &String)| {
+        let PeerFailure { kind, detail } = transport.get_failure(peer)?;
+        Some(Problem::new(to_problem_kind(kind), format!("{peer}: {detail} (address {address})")))
     };
-    inputs.context.committee.indexes().map(NodeId::from).filter_map(find_rejection).collect()
+    let authorities = context.committee.indexes().map(NodeId::from);
+    let mut problems: Vec<_> =
+        authorities.zip(&context.settings.authority_addresses).filter_map(find_problem).collect();
+    if transport.lacks_descriptors() {
+        let detail =
+            "connections with mirrors exceed their file descriptors; raise the limit on open files";
+        problems.push(Problem::new(ProblemKind::ConnectionLimit, detail));
+    }
+    problems
+}
+
+fn to_problem_kind(kind: FailureKind) -> ProblemKind {
+    match kind {
+        FailureKind::Unresolvable | FailureKind::Unreachable | FailureKind::Stalled => {
+            ProblemKind::AuthorityUnreachable
+        }
+        FailureKind::Mismatch | FailureKind::Revoked => ProblemKind::ConnectionRejected,
+        FailureKind::DuplicateIdentity => ProblemKind::DuplicateIdentity,
+    }
 }

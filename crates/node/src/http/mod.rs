@@ -103,7 +103,7 @@ pub(crate) fn create_router(
         .with_state(state)
 }
 
-fn count_cores() -> usize {
+pub(crate) fn count_cores() -> usize {
     available_parallelism().map_or(1, NonZero::get)
 }
 

@@ -1,6 +1,6 @@
 //! The HTTP listener.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{Router, response::IntoResponse};
 use futures::{
@@ -18,7 +18,11 @@ use hyper_util::{
 };
 use quorumsync_transport::bind_listener;
 use socket2::SockRef;
-use tokio::{net::TcpStream, sync::watch, time::timeout};
+use tokio::{
+    net::TcpStream,
+    sync::{Semaphore, watch},
+    time::timeout,
+};
 use tokio_util::{either::Either, task::LocalPoolHandle};
 
 use super::{
@@ -32,7 +36,6 @@ use crate::{NodeError, access::AccessPolicy, task::propagate_panic};
 /// A connection is closed when its client sends no request header, or reads nothing, for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_CONNECTIONS: usize = 16_384;
 /// A header, which a client sends before it is authenticated, is refused if it is still incomplete
 /// once this much is buffered. One read may pass the limit. It holds a stream's longest account list.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
@@ -58,8 +61,11 @@ impl HttpServer {
 
     async fn accept_connections(self, threads: LocalPoolHandle) -> io::Result<()> {
         let mut listener = bind_listener(self.address)?;
-        let connection_permits = FairLimit::new(self.max_connections.min(MAX_CONNECTIONS));
+        let connection_permits = FairLimit::new(self.max_connections);
+        // An evicted connection loses its permit at once, but its socket only when its thread runs.
+        let descriptors = Arc::new(Semaphore::new(self.max_connections + 1));
         loop {
+            let descriptor = descriptors.clone().acquire_owned().await;
             let (stream, client_address) = axum::serve::Listener::accept(&mut listener).await;
             let (abort_handle, abort_registration) = AbortHandle::new_pair();
             let client = identify_address(client_address.ip());
@@ -74,7 +80,7 @@ impl HttpServer {
                 if let Ok(Err(error)) = Abortable::new(task, abort_registration).await {
                     tracing::debug!(%client_address, %error, "client connection failed");
                 }
-                drop(permit);
+                drop((permit, descriptor));
             });
         }
     }

@@ -6,8 +6,7 @@ use crate::{ConnectionError, handshake::Authenticator};
 
 async fn dial_until_rejected(client: &TestNode) -> String {
     client.send_probe(SERVER, 1);
-    wait_until(|| client.transport.get_rejection(SERVER).is_some()).await;
-    client.transport.get_rejection(SERVER).unwrap()
+    client.expect_failure(SERVER, FailureKind::Mismatch).await
 }
 
 #[tokio::test]
@@ -30,7 +29,7 @@ async fn peer_of_protocol_version_1_is_rejected_with_both_versions() {
     let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let client = TestNode::start(&ledger, MIRROR);
     client.transport.set_address(SERVER, listener.local_addr().unwrap().to_string());
-    let accept = async { server.accept(listener.accept().await.unwrap().0).await };
+    let accept = async { server.accept(listener.accept().await.unwrap().0, |_| Ok(())).await };
     let (result, reason) = tokio::join!(accept, dial_until_rejected(&client));
     assert!(matches!(result, Err(ConnectionError::WrongVersion { local: 1, remote: 2 })));
     assert_eq!(reason, "the peer uses peer protocol version 1, but this node uses version 2");
@@ -54,8 +53,10 @@ async fn credential_of_another_key_is_rejected() {
     let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let dialed = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (accepted, _) = listener.accept().await.unwrap();
-    let (result, _) =
-        tokio::join!(server.accept(accepted), client.connect(dialed, SERVER, Lane::Control));
+    let (result, _) = tokio::join!(
+        server.accept(accepted, |_| Ok(())),
+        client.connect(dialed, SERVER, Lane::Control)
+    );
     assert!(matches!(result, Err(ConnectionError::WrongKey { claimed: AUTHORITY })));
 }
 

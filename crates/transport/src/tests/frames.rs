@@ -23,14 +23,14 @@ async fn bad_frame_closes_its_connection_and_delivers_nothing() {
     let probe = Message::Probe { nonce: 1 };
     let bad_frames = [
         ("oversized", u32::MAX.to_le_bytes().to_vec()),
-        ("empty", vec![0; 4]),
+        ("truncated", encode(&encode(&probe)[..1])),
         ("unknown tag", encode(&vec![255u8])),
         ("trailing byte", encode(&encode(&(&probe, 0u8)))),
         ("wrong lane", encode(&encode(&Message::Sync(SyncMessage::Subscribe(None))))),
     ];
     for (name, bad_frame) in bad_frames {
         let stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();
-        let mut stream = client.connect(stream, SERVER, Lane::Control).await.unwrap();
+        let (mut stream, _) = client.connect(stream, SERVER, Lane::Control).await.unwrap();
         let valid_frame = Frame::encode(&probe).as_slices().concat();
         let bytes = [&valid_frame[..], &bad_frame, &valid_frame].concat();
         stream.write_all(&bytes).await.unwrap();

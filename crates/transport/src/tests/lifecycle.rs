@@ -31,9 +31,9 @@ async fn disconnect_frees_peers_that_never_authenticated() {
     for peer in (1..=20).map(MirrorId).map(NodeId::from) {
         node.transport.set_address(peer, mirror.transport.get_local_address().to_string());
         assert!(try_send_probe(&node, peer));
-        wait_until(|| node.transport.get_rejection(peer).is_some()).await;
+        node.expect_failure(peer, FailureKind::Mismatch).await;
         node.transport.disconnect(peer);
-        assert_eq!(node.transport.get_rejection(peer), None);
+        assert_eq!(node.transport.get_failure(peer), None);
         assert!(!try_send_probe(&node, peer));
     }
     wait_until(|| count_tasks() == idle_task_count).await;

@@ -3,9 +3,14 @@
 
 mod authentication;
 mod delivery;
+mod descriptors;
+mod duplicates;
+mod failures;
 mod frames;
 mod lifecycle;
+mod proxy;
 mod records;
+mod stalls;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -18,7 +23,7 @@ use quorumsync_types::{
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use crate::{Inbound, Outbound, Transport, TransportConfig};
+use crate::{FailureKind, Inbound, Outbound, Transport, TransportConfig};
 
 const SERVER: NodeId = NodeId::Authority(AuthorityIndex(0));
 const AUTHORITY: NodeId = NodeId::Authority(AuthorityIndex(1));
@@ -38,12 +43,21 @@ struct TestNode {
 
 impl TestNode {
     fn start(ledger: &TestLedger, node: NodeId) -> Self {
+        Self::start_with_descriptors(ledger, node, 1024)
+    }
+
+    fn start_with_descriptors(
+        ledger: &TestLedger,
+        node: NodeId,
+        shared_descriptor_count: usize,
+    ) -> Self {
         let (sender, events) = unbounded_channel();
         let config = TransportConfig {
             identity: Arc::new(ledger.derive_identity(node)),
             committee: ledger.committee.clone(),
             listen_address: SocketAddr::from((Ipv4Addr::LOCALHOST, 0)),
             source_address: None,
+            shared_descriptor_count,
         };
         Self { transport: Transport::start(config, Arc::new(sender)).unwrap(), events }
     }
@@ -57,6 +71,26 @@ impl TestNode {
 
     fn send_probe(&self, recipient: NodeId, nonce: u64) {
         self.transport.send(recipient, Message::Probe { nonce }, Lease::default());
+    }
+
+    /// Waits until this node reports a failure of `peer`, and returns its detail.
+    async fn expect_failure(&self, peer: NodeId, expected: FailureKind) -> String {
+        wait_until(|| self.transport.get_failure(peer).is_some()).await;
+        let failure = self.transport.get_failure(peer).unwrap();
+        assert_eq!(failure.kind, expected, "{}", failure.detail);
+        failure.detail
+    }
+
+    /// Sends probes to [`SERVER`] at a mirror's pace until `task` completes.
+    async fn send_probes_during<T>(&self, task: impl Future<Output = T>) -> T {
+        let (mut task, mut timer) =
+            (std::pin::pin!(task), tokio::time::interval(Duration::from_millis(300)));
+        loop {
+            tokio::select! {
+                output = &mut task => return output,
+                _ = timer.tick() => self.send_probe(SERVER, 0),
+            }
+        }
     }
 
     async fn receive_event(&mut self) -> NetworkEvent {

@@ -7,7 +7,7 @@ use tokio::{
 
 use super::*;
 use crate::{
-    frame::Frame,
+    frame::{Frame, LENGTH_BYTES},
     handshake::Authenticator,
     record::{RecordReader, TrafficKey},
 };
@@ -27,14 +27,19 @@ async fn rustls_reads_the_records_of_a_node() {
     let mut server = TestNode::start(&ledger, SERVER);
     let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.committee).unwrap();
     let stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();
-    let mut stream = client.connect(stream, SERVER, Lane::Live).await.unwrap();
+    let (mut stream, _) = client.connect(stream, SERVER, Lane::Live).await.unwrap();
     assert!(matches!(server.receive_event().await, NetworkEvent::Connected { .. }));
     for node_count in [0, 20_000, 1] {
         let message = Message::Sync(SyncMessage::FeedPath(vec![MIRROR; node_count]));
         let expected = Frame::encode(&message).as_slices().concat();
         server.transport.send(MIRROR, message, Lease::default());
         let mut actual = vec![0; expected.len()];
-        stream.read_exact(&mut actual).await.unwrap();
+        let (length, body) = actual.split_at_mut(LENGTH_BYTES);
+        // Skips heartbeats.
+        while length == [0; LENGTH_BYTES] {
+            stream.read_exact(length).await.unwrap();
+        }
+        stream.read_exact(body).await.unwrap();
         assert_eq!(actual, expected);
     }
 }

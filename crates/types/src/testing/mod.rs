@@ -105,6 +105,10 @@ impl TestLedger {
         self.keys.get_account_key(account.0)
     }
 
+    pub fn derive_operator_key(&self) -> SecretKey {
+        self.keys.derive_key("operator", 0)
+    }
+
     /// Panics if `node` is an authority outside the committee.
     pub fn derive_identity(&self, node: impl Into<NodeId>) -> Identity {
         let (key, credential) = match node.into() {
@@ -112,10 +116,8 @@ impl TestLedger {
                 (self.keys.derive_key("authority", index.0.into()), Credential::Authority(index))
             }
             NodeId::Mirror(id) => {
-                let (key, operator_key) = (
-                    self.keys.derive_key("mirror", id.0.into()),
-                    self.keys.derive_key("operator", 0),
-                );
+                let (key, operator_key) =
+                    (self.keys.derive_key("mirror", id.0.into()), self.derive_operator_key());
                 let certificate = MirrorCertificate::issue(
                     id,
                     key.public_key(),

@@ -65,6 +65,7 @@ impl Source {
             committee: committee.clone(),
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             source_address: Some(SOURCE_ADDRESS),
+            shared_descriptor_count: 4096,
         };
         let transport = Transport::start(config, filter.clone())?;
         filter.transport.get_or_init(|| Arc::downgrade(&transport));

@@ -1,0 +1,65 @@
+//! What a node reports about a peer that it cannot use.
+
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    time::Instant,
+};
+
+use super::*;
+use crate::{PeerFailure, failure::FailureTracker};
+
+/// Dials [`SERVER`] at `address` until the failure is reported, and then at its real address.
+async fn assert_failure_begins_and_ends(address: String, expected: FailureKind) {
+    let ledger = create_ledger();
+    let [server, client] = [SERVER, MIRROR].map(|node| TestNode::start(&ledger, node));
+    client.transport.set_address(SERVER, address);
+    client.send_probes_during(client.expect_failure(SERVER, expected)).await;
+    client.transport.set_address(SERVER, server.transport.get_local_address().to_string());
+    client.send_probes_during(wait_until(|| client.transport.get_failure(SERVER).is_none())).await;
+}
+
+#[tokio::test]
+async fn closed_port_is_unreachable() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    assert_failure_begins_and_ends(address, FailureKind::Unreachable).await;
+}
+
+#[tokio::test]
+async fn invalid_host_name_is_unresolvable() {
+    // The resolver rejects an empty label without a query.
+    assert_failure_begins_and_ends("authority..invalid:7400".into(), FailureKind::Unresolvable)
+        .await;
+}
+
+#[tokio::test]
+async fn listener_that_never_answers_is_stalled() {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    assert_failure_begins_and_ends(address, FailureKind::Stalled).await;
+}
+
+#[tokio::test]
+async fn connected_mirror_learns_of_its_revocation() {
+    let ledger = create_ledger();
+    let mut server = TestNode::start(&ledger, SERVER);
+    let mirror = TestNode::start_client(&ledger, MIRROR, &server);
+    mirror.send_probe(SERVER, 1);
+    server.expect_probe(MIRROR, 1).await;
+    server.transport.revoke_mirror(MirrorId(0));
+    mirror.send_probes_during(mirror.expect_failure(SERVER, FailureKind::Revoked)).await;
+}
+
+#[test]
+fn errors_of_a_data_lane_are_reported_only_while_they_recur() {
+    let (mut tracker, origin) = (FailureTracker::default(), Instant::now());
+    let to_time = |seconds| origin + Duration::from_secs(seconds);
+    let failure = PeerFailure { kind: FailureKind::Unreachable, detail: "refused".into() };
+    tracker.record_error(to_time(0), failure.clone());
+    assert_eq!(tracker.get_failure(to_time(2), true), None);
+    tracker.record_error(to_time(2), failure.clone());
+    assert_eq!(tracker.get_failure(to_time(3), true), Some(failure.clone()));
+    assert_eq!(tracker.get_failure(to_time(12), true), None);
+    assert_eq!(tracker.get_failure(to_time(12), false), Some(failure));
+}
