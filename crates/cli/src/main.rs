@@ -12,11 +12,12 @@ mod opened_account;
 mod public_key;
 
 use std::{
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     process::ExitCode,
 };
 
 use clap::Parser;
+use quorumsync_node::log_queue::{self, LogWriter};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::Command;
@@ -31,16 +32,24 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
+    // A node must never wait for standard error, and any other command must never drop a line.
+    let is_node = matches!(command, Command::Authority(_) | Command::Mirror(_));
+    let open_log = move || -> Box<dyn Write> {
+        if is_node { Box::new(LogWriter) } else { Box::new(io::stderr()) }
+    };
+    if is_node {
+        log_queue::install_panic_hook();
+    }
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_default_env().unwrap_or_else(|_| command.get_log_filter().into()),
         )
-        .with_writer(io::stderr)
+        .with_writer(open_log)
         .with_ansi(io::stderr().is_terminal())
         // Reporting a failed log write to a full disk would panic.
         .log_internal_errors(false)
         .init();
-    match run_command(command) {
+    let exit_code = match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
         // The reader of the output, such as `head`, has ended.
         Err(error)
@@ -49,10 +58,12 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            let _ = open_log().write_all(format!("error: {error:#}\n").as_bytes());
             commands::get_exit_code(&error)
         }
-    }
+    };
+    log_queue::flush_lines();
+    exit_code
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {

@@ -12,6 +12,7 @@ mod error;
 pub mod files;
 mod health;
 mod http;
+pub mod log_queue;
 mod middleware;
 mod node;
 mod process_limits;

@@ -1,5 +1,6 @@
 mod audit;
 mod bad_input;
+mod blocked_log;
 mod client_limits;
 mod clock_step;
 mod commands;

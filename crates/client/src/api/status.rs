@@ -26,6 +26,9 @@ pub struct StatusReply {
     pub problems: Vec<Problem>,
     /// The details of the problems of kind `connection_rejected`.
     pub warnings: Vec<String>,
+    /// The log lines since the start that standard error did not take.
+    #[serde(default)]
+    pub dropped_log_line_count: u64,
     pub sync: SyncStatus,
     /// Absent on a mirror.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -4,6 +4,7 @@
 //! task hangs, so it does no I/O and takes no lock that is held during I/O.
 
 mod connections;
+mod log_output;
 mod machines;
 
 use quorumsync_transport::Transport;
@@ -24,6 +25,7 @@ pub(crate) struct HealthInputs<'a> {
 pub(crate) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
     let mut problems = Vec::new();
     problems.extend(connections::list_problems(inputs));
+    problems.extend(log_output::find_problem());
     problems.extend(machines::list_problems(inputs));
     problems.sort_by_key(|problem| problem.kind);
     problems

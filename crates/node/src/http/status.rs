@@ -14,6 +14,7 @@ use super::{
 use crate::{
     authority::AuthorityHandle,
     health::{self, HealthInputs},
+    log_queue,
 };
 
 /// Read the node's progress, warnings and counters.
@@ -47,6 +48,7 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
             .map(|problem| problem.detail.clone())
             .collect(),
         problems,
+        dropped_log_line_count: log_queue::count_dropped_lines(),
         sync,
         authority,
     }
