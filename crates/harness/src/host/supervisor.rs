@@ -50,7 +50,7 @@ impl Supervisor {
             Action::WipeDisk | Action::BackupDisk | Action::RestoreDisk | Action::CorruptDisk => {
                 self.apply_disk_event(event).await
             }
-            Action::Partition | Action::Heal => Ok(()),
+            Action::Partition | Action::Heal | Action::StallConnections => Ok(()),
         }
     }
 

@@ -190,7 +190,10 @@ fn create_url(host_name: &str, port: u16) -> Result<Url> {
 /// The proxy costs two more copies of every byte, so it runs only when something depends on it.
 fn needs_proxy(scenario: &Scenario, network: Network) -> bool {
     network != Network::default()
-        || scenario.schedule.iter().any(|event| event.action == Action::Partition)
+        || scenario
+            .schedule
+            .iter()
+            .any(|event| matches!(event.action, Action::Partition | Action::StallConnections))
 }
 
 /// Host 0 keeps the record, so by default it runs no node unless it is the only host.

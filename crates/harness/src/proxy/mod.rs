@@ -1,4 +1,4 @@
-//! A user-space network between the nodes: zone delays, bandwidth caps and partitions.
+//! A user-space network between the nodes: zone delays, bandwidth caps, partitions and stalls.
 //!
 //! Each node advertises a loopback port of the proxy, which identifies a connection's target,
 //! and dials from its own loopback address, which identifies the source. On several machines
@@ -15,14 +15,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorumsync_types::NodeId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use self::flow::Flow;
 use self::link::Link;
-use crate::scenario::{FaultEvent, Network, Partitions};
+use crate::scenario::{Action, FaultEvent, Network, Partitions};
 
 /// Keeps the kernel from queueing megabytes in front of a capped link.
 const RECEIVE_BUFFER_SIZE: usize = 128 << 10;
@@ -74,6 +74,8 @@ pub struct Proxy {
     zone_links: BTreeMap<(usize, usize), Link>,
     zone_delay: Duration,
     partitions: watch::Sender<Partitions>,
+    /// The nodes of every `stall_connections` so far, in order.
+    stalled_nodes: watch::Sender<Vec<NodeId>>,
 }
 
 impl Proxy {
@@ -92,13 +94,17 @@ impl Proxy {
             zone_links: zone_links.unwrap_or_default(),
             zone_delay: Duration::from_secs_f64(network.zone_rtt_ms / 2000.0),
             partitions: watch::Sender::default(),
+            stalled_nodes: watch::Sender::default(),
             endpoints,
         })
     }
 
-    /// Applies a `partition` or `heal`; ignores other events.
+    /// Applies a `partition`, `heal` or `stall_connections`; ignores other events.
     pub fn apply_event(&self, event: &FaultEvent) {
         self.partitions.send_modify(|partitions| partitions.apply_event(event));
+        if event.action == Action::StallConnections {
+            self.stalled_nodes.send_modify(|nodes| nodes.extend(&event.nodes));
+        }
     }
 
     /// Returns only on an error of the listener. Dropping the future closes its connections.
@@ -135,6 +141,7 @@ impl Proxy {
         if !self.partitions.borrow().are_connected(source.node, target.node) {
             return Err(io::ErrorKind::HostUnreachable.into());
         }
+        let stall = self.wait_for_stall([source.node, target.node]);
         let mut outbound = connect_route(&target.route, indexes).await?;
         for stream in [&inbound, &outbound] {
             stream.set_nodelay(true)?;
@@ -143,11 +150,33 @@ impl Proxy {
         let (inbound_reader, inbound_writer) = inbound.split();
         let (outbound_reader, outbound_writer) = outbound.split();
         let (request, reply) = (self.create_flow(source, target), self.create_flow(target, source));
-        tokio::try_join!(
-            request.forward_bytes(inbound_reader, outbound_writer),
-            reply.forward_bytes(outbound_reader, inbound_writer),
-        )?;
+        let forward_both = async {
+            tokio::try_join!(
+                request.forward_bytes(inbound_reader, outbound_writer),
+                reply.forward_bytes(outbound_reader, inbound_writer),
+            )
+        };
+        tokio::select! {
+            biased;
+            () = stall => {}
+            result = forward_both => return result.map(drop),
+        }
+        // Each side sees a healthy TCP connection until it closes its own end.
+        let discard_bytes =
+            async |mut stream: TcpStream| drop(copy(&mut stream, &mut sink()).await);
+        tokio::join!(discard_bytes(inbound), discard_bytes(outbound));
         Ok(())
+    }
+
+    /// Completes at the first `stall_connections` after this call that selects one of `nodes`.
+    fn wait_for_stall(&self, nodes: [NodeId; 2]) -> impl Future<Output = ()> {
+        let mut stalled_nodes = self.stalled_nodes.subscribe();
+        let start_index = stalled_nodes.borrow().len();
+        let is_stalled = move |stalled: &Vec<NodeId>| {
+            stalled[start_index..].iter().any(|node| nodes.contains(node))
+        };
+        // The wait cannot fail, because the future borrows the channel's sender.
+        async move { drop(stalled_nodes.wait_for(is_stalled).await) }
     }
 
     /// The endpoint indexes of the source and the target of `stream`.

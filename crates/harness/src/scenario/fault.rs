@@ -21,6 +21,7 @@ pub enum Action {
     CorruptDisk,
     Partition,
     Heal,
+    StallConnections,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, strum::VariantArray)]

@@ -103,3 +103,14 @@ async fn partition_holds_bytes_until_it_heals() {
     drop(source);
     assert!(target.read_u8().await.is_err());
 }
+
+#[tokio::test]
+async fn stalled_connection_takes_bytes_and_delivers_neither_them_nor_its_end() {
+    let (proxy, mut source, mut target) = connect_nodes(Network::default(), false).await;
+    transfer_bytes(&mut source, &mut target, 1).await;
+    proxy.apply_event(&FaultEvent::new(0.0, Action::StallConnections, vec![MIRROR_1]));
+    proxy.apply_event(&FaultEvent::new(0.0, Action::Heal, Vec::new()));
+    source.write_all(&vec![7; 16 << 20]).await.unwrap();
+    drop(source);
+    assert!(tokio::time::timeout(Duration::from_millis(200), target.read_u8()).await.is_err());
+}

@@ -60,6 +60,11 @@ fn partitioned_mirrors_answer_behind() {
 }
 
 #[test]
+fn authorities_and_mirrors_replace_stalled_connections() {
+    assert_scenario_passes("faults/stalled-connections");
+}
+
+#[test]
 fn servers_of_wrong_bytes_are_proven_faulty() {
     assert_scenario_passes("faults/wrong-bytes");
 }
