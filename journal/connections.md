@@ -1,0 +1,42 @@
+# Stalled connections, duplicate mirrors and descriptors
+
+Options without a measurement were rejected by argument.
+
+## Stalls
+
+A TCP proxy that stopped forwarding, but kept acknowledging, left a mirror without a redial for 90 s and halted a
+ledger. Only keepalive and `TCP_USER_TIMEOUT` detected dead connections, and the proxy satisfies both.
+
+| Option | Result |
+|---|---|
+| Each state machine times out its requests | Covers neither one-way traffic nor the listener, and repeats the logic per machine |
+| Ping and reply | The ping waits behind data, so a slow link or backpressure looks like a stall |
+| One-way heartbeats, and a timeout on each pending read | Chosen. Any byte counts, and a node that does not read runs no timer |
+
+A proxy may also swallow the close. The sender of a one-way stall then learns of it only when the receiver's heartbeats
+stop, after two timeouts. The 10 s goal therefore limits the timeout to less than 5 s; it is 4 s, with a heartbeat
+after 1 s. That costs an authority with 1,900 idle connections 1,900 small writes and reads a second. Neither that cost
+nor the rate of false timeouts on a saturated link has been measured at full scale.
+
+`TCP_USER_TIMEOUT` had to go, since it also expires on a zero window. Timeouts advance in steps of 1.5 s, because a plain
+deadline expires during a pause of the whole host, when no peer could have sent a heartbeat. Heartbeats hold no lease,
+so they need a rate limit of their own.
+
+## Two mirrors with one certificate
+
+Each new connection replaced the other process's, and 37 of 41 reads on the first mirror failed.
+
+| Option | Result |
+|---|---|
+| Serve both | Sync keeps its state per identity. Sending every frame to both doubles that identity's bandwidth |
+| Keep whichever connected first | A simultaneous start can split the authorities, so that neither has a quorum |
+| Keep whichever started first | Chosen. All nodes agree without coordination |
+
+Authorities are exempt: a connection under backpressure does not time out, and could lock out a restarted authority.
+
+## Descriptors
+
+HTTP could take half of the limit and handshakes 512, so at 1,024 storage got `EMFILE` and the node exited. Smaller caps
+alone are not enough, because both listeners counted an evicted connection as closed before its task had run. They now
+wait for the close. Evicting from the address with the most handshakes also picked an authority's three lanes before
+idle sockets with one address each, so three handshakes from each authority's address no longer count.
