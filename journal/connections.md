@@ -18,6 +18,10 @@ stop, after two timeouts. The 10 s goal therefore limits the timeout to less tha
 after 1 s. That costs an authority with 1,900 idle connections 1,900 small writes and reads a second. Neither that cost
 nor the rate of false timeouts on a saturated link has been measured at full scale.
 
+In one run each of `scenarios/faults/stalled-connections.toml` (debug builds, 4 authorities, one machine), nodes of
+`ab818bb` certified no further checkpoint and saved 11% of the updates. With heartbeats the ledger paused for 4.1 s and
+saved all.
+
 `TCP_USER_TIMEOUT` had to go, since it also expires on a zero window. Timeouts advance in steps of 1.5 s, because a plain
 deadline expires during a pause of the whole host, when no peer could have sent a heartbeat. Heartbeats hold no lease,
 so they need a rate limit of their own.

@@ -131,7 +131,8 @@ async fn send_frames(
             }
             Some(batch) => batch.write_records(&mut socket, &mut handoff).await?,
             None if frames.is_empty() => {
-                if timeout(HEARTBEAT_INTERVAL, connection.frames_queued.notified()).await.is_err() {
+                let frames_queued = connection.frames_queued.notified();
+                if timeout(HEARTBEAT_INTERVAL, frames_queued).await.is_err() {
                     frames.push(QueuedFrame {
                         frame: Frame::create_heartbeat(),
                         lease: Lease::default(),
