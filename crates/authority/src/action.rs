@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_types::{
-    Certificate, CommitmentBatch, CommitmentDigest, ConsensusCommand, Cut, Incident, Message,
-    NodeId, Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    Certificate, CheckpointNumber, CommitmentBatch, CommitmentDigest, ConsensusCommand, Cut,
+    ForkRecord, Incident, Message, NodeId, Update, VerifiedCertificate, VerifiedChunk,
+    VerifiedEvidence, VerifiedWindow,
 };
 
 use crate::{
@@ -31,6 +32,9 @@ pub enum Action {
     PublishFeed(CommitmentDigest, Vec<Update>),
     ReportEvidence(VerifiedEvidence),
     ReportIncident(Incident),
+    /// A quorum has contradicted this authority's chain. The driver passes this to sync, performs
+    /// no later action, and stops the machine and consensus.
+    ReportFork(ForkRecord),
 }
 
 /// Blocking work. Jobs may run concurrently and finish in any order: the state machine keeps at most
@@ -63,6 +67,8 @@ pub enum Completion {
     },
     /// The store is damaged or lacks a checkpoint. `Replay` is retried while sync repairs it.
     ReplayUnavailable,
+    /// The store holds another header at this number than the builder does.
+    ReplayDiverged(CheckpointNumber),
     Written,
     /// The `Write` is retried.
     DiskFull,

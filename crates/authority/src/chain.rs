@@ -131,6 +131,12 @@ impl CutChain {
         Ancestry::Complete(cuts)
     }
 
+    /// Whether the finalized chain has another cut at the number of `cut`, or another parent for it.
+    pub fn contradicts_cut(&self, cut: &HashedCut) -> bool {
+        self.get_finalized(cut.number).is_some_and(|finalized| finalized.digest != cut.digest)
+            || (cut.number == self.head.number.next() && cut.parent_digest != self.head.digest)
+    }
+
     /// Makes `cut` the head. It may skip cuts only if all their commitments have expired.
     pub fn append_finalized(&mut self, cut: HashedCut) {
         self.ordered.extend(

@@ -3,14 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use quorumsync_types::{Committee, Evidence, Incident, NodeId, VerifiedEvidence};
+use quorumsync_types::{Committee, Evidence, ForkRecord, Incident, NodeId, VerifiedEvidence};
 
-use crate::{DataDirectory, error::Result, incident_log::IncidentLog};
+use crate::{DataDirectory, StateFile, Stored, error::Result, incident_log::IncidentLog};
 
 /// One proof suffices for a ban, so further ones only use disk space that an offender controls.
 pub const MAX_PROOFS_PER_OFFENDER: usize = 4;
 
 const DIRECTORY: &str = "evidence";
+const FORK_FILE: &str = "fork";
 
 /// A durable proof.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +27,7 @@ pub struct EvidenceStore {
     directory: DataDirectory,
     proofs: Arc<Mutex<BTreeMap<NodeId, Vec<StoredEvidence>>>>,
     incidents: Arc<Mutex<IncidentLog>>,
+    recovered_fork: Option<Arc<ForkRecord>>,
 }
 
 impl EvidenceStore {
@@ -44,7 +46,14 @@ impl EvidenceStore {
                 Err(error) => tracing::warn!(path, %error, "ignoring an invalid evidence file"),
             }
         }
+        let recovered_fork = match StateFile::new(directory, FORK_FILE).load()? {
+            Stored::Present(record) => Some(Arc::new(record)),
+            // Only a node that met a fork has this file.
+            Stored::Damaged => Some(Arc::default()),
+            Stored::Missing => None,
+        };
         Ok(Self {
+            recovered_fork,
             directory: directory.clone(),
             proofs: Arc::new(Mutex::new(proofs)),
             incidents: Arc::new(Mutex::new(IncidentLog::open(directory)?)),
@@ -70,6 +79,15 @@ impl EvidenceStore {
             evidence: evidence.clone(),
         });
         Ok(true)
+    }
+
+    /// Returns the record that [`Self::save_fork`] had saved when this store was opened.
+    pub fn get_recovered_fork(&self) -> Option<&ForkRecord> {
+        self.recovered_fork.as_deref()
+    }
+
+    pub fn save_fork(&self, record: &ForkRecord) -> Result<()> {
+        StateFile::new(&self.directory, FORK_FILE).store(record)
     }
 
     /// Returns every proof, ordered by offender.

@@ -11,8 +11,8 @@ use std::{
 };
 
 use quorumsync_types::{
-    CheckpointNumber, DataRequest, IncidentKind, NodeId, SnapshotAssembler, SnapshotOffer,
-    SnapshotPart, SyncMessage,
+    CheckpointNumber, CheckpointProof, DataRequest, ForkProof, IncidentKind, NodeId,
+    SnapshotAssembler, SnapshotOffer, SnapshotPart, SyncMessage,
 };
 
 use crate::{context::Context, store_queue::StoreQueue};
@@ -37,6 +37,7 @@ pub(crate) struct Bootstrap {
 
 #[derive(Debug)]
 struct Candidate {
+    checkpoint: CheckpointProof,
     assembler: SnapshotAssembler,
     sources: BTreeSet<NodeId>,
 }
@@ -92,6 +93,13 @@ impl Bootstrap {
             || context.progress.stored.number > CheckpointNumber::GENESIS
     }
 
+    /// Returns an unverified proof if an earlier offer has the number of `offer` and another header.
+    pub fn find_conflict(&self, offer: &SnapshotOffer) -> Option<ForkProof> {
+        let header = offer.checkpoint.get_header();
+        let known = &self.candidates.get(&header.number)?.checkpoint;
+        (known.get_header() != header).then(|| ForkProof([known.clone(), offer.checkpoint.clone()]))
+    }
+
     /// `offer` is `None` for a refusal. Returns whether the reply was requested.
     pub fn handle_offer(
         &mut self,
@@ -104,11 +112,12 @@ impl Bootstrap {
         let Some(offer) = offer.filter(|_| self.phase == Phase::CollectingOffers) else {
             return true;
         };
+        let checkpoint = offer.checkpoint.clone();
         match SnapshotAssembler::new(offer, &context.config.committee, self.genesis_account_count) {
             Ok(assembler) => {
                 let entry = self.candidates.entry(assembler.header().number);
                 entry
-                    .or_insert(Candidate { assembler, sources: BTreeSet::new() })
+                    .or_insert(Candidate { checkpoint, assembler, sources: BTreeSet::new() })
                     .sources
                     .insert(peer);
             }

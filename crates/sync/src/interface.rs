@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, ChunkPosition, DataRequest, FeedBatch, Incident, Lane,
-    Message, NodeId, Snapshot, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
-    VerifiedWindow,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition,
+    DataRequest, FeedBatch, ForkRecord, Incident, InvalidData, Lane, Message, NodeId, Snapshot,
+    VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 
 use crate::UpdateSet;
@@ -26,6 +26,8 @@ pub enum Command {
     PublishFeed(FeedBatch),
     ReportEvidence(VerifiedEvidence),
     ReportIncident(Incident),
+    /// Halts the replica for good.
+    ReportFork(ForkRecord),
 }
 
 /// Something that the driver must do.
@@ -66,6 +68,19 @@ pub enum Job {
     },
     SaveEvidence(VerifiedEvidence),
     SaveIncidents(Vec<Incident>),
+    Compare(Comparison),
+    SaveFork(ForkRecord),
+}
+
+/// A request for the store's proof of a checkpoint that may lie on one branch of a fork.
+#[derive(Debug)]
+pub enum Comparison {
+    /// Yields the proof if the store has another header than this peer names.
+    Head(NodeId, CheckpointVote),
+    /// Yields a proof that forms a valid `ForkProof` with this peer's unverified one, if there is any.
+    Checkpoint(NodeId, Box<CheckpointProof>),
+    /// Yields the proof of this checkpoint, for peers to compare.
+    Announcement(CheckpointNumber),
 }
 
 /// All updates of a checkpoint, verified against its header.
@@ -92,6 +107,12 @@ pub enum Completion {
     /// Holds the evidence again if the disk was full.
     EvidenceSaved(Result<NodeId, VerifiedEvidence>),
     IncidentsSaved,
+    /// An error means that the peer's proof is invalid.
+    Compared(Comparison, Result<Option<Box<CheckpointProof>>, InvalidData>),
+    ForkSaved {
+        /// `false` if the disk was full.
+        is_saved: bool,
+    },
 }
 
 /// Verified data on its way to the store. The fields are written in order.
@@ -122,6 +143,8 @@ pub struct StoreReport {
     pub held_chunks: Vec<ChunkPosition>,
     /// Writes to repeat later.
     pub rejected: StoreWrites,
+    /// A checkpoint of a window that was dropped because it contradicts the store.
+    pub conflicting_checkpoint: Option<CheckpointProof>,
     pub is_disk_full: bool,
     pub has_uncommitted: bool,
     pub is_commit_due: bool,

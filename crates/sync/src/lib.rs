@@ -9,6 +9,7 @@
 //! | `live` | prefetches updates through a relay tree, and corrects the guess with an IBLT |
 //! | `range` | downloads manifests and chunks from many peers at once |
 //! | `freshness` | establishes that no later checkpoint was certified |
+//! | `fork` | halts the replica when it meets a second certified chain |
 //! | `peers` | chooses, polls and ranks peers |
 //! | `serving` | answers other replicas in fair order |
 //! | `evidence`, `audit`, `repair` | prove offences, look for them, and replace damaged data |
@@ -22,6 +23,7 @@ mod chunk_set;
 mod config;
 mod context;
 mod evidence;
+mod fork;
 mod freshness;
 mod interface;
 mod live;

@@ -178,11 +178,12 @@ impl Progress {
 
     /// The chunk bytes of the checkpoints that are verified but not stored.
     pub fn count_pending_bytes(&self) -> u64 {
-        self.verified.cumulative_byte_count - self.stored.cumulative_byte_count
+        self.verified.cumulative_byte_count.saturating_sub(self.stored.cumulative_byte_count)
     }
 
     pub fn compute_mean_chunk_bytes(&self) -> u64 {
-        let chunk_count = self.verified.cumulative_chunk_count - self.stored.cumulative_chunk_count;
+        let chunk_count =
+            self.verified.cumulative_chunk_count.saturating_sub(self.stored.cumulative_chunk_count);
         self.count_pending_bytes() / chunk_count.max(1)
     }
 

@@ -40,6 +40,15 @@ impl CheckpointHeader {
         CheckpointDigest(const { Domain::new("checkpoint") }.hash_value(self))
     }
 
+    /// Returns the digest of checkpoint `number` if that is this one or its parent.
+    pub fn find_digest(&self, number: CheckpointNumber) -> Option<CheckpointDigest> {
+        match self.number.0.checked_sub(number.0)? {
+            0 => Some(self.compute_digest()),
+            1 => Some(self.parent_digest),
+            _ => None,
+        }
+    }
+
     pub fn to_vote(&self) -> CheckpointVote {
         CheckpointVote { number: self.number, digest: self.compute_digest() }
     }

@@ -163,9 +163,15 @@ impl Authority {
         self.heights.activity = BuilderActivity::Idle;
         self.heights.is_builder_loaded = true;
         for cut in cuts {
+            let cut = HashedCut::new(cut);
+            if self.chain.contradicts_cut(&cut) {
+                self.heights.defer_replay();
+                return self
+                    .report_fork(cut.number, "the stored cut is not on the finalized chain");
+            }
             self.heights.built_through = cut.number;
             if cut.number > self.chain.get_head().number {
-                self.append_finalized_cut(HashedCut::new(cut));
+                self.append_finalized_cut(cut);
             }
         }
         self.raise_stored_through(self.heights.built_through);
@@ -274,8 +280,7 @@ impl Authority {
             Ok((window, chunks)) => {
                 self.actions.push_back(Action::StoreCheckpoints(window, chunks))
             }
-            // Building is deterministic, so this takes faulty memory or more than f faults.
-            Err(error) => panic!("the built checkpoints contradict their certificate: {error}"),
+            Err(error) => self.report_fork(self.heights.submitted_through, error),
         }
         true
     }

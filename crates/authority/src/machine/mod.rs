@@ -187,6 +187,9 @@ impl Authority {
             Completion::Built(checkpoint) => self.handle_built(*checkpoint),
             Completion::Replayed { cuts, certificate } => self.handle_replayed(cuts, certificate),
             Completion::ReplayUnavailable => self.heights.defer_replay(),
+            Completion::ReplayDiverged(number) => {
+                self.report_fork(number, "the stored header differs from the built one")
+            }
             Completion::Written => self.handle_written(),
             Completion::Compacted => self.writes.finish_compaction(),
             Completion::DiskFull => self.writes.schedule_retry(now.monotonic),

@@ -143,8 +143,17 @@ impl Authority {
                     self.broadcast_complaint();
                 }
             }
-            // Two finalized chains need more than f faults. The authority follows neither further.
-            Ancestry::Obsolete => {}
+            Ancestry::Obsolete => {
+                let newest = self.signing_state.finalization.as_ref();
+                if newest.is_some_and(|newest| newest.digest == digest && newest.round > head_round)
+                {
+                    let number = self.chain.get_head().number;
+                    self.report_fork(
+                        number,
+                        "a later finalized cut does not descend from this one",
+                    );
+                }
+            }
         }
         Vec::new()
     }

@@ -4,7 +4,7 @@ use std::{fmt::Display, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, AuthorityStatus, BusyTimes, CheckpointNumber, CheckpointVote,
-    Cut, Evidence, Incident, IncidentKind, Signed, VerifiedEvidence,
+    Cut, Evidence, ForkRecord, Incident, IncidentKind, Signed, VerifiedEvidence,
 };
 use rand::seq::IteratorRandom;
 
@@ -60,6 +60,12 @@ impl Authority {
         for cut in cuts.cloned().collect::<Vec<_>>() {
             self.record_milestone(&cut, milestone);
         }
+    }
+
+    /// Building is deterministic, so every `cause` takes more than f faults, or faulty memory.
+    pub(super) fn report_fork(&mut self, number: CheckpointNumber, cause: impl Display) {
+        tracing::error!(checkpoint = %number, "a quorum contradicts this authority: {cause}");
+        self.actions.push_back(Action::ReportFork(ForkRecord { number, proof: None }));
     }
 
     /// Reports `evidence` if it verifies and is the first of its kind against its offender.

@@ -4,6 +4,7 @@ mod certification;
 mod cut_rules;
 mod evidence;
 mod fixture;
+mod fork;
 mod inclusion;
 mod intake;
 mod leadership;

@@ -65,6 +65,7 @@ impl MockAuthority {
                 SyncMessage::Peers(vec![self.source.clone()])
             }
             Message::Sync(SyncMessage::Poll { .. }) => SyncMessage::PollReply(PollReply {
+                head: None,
                 zone: self.source.1.zone.clone(),
                 holdings: Holdings::default(),
                 offenders: Vec::new(),

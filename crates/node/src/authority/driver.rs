@@ -1,19 +1,21 @@
 //! Runs the authority machine on tokio. It makes no decisions.
 
-use std::{collections::HashMap, io, sync::Arc};
+use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use quorumsync_authority::{
     Action, Authority, AuthorityConfig, Completion, SubmissionId, SubmissionResults,
 };
 use quorumsync_ordering::{
-    Consensus, ConsensusConfig, ConsensusHandle, SimplexVerifier, spawn_consensus_thread,
+    Consensus, ConsensusConfig, ConsensusHandle, OrderingError, SimplexVerifier,
+    spawn_consensus_thread,
 };
 use quorumsync_storage::StorageError;
 use quorumsync_transport::Outbound;
-use quorumsync_types::{AuthorityStatus, Lease, NetworkEvent, NodeId, Now};
+use quorumsync_types::{AuthorityPhase, AuthorityStatus, Lease, NetworkEvent, NodeId, Now};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
+    time::timeout,
 };
 
 use super::{
@@ -31,6 +33,8 @@ use crate::{
 
 /// Further callers of [`AuthorityHandle::submit_updates`] wait. The machine takes each submission at once.
 const MAX_QUEUED_SUBMISSIONS: usize = 256;
+/// How long a node outlives its consensus engine, for sync to find a fork.
+const FORK_DETECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Creates the authority task. The future runs until storage or consensus fails.
 pub fn start(
@@ -60,6 +64,7 @@ pub fn start(
         submissions,
         replies: HashMap::new(),
         next_submission_id: 0,
+        has_reported_fork: false,
         jobs: JoinSet::new(),
         busy_times: Arc::default(),
         status,
@@ -106,6 +111,7 @@ struct Driver {
     /// The submissions that the machine has not answered yet.
     replies: HashMap<SubmissionId, oneshot::Sender<SubmissionResults>>,
     next_submission_id: u64,
+    has_reported_fork: bool,
     jobs: JoinSet<Result<Completion, StorageError>>,
     busy_times: Arc<BusyTimeRecorder>,
     status: watch::Sender<AuthorityStatus>,
@@ -113,12 +119,36 @@ struct Driver {
 
 impl Driver {
     async fn run(mut self) -> Result<(), NodeError> {
+        let (sync, status) = (self.sync.clone(), self.status.clone());
+        let result = tokio::select! {
+            biased;
+            () = sync.wait_until_forked() => Ok(()),
+            result = self.run_machine() => result,
+        };
+        // This stops consensus, and refuses messages and submissions.
+        drop(self);
+        match result {
+            // The engine asserts that certificates agree, so it may meet a fork before sync does.
+            Err(error @ NodeError::Ordering(OrderingError::Stopped)) => {
+                timeout(FORK_DETECTION_TIMEOUT, sync.wait_until_forked()).await.or(Err(error))?
+            }
+            result => result?,
+        }
+        let mut status_timer = create_status_timer();
+        loop {
+            status.send_modify(|status| status.phase = AuthorityPhase::Halted);
+            status_timer.tick().await;
+        }
+    }
+
+    /// Returns `Ok` once the machine has reported a fork.
+    async fn run_machine(&mut self) -> Result<(), NodeError> {
         let mut stored_through = self.sync.watch_stored_through();
         // Sync may have stored more since the machine read the store.
         stored_through.mark_changed();
         let (mut events, mut status_timer) = (Vec::new(), create_status_timer());
         self.advance_machine();
-        loop {
+        while !self.has_reported_fork {
             let machine = &mut self.machine;
             let now;
             tokio::select! {
@@ -152,6 +182,7 @@ impl Driver {
             self.advance_machine();
             self.busy_times.record_work(WorkKind::StateMachine, now.monotonic);
         }
+        Ok(())
     }
 
     fn start_submission(&mut self, now: Now, Submission { client, bodies, reply }: Submission) {
@@ -166,7 +197,9 @@ impl Driver {
         if self.machine.get_deadline() <= now.monotonic {
             self.machine.handle_timeout(now);
         }
-        while let Some(action) = self.machine.poll_action() {
+        while !self.has_reported_fork
+            && let Some(action) = self.machine.poll_action()
+        {
             self.perform_action(action);
         }
     }
@@ -202,6 +235,10 @@ impl Driver {
             Action::ObserveCertificate(certificate) => self.sync.observe_certificate(&certificate),
             Action::PublishFeed(commitment, updates) => self.sync.publish_feed(commitment, updates),
             Action::ReportEvidence(evidence) => self.sync.report_evidence(evidence),
+            Action::ReportFork(record) => {
+                self.has_reported_fork = true;
+                self.sync.report_fork(record);
+            }
             Action::ReportIncident(incident) => self.sync.report_incident(incident),
         }
     }

@@ -29,6 +29,10 @@ pub(super) fn advance_builder(
     store: &StoreReader,
     builder: &mut CheckpointBuilder,
 ) -> Result<Completion, StorageError> {
+    let built = builder.get_header();
+    if store.read_header(built.number.next())?.parent_digest != built.compute_digest() {
+        return Ok(Completion::ReplayDiverged(built.number));
+    }
     let byte_limit = builder.get_header().cumulative_byte_count + MAX_REPLAY_BYTES;
     let numbers = builder.get_header().number.next().0..=store.get_stored_through().0;
     let mut cuts = Vec::new();

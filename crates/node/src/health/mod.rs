@@ -4,12 +4,14 @@
 //! task hangs, so it does no I/O and takes no lock that is held during I/O.
 
 mod connections;
+mod fork;
 mod log_output;
 mod machines;
 
 use quorumsync_transport::Transport;
 use quorumsync_types::{AuthorityStatus, Problem, SyncStatus};
 
+pub(crate) use self::fork::describe_fork;
 use crate::NodeContext;
 
 /// What the sources of problems may read.
@@ -26,6 +28,7 @@ pub(crate) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
     let mut problems = Vec::new();
     problems.extend(connections::list_problems(inputs));
     problems.extend(log_output::find_problem());
+    problems.extend(inputs.sync.forked_at.map(describe_fork));
     problems.extend(machines::list_problems(inputs));
     problems.sort_by_key(|problem| problem.kind);
     problems

@@ -8,6 +8,7 @@ use super::{
     error::{HttpError, HttpResult},
     state::ApiState,
 };
+use crate::health::describe_fork;
 
 /// How long a read waits for its consistency before the answer is `behind`.
 const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -16,6 +17,18 @@ impl ApiState {
     /// Completes once the store satisfies `consistency`. The store only advances, so it still does
     /// when the caller reads it.
     pub async fn wait_for_consistency(&self, consistency: Consistency) -> HttpResult<()> {
+        self.check_not_forked()?;
+        let result = self.wait_for_store(consistency).await;
+        self.check_not_forked().and(result)
+    }
+
+    pub fn check_not_forked(&self) -> HttpResult<()> {
+        self.sync.get_forked_at().map_or(Ok(()), |number| {
+            Err(HttpError::new(ErrorCode::Unavailable, describe_fork(number)))
+        })
+    }
+
+    async fn wait_for_store(&self, consistency: Consistency) -> HttpResult<()> {
         let wait = async {
             match consistency {
                 Consistency::Current => self.sync.wait_until_current().await,

@@ -49,6 +49,7 @@ pub(super) async fn post_updates(
         )
         .into());
     }
+    caller.check_not_forked()?;
     let verdicts = authority.submit_updates(caller.connection.client, bodies.clone()).await;
     // Refused updates must reach another authority at once, so their result does not wait.
     let is_refused =
@@ -63,6 +64,7 @@ pub(super) async fn post_updates(
             || submission.unsaved.is_empty()
             || timeout_at(deadline, next_checkpoint).await.is_err()
         {
+            caller.check_not_forked()?;
             return submission.into_reply(&caller).await.map(Json);
         }
     }

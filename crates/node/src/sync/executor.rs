@@ -9,7 +9,9 @@ use quorumsync_sync::{
 };
 use quorumsync_types::{CheckpointNumber, Committee, Message, Now, VerifiedWindow, encoded_len};
 
-use super::{responder::Responder, skip_recoverable, writer::write_batch};
+use super::{
+    conflicts::run_comparison, responder::Responder, skip_recoverable, writer::write_batch,
+};
 
 /// Bounds the manifests that one damage list keeps in memory.
 const MAX_WINDOWS_PER_DAMAGE_LIST: usize = 4;
@@ -36,6 +38,9 @@ impl SyncExecutor {
         let responder = Responder::new(store.clone(), evidence.clone(), config.identity.clone());
         let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
         machine.set_pruned_through(store.get_pruned_through());
+        if let Some(record) = evidence.get_recovered_fork() {
+            machine.handle_command(now, Command::ReportFork(record.clone()));
+        }
         for proof in evidence.list_evidence() {
             machine.handle_command(now, Command::ReportEvidence(proof.evidence));
         }
@@ -66,6 +71,10 @@ impl SyncExecutor {
                 let saved = skip_recoverable(self.evidence.save_evidence(&evidence))?;
                 Completion::EvidenceSaved(saved.map(|_| evidence.offender()).ok_or(evidence))
             }
+            Job::Compare(comparison) => run_comparison(&self.store, &self.committee, comparison)?,
+            Job::SaveFork(record) => Completion::ForkSaved {
+                is_saved: skip_recoverable(self.evidence.save_fork(&record))?.is_some(),
+            },
             Job::SaveIncidents(incidents) => {
                 for incident in incidents {
                     skip_recoverable(self.evidence.save_incident(incident))?;

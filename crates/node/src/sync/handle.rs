@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use quorumsync_storage::StoreReader;
 use quorumsync_sync::{Command, SyncMachine};
 use quorumsync_types::{
-    BehindCause, CheckpointNumber, CommitmentDigest, FeedBatch, Incident, Lease, Now, SyncStatus,
-    Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    BehindCause, CheckpointNumber, CommitmentDigest, FeedBatch, ForkRecord, Incident, Lease, Now,
+    SyncStatus, Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 use tokio::sync::{Notify, Semaphore, mpsc::UnboundedSender, watch};
 
@@ -35,6 +35,7 @@ struct Shared {
     commands: UnboundedSender<(Command, Lease)>,
     queue_budget: Arc<Semaphore>,
     stored_through: watch::Sender<CheckpointNumber>,
+    forked_at: watch::Sender<Option<CheckpointNumber>>,
     watermark: watch::Sender<Option<CheckpointNumber>>,
     fresh_time: watch::Sender<Option<Now>>,
     status: Mutex<SyncStatus>,
@@ -55,6 +56,7 @@ impl SyncHandle {
             commands,
             queue_budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             stored_through: watch::Sender::new(machine.get_stored_through()),
+            forked_at: watch::Sender::new(machine.get_forked_at()),
             watermark: watch::Sender::new(machine.get_watermark()),
             fresh_time: watch::Sender::new(machine.get_fresh_reading()),
             status: Mutex::new(machine.get_status()),
@@ -97,6 +99,19 @@ impl SyncHandle {
         wait_for_value(&self.0.stored_through, |stored_through| *stored_through >= number).await;
     }
 
+    pub async fn wait_until_forked(&self) {
+        wait_for_value(&self.0.forked_at, Option::is_some).await;
+    }
+
+    /// See [`SyncMachine::get_forked_at`].
+    pub fn get_forked_at(&self) -> Option<CheckpointNumber> {
+        *self.0.forked_at.borrow()
+    }
+
+    pub fn report_fork(&self, record: ForkRecord) {
+        self.send_command(Command::ReportFork(record));
+    }
+
     pub fn watch_stored_through(&self) -> watch::Receiver<CheckpointNumber> {
         self.0.stored_through.subscribe()
     }
@@ -112,6 +127,7 @@ impl SyncHandle {
             watermark: has_watermark.then_some(stored_through),
             stored_through,
             oldest_checkpoint: self.0.store.get_pruned_through().to_oldest_held(),
+            forked_at: self.get_forked_at(),
             target: status.target.max(stored_through),
             ..status
         }
@@ -160,6 +176,7 @@ impl SyncHandle {
     }
 
     pub(super) fn publish_progress(&self, machine: &SyncMachine) {
+        publish_value(&self.0.forked_at, machine.get_forked_at());
         publish_value(&self.0.stored_through, machine.get_stored_through());
         publish_value(&self.0.watermark, machine.get_watermark());
         publish_value(&self.0.fresh_time, machine.get_fresh_reading());

@@ -3,7 +3,7 @@
 use quorumsync_storage::{MaintenanceStatus, StorageError, StoreReader, StoreWriter};
 use quorumsync_sync::{ExpectedChunk, StoreBatch, StoreReport, StoreWrites};
 
-use super::skip_recoverable;
+use super::{conflicts::find_conflict_in_window, skip_recoverable};
 
 /// Writes `batch`, and commits if the batch or the store asks for it. Only fatal errors are
 /// returned.
@@ -19,7 +19,12 @@ pub(super) fn write_batch(
     {
         rejected.snapshot = Some(snapshot);
     }
+    let mut conflicting_checkpoint = None;
     for window in batch.writes.windows {
+        conflicting_checkpoint = find_conflict_in_window(store, &window)?;
+        if conflicting_checkpoint.is_some() {
+            break;
+        }
         positions.extend(ExpectedChunk::list_in_window(&window).map(|chunk| chunk.position()));
         if !attempt.check_result(writer.append_window(&window))? {
             rejected.windows.push(window);
@@ -48,6 +53,7 @@ pub(super) fn write_batch(
         manifests_through: store.get_manifests_through(),
         held_chunks: positions,
         rejected,
+        conflicting_checkpoint,
         is_disk_full: attempt.is_disk_full,
         has_uncommitted: writer.has_uncommitted(),
         is_commit_due: writer.is_commit_due(),

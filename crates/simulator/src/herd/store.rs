@@ -71,6 +71,8 @@ impl<'a> ModelStore<'a> {
                 Completion::EvidenceSaved(Ok(offender))
             }
             Job::SaveIncidents(_) => Completion::IncidentsSaved,
+            Job::Compare(comparison) => Completion::Compared(comparison, Ok(None)),
+            Job::SaveFork(_) => unreachable!("all replicas share one chain"),
         }
     }
 
@@ -108,6 +110,7 @@ impl<'a> ModelStore<'a> {
             manifests_through,
             held_chunks,
             rejected: StoreWrites::default(),
+            conflicting_checkpoint: None,
             is_disk_full: false,
             has_uncommitted: self.executed_through > self.stored_through,
             is_commit_due: false,

@@ -180,6 +180,7 @@ impl AuthorityTask {
                 command_sync(Command::PublishFeed(FeedBatch { commitment, updates }))
             }
             Action::ReportEvidence(evidence) => command_sync(Command::ReportEvidence(evidence)),
+            Action::ReportFork(record) => command_sync(Command::ReportFork(record)),
             Action::ReportIncident(incident) => command_sync(Command::ReportIncident(incident)),
         }
         Ok(())

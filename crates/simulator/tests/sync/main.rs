@@ -11,6 +11,7 @@ mod fairness;
 mod fallback;
 mod faults;
 mod feed_children;
+mod fork;
 mod freshness;
 mod live;
 mod measurements;

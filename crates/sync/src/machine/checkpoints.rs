@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{CheckpointHeader, VerifiedChunk, VerifiedWindow};
+use quorumsync_types::{CheckpointHeader, CheckpointProof, VerifiedChunk, VerifiedWindow};
 
 use super::SyncMachine;
 use crate::{
@@ -34,8 +34,15 @@ impl SyncMachine {
         let context = &mut self.context;
         let next = context.progress.verified.number.next();
         if self.bootstrap.is_some()
+            || self.fork.get_forked_at().is_some()
             || !(window.first_number()..=window.last_number()).contains(&next)
         {
+            return false;
+        }
+        let parent_digest = context.progress.verified.compute_digest();
+        if !window.manifests().iter().any(|child| child.header.parent_digest == parent_digest) {
+            let checkpoint = CheckpointProof::build(next, window.manifests(), window.certificate());
+            self.fork.record_conflict(context, checkpoint);
             return false;
         }
         context.progress.record_verified(window.certificate().header, context.clock.now);
@@ -50,7 +57,7 @@ impl SyncMachine {
 
     pub(super) fn store_checkpoint(&mut self, window: VerifiedWindow, chunks: Vec<VerifiedChunk>) {
         self.context.progress.raise_target(window.last_number(), self.context.clock.now);
-        if self.store_queue.is_full() {
+        if self.store_queue.is_full() || self.fork.get_forked_at().is_some() {
             return;
         }
         if self.has_manifest_capacity()
@@ -90,6 +97,9 @@ impl SyncMachine {
     pub(super) fn handle_store_report(&mut self, mut report: StoreReport) {
         let (context, missing) = (&mut self.context, &mut self.downloader.missing);
         self.store_queue.handle_report(context, &mut report);
+        if let Some(checkpoint) = report.conflicting_checkpoint.take() {
+            self.fork.record_conflict(context, checkpoint);
+        }
         missing.remove_checkpoints(context.progress.stored.number.next()..=report.stored.number);
         for &position in &report.held_chunks {
             missing.remove_chunk(position);
@@ -204,7 +214,8 @@ impl SyncMachine {
 /// The next checkpoint always qualifies, whatever its size.
 fn is_in_reorder_window(header: &CheckpointHeader, stored: &CheckpointHeader) -> bool {
     header.number <= stored.number.next()
-        || (header.cumulative_byte_count - stored.cumulative_byte_count <= REORDER_WINDOW_BYTES
-            && header.cumulative_chunk_count - stored.cumulative_chunk_count
+        || (header.cumulative_byte_count.saturating_sub(stored.cumulative_byte_count)
+            <= REORDER_WINDOW_BYTES
+            && header.cumulative_chunk_count.saturating_sub(stored.cumulative_chunk_count)
                 <= REORDER_WINDOW_CHUNKS as u64)
 }

@@ -125,8 +125,16 @@ impl SyncMachine {
             SyncMessage::Evidence(evidence) => {
                 return self.evidence.handle_proof(context, peer, *evidence);
             }
+            SyncMessage::Checkpoint(checkpoint) => {
+                return self.fork.handle_checkpoint(context, peer, checkpoint);
+            }
+            SyncMessage::Fork(proof) => self.fork.handle_proof(context, peer, proof),
             SyncMessage::SnapshotOffer(offer) => {
                 let Some(bootstrap) = &mut self.bootstrap else { return false };
+                if let Some(proof) = bootstrap.find_conflict(&offer) {
+                    self.fork.handle_proof(context, peer, Box::new(proof));
+                    return bootstrap.handle_offer(context, peer, None);
+                }
                 return bootstrap.handle_offer(context, peer, Some(*offer));
             }
             SyncMessage::SnapshotPart { checkpoint, part, bytes } => {
@@ -149,6 +157,7 @@ impl SyncMachine {
     fn handle_poll(&mut self, peer: NodeId, follow: bool) {
         let context = &mut self.context;
         self.directory.refresh_entry(peer, context.clock.now);
+        self.fork.handle_poll(peer);
         let reply = PollReply {
             zone: context.config.contact.zone.clone(),
             holdings: self.advertiser.handle_poll(
@@ -158,6 +167,7 @@ impl SyncMachine {
                 self.relay.get_offered_depth(),
             ),
             offenders: self.evidence.sample_offenders(context),
+            head: Some(context.progress.stored.to_vote()),
         };
         self.send_control_reply(peer, SyncMessage::PollReply(reply));
     }
@@ -172,6 +182,9 @@ impl SyncMachine {
             {
                 let request = DataRequest::Evidence { offender };
                 self.server.enqueue_request(context, self.relay.children(), id, request);
+            }
+            if let Some(head) = reply.head {
+                self.fork.handle_head(context, id, head);
             }
             self.handle_holdings(id, reply.holdings);
         }
@@ -301,9 +314,10 @@ impl SyncMachine {
             self.windows.handle_reply(context, peer, first, length, is_needed);
         }
         if is_repair || is_new {
-            if !self.extend_manifests(&window) {
+            let is_extended = self.extend_manifests(&window);
+            if !is_extended && self.fork.get_forked_at().is_none() {
                 self.store_queue.push_window(window);
-            } else if !is_requested {
+            } else if is_extended && !is_requested {
                 self.subscription.record_push(last);
             }
             self.repairer.first_manifest.take_if(|number| (first..=last).contains(number));

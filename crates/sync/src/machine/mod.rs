@@ -16,6 +16,7 @@ use crate::{
     bootstrap::Bootstrap,
     context::Context,
     evidence::EvidenceExchange,
+    fork::ForkMonitor,
     freshness::Freshness,
     live::{FeedPool, FeedRelay, IncompleteGuesses, Reconciler, Subscription},
     peers::{Directory, Discovery, InboundPeers, Poller},
@@ -62,6 +63,7 @@ pub struct SyncMachine {
     server: Server,
 
     evidence: EvidenceExchange,
+    fork: ForkMonitor,
     auditor: Auditor,
     repairer: Repairer,
 }
@@ -92,6 +94,7 @@ impl SyncMachine {
             advertiser: Advertiser::default(),
             server: Server::new(&context.config),
             evidence: EvidenceExchange::default(),
+            fork: ForkMonitor::default(),
             auditor: Auditor::new(&mut context),
             repairer: Repairer::default(),
             context,
@@ -133,6 +136,7 @@ impl SyncMachine {
             Command::PublishFeed(batch) => self.relay.publish_batch(context, batch),
             Command::ReportEvidence(evidence) => context.record_evidence(evidence),
             Command::ReportIncident(incident) => context.record_incident(incident),
+            Command::ReportFork(record) => self.fork.record_fork(context, record),
         }
     }
 
@@ -155,6 +159,10 @@ impl SyncMachine {
             Completion::ChunkLocated(None) => {}
             Completion::EvidenceSaved(result) => self.evidence.handle_saved(context, result),
             Completion::IncidentsSaved => self.evidence.handle_incidents_saved(),
+            Completion::Compared(comparison, result) => {
+                self.fork.handle_compared(context, comparison, result)
+            }
+            Completion::ForkSaved { is_saved } => self.fork.handle_saved(context, is_saved),
         }
     }
 
@@ -167,7 +175,10 @@ impl SyncMachine {
         context.clock.set_time(now);
         context.clock.deadline = Duration::MAX;
         context.progress.update_rate(&mut context.clock);
-        if context.is_authority() {
+        let is_halted = self.fork.get_forked_at().is_some();
+        if is_halted {
+            self.relay.set_ancestors(context, None);
+        } else if context.is_authority() {
             let is_root = !context.progress.is_lagging();
             self.relay.set_ancestors(context, is_root.then_some(&[]));
         } else {
@@ -180,7 +191,9 @@ impl SyncMachine {
             self.auditor.advance(context);
             self.review_inbound_peers();
         }
-        self.advance_downloads();
+        if !is_halted {
+            self.advance_downloads();
+        }
         self.poller.advance(&mut self.context, self.subscription.parent());
 
         let live_peers = self.list_live_peers();
@@ -189,6 +202,7 @@ impl SyncMachine {
         self.relay.advance(context);
         self.advertiser.advance(context, self.relay.get_offered_depth());
         self.server.advance(context, live_peers);
+        self.fork.advance(context);
         self.evidence.advance(context);
         self.ingress.advance(&mut context.clock);
     }
@@ -209,12 +223,18 @@ impl SyncMachine {
     /// Returns a monotonic time before which no checkpoint beyond the stored one was certified: the
     /// send time of the newest satisfied probe. Authorities send no probes.
     pub fn get_fresh_time(&self) -> Option<Duration> {
-        self.freshness.fresh_at()
+        self.freshness.fresh_at().filter(|_| self.get_forked_at().is_none())
+    }
+
+    /// Returns a checkpoint of which this replica has met two versions. The node must then answer
+    /// no client and cast no vote.
+    pub fn get_forked_at(&self) -> Option<CheckpointNumber> {
+        self.fork.get_forked_at()
     }
 
     /// Like [`Self::get_fresh_time`], on both clocks.
     pub fn get_fresh_reading(&self) -> Option<Now> {
-        self.freshness.get_fresh_reading()
+        self.freshness.get_fresh_reading().filter(|_| self.get_forked_at().is_none())
     }
 
     /// A mirror has no watermark until a probe is satisfied, because its disk may be older than a
@@ -230,7 +250,8 @@ impl SyncMachine {
             stored_through: progress.stored.number,
             oldest_checkpoint: progress.pruned_through.to_oldest_held(),
             target: progress.target(),
-            behind: self.find_behind_cause(),
+            behind: self.find_behind_cause().filter(|_| self.get_forked_at().is_none()),
+            forked_at: self.get_forked_at(),
             missing_bytes: progress.estimate_missing_bytes(),
             bytes_per_second: progress.bytes_per_second,
             time_left_s: progress.time_left_s.filter(|_| progress.is_lagging()),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, Holdings, IncidentKind, NodeId, VerifiedEvidence,
+    CheckpointNumber, ChunkPosition, Evidence, Holdings, IncidentKind, NodeId, VerifiedEvidence,
 };
 
 use crate::{chunk_set::ChunkSet, range::REORDER_WINDOW_CHUNKS};
@@ -254,6 +254,11 @@ impl PeerTable {
             peer.is_banned = true;
         }
         self.offences.entry(evidence.offender()).or_default().insert(evidence.kind())
+    }
+
+    /// Tells whether evidence of the same kind against the same offender is known.
+    pub fn is_proven(&self, evidence: &Evidence) -> bool {
+        self.offences.get(&evidence.offender()).is_some_and(|kinds| kinds.contains(evidence.kind()))
     }
 
     pub fn is_banned(&self, id: NodeId) -> bool {

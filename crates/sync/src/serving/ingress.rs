@@ -91,7 +91,9 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::ChunkRequest(_)
         | SyncMessage::AckRequest { .. }
         | SyncMessage::Ack { .. } => 1,
-        SyncMessage::Evidence(_) => EVIDENCE_COST,
+        SyncMessage::Evidence(_) | SyncMessage::Checkpoint(_) | SyncMessage::Fork(_) => {
+            EVIDENCE_COST
+        }
         SyncMessage::Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }) => {
             FREQUENT_MESSAGE_COST + holdings.new_chunks.len() as u64 / 4
         }

@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointNumber, ChunkPosition, CommitmentDigest, Domain, Evidence, Lane, ManifestWindow,
-    MirrorId, NodeId, Signable, Signed, SignedClaim, SnapshotOffer, SnapshotPart, Update,
-    UpdateDigest,
+    CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, Domain,
+    Evidence, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Signable, Signed, SignedClaim,
+    SnapshotOffer, SnapshotPart, Update, UpdateDigest,
 };
 
 /// A message between two replicas, of either role.
@@ -79,6 +79,9 @@ pub enum SyncMessage {
     /// A `Request` for a chunk that does not wait behind the sender's own replies, because it uses the
     /// control lane. The bulk lane must be open for the reply.
     ChunkRequest(ChunkPosition),
+    /// A checkpoint for the recipient to compare with its own chain.
+    Checkpoint(Box<CheckpointProof>),
+    Fork(Box<ForkProof>),
 }
 
 impl SyncMessage {
@@ -92,6 +95,8 @@ impl SyncMessage {
             | Self::PollReply(_)
             | Self::Holdings(_)
             | Self::ChunkRequest(_)
+            | Self::Checkpoint(_)
+            | Self::Fork(_)
             | Self::Withdrawal(_)
             | Self::Ack { .. } => Lane::Control,
             Self::AckRequest { lane, .. } => *lane,
@@ -148,6 +153,8 @@ pub struct PollReply {
     pub holdings: Holdings,
     /// Nodes against which the sender holds evidence.
     pub offenders: Vec<NodeId>,
+    /// The sender's last stored checkpoint. A mismatch starts an exchange of certificates.
+    pub head: Option<CheckpointVote>,
 }
 
 /// A request that the server answers from its disk, in fair order.

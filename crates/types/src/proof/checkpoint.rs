@@ -40,6 +40,11 @@ impl CheckpointProof {
             ));
         }
         self.certificate.clone().verify(committee)?.verify_ancestors(self.ancestors.iter())?;
-        Ok(*self.ancestors.first().unwrap_or(&self.certificate.header))
+        Ok(*self.get_header())
+    }
+
+    /// Returns the header that this proof is for, unverified.
+    pub fn get_header(&self) -> &CheckpointHeader {
+        self.ancestors.first().unwrap_or(&self.certificate.header)
     }
 }

@@ -42,6 +42,7 @@ impl AuthorityStatus {
     pub fn describe_inactivity(&self) -> Option<String> {
         let state = match self.phase {
             _ if self.is_disk_full => return Some(BehindCause::DiskFull.to_string()),
+            AuthorityPhase::Halted => return Some("halted by a fork".to_owned()),
             AuthorityPhase::Starting => "starting",
             AuthorityPhase::Fenced => "fenced",
             AuthorityPhase::Active => "recovering",
@@ -104,6 +105,8 @@ pub enum AuthorityPhase {
     /// Its signing state was missing or damaged. Waits for the others to finalize its nonce.
     Fenced,
     Active,
+    /// Stopped for good, because the ledger has forked.
+    Halted,
 }
 
 /// What an authority waits for between its start and its readiness.

@@ -21,6 +21,9 @@ pub struct SyncStatus {
     pub target: CheckpointNumber,
     /// Why `current` reads fail; absent when they succeed.
     pub behind: Option<BehindCause>,
+    /// A checkpoint of which this node has met two versions. It has then halted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forked_at: Option<CheckpointNumber>,
     /// Bytes to download through `target`; an estimate while its header is unknown.
     pub missing_bytes: u64,
     /// The recent rate of verified chunk bytes.
