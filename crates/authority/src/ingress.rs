@@ -18,8 +18,13 @@ use crate::{
 
 /// What a receiver allows a stream, as a percentage of the rate that its owner uses.
 const RECEIVER_RATE_PERCENT: u64 = 125;
-/// The messages that a message counts as if handling it takes signature checks.
+/// The messages that a message counts as if handling it takes signature checks. One message stands
+/// for about the time of one check; journal/message-costs.md lists each cost.
 const SIGNED_MESSAGE_WEIGHT: u64 = 50;
+/// The same for a message after which the authority scans its open cuts for missing data.
+const CHAIN_SCAN_WEIGHT: u64 = 4;
+/// An honest peer relays about ten certificates a second.
+const CERTIFICATES_PER_SECOND: u64 = 25;
 /// The same for a checkpoint vote, which takes two checks if it conflicts with a recorded one.
 const CHECKPOINT_VOTE_WEIGHT: u64 = 10;
 /// Delayed messages keep their leases, so the transport stops reading from their sender well
@@ -80,7 +85,7 @@ impl Ingress {
             return None;
         }
         let release_time = account.budget.get_ready_time().max(now);
-        account.budget.charge(now, compute_cost(&envelope));
+        account.budget.charge(now, compute_cost(&envelope, self.authority_count));
         if release_time == now && account.delayed_message_count == 0 {
             return Some(envelope);
         }
@@ -118,7 +123,9 @@ fn classify_message(envelope: &Envelope) -> TrafficClass {
 
 pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
     match message {
-        Message::Consensus(message) => message.channel == ConsensusChannel::Certificate,
+        Message::Consensus(message) => {
+            matches!(message.channel, ConsensusChannel::Certificate | ConsensusChannel::Resolver)
+        }
         Message::Authority(
             AuthorityMessage::Finalization(_) | AuthorityMessage::Certificate(_),
         ) => true,
@@ -126,20 +133,21 @@ pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
     }
 }
 
-fn compute_cost(envelope: &Envelope) -> Cost {
+fn compute_cost(envelope: &Envelope, authority_count: u64) -> Cost {
     use AuthorityMessage::{
-        Certificate, CheckpointVote, Commitment, Fence, Finalization, Have, Overdue,
-        PulledCommitment, StartCheck,
+        CheckpointVote, Commitment, Cut, Fence, Have, Overdue, PulledCommitment, StartCheck,
+        StartCheckReply,
     };
     let (message_count, digest_count) = match &envelope.message {
         Message::Authority(Commitment(batch) | PulledCommitment { batch, .. }) => {
             (1, batch.commitment.body.update_digests.len().max(batch.bodies.len()))
         }
         Message::Authority(Have(have)) => (1, have.digests.len()),
-        Message::Authority(Overdue(entries)) => (1, entries.len()),
-        Message::Authority(Finalization(_) | Certificate(_) | Fence(_) | StartCheck { .. }) => {
-            (SIGNED_MESSAGE_WEIGHT, 0)
-        }
+        Message::Authority(Overdue(entries)) => (CHAIN_SCAN_WEIGHT, entries.len()),
+        Message::Authority(Cut(_) | StartCheckReply { .. }) => (CHAIN_SCAN_WEIGHT, 0),
+        // A certificate may hold a signature of every authority. A request for one costs as much.
+        message if has_quorum_signatures(message) => (authority_count, 0),
+        Message::Authority(Fence(_) | StartCheck { .. }) => (SIGNED_MESSAGE_WEIGHT, 0),
         Message::Authority(CheckpointVote(_)) => (CHECKPOINT_VOTE_WEIGHT, 0),
         _ => (1, 0),
     };
@@ -161,7 +169,8 @@ fn create_budget(class: TrafficClass, limits: &Limits, authority_count: u64) -> 
             let digest_count =
                 4 * authority_count * stream_rate.message_count + MAX_HAVE_DIGESTS as u64;
             let byte_count = (256 << 10) + 32 * digest_count;
-            Budget::new(Cost { message_count: 1000, digest_count, byte_count }, 4)
+            let message_count = (CERTIFICATES_PER_SECOND * authority_count).max(1000);
+            Budget::new(Cost { message_count, digest_count, byte_count }, 4)
         }
         TrafficClass::Stream => Budget::new(stream_rate, RECEIVER_BACKLOG_SECONDS),
         // The burst holds a whole cut, which is at most one second of every stream.

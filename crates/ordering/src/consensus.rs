@@ -1,13 +1,13 @@
 //! The state machine around the engine and its journal.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use commonware_utils::channel::oneshot;
 use parking_lot::Mutex;
 use quorumsync_storage::{DataDirectory, StorageError};
 use quorumsync_types::{
-    AuthorityIndex, Committee, ConsensusCommand, ConsensusEvent, ConsensusFloor, CutDigest, Round,
-    SecretKey,
+    AuthorityIndex, Committee, ConsensusCommand, ConsensusEvent, ConsensusFloor, ConsensusMessage,
+    CutDigest, Round, SecretKey,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -26,6 +26,8 @@ use crate::{
 };
 
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a peer's certificates are dropped unverified after the engine has reported it.
+const BLOCK_DURATION: Duration = Duration::from_secs(5);
 
 pub struct ConsensusConfig {
     pub committee: Arc<Committee>,
@@ -45,6 +47,7 @@ pub struct Consensus {
     journal: Arc<Mutex<Journal>>,
     engine: Option<Engine>,
     early_messages: EarlyMessages,
+    blocked_until: BTreeMap<AuthorityIndex, Duration>,
     timeouts: TimeoutPolicy,
     view_deadline: ViewDeadline,
     now: Duration,
@@ -81,6 +84,7 @@ impl Consensus {
             journal: Arc::new(Mutex::new(journal)),
             engine: None,
             early_messages: EarlyMessages::default(),
+            blocked_until: BTreeMap::new(),
             now: Duration::ZERO,
             finalized_round: Round::default(),
             pending_proposal: None,
@@ -117,8 +121,8 @@ impl Consensus {
             ConsensusCommand::Deliver { sender, message } => {
                 if self.engine.as_ref().is_none_or(|engine| message.epoch > engine.epoch) {
                     self.early_messages.push_message(sender, message);
-                } else if let Some(engine) = self.get_running_engine() {
-                    engine.deliver_message(sender, message);
+                } else {
+                    self.deliver_message(sender, message);
                 }
             }
         }
@@ -174,6 +178,16 @@ impl Consensus {
         self.engine.as_mut().filter(|_| self.commit_retry_time.is_none())
     }
 
+    /// A blocked peer's own votes still count, and honest peers relay every certificate too.
+    fn deliver_message(&mut self, sender: AuthorityIndex, message: ConsensusMessage) {
+        let is_blocked = self.blocked_until.get(&sender).is_some_and(|&time| self.now < time);
+        if (!is_blocked || message.get_vote_round().is_some())
+            && let Some(engine) = self.get_running_engine()
+        {
+            engine.deliver_message(sender, message);
+        }
+    }
+
     fn advance_clock(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.now) / self.get_timeout_multiplier();
         self.now = self.now.max(now);
@@ -197,13 +211,16 @@ impl Consensus {
             journal.discard_content();
         }
         journal.enter_epoch(engine.epoch)?;
-        for (sender, message) in self.early_messages.take_messages() {
-            engine.deliver_message(sender, message);
-        }
+        drop(journal);
         self.engine = Some(engine);
         self.finalized_round = self.finalized_round.max(floor.get_round());
         self.timeouts.reset_views(self.now);
         self.view_deadline.reset_views(self.now);
+        // One at a time, so that an invalid certificate blocks the rest of its sender's queue.
+        for (sender, message) in Vec::from_iter(self.early_messages.take_messages()) {
+            self.deliver_message(sender, message);
+            self.run_engine()?;
+        }
         Ok(())
     }
 
@@ -235,6 +252,9 @@ impl Consensus {
     fn process_output(&mut self, output: Output) -> Option<ConsensusEvent> {
         match output {
             Output::Event(event) => {
+                if let ConsensusEvent::Misbehavior { offender } = event {
+                    self.blocked_until.insert(offender, self.now + BLOCK_DURATION);
+                }
                 if let ConsensusEvent::Send { message, .. } = &event
                     && let Some(round) = message.get_vote_round()
                 {

@@ -23,4 +23,6 @@ mod votes;
 pub use consensus::{Consensus, ConsensusConfig};
 pub use error::OrderingError;
 pub use thread::{ConsensusHandle, spawn_consensus_thread};
-pub use votes::{SimplexVerifier, VoteBody, VotedProposal, decode_vote, sign_vote};
+pub use votes::{
+    SimplexVerifier, VoteBody, VotedProposal, create_invalid_certificate, decode_vote, sign_vote,
+};

@@ -8,8 +8,12 @@ use commonware_consensus::{
     simplex::types::{self as simplex, Finalize, Notarize, Nullify, Proposal, Subject, Vote},
     types::{Epoch, Round as EngineRound, View},
 };
-use commonware_cryptography::certificate::{Scheme, Verifier};
+use commonware_cryptography::{
+    certificate::{Scheme, Signers, Verifier},
+    ed25519::certificate::Certificate,
+};
 use commonware_parallel::Sequential;
+use commonware_utils::Participant;
 use commonware_utils::iter::NonEmpty;
 use quorumsync_types::{
     AuthorityIndex, Committee, ConsensusChannel, ConsensusMessage, ConsensusVerifier, CutDigest,
@@ -120,6 +124,26 @@ pub(crate) fn sign_with_scheme(scheme: &VoteScheme, body: VoteBody) -> Option<Co
     let Round { epoch, view } = body.get_round();
     let channel = ConsensusChannel::Vote { view };
     Some(ConsensusMessage { epoch, channel, payload: vote.encode() })
+}
+
+/// Returns a well-formed certificate to skip `round` in which `key` has made the signatures of all
+/// authorities, for tests and fault injection. Returns `None` if `key` is not in `committee`.
+pub fn create_invalid_certificate(
+    committee: &Arc<Committee>,
+    key: &SecretKey,
+    round: Round,
+) -> Option<ConsensusMessage> {
+    let scheme = VoteScheme::new_signer(committee.clone(), key)?;
+    let vote = Nullify::sign::<EngineDigest>(&scheme, to_engine_round(round))?;
+    let signers = committee.indexes().map(|index| Participant::new(index.0.into()));
+    let certificate = Certificate {
+        signers: Signers::try_from((scheme.participants(), signers)).ok()?,
+        signatures: vec![vote.attestation.signature; committee.size()],
+    };
+    let nullification = simplex::Nullification { round: vote.round, certificate };
+    let payload =
+        simplex::Certificate::<VoteScheme, EngineDigest>::Nullification(nullification).encode();
+    Some(ConsensusMessage { epoch: round.epoch, channel: ConsensusChannel::Certificate, payload })
 }
 
 /// Verifies the signatures that [`crate::Consensus`] creates.

@@ -87,12 +87,14 @@ impl EvidenceExchange {
 
     /// Asks `peer` for proofs against those of its `offenders` that are not banned here.
     pub fn request_proofs(&mut self, context: &mut Context, peer: NodeId, offenders: &[NodeId]) {
+        let mut request_count = self.requests.keys().filter(|key| key.0 == peer).count();
         for &offender in offenders.iter().take(MAX_LISTED_OFFENDERS) {
-            let is_useful = !context.peers.is_banned(offender)
+            let is_useful = request_count < MAX_REQUESTS_PER_PEER
+                && !context.peers.is_banned(offender)
                 && context.peers.is_usable(peer, context.clock.now)
-                && !self.requests.contains_key(&(peer, offender))
-                && self.requests.keys().filter(|key| key.0 == peer).count() < MAX_REQUESTS_PER_PEER;
+                && !self.requests.contains_key(&(peer, offender));
             if is_useful {
+                request_count += 1;
                 self.requests.insert((peer, offender), context.clock.now + REQUEST_TIMEOUT);
                 let request = DataRequest::Evidence { offender };
                 context.send_message(peer, SyncMessage::Request(request));

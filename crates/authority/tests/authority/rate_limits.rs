@@ -38,6 +38,21 @@ fn forged_checkpoint_votes_are_throttled_by_the_cost_of_their_checks() {
 }
 
 #[test]
+fn consensus_certificates_are_throttled_by_the_cost_of_their_checks() {
+    for channel in [ConsensusChannel::Certificate, ConsensusChannel::Resolver] {
+        let mut node = Node::new();
+        let message = ConsensusMessage { epoch: 0, channel, payload: vec![0; 4 * 64].into() };
+        for message in vec![message; 2000] {
+            node.receive_message(AuthorityIndex(1), Message::Consensus(message));
+        }
+        let deliveries =
+            collect_actions!(node, Action::Consensus(ConsensusCommand::Deliver { .. }) => ());
+        // The burst is 4,000 signature checks, and the last message may overdraw it.
+        assert!((900..=1001).contains(&deliveries.len()), "{}", deliveries.len());
+    }
+}
+
+#[test]
 fn stream_at_its_full_rate_is_never_throttled() {
     let mut node = Node::new();
     for _ in 0..60 {

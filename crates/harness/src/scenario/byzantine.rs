@@ -54,6 +54,8 @@ pub enum Behavior {
     WithholdCommitments,
     /// Reveals the notarization of a colluder's proposal only when it can no longer be finalized.
     DelayNotarizations,
+    /// Sends bursts of consensus certificates with wrong signatures to one authority after another.
+    InvalidCertificates,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -144,6 +144,7 @@ define_attack_tests! {
     flood_updates: FloodUpdates,
     flood_requests: FloodRequests,
     equivocate: Equivocate,
+    invalid_certificates: InvalidCertificates,
 }
 
 // Not part of `combined`: a leader that withholds its proposals has none to delay or to censor.

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
-use quorumsync_ordering::{OrderingError, spawn_consensus_thread};
+use quorumsync_ordering::{OrderingError, create_invalid_certificate, spawn_consensus_thread};
 use quorumsync_types::{
     AuthorityIndex, CUT_INTERVAL, ConsensusChannel, ConsensusCommand, ConsensusEvent,
-    ConsensusFloor, ConsensusMessage, CutDigest, testing::TestLedger,
+    ConsensusFloor, ConsensusMessage, CutDigest, Round, testing::TestLedger,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -156,6 +156,29 @@ fn random_payloads_are_reported_and_stop_nothing() {
     }
     cluster.finalize_views(5);
     assert_eq!(cluster.offenders, [sender].into());
+}
+
+#[test]
+fn only_the_first_invalid_certificate_of_a_burst_is_verified() {
+    let (mut cluster, sender) = (Cluster::start(12), AuthorityIndex(3));
+    cluster.finalize_views(2);
+    let key = cluster.ledger.derive_identity(sender).key().clone();
+    let round = Round { epoch: 0, view: 10_000 };
+    let message = create_invalid_certificate(&cluster.ledger.committee, &key, round).unwrap();
+    // Progress now needs the votes of the blocked sender.
+    cluster.nodes[2].consensus = None;
+    for _ in 0..2 {
+        let (now, consensus) = (cluster.now, cluster.get_consensus(0));
+        for message in vec![message.clone(); 92] {
+            consensus.handle_command(now, ConsensusCommand::Deliver { sender, message }).unwrap();
+        }
+        // The engine reports each certificate that it has verified and found invalid.
+        let expected = ConsensusEvent::Misbehavior { offender: sender };
+        assert_eq!(consensus.take_events().unwrap(), [expected]);
+        cluster.finalize_views(2);
+        assert!(cluster.now < now + Duration::from_secs(5), "the sender's votes were dropped");
+        cluster.run_for(Duration::from_secs(7));
+    }
 }
 
 #[tokio::test]

@@ -94,7 +94,10 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         SyncMessage::Evidence(_) | SyncMessage::Checkpoint(_) | SyncMessage::Fork(_) => {
             EVIDENCE_COST
         }
-        SyncMessage::Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }) => {
+        SyncMessage::PollReply(PollReply { holdings, offenders, .. }) => {
+            FREQUENT_MESSAGE_COST + (holdings.new_chunks.len() + offenders.len()) as u64 / 4
+        }
+        SyncMessage::Holdings(holdings) => {
             FREQUENT_MESSAGE_COST + holdings.new_chunks.len() as u64 / 4
         }
         SyncMessage::Poll { .. }

@@ -6,6 +6,7 @@ mod equivocation;
 mod false_heights;
 mod false_offers;
 mod forgery;
+mod invalid_certificates;
 mod invalid_proposals;
 mod leadership;
 mod replay;
@@ -51,6 +52,9 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::FloodUpdates => create_flooder(Box::<stream_flood::NewUpdates>::default()),
         Behavior::WithholdCommitments => vec![Box::<stream_flood::WithheldBursts>::default()],
         Behavior::FloodRequests => vec![Box::<request_flood::RequestFlood>::default()],
+        Behavior::InvalidCertificates => {
+            vec![Box::<invalid_certificates::InvalidCertificates>::default()]
+        }
         Behavior::Equivocate => vec![Box::<equivocation::Equivocation>::default()],
     }
 }
