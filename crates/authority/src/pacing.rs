@@ -14,6 +14,8 @@ const OVERLOAD_SLOWDOWN: u32 = 3;
 const MAX_SLOWDOWN: u32 = 5;
 const CHECK_INTERVAL_PER_AUTHORITY: Duration = Duration::from_micros(1250);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// What each unit of `timeout_slowdown` may add between the creation of a cut and its arrival.
+const PROPOSAL_DELAY_UNIT: Duration = Duration::from_millis(300);
 
 pub(crate) struct Pacing {
     batch_interval: Duration,
@@ -21,6 +23,8 @@ pub(crate) struct Pacing {
     last_finalization_time: Duration,
     finalization_intervals: Samples<9>,
     slowdown: u32,
+    /// The factor by which consensus stretches its timeouts.
+    pub timeout_slowdown: u32,
 }
 
 impl Pacing {
@@ -32,6 +36,7 @@ impl Pacing {
             last_finalization_time: now,
             finalization_intervals: Samples::default(),
             slowdown: 1,
+            timeout_slowdown: 1,
         }
     }
 
@@ -51,6 +56,12 @@ impl Pacing {
     /// The factor by which cuts are slower than usual.
     pub fn get_slowdown(&self) -> u32 {
         self.slowdown
+    }
+
+    /// How much later than usual an honest leader's proposal may arrive. Unlike `slowdown`, faulty
+    /// leaders cannot raise it.
+    pub fn get_proposal_tolerance(&self) -> Duration {
+        PROPOSAL_DELAY_UNIT * self.timeout_slowdown.saturating_sub(1)
     }
 
     /// Whether most cuts take three times as long as usual, or none was finalized for 3 s.

@@ -20,6 +20,7 @@ use crate::{
     journal::{Journal, Record},
     runtime::Runtime,
     scheme::VoteScheme,
+    slowdown::SlowdownEstimator,
     timeouts::{NOTARIZATION_TIMEOUT, TimeoutPolicy},
     view_deadline::ViewDeadline,
     votes::{EngineDigest, sign_with_scheme},
@@ -49,6 +50,7 @@ pub struct Consensus {
     early_messages: EarlyMessages,
     blocked_until: BTreeMap<AuthorityIndex, Duration>,
     timeouts: TimeoutPolicy,
+    slowdown: SlowdownEstimator,
     view_deadline: ViewDeadline,
     now: Duration,
     finalized_round: Round,
@@ -77,6 +79,7 @@ impl Consensus {
         Ok(Self {
             index: committee.find_index(&key.public_key()).ok_or_else(create_key_error)?,
             timeouts: TimeoutPolicy::new(committee.max_faulty()),
+            slowdown: SlowdownEstimator::new(committee.max_faulty()),
             view_deadline: ViewDeadline::new(committee.max_faulty()),
             scheme: VoteScheme::new_signer(committee, &key).ok_or_else(create_key_error)?,
             rng: ChaCha20Rng::from_seed(seed),
@@ -115,6 +118,9 @@ impl Consensus {
                 let pending = self.pending_verdict.take_if(|(request, _)| *request == answered);
                 if let Some((_, reply)) = pending {
                     let _ = reply.send(valid);
+                    if !valid && !self.view_deadline.has_ended(round.view) {
+                        self.expire_view();
+                    }
                 }
             }
             ConsensusCommand::Refinalize { round, digest } => self.refinalize_cut(round, digest),
@@ -132,12 +138,8 @@ impl Consensus {
     /// Call this once [`Self::get_deadline`] has passed.
     pub fn handle_timeout(&mut self, now: Duration) -> Result<(), OrderingError> {
         self.advance_clock(now);
-        if self.get_timeout_multiplier() == 1
-            && self.view_deadline.take_expired(self.now)
-            && let Some(engine) = self.get_running_engine()
-        {
-            // The engine has no call that ends a view, so its own timer must expire.
-            engine.runtime.advance_clock(NOTARIZATION_TIMEOUT);
+        if self.get_timeout_multiplier() == 1 && self.view_deadline.take_expired(self.now) {
+            self.expire_view();
         }
         self.run_engine()
     }
@@ -165,13 +167,40 @@ impl Consensus {
             let remaining = self.engine.as_ref()?.runtime.get_time_until_next_timer()?;
             let multiplier = self.get_timeout_multiplier();
             let view_deadline = self.view_deadline.get_deadline().filter(|_| multiplier == 1);
-            Some((self.now + remaining * multiplier).min(view_deadline.unwrap_or(Duration::MAX)))
+            Some(
+                (self.now + remaining * self.get_clock_divisor())
+                    .min(view_deadline.unwrap_or(Duration::MAX)),
+            )
         })
     }
 
-    /// Returns the factor by which all timeouts currently exceed their base values.
+    /// Returns the factor by which runs of failed views have stretched all timeouts.
     pub fn get_timeout_multiplier(&self) -> u32 {
         self.timeouts.get_multiplier()
+    }
+
+    /// Reports the `duration` of a [`Self::take_events`] that returned a vote, and so had an fsync.
+    pub fn record_commit_time(&mut self, duration: Duration) {
+        self.slowdown.record_commit(duration);
+        self.apply_slowdown();
+    }
+
+    fn apply_slowdown(&mut self) {
+        let slowdown = self.slowdown.get_slowdown();
+        if std::mem::replace(&mut self.view_deadline.slowdown, slowdown) != slowdown {
+            self.events.push(ConsensusEvent::SlowdownChanged(slowdown));
+        }
+    }
+
+    fn get_clock_divisor(&self) -> u32 {
+        self.get_timeout_multiplier().max(self.slowdown.get_slowdown())
+    }
+
+    /// The engine has no call that ends a view, so its own timer must expire.
+    fn expire_view(&mut self) {
+        if let Some(engine) = self.get_running_engine() {
+            engine.runtime.advance_clock(NOTARIZATION_TIMEOUT);
+        }
     }
 
     fn get_running_engine(&mut self) -> Option<&mut Engine> {
@@ -189,7 +218,7 @@ impl Consensus {
     }
 
     fn advance_clock(&mut self, now: Duration) {
-        let elapsed = now.saturating_sub(self.now) / self.get_timeout_multiplier();
+        let elapsed = now.saturating_sub(self.now) / self.get_clock_divisor();
         self.now = self.now.max(now);
         if let Some(engine) = self.get_running_engine() {
             engine.runtime.advance_clock(elapsed);
@@ -203,6 +232,8 @@ impl Consensus {
         discard_journal: bool,
     ) -> Result<(), OrderingError> {
         self.engine = None;
+        self.pending_verdict = None;
+        self.slowdown.set_leaders(leaders.clone());
         let runtime = Runtime::new(self.journal.clone(), ChaCha20Rng::from_rng(&mut self.rng));
         // The engine does not read the journal before it first runs.
         let engine = Engine::new(runtime, &self.scheme, floor, leaders)?;
@@ -279,7 +310,11 @@ impl Consensus {
             Output::Finalized(finalization) if finalization.round > self.finalized_round => {
                 self.finalized_round = finalization.round;
                 self.timeouts.record_finalization();
-                self.view_deadline.record_finalization(self.now, finalization.round.view);
+                let view = finalization.round.view;
+                if let Some(duration) = self.view_deadline.record_finalization(self.now, view) {
+                    self.slowdown.record_finalization(view, duration);
+                    self.apply_slowdown();
+                }
                 Some(ConsensusEvent::Finalized(finalization))
             }
             Output::Finalized(_) => None,

@@ -79,7 +79,8 @@ impl Engine {
             timeout_retry: timeouts::NULLIFY_RETRY_INTERVAL,
             view_retention: ViewDelta::new(RETAINED_VIEW_COUNT),
             // A new engine would take every leader outside its first quorum of voters for inactive.
-            // The leader schedule drops authorities that are down.
+            // The leader schedule drops authorities that are down, and `Consensus` ends the view of a
+            // rejected proposal.
             skip: SkipPolicy::Disabled,
             fetch_timeout: NZDuration!(timeouts::FETCH_TIMEOUT),
             fetch_retry_delay: timeouts::FETCH_RETRY_DELAY,

@@ -15,6 +15,7 @@ mod network;
 mod peer;
 mod runtime;
 mod scheme;
+mod slowdown;
 mod thread;
 mod timeouts;
 mod view_deadline;

@@ -84,7 +84,12 @@ fn run_consensus(
 ) -> Result<(), OrderingError> {
     let origin = Instant::now();
     loop {
-        for event in consensus.take_events()? {
+        let commit_start = Instant::now();
+        let new_events = consensus.take_events()?;
+        if new_events.iter().any(is_vote) {
+            consensus.record_commit_time(commit_start.elapsed());
+        }
+        for event in new_events.into_iter().chain(consensus.take_events()?) {
             if events.blocking_send(Ok(event)).is_err() {
                 return Ok(());
             }
@@ -101,4 +106,8 @@ fn run_consensus(
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
     }
+}
+
+fn is_vote(event: &ConsensusEvent) -> bool {
+    matches!(event, ConsensusEvent::Send { message, .. } if message.get_vote_round().is_some())
 }

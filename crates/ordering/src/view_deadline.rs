@@ -27,12 +27,14 @@ struct EndedView {
     view: u64,
     is_notarized: bool,
     /// `None` if the view was skipped, or is already reported as stalled.
-    finalization_deadline: Option<Duration>,
+    notarization_time: Option<Duration>,
     /// From the proposal to the end of the view.
     voting_period: Option<Range<Duration>>,
 }
 
 pub(crate) struct ViewDeadline {
+    /// Multiplies the fixed timeouts.
+    pub slowdown: u32,
     max_faulty: usize,
     /// From the proposal of a finalized view to its notarization.
     voting_times: Samples<32>,
@@ -55,6 +57,7 @@ pub(crate) struct ViewDeadline {
 impl ViewDeadline {
     pub fn new(max_faulty: usize) -> Self {
         Self {
+            slowdown: 1,
             max_faulty,
             voting_times: Samples::default(),
             voting_time: Duration::ZERO,
@@ -80,7 +83,11 @@ impl ViewDeadline {
             ..CAPPED_RUN_VIEW_COUNT => self.voting_time,
             _ => self.voting_time.min(self.max_voting_time),
         };
-        Some(start_time + proposal_timeout + voting_time * factor)
+        Some(start_time + proposal_timeout * self.slowdown + voting_time * factor)
+    }
+
+    pub fn has_ended(&self, view: u64) -> bool {
+        view <= self.last_ended_view
     }
 
     /// Returns `true` once for each deadline that has passed.
@@ -92,8 +99,9 @@ impl ViewDeadline {
     /// Returns, once each, the views that no finalization followed in time after their notarization.
     /// A count of views would not do: faulty leaders can end theirs before the slowest voter finalizes.
     pub fn take_stalled_view(&mut self, now: Duration) -> Option<u64> {
+        let timeout = FINALIZATION_TIMEOUT * self.slowdown;
         self.unfinalized.iter_mut().find_map(|ended| {
-            ended.finalization_deadline.take_if(|deadline| *deadline <= now).and(Some(ended.view))
+            ended.notarization_time.take_if(|time| *time + timeout <= now).and(Some(ended.view))
         })
     }
 
@@ -119,7 +127,7 @@ impl ViewDeadline {
         self.unfinalized.push_back(EndedView {
             view,
             is_notarized,
-            finalization_deadline: is_notarized.then_some(now + FINALIZATION_TIMEOUT),
+            notarization_time: is_notarized.then_some(now),
             voting_period: proposal.map(|(_, time)| time..now),
         });
         // The next leader is honest, or an honest one has failed and the samples are obsolete.
@@ -128,16 +136,19 @@ impl ViewDeadline {
         }
     }
 
-    pub fn record_finalization(&mut self, now: Duration, view: u64) {
+    /// Returns the time since the proposal of `view` arrived, if it did.
+    pub fn record_finalization(&mut self, now: Duration, view: u64) -> Option<Duration> {
         self.record_view_end(now, view, true);
         let finalized = self.unfinalized.iter().find(|ended| ended.view == view);
-        if let Some(period) = finalized.and_then(|ended| ended.voting_period.as_ref()) {
+        let period = finalized.and_then(|ended| ended.voting_period.clone());
+        if let Some(period) = &period {
             self.voting_times.add_sample(period.end - period.start);
             self.voting_time = self.voting_times.compute_percentile(75);
             self.finalization_times.add_sample(now - period.start);
             self.max_voting_time = self.finalization_times.compute_percentile(50) * 3 / 2;
         }
         self.unfinalized.retain(|ended| ended.view > view);
+        period.map(|period| now - period.start)
     }
 
     /// A lone notarized view is the normal case: its finalization follows within a message delay.

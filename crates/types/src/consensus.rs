@@ -137,6 +137,8 @@ pub enum ConsensusEvent {
     Finalized(Finalization),
     /// The round was notarized, but no finalization followed in time.
     Stalled(Round),
+    /// The factor by which a slow committee or disk stretches the timeouts. It starts at 1.
+    SlowdownChanged(u32),
     /// `None` addresses all other authorities. A vote is durable before it appears here.
     Send {
         recipient: Option<AuthorityIndex>,

@@ -66,8 +66,9 @@ impl Authority {
                 && held.entry.expires_at_ms > cut.timestamp_ms
                 && !proposed.contains(&held.entry.digest)
         });
+        let margin = CENSORSHIP_MARGIN + self.pacing.get_proposal_tolerance();
         if oldest.is_some_and(|held| {
-            held.available_time <= proposal_time.checked_sub(CENSORSHIP_MARGIN)
+            held.available_time <= proposal_time.checked_sub(margin)
                 && u64::from(held.entry.update_count) <= allowance.update_count
                 && u64::from(held.entry.byte_count) <= allowance.byte_count
         }) {
@@ -88,9 +89,8 @@ impl Authority {
         let Some(start_time) = start_time.filter(|_| is_consecutive) else { return };
         let duration = proposal_time.saturating_sub(start_time);
         self.monitor.proposal_intervals.add_sample(duration);
-        if duration
-            > self.monitor.proposal_intervals.compute_percentile(50).max(CUT_INTERVAL) * 3 / 2
-        {
+        let median = self.monitor.proposal_intervals.compute_percentile(50).max(CUT_INTERVAL);
+        if duration > median * 3 / 2 + self.pacing.get_proposal_tolerance() {
             let schedule = compute_leader_schedule(&self.committee, cut.epoch, &parent.penalties);
             self.monitor.faults.insert(get_leader(&schedule, cut.view), parent.number);
         }

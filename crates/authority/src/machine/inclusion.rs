@@ -80,7 +80,8 @@ impl Authority {
         &self,
         proposal_time: Duration,
     ) -> impl Iterator<Item = CutEntry> {
-        let cutoff = proposal_time.saturating_sub(INCLUSION_GRACE_PERIOD);
+        let cutoff = proposal_time
+            .saturating_sub(INCLUSION_GRACE_PERIOD + self.pacing.get_proposal_tolerance());
         self.overdue.iter_due_before(cutoff).filter(|_| !self.pacing.is_overloaded())
     }
 }

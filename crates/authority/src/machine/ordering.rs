@@ -31,6 +31,7 @@ impl Authority {
                 self.record_finalization(finalization);
             }
             ConsensusEvent::Stalled(round) => self.record_stalled_view(round),
+            ConsensusEvent::SlowdownChanged(slowdown) => self.pacing.timeout_slowdown = slowdown,
             ConsensusEvent::Misbehavior { offender } => {
                 self.report_incident(
                     offender,

@@ -113,6 +113,16 @@ fn authority_complains_about_a_slow_leader_but_not_about_a_slow_network() {
 }
 
 #[test]
+fn sudden_slowdown_of_the_committee_excuses_only_a_proportionate_delay() {
+    let mut node = Node::new();
+    (0..8).for_each(|_| drop(run_view(&mut node, 250)));
+    node.report_event(ConsensusEvent::SlowdownChanged(3));
+    assert_eq!(run_view(&mut node, 800), []);
+    let leader = node.peers.compute_leader(0);
+    assert_eq!(run_view(&mut node, 1200), [leader]);
+}
+
+#[test]
 fn authority_complains_about_a_leader_that_omits_its_stream() {
     for (age_ms, expected) in [(50, vec![]), (200, vec![AuthorityIndex(1)])] {
         let mut node = Node::new();

@@ -30,6 +30,7 @@ pub struct Node {
 pub struct Cluster {
     pub ledger: TestLedger,
     pub nodes: Vec<Node>,
+    pub leaders: Vec<AuthorityIndex>,
     pub now: Duration,
     pub delay: Duration,
     pub finalizations: BTreeMap<Round, Finalization>,
@@ -37,6 +38,11 @@ pub struct Cluster {
     /// The views whose votes to finalize are lost.
     pub unfinalizable_views: Range<u64>,
     pub stalled_views: BTreeSet<u64>,
+    /// By leader, the time to create its proposal, and again to verify it.
+    pub processing_times: Vec<Duration>,
+    /// The leader whose proposals are invalid.
+    pub invalid_leader: Option<AuthorityIndex>,
+    pub max_slowdown: u32,
     commands: BTreeMap<(Duration, u64), (usize, ConsensusCommand)>,
     command_count: u64,
 }
@@ -58,6 +64,7 @@ impl Cluster {
         };
         let mut cluster = Self {
             nodes: (0..size.into()).map(create_node).collect(),
+            leaders: ledger.committee.indexes().collect(),
             ledger,
             now: Duration::ZERO,
             delay: Duration::from_millis(20),
@@ -65,6 +72,9 @@ impl Cluster {
             offenders: BTreeSet::new(),
             unfinalizable_views: 0..0,
             stalled_views: BTreeSet::new(),
+            processing_times: vec![Duration::ZERO; size.into()],
+            invalid_leader: None,
+            max_slowdown: 1,
             commands: BTreeMap::new(),
             command_count: 0,
         };
@@ -96,7 +106,7 @@ impl Cluster {
         floor: ConsensusFloor,
         discard_journal: bool,
     ) -> ConsensusCommand {
-        let leaders = self.ledger.committee.indexes().collect();
+        let leaders = self.leaders.clone();
         ConsensusCommand::Start { floor, leaders, discard_journal }
     }
 
@@ -173,12 +183,13 @@ impl Cluster {
                 // Differs at every request, so that a leader that forgot its vote equivocates.
                 let digest = Some(CutDigest(Domain::CHUNK.hash_value(&self.command_count)));
                 let command = ConsensusCommand::Proposed { round: context.round, digest };
-                self.schedule_command(Duration::ZERO, index, command);
+                self.schedule_command(self.processing_times[index], index, command);
             }
             ConsensusEvent::Verify { context, digest } => {
-                let command =
-                    ConsensusCommand::Verified { round: context.round, digest, valid: true };
-                self.schedule_command(Duration::ZERO, index, command);
+                let valid = self.invalid_leader != Some(context.leader);
+                let command = ConsensusCommand::Verified { round: context.round, digest, valid };
+                let delay = self.processing_times[context.leader.as_usize()];
+                self.schedule_command(delay, index, command);
             }
             ConsensusEvent::Finalized(finalization) => {
                 assert!(finalization.round > node.finalized_round);
@@ -204,6 +215,9 @@ impl Cluster {
                         self.schedule_command(self.delay, peer.as_usize(), command);
                     }
                 }
+            }
+            ConsensusEvent::SlowdownChanged(slowdown) => {
+                self.max_slowdown = self.max_slowdown.max(slowdown)
             }
             ConsensusEvent::Stalled(round) => drop(self.stalled_views.insert(round.view)),
             ConsensusEvent::Misbehavior { offender } => drop(self.offenders.insert(offender)),

@@ -4,3 +4,4 @@ mod agreement;
 mod cluster;
 mod journal;
 mod signatures;
+mod slowdown;

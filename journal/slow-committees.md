@@ -1,0 +1,44 @@
+# Timeouts in a uniformly slow committee
+
+## Problem
+
+With 100 ms added to every fsync, each checkpoint ended an epoch and suspended an honest leader. A view waits for a
+log write and a journal commit at the leader and again at the voters, each possibly behind another. The fixed timeouts
+doubled only after more than f failures in a row, and each epoch change reset that count. The margins for complaints and
+refusals were fixed too, although a proposal leaves its leader two writes after its cut was chosen.
+
+## Options
+
+Only the last two were built.
+
+| option | verdict |
+|---|---|
+| Longer fixed timeouts, or doubling after one failure | Each of f faulty leaders in a row would stall the ledger for longer. |
+| A median over recent views | Faulty leaders can hold most views once honest ones are suspended. |
+| Each leader's last time from proposal to finalization, at the median and at least rank f + 1 | Chosen. It covers disks, CPUs and links, but needs half a rotation. |
+| The authority's own fsync time | Chosen too, because it reacts after two fsyncs. |
+
+The second has a cost: while f authorities abstain, every honest vote is needed to skip a view, so one honest slow disk
+lengthens each failed view. It slows every successful view then, too.
+
+## Measurements
+
+`quorumsync testnet --authorities 7 --mirrors 1 --load 20`, debug builds on a shared eight-core machine. A preloaded
+library starts to delay every fsync 9 s after the start. One run each; the two estimates were not measured apart. The
+figures are checkpoints per second / epoch changes.
+
+| delay | code | first 10 s | next 30 s |
+|---|---|---|---|
+| 100 ms | before | 0.5 / 5 | 0.53 / 16 |
+| 100 ms | after | 1.1 / 1 | 1.37 / 0 |
+| 300 ms | before | 0.2 / 1 | 0.23 / 3 |
+| 300 ms | after | 0.3 / 1 | 0.50 / 0 |
+
+The onset still suspended one honest leader in each run. The likely cause is that voters who await a proposal commit
+nothing, so they cannot yet tell slow disks from a slow leader.
+
+## Rejected proposals
+
+`SkipPolicy::Disabled` also disables the library's early skip of a rejected proposal. Enabling it with a very long
+timeout does not help: a new engine treats a leader that it has never heard from as inactive, whatever the timeout. So
+`Consensus` expires the view itself on a negative verdict, as it does for its own deadline.
