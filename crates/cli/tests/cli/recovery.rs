@@ -36,7 +36,8 @@ async fn authorities_restored_one_at_a_time_cannot_fork_the_ledger() {
         committee.start_authorities(restarted);
         let status = committee.wait_for_phase(index, AuthorityPhase::Active).await;
         committee.set_groups(split_network(position + 1));
-        heights_at_first_vote.push(status.stored_through);
+        let signed_through = status.authority.unwrap().signed_through;
+        heights_at_first_vote.push(status.stored_through.max(signed_through));
         if !committee.is_ready(index).await {
             committee.set_groups(vec![[&RELAYS[..], &RESTORED].concat()]);
             committee.wait_until_ready(&[index]).await;

@@ -40,7 +40,8 @@ fn encode_metrics(status: &StatusReply) -> Result<String, fmt::Error> {
     fields["sync"]["behind"] = status.sync.behind.is_some().into();
     fields["sync"]["is_disk_full"] = (status.sync.behind == Some(BehindCause::DiskFull)).into();
     if let Some(authority) = &status.authority {
-        fields["authority"]["is_active"] = (authority.phase == AuthorityPhase::Active).into();
+        let is_active = authority.phase == AuthorityPhase::Active && !authority.is_disk_full;
+        fields["authority"]["is_active"] = is_active.into();
     }
     let mut registry = Registry::with_prefix("quorumsync");
     register_fields(&mut registry, &fields, false);
