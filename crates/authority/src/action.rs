@@ -38,7 +38,7 @@ pub enum Action {
 }
 
 /// Blocking work. Jobs may run concurrently and finish in any order: the state machine keeps at most
-/// one `Write`, one `Compact`, and one `Build` or `Replay`, in flight.
+/// one `Write`, one `Compact`, one `Scrub`, and one `Build` or `Replay`, in flight.
 #[derive(Debug)]
 pub enum Job {
     /// Issued only after the first `Replay` has loaded the builder, like the next two.
@@ -50,6 +50,8 @@ pub enum Job {
     Write(Arc<WriteBatch>),
     /// Makes these records durable, then deletes those from before the log's newest generation.
     Compact(Vec<LogRecord>),
+    /// Verifies a part of the logs, and writes the signing state again if it is damaged.
+    Scrub,
 }
 
 /// The result of a [`Job`].
@@ -74,6 +76,10 @@ pub enum Completion {
     DiskFull,
     /// Also after a full disk, which leaves the old records to the next compaction.
     Compacted,
+    Scrubbed {
+        /// Whether a compaction has to write the needed records again.
+        has_damaged_records: bool,
+    },
 }
 
 /// The next finalized cut with its verified commitments.

@@ -12,6 +12,7 @@ use quorumsync_types::{
 const COMPACTION_FACTOR: usize = 5;
 const MIN_COMPACTION_BYTES: usize = 4 << 20;
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A record of the authority's log. Peers can replace all of them, so losing one needs no fence.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -113,6 +114,8 @@ pub(crate) struct WriteQueue {
     /// Zero at start-up, so that the first snapshot discards any damaged part of the log.
     bytes_until_compaction: usize,
     compaction: Compaction,
+    /// `None` while a scrub is running.
+    scrub_time: Option<Duration>,
 }
 
 /// A snapshot may hold seconds of every stream, so it is written beside the batches that votes wait for.
@@ -133,6 +136,7 @@ impl WriteQueue {
             durable_through: WriteId::default(),
             bytes_until_compaction: 0,
             compaction: Compaction::Idle,
+            scrub_time: Some(Duration::ZERO),
         }
     }
 
@@ -179,6 +183,18 @@ impl WriteQueue {
 
     pub fn finish_compaction(&mut self) {
         self.compaction = Compaction::Idle;
+    }
+
+    /// Returns whether a scrub is to run now.
+    pub fn start_scrub(&mut self, now: Duration) -> bool {
+        self.scrub_time.take_if(|scrub_time| *scrub_time <= now).is_some()
+    }
+
+    pub fn finish_scrub(&mut self, now: Duration, has_damaged_records: bool) {
+        self.scrub_time = Some(now + SCRUB_INTERVAL);
+        if has_damaged_records {
+            self.bytes_until_compaction = 0;
+        }
     }
 
     /// Returns the batch to write now, if there is one and no other is being written.

@@ -147,6 +147,7 @@ impl Consensus {
     /// Makes new votes durable with one fsync, then returns the pending events. While the disk is
     /// full, it returns none.
     pub fn take_events(&mut self) -> Result<Vec<ConsensusEvent>, OrderingError> {
+        self.journal.lock().scrub_log(self.now)?;
         match self.journal.lock().commit_votes() {
             Ok(()) => {
                 self.commit_retry_time = None;
@@ -163,6 +164,11 @@ impl Consensus {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
+        let scrub_time = self.journal.lock().get_scrub_time();
+        self.get_engine_deadline().into_iter().chain([scrub_time]).min()
+    }
+
+    fn get_engine_deadline(&self) -> Option<Duration> {
         self.commit_retry_time.or_else(|| {
             let remaining = self.engine.as_ref()?.runtime.get_time_until_next_timer()?;
             let multiplier = self.get_timeout_multiplier();

@@ -3,7 +3,7 @@
 //! The engine's own journal takes damage for a torn tail, and would then vote twice. The log tells
 //! the two apart, and commits any number of the engine's syncs with one fsync.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_storage::{DataDirectory, StorageError, Wal};
@@ -14,6 +14,7 @@ use crate::OrderingError;
 const SUBDIRECTORY: &str = "consensus";
 /// The log is replaced by a snapshot when it exceeds twice its last snapshot by this much.
 const COMPACTION_BYTES: usize = 256 << 10;
+const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) type BlobName = Vec<u8>;
 
@@ -55,6 +56,7 @@ pub(crate) struct Journal {
     has_unsynced_vote: bool,
     /// The segment of a snapshot whose predecessors are not pruned yet.
     unpruned_snapshot: Option<u64>,
+    scrub_time: Duration,
 }
 
 impl Journal {
@@ -68,6 +70,7 @@ impl Journal {
             log_bytes: 0,
             has_unsynced_vote: false,
             unpruned_snapshot: None,
+            scrub_time: SCRUB_INTERVAL,
         };
         for record in recovery.records {
             match decode(&record.payload) {
@@ -133,6 +136,21 @@ impl Journal {
         if let Some(segment) = self.unpruned_snapshot {
             self.wal.prune_before(segment)?;
             self.unpruned_snapshot = None;
+        }
+        Ok(())
+    }
+
+    pub fn get_scrub_time(&self) -> Duration {
+        self.scrub_time
+    }
+
+    /// Verifies the log if that is due. After damage, the next commit replaces it by a snapshot.
+    pub fn scrub_log(&mut self, now: Duration) -> Result<(), StorageError> {
+        if now >= self.scrub_time {
+            self.scrub_time = now + SCRUB_INTERVAL;
+            if !self.is_lost && self.unpruned_snapshot.is_none() && self.wal.find_damage()? {
+                self.append_snapshot(self.content.clone());
+            }
         }
         Ok(())
     }

@@ -1,6 +1,12 @@
 //! Saved proofs of misbehavior, and the incidents that prove nothing.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use parking_lot::Mutex;
 use quorumsync_types::{Committee, Evidence, ForkRecord, Incident, NodeId, VerifiedEvidence};
@@ -12,6 +18,7 @@ pub const MAX_PROOFS_PER_OFFENDER: usize = 4;
 
 const DIRECTORY: &str = "evidence";
 const FORK_FILE: &str = "fork";
+const PROOFS_PER_SCRUB_STEP: usize = 8;
 
 /// A durable proof.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +35,7 @@ pub struct EvidenceStore {
     proofs: Arc<Mutex<BTreeMap<NodeId, Vec<StoredEvidence>>>>,
     incidents: Arc<Mutex<IncidentLog>>,
     recovered_fork: Option<Arc<ForkRecord>>,
+    scrubbed_proof_count: Arc<AtomicUsize>,
 }
 
 impl EvidenceStore {
@@ -57,6 +65,7 @@ impl EvidenceStore {
             directory: directory.clone(),
             proofs: Arc::new(Mutex::new(proofs)),
             incidents: Arc::new(Mutex::new(IncidentLog::open(directory)?)),
+            scrubbed_proof_count: Arc::default(),
         })
     }
 
@@ -88,6 +97,23 @@ impl EvidenceStore {
 
     pub fn save_fork(&self, record: &ForkRecord) -> Result<()> {
         StateFile::new(&self.directory, FORK_FILE).store(record)
+    }
+
+    /// Verifies the files of the next few proofs, cyclically, and writes the damaged ones again.
+    pub fn scrub_proofs(&self) -> Result<()> {
+        let selected: Vec<_> = {
+            let proofs = self.proofs.lock();
+            let proof_count = proofs.values().map(Vec::len).sum::<usize>();
+            let step_count = proof_count.min(PROOFS_PER_SCRUB_STEP);
+            let start = self.scrubbed_proof_count.fetch_add(step_count, Ordering::Relaxed);
+            let cycle = proofs.values().flatten().cycle();
+            cycle.skip(start % proof_count.max(1)).take(step_count).cloned().collect()
+        };
+        let root_length = self.directory.describe_path("").len();
+        selected.iter().try_for_each(|StoredEvidence { path, evidence }| {
+            let expected = evidence.encode_file(self.directory.get_ledger_id());
+            self.directory.scrub_file(&path[root_length..], &expected)
+        })
     }
 
     /// Returns every proof, ordered by offender.

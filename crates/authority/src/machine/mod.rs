@@ -192,6 +192,9 @@ impl Authority {
             }
             Completion::Written => self.handle_written(),
             Completion::Compacted => self.writes.finish_compaction(),
+            Completion::Scrubbed { has_damaged_records } => {
+                self.writes.finish_scrub(now.monotonic, has_damaged_records)
+            }
             Completion::DiskFull => self.writes.schedule_retry(now.monotonic),
         }
         self.advance_chain();
@@ -278,6 +281,9 @@ impl Authority {
         }
         if let Some(batch) = self.writes.start_write(self.now.monotonic) {
             self.actions.push_back(Action::Execute(Job::Write(batch)));
+        }
+        if self.writes.start_scrub(self.now.monotonic) {
+            self.actions.push_back(Action::Execute(Job::Scrub));
         }
     }
 

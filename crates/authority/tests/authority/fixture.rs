@@ -341,6 +341,7 @@ impl Node {
                 self.disk.state.records.splice(..self.disk.generation_start, records);
                 Completion::Compacted
             }
+            (Job::Scrub, _) => Completion::Scrubbed { has_damaged_records: false },
             (Job::Write(_), DiskMode::Full) => Completion::DiskFull,
             (Job::Write(batch), DiskMode::Working) => {
                 let state = &mut self.disk.state;

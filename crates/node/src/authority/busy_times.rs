@@ -27,7 +27,7 @@ impl WorkKind {
             Job::CheckSubmissions(_) | Job::CheckCommitments(_) => Some(Self::SignatureCheck),
             Job::Build(_) => Some(Self::CheckpointBuild),
             Job::Write(_) => Some(Self::LogWrite),
-            Job::Replay | Job::Compact(_) => None,
+            Job::Replay | Job::Compact(_) | Job::Scrub => None,
         }
     }
 }

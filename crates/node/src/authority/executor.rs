@@ -80,6 +80,7 @@ impl AuthorityExecutor {
                 Err(error) if !error.is_disk_full() => Err(error),
                 _ => Ok(Completion::Compacted),
             },
+            Job::Scrub => self.scrub_logs(),
             Job::Write(batch) => match self.write_batch(&batch) {
                 Err(error) if error.is_disk_full() => Ok(Completion::DiskFull),
                 result => result.map(|()| Completion::Written),
@@ -109,6 +110,15 @@ impl AuthorityExecutor {
         self.admission.get_or_init(|| builder.get_admission_view());
         *slot = Some(builder);
         Ok(completion)
+    }
+
+    fn scrub_logs(&self) -> Result<Completion, StorageError> {
+        if let Err(error) = self.signing_log.lock().scrub_records()
+            && !error.is_disk_full()
+        {
+            return Err(error);
+        }
+        Ok(Completion::Scrubbed { has_damaged_records: self.pending_log.find_damage()? })
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> Result<(), StorageError> {

@@ -20,8 +20,10 @@ const SIGNING_SEGMENT_BYTES: usize = 1 << 20;
 pub(super) struct SigningLog {
     wal: Wal,
     segment_byte_count: usize,
-    /// The encoded value that is appended and, after a full disk, not yet synced.
-    unsynced: Option<Vec<u8>>,
+    /// The value of the last record. After a full disk, that record is not yet synced.
+    newest: Option<SigningState>,
+    /// Whether the active segment replaces a damaged one that is not pruned yet.
+    is_repairing: bool,
 }
 
 impl SigningLog {
@@ -30,23 +32,44 @@ impl SigningLog {
         let (wal, recovery) = Wal::open(directory, SIGNING_LOG_NAME)?;
         let newest = recovery.records.last().filter(|_| !recovery.is_damaged);
         let state = newest.and_then(|record| decode(&record.payload).ok());
-        Ok((Self { wal, segment_byte_count: 0, unsynced: None }, state))
+        Ok((Self { wal, segment_byte_count: 0, newest: state.clone(), is_repairing: false }, state))
     }
 
     pub fn store_state(&mut self, state: &SigningState) -> Result<(), StorageError> {
-        let payload = encode(state);
-        if self.unsynced.as_ref() != Some(&payload) {
-            if self.segment_byte_count >= SIGNING_SEGMENT_BYTES {
-                self.wal.start_segment();
-                self.segment_byte_count = 0;
-            }
-            self.wal.append(&payload);
-            self.segment_byte_count += payload.len();
-            self.unsynced = Some(payload);
+        // Only the active segment survives the pruning, so it must hold a record.
+        if self.segment_byte_count == 0 || self.newest.as_ref() != Some(state) {
+            self.append_state(state.clone(), self.segment_byte_count >= SIGNING_SEGMENT_BYTES);
         }
+        self.sync_and_prune()
+    }
+
+    /// Verifies a part of the log, and replaces a damaged log by the newest value.
+    pub fn scrub_records(&mut self) -> Result<(), StorageError> {
+        if !self.wal.find_damage()? {
+            return Ok(());
+        }
+        let Some(state) = self.newest.clone() else { return Ok(()) };
+        if !std::mem::replace(&mut self.is_repairing, true) {
+            self.append_state(state, true);
+        }
+        self.sync_and_prune()
+    }
+
+    fn append_state(&mut self, state: SigningState, starts_segment: bool) {
+        if starts_segment {
+            self.wal.start_segment();
+            self.segment_byte_count = 0;
+        }
+        let payload = encode(&state);
+        self.wal.append(&payload);
+        self.segment_byte_count += payload.len();
+        self.newest = Some(state);
+    }
+
+    fn sync_and_prune(&mut self) -> Result<(), StorageError> {
         self.wal.sync()?;
         self.wal.prune_before(self.wal.get_active_segment())?;
-        self.unsynced = None;
+        self.is_repairing = false;
         Ok(())
     }
 }
@@ -100,6 +123,14 @@ impl PendingLog {
             }
         }
         tail.wal.sync()
+    }
+
+    /// Verifies a part of both logs, and tells whether a compaction has to replace damaged records.
+    pub fn find_damage(&self) -> Result<bool, StorageError> {
+        let is_tail_damaged = self.tail.lock().wal.find_damage()?;
+        // A compaction that holds the lock is replacing the snapshot.
+        let snapshot = self.snapshot.try_lock();
+        Ok(snapshot.map_or(Ok(false), |mut wal| wal.find_damage())? || is_tail_damaged)
     }
 
     /// Replaces the snapshot and the earlier generations by `records`. It works in small steps, so

@@ -4,6 +4,7 @@
 //! task hangs, so it does no I/O and takes no lock that is held during I/O.
 
 mod connections;
+mod damaged_files;
 mod fork;
 mod log_output;
 mod machines;
@@ -29,6 +30,7 @@ pub(crate) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
     problems.extend(connections::list_problems(inputs));
     problems.extend(log_output::find_problem());
     problems.extend(inputs.sync.forked_at.map(describe_fork));
+    problems.extend(damaged_files::list_problems(&inputs.context.directory));
     problems.extend(machines::list_problems(inputs));
     problems.sort_by_key(|problem| problem.kind);
     problems

@@ -50,11 +50,13 @@ impl SyncExecutor {
     /// Fails only if the node must stop.
     pub fn execute(&self, job: Job) -> Result<Completion, StorageError> {
         Ok(match job {
-            Job::Store(batch) => Completion::Stored(Box::new(write_batch(
-                &mut self.writer.lock(),
-                &self.store,
-                batch,
-            )?)),
+            Job::Store(batch) => {
+                if batch.run_maintenance {
+                    self.evidence.scrub_proofs()?;
+                }
+                let report = write_batch(&mut self.writer.lock(), &self.store, batch)?;
+                Completion::Stored(Box::new(report))
+            }
             Job::Serve(ticket, request) => {
                 let reply = Message::Sync(self.responder.build_reply(request)?);
                 Completion::Served { ticket, byte_count: encoded_len(&reply), reply }

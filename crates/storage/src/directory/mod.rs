@@ -1,8 +1,10 @@
 //! A locked data directory, and file access that maps I/O errors to [`StorageError`].
 
+mod damage;
 mod file;
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{
         Arc,
@@ -13,6 +15,7 @@ use std::{
 pub(crate) use file::{
     DIRECT_WRITE_BYTES, DataFile, FileContent, Replacement, SyncQueue, UnsyncedFiles,
 };
+use parking_lot::Mutex;
 use quorumsync_types::LedgerId;
 
 use crate::{
@@ -24,6 +27,15 @@ use crate::{
 /// An empty envelope, which holds the ledger ID and the format version.
 const IDENTITY_FILE: &str = "identity";
 const TEMPORARY_SUFFIX: &str = ".tmp";
+/// How a device reports a medium error, and a file system a failed checksum or corrupt metadata.
+const LOST_DATA_ERROR_CODES: &[i32] = &[
+    libc::EIO,
+    libc::ENODATA,
+    libc::EILSEQ,
+    libc::EBADMSG,
+    #[cfg(target_os = "linux")]
+    libc::EUCLEAN,
+];
 
 /// One node's files. The directory stays locked until the last clone is dropped.
 #[derive(Clone)]
@@ -36,6 +48,8 @@ struct Shared {
     ledger_id: LedgerId,
     /// Makes every fsync after a failed one fail too, on whichever thread it runs.
     has_failed_sync: AtomicBool,
+    /// The files in which a scrub found damage, until they are replaced or removed.
+    damaged_paths: Mutex<BTreeSet<String>>,
     _lock: LockGuard,
 }
 
@@ -79,6 +93,7 @@ impl DataDirectory {
             file_system,
             ledger_id,
             has_failed_sync: AtomicBool::new(false),
+            damaged_paths: Mutex::default(),
             _lock: lock.ok_or(StorageError::Locked { path })?,
         };
         Ok(Self { shared: Arc::new(shared) })
@@ -178,6 +193,7 @@ impl DataDirectory {
     /// Durably renames a file within one subdirectory.
     pub(crate) fn rename_file(&self, from: &str, to: &str) -> Result<()> {
         self.check_io(to, self.shared.file_system.rename_file(from, to))?;
+        self.clear_damage(to);
         self.sync_directory(get_parent(to))
     }
 
@@ -200,9 +216,11 @@ impl DataDirectory {
     /// Removes `path` if it exists. The removal is not yet durable.
     pub(crate) fn remove_file(&self, path: &str) -> Result<()> {
         match self.shared.file_system.remove_file(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => self.check_io(path, result),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => self.check_io(path, result)?,
         }
+        self.clear_damage(path);
+        Ok(())
     }
 
     /// Syncs the content of `path` if it exists.
@@ -221,9 +239,10 @@ impl DataDirectory {
     /// Maps the errors that mean lost data, which callers repair, to `None`.
     fn check_read<T>(&self, path: &str, result: io::Result<T>) -> Result<Option<T>> {
         use io::ErrorKind::{NotFound, UnexpectedEof};
+        let is_lost_data = |code| LOST_DATA_ERROR_CODES.contains(&code);
         match result {
             Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(None),
-            Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(None),
+            Err(error) if error.raw_os_error().is_some_and(is_lost_data) => Ok(None),
             result => self.check_io(path, result).map(Some),
         }
     }

@@ -15,7 +15,7 @@ use rustix::{
     io::{pread, retry_on_intr},
 };
 
-use super::{File, FileSystem, LockGuard, OpenMode};
+use super::{File, FileSystem, LockGuard, OpenMode, get_parent};
 
 /// A [`FileSystem`] rooted at a real directory.
 pub struct DiskFileSystem {
@@ -32,6 +32,20 @@ impl DiskFileSystem {
             fs::File::open(parent)?.sync_all()?;
         }
         Ok(Self { root })
+    }
+
+    /// Runs `open`, and again after creating the subdirectory `path` if that was deleted.
+    fn open_in_directory(
+        &self,
+        path: &str,
+        open: impl Fn() -> io::Result<fs::File>,
+    ) -> io::Result<fs::File> {
+        match open() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_empty() => {
+                self.create_directory(path).and_then(|()| open())
+            }
+            result => result,
+        }
     }
 }
 
@@ -53,13 +67,14 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn File>> {
-        let path = self.root.join(path);
-        let buffered = OpenOptions::new()
-            .read(true)
-            .write(mode != OpenMode::Read)
-            .create(mode != OpenMode::Read)
-            .truncate(mode == OpenMode::Truncate)
-            .open(&path)?;
+        let (parent, path) = (get_parent(path), self.root.join(path));
+        let buffered = if mode == OpenMode::Read {
+            fs::File::open(&path)?
+        } else {
+            let mut options = OpenOptions::new();
+            options.read(true).write(true).create(true).truncate(mode == OpenMode::Truncate);
+            self.open_in_directory(parent, || options.open(&path))?
+        };
         Ok(Arc::new(DiskFile { path, buffered, direct: OnceLock::new() }))
     }
 
@@ -72,13 +87,20 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        fs::create_dir_all(self.root.join(path))?;
-        self.sync_directory("")
+        // A deleted root is not created again, because this process would not hold its lock.
+        match fs::create_dir(self.root.join(path)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => self.sync_directory(""),
+        }
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.root.join(path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            result => result?,
+        };
         let mut names = Vec::new();
-        for entry in fs::read_dir(self.root.join(path))? {
+        for entry in entries {
             let entry = entry?;
             if !entry.file_type()?.is_dir() {
                 names.extend(entry.file_name().into_string());
@@ -100,7 +122,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(path))?.sync_all()
+        self.open_in_directory(path, || fs::File::open(self.root.join(path)))?.sync_all()
     }
 
     fn generate_salt(&self) -> u32 {
@@ -146,6 +168,15 @@ impl File for DiskFile {
             }
         }
         self.buffered.write_all_at(&blocks.concat(), offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict_cached_range(&self, offset: u64, length: usize) {
+        use rustix::fs::{Advice, fadvise};
+        // The kernel keeps a page that the range covers only in part.
+        let length = length.next_multiple_of(rustix::param::page_size()) as u64;
+        // After a failure, the read is served from the page cache.
+        let _ = fadvise(&self.buffered, offset, length.try_into().ok(), Advice::DontNeed);
     }
 
     fn get_length(&self) -> io::Result<u64> {

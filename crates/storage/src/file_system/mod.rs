@@ -21,7 +21,7 @@ pub type LockGuard = Box<dyn Any + Send + Sync>;
 pub enum OpenMode {
     /// Read only. A missing file is [`io::ErrorKind::NotFound`].
     Read,
-    /// Read and write. A missing file is created.
+    /// Read and write. A missing file is created, with its directory if that was deleted.
     Write,
     /// Like `Write`, and existing content is discarded.
     Truncate,
@@ -46,7 +46,7 @@ pub trait FileSystem: fmt::Display + Send + Sync {
     /// Durably creates a directory directly under the root, unless it exists.
     fn create_directory(&self, path: &str) -> io::Result<()>;
 
-    /// Returns the names of the files in a directory, sorted.
+    /// Returns the names of the files in a directory, sorted. A missing directory has none.
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
 
     /// Returns the name of any file or directory under the root; `None` if the root is unused.
@@ -78,6 +78,9 @@ pub trait File: Send + Sync {
     fn write_blocks_at(&self, offset: u64, blocks: &[&[u8]]) -> io::Result<()> {
         self.write_at(offset, &blocks.concat())
     }
+
+    /// Makes the next read of a synced range come from the device, where that is supported.
+    fn evict_cached_range(&self, _offset: u64, _length: usize) {}
 
     fn get_length(&self) -> io::Result<u64>;
 

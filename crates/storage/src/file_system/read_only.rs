@@ -47,10 +47,7 @@ impl FileSystem for ReadOnlyFileSystem {
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
-        match self.0.list_directory(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            result => result,
-        }
+        self.0.list_directory(path)
     }
 
     fn find_root_entry(&self) -> io::Result<Option<String>> {

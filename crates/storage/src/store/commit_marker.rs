@@ -1,7 +1,7 @@
 //! The last committed checkpoint, by which an audit tells lost chunks from those not yet downloaded.
 //!
 //! The file is written after the logs are synced and is never synced itself, so it is a lower
-//! bound. The node does not read it.
+//! bound.
 
 use quorumsync_types::{BLOCK_SIZE, CheckpointNumber};
 
@@ -24,6 +24,17 @@ pub(super) fn write_commit_marker(
     block.resize(BLOCK_SIZE, 0);
     let file = directory.open_writable(PATH, OpenMode::Write);
     ignore_disk_full(file.and_then(|file| file.write_at(0, &block)))
+}
+
+/// Writes the marker again unless it holds `number`.
+pub(super) fn restore_commit_marker(
+    directory: &DataDirectory,
+    number: CheckpointNumber,
+) -> Result<()> {
+    if read_commit_marker(directory)? == Some(number) {
+        return Ok(());
+    }
+    write_commit_marker(directory, number)
 }
 
 /// Returns `None` if the file is missing or damaged.

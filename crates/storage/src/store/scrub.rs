@@ -7,6 +7,7 @@ use quorumsync_types::CheckpointNumber;
 use super::{
     Damage, MaintenanceStatus, StoreReader,
     chunk_log::ChunkSlot,
+    commit_marker::restore_commit_marker,
     snapshot::{SnapshotFile, SnapshotScan},
 };
 use crate::error::{Result, skip_unavailable};
@@ -21,7 +22,8 @@ const MIN_READ_BYTES: u64 = 4096;
 const SCRUB_PAUSE_STEP_COUNT: usize = 60;
 
 /// Cycles through the stored checkpoints and verifies their manifests, chunks and index runs.
-/// A pass ends with the snapshots, unless the logs need another pass first.
+/// A pass ends with the snapshots, unless the logs need another pass first. Every step also
+/// verifies the identity file and the commit marker.
 #[derive(Default)]
 pub(super) struct Scrubber {
     last_verified: CheckpointNumber,
@@ -39,6 +41,8 @@ impl Scrubber {
     /// New damage leaves it unfinished, since there is probably more next to it.
     pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<MaintenanceStatus> {
         let index = reader.get_index();
+        reader.shared.directory.restore_identity()?;
+        restore_commit_marker(&reader.shared.directory, index.header.number)?;
         let growth = index.header.cumulative_byte_count - self.log_byte_count;
         self.log_byte_count += growth;
         let mut budget = (MIN_STEP_BYTES + 2 * growth).min(MAX_STEP_BYTES);

@@ -8,12 +8,14 @@
 //! it is readable, begins after that length, and leaves no later group intact.
 
 mod recovery;
+mod scrub;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use recovery::{WalRecord, WalRecovery};
 
+use self::scrub::WalScrubber;
 use crate::{
     DataDirectory,
     directory::{DataFile, format_numbered_path},
@@ -61,20 +63,20 @@ pub struct Wal {
     /// Segments that were replaced as the active one and still have unsynced records.
     sealed: VecDeque<OpenSegment>,
     active: OpenSegment,
+    scrubber: WalScrubber,
 }
 
 impl Wal {
     /// Opens or creates the log in the subdirectory `name`. The returned records are durable.
     /// Appends go to a new segment, so a torn tail is never overwritten.
     pub fn open(directory: &DataDirectory, name: &str) -> Result<(Self, WalRecovery)> {
-        let (recovery, head, mut unpruned_segments) = recovery::recover_log(directory, name)?;
+        let mut scrubber = WalScrubber::default();
+        let (recovery, head, mut unpruned_segments) =
+            recovery::recover_log(directory, name, &mut scrubber)?;
         let active = OpenSegment::new(directory, head.last_segment + 1, head.last_length);
         unpruned_segments.insert(active.number);
-        let (directory, name) = (directory.clone(), name.into());
-        Ok((
-            Self { directory, name, head, unpruned_segments, sealed: VecDeque::new(), active },
-            recovery,
-        ))
+        let (directory, name, sealed) = (directory.clone(), name.into(), VecDeque::new());
+        Ok((Self { directory, name, head, unpruned_segments, sealed, active, scrubber }, recovery))
     }
 
     /// Buffers a record in memory until [`Wal::sync`]. The caller bounds the unsynced bytes.
@@ -92,10 +94,10 @@ impl Wal {
     pub fn sync(&mut self) -> Result<()> {
         // A header states its predecessor's length, so the predecessor must be durable first.
         while let Some(segment) = self.sealed.front_mut() {
-            segment.sync(&self.directory, &self.name)?;
+            segment.sync(&self.directory, &self.name, &mut self.scrubber)?;
             self.sealed.pop_front();
         }
-        self.active.sync(&self.directory, &self.name)?;
+        self.active.sync(&self.directory, &self.name, &mut self.scrubber)?;
         let (last_segment, last_length) = (self.active.number, self.active.synced_length as u64);
         let head = Head { last_segment, last_length, ..self.head };
         if last_segment != self.head.last_segment {
@@ -107,6 +109,19 @@ impl Wal {
             ignore_disk_full(self.write_head(head).map(drop))?;
         }
         Ok(())
+    }
+
+    /// Repairs the head, verifies up to 1 MiB of the segments, and tells whether any is known to be
+    /// damaged. The caller then appends what it needs to a new segment, and prunes the earlier ones.
+    pub fn find_damage(&mut self) -> Result<bool> {
+        let Self { directory, name, head, .. } = self;
+        if head.last_segment > 0 {
+            let expected_head = directory.encode_envelope(HEAD_KIND, head);
+            directory.scrub_file(&format_head_path(name), &expected_head)?;
+        }
+        self.scrubber.run_step(directory, name)?;
+        let is_damaged = |&number: &u64| directory.is_damaged(&format_segment_path(name, number));
+        Ok(self.unpruned_segments.iter().any(is_damaged))
     }
 
     /// Returns the segment that received the latest append.
@@ -134,6 +149,7 @@ impl Wal {
         // The head must be durable before the removals, or they would be reported as damage.
         let head = Head { first_segment: self.head.first_segment.max(first_segment), ..self.head };
         self.sync_head(head)?;
+        self.scrubber.remove_before(first_segment);
         while let Some(&number) = self.unpruned_segments.range(..first_segment).next() {
             self.directory.remove_file(&format_segment_path(&self.name, number))?;
             self.unpruned_segments.remove(&number);
@@ -167,7 +183,12 @@ impl OpenSegment {
         self.synced_length + self.unsynced.len()
     }
 
-    fn sync(&mut self, directory: &DataDirectory, name: &str) -> Result<()> {
+    fn sync(
+        &mut self,
+        directory: &DataDirectory,
+        name: &str,
+        scrubber: &mut WalScrubber,
+    ) -> Result<()> {
         if self.unsynced.is_empty() {
             return Ok(());
         }
@@ -183,6 +204,7 @@ impl OpenSegment {
         if self.synced_length == 0 {
             directory.sync_directory(name)?;
         }
+        scrubber.add_synced_bytes(self.number, self.synced_length, &self.unsynced);
         self.synced_length += std::mem::take(&mut self.unsynced).len();
         Ok(())
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{
     HEAD_KIND, Head, SEGMENT_EXTENSION, SEGMENT_HEADER_SIZE, SEGMENT_KIND, SegmentHeader,
-    format_head_path, format_segment_path,
+    format_head_path, format_segment_path, scrub::WalScrubber,
 };
 use crate::{
     DataDirectory,
@@ -35,6 +35,7 @@ pub struct WalRecovery {
 pub(super) fn recover_log(
     directory: &DataDirectory,
     name: &str,
+    scrubber: &mut WalScrubber,
 ) -> Result<(WalRecovery, Head, BTreeSet<u64>)> {
     let numbers = parse_numbered_names(&directory.open_subdirectory(name)?, SEGMENT_EXTENSION);
     let stored_head = read_head(directory, name, &numbers)?;
@@ -62,7 +63,10 @@ pub(super) fn recover_log(
                 directory.remove_file(&path)?;
                 head.last_segment = number.saturating_sub(1);
             }
-            length => head.last_length = length as u64,
+            length => {
+                head.last_length = length as u64;
+                scrubber.add_synced_bytes(number, 0, &bytes[..length.min(bytes.len())]);
+            }
         }
     }
     if last_segment > 0 {

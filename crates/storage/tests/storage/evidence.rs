@@ -4,7 +4,7 @@ use quorumsync_types::{
     IncidentKind, MirrorId, VerifiedEvidence, testing::TestLedger,
 };
 
-use crate::open_directory;
+use crate::{ALL_CORRUPTIONS, open_directory};
 
 fn open_after_restart(disk: &MemoryFileSystem, ledger: &TestLedger) -> EvidenceStore {
     EvidenceStore::open(
@@ -89,4 +89,24 @@ fn unreadable_proofs_and_incidents_can_be_saved_again() {
     assert_eq!(count_saved(open_after_restart(&disk, &ledger)), (0, 16));
     save_all(open_after_restart(&disk, &ledger));
     assert_eq!(count_saved(open_after_restart(&disk, &ledger)), (1, 24));
+}
+
+#[test]
+fn the_scrub_writes_damaged_proofs_again_once_there_is_space() {
+    let (disk, ledger) = (MemoryFileSystem::new(0), TestLedger::new(1, 4, 1));
+    let directory = open_directory(&disk, ledger.committee.ledger_id()).unwrap();
+    let store = EvidenceStore::open(&directory, &ledger.committee).unwrap();
+    for number in 0..12 {
+        store.save_evidence(&create_evidence(&ledger, number as u16 % 4, number)).unwrap();
+    }
+    for (path, corruption) in disk.list_files().iter().zip(ALL_CORRUPTIONS.into_iter().cycle()) {
+        disk.corrupt_file(path, corruption).unwrap();
+    }
+    for (is_disk_full, expected_count) in [(true, 12), (false, 0)] {
+        disk.set_disk_full(is_disk_full);
+        (0..2).for_each(|_| store.scrub_proofs().unwrap());
+        assert_eq!(directory.list_damaged_files().len(), expected_count);
+    }
+    disk.lose_power();
+    assert_eq!(open_after_restart(&disk, &ledger).list_evidence().len(), 12);
 }

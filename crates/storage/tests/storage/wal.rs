@@ -195,3 +195,40 @@ fn an_unreadable_block_is_never_taken_for_a_torn_tail() {
         assert!(recovery.is_damaged, "seed {seed}");
     }
 }
+
+#[test]
+fn an_open_log_finds_damage_in_any_file_and_survives_it() {
+    for (seed, corruption) in (0..60).zip(ALL_CORRUPTIONS.into_iter().cycle()) {
+        let disk = MemoryFileSystem::new(seed);
+        // One segment is recovered, and the other is written by the process that scrubs.
+        let open_and_append = || {
+            let (mut wal, _) = open_wal(&disk).unwrap();
+            for byte in 0..7 {
+                wal.append(&vec![byte; 100_000]);
+                wal.sync().unwrap();
+            }
+            wal
+        };
+        drop(open_and_append());
+        let mut wal = open_and_append();
+        assert!(!(0..2).any(|_| wal.find_damage().unwrap()));
+
+        let paths = disk.list_files();
+        let path = &paths[seed as usize % paths.len()];
+        println!("seed {seed}: {corruption:?} of {path}");
+        disk.corrupt_file(path, corruption).unwrap();
+        let has_damage = (0..2).any(|_| wal.find_damage().unwrap());
+        assert_eq!(has_damage, path.ends_with(".wal"));
+        if has_damage {
+            let segment = wal.start_segment();
+            wal.append(b"needed");
+            wal.prune_before(segment).unwrap();
+            assert!(!wal.find_damage().unwrap());
+        } else {
+            // Only the repaired head shows that the last segment existed.
+            disk.corrupt_file("wal/000000000002.wal", Corruption::Delete).unwrap();
+        }
+        disk.lose_power();
+        assert_eq!(open_wal(&disk).unwrap().1.is_damaged, !has_damage);
+    }
+}
