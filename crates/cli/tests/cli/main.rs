@@ -16,6 +16,7 @@ mod proxied_committee;
 mod proxy_headers;
 mod reads;
 mod recovery;
+mod released_data;
 mod retention;
 mod retryable_errors;
 mod scrub;
