@@ -4,6 +4,7 @@ use std::{io, net::SocketAddr, path::PathBuf};
 
 use quorumsync_ordering::OrderingError;
 use quorumsync_storage::StorageError;
+use quorumsync_types::CheckpointNumber;
 
 /// Why a node could not start or had to stop. The fault is never a peer's or a client's.
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +15,12 @@ pub enum NodeError {
     Listen { address: SocketAddr, error: io::Error },
     #[error("the limit on open files is {limit}, but this node needs at least {required}")]
     OpenFileLimit { limit: usize, required: usize },
+    #[error(
+        "data_directory {} holds no history before checkpoint {oldest_checkpoint}, but an \
+         authority keeps all history; start it on an empty directory or an unpruned copy",
+        path.display()
+    )]
+    PrunedHistory { path: PathBuf, oldest_checkpoint: CheckpointNumber },
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(transparent)]

@@ -65,8 +65,8 @@ impl Node {
     pub fn initialize(&self) -> Result<(), NodeError> {
         let directory =
             DataDirectory::create(self.open_file_system()?, self.committee.ledger_id())?;
-        if self.identity.node_id().is_authority() {
-            authority::initialize(&directory)?;
+        if let Some(index) = self.identity.node_id().as_authority() {
+            authority::initialize(&directory, index)?;
         }
         Ok(())
     }
@@ -102,6 +102,12 @@ impl Node {
         }
         let (store_writer, store) =
             open_store(&directory, &genesis, load_genesis_balances, options)?;
+        if identity.node_id().is_authority()
+            && let Some(oldest_checkpoint) = store.get_pruned_through().to_oldest_held()
+        {
+            let path = settings.data_directory;
+            return Err(NodeError::PrunedHistory { path, oldest_checkpoint });
+        }
         let evidence = EvidenceStore::open(&directory, &committee)?;
 
         let (sync_sender, sync_events) = unbounded_channel();

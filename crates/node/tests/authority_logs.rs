@@ -21,7 +21,7 @@ impl Fixture {
 
     fn with_one_run() -> Self {
         let fixture = Self::new();
-        initialize(&fixture.open_directory()).unwrap();
+        initialize(&fixture.open_directory(), AuthorityIndex(0)).unwrap();
         assert_eq!(fixture.start_and_lose_power(), AuthorityPhase::Active);
         fixture
     }
@@ -96,7 +96,7 @@ fn damage_raises_a_fence_only_in_the_logs_of_signatures() {
 fn empty_disk_is_fenced_until_an_operator_lifts_the_fence() {
     let fixture = Fixture::new();
     assert_eq!(fixture.start_and_lose_power(), AuthorityPhase::Fenced);
-    unfence(&fixture.open_directory()).unwrap();
+    unfence(&fixture.open_directory(), AuthorityIndex(0)).unwrap();
     assert_eq!(fixture.start_and_lose_power(), AuthorityPhase::Active);
 }
 
@@ -104,7 +104,7 @@ fn empty_disk_is_fenced_until_an_operator_lifts_the_fence() {
 fn lifting_a_fence_replaces_a_damaged_signing_log() {
     let fixture = Fixture::with_one_run();
     fixture.corrupt_log("signing", Corruption::Flip);
-    unfence(&fixture.open_directory()).unwrap();
+    unfence(&fixture.open_directory(), AuthorityIndex(0)).unwrap();
     for _ in 0..2 {
         assert_eq!(fixture.start_and_lose_power(), AuthorityPhase::Active);
     }

@@ -65,8 +65,11 @@ pub struct Consensus {
 
 impl Consensus {
     /// Creates the journal of an authority that has never voted.
-    pub fn initialize(directory: &DataDirectory) -> Result<(), StorageError> {
-        let mut journal = Journal::open(directory)?;
+    pub fn initialize(
+        directory: &DataDirectory,
+        index: AuthorityIndex,
+    ) -> Result<(), StorageError> {
+        let mut journal = Journal::open(directory, index)?;
         journal.discard_content();
         journal.commit_votes()
     }
@@ -74,10 +77,11 @@ impl Consensus {
     /// Opens the journal in any condition. The first event reports that condition.
     pub fn open(directory: &DataDirectory, config: ConsensusConfig) -> Result<Self, OrderingError> {
         let ConsensusConfig { committee, key, seed } = config;
-        let journal = Journal::open(directory)?;
         let create_key_error = || OrderingError::UnknownKey(key.public_key());
+        let index = committee.find_index(&key.public_key()).ok_or_else(create_key_error)?;
+        let journal = Journal::open(directory, index)?;
         Ok(Self {
-            index: committee.find_index(&key.public_key()).ok_or_else(create_key_error)?,
+            index,
             timeouts: TimeoutPolicy::new(committee.max_faulty()),
             slowdown: SlowdownEstimator::new(committee.max_faulty()),
             view_deadline: ViewDeadline::new(committee.max_faulty()),

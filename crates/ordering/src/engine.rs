@@ -28,9 +28,9 @@ use crate::{
 
 pub(crate) const MAILBOX_SIZE: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// The engine rewrites its last page at every sync, so a small page keeps the log short.
-const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(256).unwrap();
-const CACHED_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
-const BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+pub(crate) const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(256).unwrap();
+pub(crate) const CACHED_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+pub(crate) const BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// How many views below the newest finalization the engine keeps.
 const RETAINED_VIEW_COUNT: u64 = 8;
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_storage::{DataDirectory, StorageError, Wal};
-use quorumsync_types::{JournalState, Round, decode, encode};
+use quorumsync_types::{AuthorityIndex, JournalState, Round, decode, encode};
 
 use crate::OrderingError;
 
@@ -28,7 +28,8 @@ pub(crate) struct Content {
 /// A crash keeps a prefix of the records, which is a state that the engine's files once had.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
-    Snapshot(Content),
+    /// Only version 0.1.0 wrote this record.
+    UnownedSnapshot(Content),
     Write {
         name: BlobName,
         offset: usize,
@@ -44,12 +45,28 @@ pub(crate) enum Record {
         name: Option<BlobName>,
     },
     Vote(Round),
+    Snapshot(AuthorityIndex, Content),
+    /// Assigns an owner to an unowned journal.
+    Adoption(AuthorityIndex),
+}
+
+/// The authority whose votes a journal holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ownership {
+    /// The journal is missing or damaged.
+    Unknown,
+    Unowned,
+    /// The last record is the adoption.
+    Adopted(AuthorityIndex),
+    Owned(AuthorityIndex),
 }
 
 pub(crate) struct Journal {
     wal: Wal,
     content: Content,
-    is_lost: bool,
+    /// The authority that opened the journal.
+    index: AuthorityIndex,
+    ownership: Ownership,
     /// The size of the newest snapshot, and of the log from that snapshot on.
     snapshot_bytes: usize,
     log_bytes: usize,
@@ -60,31 +77,44 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    pub fn open(directory: &DataDirectory) -> Result<Self, StorageError> {
+    pub fn open(directory: &DataDirectory, index: AuthorityIndex) -> Result<Self, StorageError> {
         let (wal, recovery) = Wal::open(directory, SUBDIRECTORY)?;
         let mut journal = Self {
             wal,
             content: Content::default(),
-            is_lost: recovery.is_damaged,
+            index,
+            // Even a new journal has a snapshot, so an empty directory never passes for one.
+            ownership: Ownership::Unknown,
             snapshot_bytes: 0,
             log_bytes: 0,
             has_unsynced_vote: false,
             unpruned_snapshot: None,
             scrub_time: SCRUB_INTERVAL,
         };
+        let mut is_damaged = recovery.is_damaged;
         for record in recovery.records {
             match decode(&record.payload) {
                 Ok(decoded) => journal.apply_record(decoded, record.payload.len()),
-                Err(_) => journal.is_lost = true,
+                Err(_) => is_damaged = true,
             }
         }
-        // Even a new journal has a snapshot, so an empty directory never passes for one.
-        journal.is_lost |= journal.snapshot_bytes == 0;
+        if is_damaged {
+            journal.ownership = Ownership::Unknown;
+        }
         Ok(journal)
     }
 
+    pub fn get_ownership(&self) -> Ownership {
+        self.ownership
+    }
+
+    /// Another authority's journal says nothing about this one's votes.
+    fn is_lost(&self) -> bool {
+        ![Ownership::Owned(self.index), Ownership::Adopted(self.index)].contains(&self.ownership)
+    }
+
     pub fn get_state(&self) -> JournalState {
-        if self.is_lost {
+        if self.is_lost() {
             return JournalState::Lost;
         }
         JournalState::Intact { newest_vote: self.content.newest_vote }
@@ -96,7 +126,6 @@ impl Journal {
 
     /// Replaces the content, intact or not, with that of an authority that never voted.
     pub fn discard_content(&mut self) {
-        self.is_lost = false;
         self.append_snapshot(Content::default());
     }
 
@@ -104,7 +133,7 @@ impl Journal {
     /// may start in one again.
     pub fn enter_epoch(&mut self, epoch: u64) -> Result<(), OrderingError> {
         let Content { epoch: current, newest_vote, .. } = self.content;
-        if self.is_lost {
+        if self.is_lost() {
             return Err(OrderingError::JournalLost);
         }
         if epoch < current {
@@ -119,14 +148,14 @@ impl Journal {
     pub fn append_record(&mut self, record: Record) {
         let payload = encode(&record);
         self.wal.append(&payload);
-        self.has_unsynced_vote |= matches!(record, Record::Vote(_));
+        self.has_unsynced_vote |= matches!(record, Record::Vote(_) | Record::Adoption(_));
         self.apply_record(record, payload.len());
     }
 
     /// Makes every vote durable, with all that precedes it. Other records, which hold certificates
     /// that peers can supply again, wait for the next vote.
     pub fn commit_votes(&mut self) -> Result<(), StorageError> {
-        if !self.is_lost && self.log_bytes > 2 * self.snapshot_bytes + COMPACTION_BYTES {
+        if !self.is_lost() && self.log_bytes > 2 * self.snapshot_bytes + COMPACTION_BYTES {
             self.append_snapshot(self.content.clone());
         }
         if self.has_unsynced_vote || self.unpruned_snapshot.is_some() {
@@ -148,7 +177,7 @@ impl Journal {
     pub fn scrub_log(&mut self, now: Duration) -> Result<(), StorageError> {
         if now >= self.scrub_time {
             self.scrub_time = now + SCRUB_INTERVAL;
-            if !self.is_lost && self.unpruned_snapshot.is_none() && self.wal.find_damage()? {
+            if !self.is_lost() && self.unpruned_snapshot.is_none() && self.wal.find_damage()? {
                 self.append_snapshot(self.content.clone());
             }
         }
@@ -157,14 +186,22 @@ impl Journal {
 
     fn append_snapshot(&mut self, content: Content) {
         self.unpruned_snapshot = Some(self.wal.start_segment());
-        self.append_record(Record::Snapshot(content));
+        self.append_record(Record::Snapshot(self.index, content));
     }
 
     fn apply_record(&mut self, record: Record, encoded_bytes: usize) {
         self.log_bytes += encoded_bytes;
+        self.ownership = match (&record, self.ownership) {
+            (Record::UnownedSnapshot(_), _) => Ownership::Unowned,
+            (&Record::Adoption(owner), _) => Ownership::Adopted(owner),
+            (&Record::Snapshot(owner, _), _) | (_, Ownership::Adopted(owner)) => {
+                Ownership::Owned(owner)
+            }
+            (_, ownership) => ownership,
+        };
         let Content { blobs, newest_vote, .. } = &mut self.content;
         match record {
-            Record::Snapshot(content) => {
+            Record::UnownedSnapshot(content) | Record::Snapshot(_, content) => {
                 self.content = content;
                 (self.snapshot_bytes, self.log_bytes) = (encoded_bytes, encoded_bytes);
             }
@@ -177,6 +214,7 @@ impl Journal {
             Record::Remove { name: Some(name) } => drop(blobs.remove(&name)),
             Record::Remove { name: None } => blobs.clear(),
             Record::Vote(round) => *newest_vote = Some(round).max(*newest_vote),
+            Record::Adoption(_) => {}
         }
     }
 }

@@ -5,6 +5,7 @@
 //! with [`spawn_consensus_thread`]; the simulator calls it directly. [`SimplexVerifier`] checks
 //! consensus signatures without an engine. No commonware type appears in this crate's interface.
 
+mod adoption;
 mod application;
 mod consensus;
 mod early_messages;
@@ -21,6 +22,7 @@ mod timeouts;
 mod view_deadline;
 mod votes;
 
+pub use adoption::adopt_journal;
 pub use consensus::{Consensus, ConsensusConfig};
 pub use error::OrderingError;
 pub use thread::{ConsensusHandle, spawn_consensus_thread};

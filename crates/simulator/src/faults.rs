@@ -74,7 +74,12 @@ impl Simulation<'_> {
             HostAction::Unfence => {
                 let file_system = Arc::new(host.disk.clone());
                 let directory = DataDirectory::open(file_system, self.ledger.committee.ledger_id());
-                unfence(&directory.expect("the host is stopped")).expect("the disk has no fault");
+                let authority = self.plan.hosts[index]
+                    .node
+                    .as_authority()
+                    .expect("only an authority has a fence");
+                unfence(&directory.expect("the host is stopped"), authority)
+                    .expect("the disk has no fault");
             }
             HostAction::BackUpDisk => host.backup = Some(host.disk.create_backup()),
             HostAction::RestoreDisk => {

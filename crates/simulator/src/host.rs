@@ -44,8 +44,8 @@ impl Host {
         let disk = MemoryFileSystem::new(seed);
         let directory =
             DataDirectory::create(Arc::new(disk.clone()), ledger.committee.ledger_id())?;
-        if plan.node.is_authority() {
-            quorumsync_node::authority::initialize(&directory)?;
+        if let Some(authority) = plan.node.as_authority() {
+            quorumsync_node::authority::initialize(&directory, authority)?;
         }
         Ok(Self {
             process_id: ProcessId { host: index, start_count: 0 },

@@ -52,7 +52,8 @@ impl Arguments {
 
     pub fn unfence(&self) -> Result<()> {
         let node = self.load_node(Role::Authority)?;
-        authority::unfence(&node.open_data_directory()?)?;
+        let index = node.identity.node_id().as_authority().expect("the role is checked");
+        authority::unfence(&node.open_data_directory()?, index)?;
         writeln!(stdout(), "{} votes from its next start", node.identity.node_id())?;
         Ok(())
     }

@@ -6,6 +6,7 @@ mod clock_step;
 mod commands;
 mod failed_fsync;
 mod fixture;
+mod foreign_data;
 mod fork;
 mod genesis;
 mod history;

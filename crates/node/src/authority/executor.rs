@@ -43,7 +43,8 @@ impl AuthorityExecutor {
         load_genesis_keys: impl Fn() -> io::Result<Vec<PublicKey>> + Send + Sync + 'static,
         now: Now,
     ) -> Result<(Self, Authority), StorageError> {
-        let (signing_log, signing_state) = SigningLog::open(directory)?;
+        let index = config.identity.node_id().as_authority().expect("identity is an authority's");
+        let (signing_log, signing_state) = SigningLog::open(directory, index)?;
         let (pending_log, records) = PendingLog::open(directory)?;
         let recovered =
             RecoveredState { signing_state, records, stored_through: store.get_stored_through() };

@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_authority::{LogRecord, SigningState, WriteBatch, WriteId};
+use quorumsync_ordering::adopt_journal;
 use quorumsync_storage::{DataDirectory, StorageError, Wal};
-use quorumsync_types::{decode, encode};
+use quorumsync_types::{AuthorityIndex, decode, encode};
 
 const SIGNING_LOG_NAME: &str = "signing";
 const PENDING_LOG_NAME: &str = "pending";
@@ -14,11 +15,15 @@ const SNAPSHOT_LOG_NAME: &str = "retained";
 const SNAPSHOT_STEP_BYTES: usize = 2 << 20;
 /// The signing log discards its older values after it has grown by this much.
 const SIGNING_SEGMENT_BYTES: usize = 1 << 20;
+/// In version 0.1.0, the tag of a pending record that continues with the index of a peer.
+const PEER_VOTES_TAG: u8 = 2;
 
 /// The successive values of the [`SigningState`]. An append costs one fsync, where replacing a
 /// file would cost two, and each checkpoint waits for it.
 pub(super) struct SigningLog {
     wal: Wal,
+    /// Follows the value in each record, except in those of version 0.1.0.
+    owner: AuthorityIndex,
     segment_byte_count: usize,
     /// The value of the last record. After a full disk, that record is not yet synced.
     newest: Option<SigningState>,
@@ -27,12 +32,30 @@ pub(super) struct SigningLog {
 }
 
 impl SigningLog {
-    /// Returns no state if the log is empty or damaged: the newest value may be the lost one.
-    pub fn open(directory: &DataDirectory) -> Result<(Self, Option<SigningState>), StorageError> {
+    /// Returns no state if the log is empty, another authority's, or damaged: the newest value may
+    /// be the lost one.
+    pub fn open(
+        directory: &DataDirectory,
+        owner: AuthorityIndex,
+    ) -> Result<(Self, Option<SigningState>), StorageError> {
         let (wal, recovery) = Wal::open(directory, SIGNING_LOG_NAME)?;
         let newest = recovery.records.last().filter(|_| !recovery.is_damaged);
-        let state = newest.and_then(|record| decode(&record.payload).ok());
-        Ok((Self { wal, segment_byte_count: 0, newest: state.clone(), is_repairing: false }, state))
+        let payload = newest.map_or(&[][..], |record| &record.payload);
+        let mut log = Self { wal, owner, segment_byte_count: 0, newest: None, is_repairing: false };
+        if let Ok((state, writer)) = decode::<(SigningState, AuthorityIndex)>(payload) {
+            log.newest = (writer == owner).then_some(state);
+        } else if let Ok(state) = decode(payload)
+            && !has_foreign_pending_log(directory, owner)?
+            && adopt_journal(directory, owner)?
+        {
+            log.store_state(&state)?;
+        }
+        if newest.is_some() && log.newest.is_none() {
+            let path = directory.describe_path(SIGNING_LOG_NAME);
+            tracing::warn!("ignoring {path}, which is not known to belong to authority {owner}");
+        }
+        let state = log.newest.clone();
+        Ok((log, state))
     }
 
     pub fn store_state(&mut self, state: &SigningState) -> Result<(), StorageError> {
@@ -60,7 +83,7 @@ impl SigningLog {
             self.wal.start_segment();
             self.segment_byte_count = 0;
         }
-        let payload = encode(&state);
+        let payload = encode(&(&state, self.owner));
         self.wal.append(&payload);
         self.segment_byte_count += payload.len();
         self.newest = Some(state);
@@ -74,7 +97,18 @@ impl SigningLog {
     }
 }
 
+/// Version 0.1.0 logged the votes of every peer, and never an authority's own.
+fn has_foreign_pending_log(
+    directory: &DataDirectory,
+    index: AuthorityIndex,
+) -> Result<bool, StorageError> {
+    let (_, recovery) = Wal::open(directory, SNAPSHOT_LOG_NAME)?;
+    let prefix = encode(&(PEER_VOTES_TAG, index));
+    Ok(recovery.records.iter().any(|record| record.payload.starts_with(&prefix)))
+}
+
 /// The commitments and cuts that no stored checkpoint holds yet, and the peers' newest votes.
+/// No record depends on who wrote it, so another authority's log can be used.
 pub(super) struct PendingLog {
     tail: Mutex<Tail>,
     /// The records from before the newest generation that are still needed.

@@ -15,20 +15,21 @@ pub use handle::AuthorityHandle;
 use quorumsync_authority::{FenceState, SigningState};
 use quorumsync_ordering::Consensus;
 use quorumsync_storage::{DataDirectory, StorageError};
+use quorumsync_types::AuthorityIndex;
 
 use self::logs::SigningLog;
 
 /// Creates the signing state of an authority whose key has never signed anything.
-pub fn initialize(directory: &DataDirectory) -> Result<(), StorageError> {
-    Consensus::initialize(directory)?;
-    SigningLog::open(directory)?.0.store_state(&SigningState::new(FenceState::Clear))
+pub fn initialize(directory: &DataDirectory, index: AuthorityIndex) -> Result<(), StorageError> {
+    Consensus::initialize(directory, index)?;
+    SigningLog::open(directory, index)?.0.store_state(&SigningState::new(FenceState::Clear))
 }
 
 /// Makes a stopped authority vote at its next start, with no start check and no fence.
 ///
 /// It may then contradict votes that it has lost, so it counts among the f faulty authorities.
-pub fn unfence(directory: &DataDirectory) -> Result<(), StorageError> {
-    let (mut log, state) = SigningLog::open(directory)?;
+pub fn unfence(directory: &DataDirectory, index: AuthorityIndex) -> Result<(), StorageError> {
+    let (mut log, state) = SigningLog::open(directory, index)?;
     let fence = FenceState::Overridden;
     log.store_state(
         &state.map_or(SigningState::new(fence), |state| SigningState { fence, ..state }),

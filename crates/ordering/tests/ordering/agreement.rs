@@ -184,7 +184,7 @@ fn only_the_first_invalid_certificate_of_a_burst_is_verified() {
 #[tokio::test]
 async fn thread_finalizes_a_proposal_after_a_timeout_and_reports_errors() {
     let ledger = TestLedger::new(6, 1, 1);
-    let consensus = open_consensus(&ledger, 0, &initialize_disk(&ledger, 6));
+    let consensus = open_consensus(&ledger, 0, &initialize_disk(&ledger, 0, 6));
     let mut handle = spawn_consensus_thread(consensus).unwrap();
     let create_start =
         |leaders| ConsensusCommand::Start { floor: GENESIS, leaders, discard_journal: false };

@@ -56,7 +56,7 @@ impl Cluster {
     pub fn start_with_size(seed: u64, size: u16) -> Self {
         let ledger = TestLedger::new(seed, size, 1);
         let create_node = |index| Node {
-            disk: initialize_disk(&ledger, seed + index),
+            disk: initialize_disk(&ledger, index as usize, seed + index),
             consensus: None,
             journal_state: None,
             finalized_round: Round::default(),
@@ -225,10 +225,10 @@ impl Cluster {
     }
 }
 
-pub fn initialize_disk(ledger: &TestLedger, seed: u64) -> MemoryFileSystem {
+pub fn initialize_disk(ledger: &TestLedger, index: usize, seed: u64) -> MemoryFileSystem {
     let disk = MemoryFileSystem::new(seed);
     let directory = DataDirectory::create(Arc::new(disk.clone()), ledger.committee.ledger_id());
-    Consensus::initialize(&directory.unwrap()).unwrap();
+    Consensus::initialize(&directory.unwrap(), AuthorityIndex(index as u16)).unwrap();
     disk
 }
 
