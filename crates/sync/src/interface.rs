@@ -146,6 +146,8 @@ pub struct StoreReport {
     /// A checkpoint of a window that was dropped because it contradicts the store.
     pub conflicting_checkpoint: Option<CheckpointProof>,
     pub is_disk_full: bool,
+    /// The bytes beyond `stored` for which the disk has space, with one block of padding per chunk.
+    pub write_ahead_limit: u64,
     pub has_uncommitted: bool,
     pub is_commit_due: bool,
     pub has_more_maintenance: bool,

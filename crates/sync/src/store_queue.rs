@@ -2,7 +2,9 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use quorumsync_types::{Snapshot, VerifiedChunk, VerifiedWindow, encoded_len};
+use quorumsync_types::{
+    BLOCK_SIZE, CheckpointHeader, Snapshot, VerifiedChunk, VerifiedWindow, encoded_len,
+};
 
 use crate::{Job, StoreBatch, StoreReport, StoreWrites, context::Context};
 
@@ -30,6 +32,8 @@ pub(crate) struct StoreQueue {
     queued_bytes: usize,
     is_job_running: bool,
     is_disk_full: bool,
+    /// See [`StoreReport::write_ahead_limit`]; `None` until it is known.
+    pub write_ahead_limit: Option<u64>,
     retry_at: Duration,
     commit_at: Option<Duration>,
     uncommitted_bytes: usize,
@@ -43,6 +47,15 @@ impl StoreQueue {
 
     pub fn is_disk_full(&self) -> bool {
         self.is_disk_full
+    }
+
+    /// Tells whether the disk has space for all checkpoints after `stored` through `header`.
+    pub fn has_space_through(&self, header: &CheckpointHeader, stored: &CheckpointHeader) -> bool {
+        let get_padded_bytes = |header: &CheckpointHeader| {
+            header.cumulative_byte_count + header.cumulative_chunk_count * BLOCK_SIZE as u64
+        };
+        let byte_count = get_padded_bytes(header).saturating_sub(get_padded_bytes(stored));
+        self.write_ahead_limit.is_none_or(|limit| byte_count <= limit)
     }
 
     pub fn push_snapshot(&mut self, snapshot: Snapshot) {
@@ -74,6 +87,7 @@ impl StoreQueue {
         self.windows.splice(..0, windows);
         chunks.into_iter().for_each(|chunk| self.push_chunk(chunk));
         (self.is_job_running, self.is_disk_full) = (false, report.is_disk_full);
+        self.write_ahead_limit = Some(report.write_ahead_limit);
         let has_advanced = report.stored.number > context.progress.stored.number;
         if report.has_more_maintenance
             || (has_advanced && self.maintenance_at <= now + MAINTENANCE_SLACK)

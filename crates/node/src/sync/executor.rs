@@ -37,6 +37,7 @@ impl SyncExecutor {
         let committee = config.committee.clone();
         let responder = Responder::new(store.clone(), evidence.clone(), config.identity.clone());
         let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
+        machine.set_write_ahead_limit(writer.get_write_ahead_limit());
         machine.set_pruned_through(store.get_pruned_through());
         if let Some(record) = evidence.get_recovered_fork() {
             machine.handle_command(now, Command::ReportFork(record.clone()));

@@ -55,6 +55,7 @@ pub(super) fn write_batch(
         rejected,
         conflicting_checkpoint,
         is_disk_full: attempt.is_disk_full,
+        write_ahead_limit: writer.get_write_ahead_limit(),
         has_uncommitted: writer.has_uncommitted(),
         is_commit_due: writer.is_commit_due(),
         has_more_maintenance,

@@ -112,6 +112,7 @@ impl<'a> ModelStore<'a> {
             rejected: StoreWrites::default(),
             conflicting_checkpoint: None,
             is_disk_full: false,
+            write_ahead_limit: u64::MAX,
             has_uncommitted: self.executed_through > self.stored_through,
             is_commit_due: false,
             has_more_maintenance: false,

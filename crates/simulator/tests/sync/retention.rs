@@ -94,3 +94,29 @@ fn a_faulty_peer_with_the_only_snapshot_cannot_stall_a_new_mirror() {
     assert!(cluster.get_process(mirror(1)).store.read_snapshot_offer().unwrap().is_some());
     assert_eq!(cluster.get_status(NEW).oldest_checkpoint, None);
 }
+
+#[test]
+fn pruning_mirrors_catch_up_on_volumes_that_only_fit_their_steady_use() {
+    const UPDATES_PER_CHECKPOINT: usize = 1_000;
+    let (mut cluster, mirrors) = (Cluster::start(6, 1, 2), [mirror(0), mirror(1)]);
+    for id in mirrors {
+        cluster.stop_node(id);
+        cluster.get_replica(id).retention_ms = Some(2_000);
+        cluster.start_node(id);
+    }
+    // The use peaks before the first 64 MiB chunk file is removed.
+    let used_bytes = (0..180).map(|_| {
+        cluster.create_history(1, UPDATES_PER_CHECKPOINT);
+        cluster.get_replica(mirrors[0]).disk.get_used_bytes()
+    });
+    let peak_bytes = used_bytes.max().unwrap();
+    for id in mirrors {
+        cluster.stop_node(id);
+        cluster.get_replica(id).disk.set_capacity(peak_bytes);
+    }
+    cluster.create_history(300, UPDATES_PER_CHECKPOINT);
+    mirrors.into_iter().for_each(|id| cluster.start_node(id));
+    for id in mirrors {
+        cluster.wait_until_current(id, 60 * SECOND);
+    }
+}

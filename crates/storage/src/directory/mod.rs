@@ -108,6 +108,10 @@ impl DataDirectory {
         format!("{}/{path}", self.shared.file_system)
     }
 
+    pub(crate) fn get_available_bytes(&self) -> u64 {
+        self.shared.file_system.get_available_bytes().unwrap_or(u64::MAX)
+    }
+
     pub(crate) fn generate_salt(&self) -> u32 {
         self.shared.file_system.generate_salt()
     }
@@ -220,6 +224,14 @@ impl DataDirectory {
             result => self.check_io(path, result)?,
         }
         self.clear_damage(path);
+        Ok(())
+    }
+
+    /// Shortens `path` to `length` bytes if it is longer. The change is not durable.
+    pub(crate) fn truncate_file(&self, path: &str, length: u64) -> Result<()> {
+        if self.open_readable(path)?.map_or(Ok(0), |file| file.get_length())? > length {
+            self.check_io(path, self.open_writable(path, OpenMode::Write)?.file.truncate(length))?;
+        }
         Ok(())
     }
 

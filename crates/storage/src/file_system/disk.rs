@@ -125,6 +125,11 @@ impl FileSystem for DiskFileSystem {
         self.open_in_directory(path, || fs::File::open(self.root.join(path)))?.sync_all()
     }
 
+    fn get_available_bytes(&self) -> Option<u64> {
+        let usage = rustix::fs::statvfs(&self.root).ok().filter(|usage| usage.f_blocks > 0)?;
+        Some(usage.f_bavail.saturating_mul(usage.f_frsize))
+    }
+
     fn generate_salt(&self) -> u32 {
         rand::random()
     }
@@ -177,6 +182,10 @@ impl File for DiskFile {
         let length = length.next_multiple_of(rustix::param::page_size()) as u64;
         // After a failure, the read is served from the page cache.
         let _ = fadvise(&self.buffered, offset, length.try_into().ok(), Advice::DontNeed);
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.buffered.set_len(length)
     }
 
     fn get_length(&self) -> io::Result<u64> {

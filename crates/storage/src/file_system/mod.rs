@@ -54,6 +54,9 @@ pub trait FileSystem: fmt::Display + Send + Sync {
 
     fn sync_directory(&self, path: &str) -> io::Result<()>;
 
+    /// Returns how many more bytes can be written; `None` if that is unknown or unlimited.
+    fn get_available_bytes(&self) -> Option<u64>;
+
     /// Returns a checksum seed that peers and clients cannot predict. It comes from the file
     /// system so that a simulated disk stays deterministic.
     fn generate_salt(&self) -> u32;
@@ -83,6 +86,9 @@ pub trait File: Send + Sync {
     fn evict_cached_range(&self, _offset: u64, _length: usize) {}
 
     fn get_length(&self) -> io::Result<u64>;
+
+    /// Shortens the file to `length` bytes.
+    fn truncate(&self, length: u64) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
 }

@@ -58,6 +58,10 @@ impl FileSystem for ReadOnlyFileSystem {
         Ok(())
     }
 
+    fn get_available_bytes(&self) -> Option<u64> {
+        Some(0)
+    }
+
     fn generate_salt(&self) -> u32 {
         self.0.generate_salt()
     }
@@ -80,6 +84,10 @@ impl File for ReadOnlyFile {
 
     fn get_length(&self) -> io::Result<u64> {
         self.0.get_length()
+    }
+
+    fn truncate(&self, _length: u64) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 
     /// Skips the fsync, which fails with `EINVAL` on squashfs and ISO 9660.

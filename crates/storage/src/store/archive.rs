@@ -96,7 +96,15 @@ impl Archive {
     ) -> Result<(CheckpointHeader, LedgerState)> {
         let replay = match self.snapshots.load_newest(..=number)? {
             Some(replay) => replay,
-            None => self.require_all_history().and_then(|()| self.snapshots.load_genesis())?,
+            None if self.pruned_through == CheckpointNumber::GENESIS => {
+                self.snapshots.load_genesis()?
+            }
+            None => {
+                let oldest =
+                    self.snapshots.list_files(..).into_iter().find(|file| !file.is_damaged());
+                let through = oldest.map_or(self.pruned_through, |file| file.header.number);
+                return Err(StorageError::Pruned { through });
+            }
         };
         Ok((replay.header, replay.state))
     }

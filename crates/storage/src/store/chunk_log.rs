@@ -79,9 +79,8 @@ impl ChunkSlot {
         self.start_block % BLOCKS_PER_SEGMENT <= (MAX_CHUNK_BYTES / BLOCK_SIZE) as u64
     }
 
-    /// The first block of a file holds its header.
     fn get_file_offset(&self) -> u64 {
-        (1 + self.start_block % BLOCKS_PER_SEGMENT) * BLOCK_SIZE as u64
+        compute_file_offset(self.start_block)
     }
 
     fn get_padded_length(&self) -> usize {
@@ -179,9 +178,21 @@ impl ChunkLog {
 
     /// Removes the segments that hold no chunk of a checkpoint after `base`.
     pub(super) fn remove_through(&self, base: &CheckpointHeader) -> Result<()> {
+        // A repaired chunk is pending until the next commit.
+        self.mark_published(base.number);
         let first = compute_start_block(base.cumulative_byte_count, base.cumulative_chunk_count)
             / BLOCKS_PER_SEGMENT;
         self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
+    }
+
+    /// Removes the chunks of all checkpoints after `last`. None of them may be pending.
+    pub(super) fn remove_after(&self, last: &CheckpointHeader) -> Result<()> {
+        let end_block =
+            compute_start_block(last.cumulative_byte_count, last.cumulative_chunk_count);
+        let last_segment = end_block / BLOCKS_PER_SEGMENT;
+        self.directory
+            .remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment > last_segment)?;
+        self.directory.truncate_file(&format_path(last_segment), compute_file_offset(end_block))
     }
 
     pub(super) fn is_pending(&self, position: ChunkPosition) -> bool {
@@ -357,6 +368,11 @@ impl ChunkLog {
 
 fn compute_start_block(earlier_byte_count: u64, earlier_chunk_count: u64) -> u64 {
     earlier_byte_count / BLOCK_SIZE as u64 + earlier_chunk_count
+}
+
+/// The first block of a file holds its header.
+fn compute_file_offset(block: u64) -> u64 {
+    (1 + block % BLOCKS_PER_SEGMENT) * BLOCK_SIZE as u64
 }
 
 fn format_path(segment: u64) -> String {

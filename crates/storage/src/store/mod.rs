@@ -21,6 +21,7 @@ mod replay;
 mod restore;
 mod scrub;
 mod snapshot;
+mod space;
 mod writer;
 
 use std::{io, sync::Arc};
@@ -104,5 +105,6 @@ pub fn open_store(
     directory.restore_identity()?;
     let reader = StoreReader { shared };
     pruning::remove_history_through(&reader, base)?;
+    space::remove_chunks_written_ahead(&reader)?;
     Ok((StoreWriter::recover(reader.clone(), replay)?, reader))
 }

@@ -3,24 +3,95 @@
 
 use std::sync::Arc;
 
-use quorumsync_types::CheckpointHeader;
+use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
-use super::{StoreEditor, StoreReader, chunk_log, index, manifest_log, snapshot::SnapshotFile};
-use crate::{DataDirectory, error::Result};
+use super::{
+    StoreEditor, StoreReader, chunk_log, index, manifest_log,
+    snapshot::{SNAPSHOTS_PER_RETENTION, SnapshotFile},
+    space::measure_write_ahead_limit,
+};
+use crate::{
+    DataDirectory,
+    error::{Result, ignore_disk_full, skip_unavailable},
+};
 
-/// Prunes through the newest snapshot that has left the retention period, in certified time.
+enum NewBase {
+    Snapshot(Arc<SnapshotFile>),
+    /// The end of an index run at which no snapshot was kept, and the snapshot that follows it.
+    Header(CheckpointNumber, Arc<SnapshotFile>),
+}
+
+/// Prunes the history that has left the retention period, in certified time.
 pub(super) fn prune_expired(reader: &StoreReader) -> Result<()> {
     // A read that raced with the previous pruning may have taken a removed file for damage.
     reader.shared.damage.remove_through(reader.get_pruned_through());
     let Some(retention_ms) = reader.shared.options.retention_ms else { return Ok(()) };
+    let is_space_low = measure_write_ahead_limit(reader) == 0;
+    if find_new_base(reader, retention_ms, is_space_low).is_none() {
+        return Ok(());
+    }
+    // This waits for a scheduled snapshot, which changes the candidates.
     let editor = StoreEditor::new(&reader.shared)?;
-    let latest = reader.get_stored_header();
-    let mut files = reader.shared.snapshots.list_files(reader.get_pruned_through().next()..);
-    // The newest snapshot stays apart from the base, so that either may be damaged.
-    files.pop();
-    files
-        .retain(|file| file.header.timestamp_ms.saturating_add(retention_ms) < latest.timestamp_ms);
-    files.last().map_or(Ok(()), |file| prune_through(reader, &editor, file))
+    match find_new_base(reader, retention_ms, is_space_low) {
+        Some(NewBase::Snapshot(file)) => prune_through(reader, &editor, &file),
+        // With little space, `next_snapshot` may be the only one.
+        Some(NewBase::Header(number, next_snapshot))
+            if !is_space_low || next_snapshot.is_intact(&reader.shared.genesis)? =>
+        {
+            let header = skip_unavailable(reader.read_header(number))?;
+            header.map_or(Ok(()), |header| prune_through_header(reader, &editor, header))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn find_new_base(reader: &StoreReader, retention_ms: u64, is_space_low: bool) -> Option<NewBase> {
+    let (index, snapshots) = (reader.get_index(), &reader.shared.snapshots);
+    let is_expired =
+        |timestamp_ms: u64| timestamp_ms.saturating_add(retention_ms) < index.header.timestamp_ms;
+    let mut files = snapshots.list_files(index.base.number.next()..);
+    files.retain(|file| !file.is_damaged());
+    if !is_space_low {
+        // The newest snapshot stays apart from the base, so that either may be damaged.
+        files.pop();
+    }
+    if let Some(file) = files.iter().rfind(|file| is_expired(file.header.timestamp_ms)) {
+        return Some(NewBase::Snapshot(file.clone()));
+    }
+    let next_snapshot = files.into_iter().next()?;
+    let expired_run_count = index.runs.partition_point(|run| is_expired(run.span.max_timestamp_ms));
+    let last_expired = index.runs[..expired_run_count].last()?.span;
+
+    // The base's state can rebuild the index, so it is kept through the usual wait for the next
+    // snapshot to expire. A wait of twice that length follows a reduction of `retention_ms`.
+    let has_base_state =
+        snapshots.list_files(..=index.base.number).iter().any(|file| !file.is_damaged());
+    let runs_per_snapshot = snapshots
+        .compute_interval_bytes(&index.header)
+        .div_ceil(reader.shared.options.run_byte_count.max(1));
+    let is_overdue = expired_run_count as u64 > 2 * runs_per_snapshot
+        && last_expired.max_timestamp_ms - index.base.timestamp_ms
+            > 2 * (retention_ms / SNAPSHOTS_PER_RETENTION);
+    (!has_base_state || is_overdue || is_space_low)
+        .then_some(NewBase::Header(last_expired.last, next_snapshot))
+}
+
+/// On a full disk, the expired data is removed first to make space for the base. After a crash in
+/// between it counts as damage, until the next start prunes it again.
+fn prune_through_header(
+    reader: &StoreReader,
+    editor: &StoreEditor<'_>,
+    header: CheckpointHeader,
+) -> Result<()> {
+    tracing::info!(through = %header.number, "pruning history");
+    let result = match editor.write_header_base(header) {
+        Err(error) if error.is_disk_full() => {
+            remove_chunks_and_index_through(reader, header)?;
+            editor.write_header_base(header)
+        }
+        result => result,
+    };
+    ignore_disk_full(result.and_then(|()| remove_history_through(reader, header)))
 }
 
 /// Makes `file` the base if it is intact, and otherwise discards it.
@@ -38,6 +109,11 @@ pub(super) fn prune_through(
 
 /// `base` is already durable.
 pub(super) fn remove_history_through(reader: &StoreReader, base: CheckpointHeader) -> Result<()> {
+    remove_chunks_and_index_through(reader, base)?;
+    reader.shared.manifests.remove_through(base.number)
+}
+
+fn remove_chunks_and_index_through(reader: &StoreReader, base: CheckpointHeader) -> Result<()> {
     let shared = &reader.shared;
     {
         let editor = StoreEditor::new(shared)?;
@@ -47,7 +123,6 @@ pub(super) fn remove_history_through(reader: &StoreReader, base: CheckpointHeade
     }
     shared.damage.remove_through(base.number);
     shared.chunks.remove_through(&base)?;
-    shared.manifests.remove_through(base.number)?;
     shared.run_files.remove_through(base.number)
 }
 

@@ -17,6 +17,7 @@ use super::{
     rebuild::IndexRebuilder,
     replay::Replay,
     scrub::Scrubber,
+    space::measure_write_ahead_limit,
 };
 use crate::{
     StorageError,
@@ -30,6 +31,8 @@ const MAX_UNEXECUTED_CHUNKS: usize = 1024;
 const LIVE_CHECKPOINT_COUNT: u64 = 8;
 /// Bounds the work of a commit, and keeps execution within the sync protocol's reorder window.
 const MAX_UNPUBLISHED_RUNS: usize = 5;
+/// Only a commit moves the write-ahead limit on, so one is due well before the limit is reached.
+const COMMITS_PER_WRITE_AHEAD_LIMIT: u64 = 4;
 
 /// The result of [`StoreWriter::run_maintenance`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +55,7 @@ pub struct StoreWriter {
     unpublished_runs: Vec<Arc<Run>>,
     unexecuted: BTreeMap<ChunkPosition, Arc<DecodedUpdates>>,
     has_unsynced: bool,
+    write_ahead_limit: u64,
     scrubber: Scrubber,
     rebuilder: IndexRebuilder,
 }
@@ -66,9 +70,11 @@ impl StoreWriter {
             unpublished_runs: Vec::new(),
             unexecuted: BTreeMap::new(),
             has_unsynced: false,
+            write_ahead_limit: 0,
             scrubber: Scrubber::default(),
             rebuilder: IndexRebuilder::default(),
         };
+        writer.reclaim_space()?;
         for number in first.0..=writer.reader.get_manifests_through().0 {
             if let Some(entry) =
                 skip_unavailable(writer.reader.read_entry(CheckpointNumber(number)))?
@@ -166,6 +172,12 @@ impl StoreWriter {
         self.execute_complete_checkpoints()
     }
 
+    /// Returns how many bytes of the chunk log after `stored_through` the disk has space for. A
+    /// chunk beyond them could take the space of an earlier one, and so block execution and pruning.
+    pub fn get_write_ahead_limit(&self) -> u64 {
+        self.write_ahead_limit
+    }
+
     /// Tells whether [`Self::commit`] has anything to sync or to publish.
     pub fn has_uncommitted(&self) -> bool {
         self.has_unsynced
@@ -184,7 +196,12 @@ impl StoreWriter {
         let is_live = executed.0 - self.reader.get_stored_through().0 <= LIVE_CHECKPOINT_COUNT
             && !self.is_far_behind();
         let is_at_head = executed == self.reader.get_manifests_through();
-        self.is_waiting_for_commit() || (self.has_unpublished() && (is_live || is_at_head))
+        let unpublished_bytes = self.replay.header.cumulative_byte_count
+            - self.reader.get_stored_header().cumulative_byte_count;
+        let is_space_limited =
+            unpublished_bytes >= self.write_ahead_limit / COMMITS_PER_WRITE_AHEAD_LIMIT;
+        self.is_waiting_for_commit()
+            || (self.has_unpublished() && (is_live || is_at_head || is_space_limited))
     }
 
     /// Makes everything written so far durable, publishes the executed checkpoints, and returns
@@ -207,6 +224,7 @@ impl StoreWriter {
             self.publish_executed(editor);
             write_commit_marker(&shared.directory, self.replay.header.number)?;
         }
+        self.reclaim_space()?;
         self.execute_complete_checkpoints()?;
         Ok(self.reader.get_stored_through())
     }
@@ -214,11 +232,17 @@ impl StoreWriter {
     /// Prunes, and does one bounded step of index rebuilding or scrubbing. Call it about once a
     /// second.
     pub fn run_maintenance(&mut self) -> Result<MaintenanceStatus> {
-        pruning::prune_expired(&self.reader)?;
+        self.reclaim_space()?;
         if self.rebuilder.run_step(&self.reader)? {
             return Ok(MaintenanceStatus::Unfinished);
         }
         self.scrubber.run_step(&self.reader)
+    }
+
+    fn reclaim_space(&mut self) -> Result<()> {
+        pruning::prune_expired(&self.reader)?;
+        self.write_ahead_limit = measure_write_ahead_limit(&self.reader);
+        Ok(())
     }
 
     fn has_unpublished(&self) -> bool {

@@ -24,8 +24,28 @@ impl<'a> Node<'a> {
     /// Sizes runs so that the whole history has three of them, and a rest in memory. Pruning
     /// needs about twice as many.
     pub fn open_in(directory: &DataDirectory, history: &'a History) -> Result<Self> {
+        Self::open_store(directory, history, if history.retention_ms.is_some() { 13 } else { 26 })
+    }
+
+    /// Each run covers `run_percent` of the whole history.
+    pub fn open_with_run_percent(
+        disk: &MemoryFileSystem,
+        history: &'a History,
+        run_percent: u64,
+    ) -> Result<Self> {
+        Self::open_store(
+            &open_directory(disk, history.ledger.committee.ledger_id())?,
+            history,
+            run_percent,
+        )
+    }
+
+    fn open_store(
+        directory: &DataDirectory,
+        history: &'a History,
+        run_percent: u64,
+    ) -> Result<Self> {
         let header = history.get_checkpoint(history.get_last_number()).manifest.header;
-        let run_percent = if history.retention_ms.is_some() { 13 } else { 26 };
         let run_byte_count =
             (header.cumulative_byte_count + (header.number.0 << 15)) * run_percent / 100;
         let balances = history.balances[0].clone();

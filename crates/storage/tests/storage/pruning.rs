@@ -211,3 +211,92 @@ fn a_damaged_base_causes_an_early_snapshot_that_keeps_the_state() {
         assert_eq!(stored_through, history.get_last_number(), "{corruption:?}");
     }
 }
+
+/// Asserts that the store holds the retention period, and at most one index run more.
+fn assert_pruned_to_retention(node: &Node<'_>) {
+    let base = node.reader.read_header(node.reader.get_pruned_through()).unwrap();
+    let latest_ms = node.reader.get_stored_header().timestamp_ms;
+    let max_run_ms = (latest_ms - node.history.ledger.genesis.timestamp_ms) / 5;
+    let (held_ms, retention_ms) =
+        (latest_ms - base.timestamp_ms, node.history.retention_ms.unwrap());
+    assert!((retention_ms..retention_ms + max_run_ms).contains(&held_ms), "{held_ms} ms are held");
+}
+
+#[test]
+fn a_new_retention_period_prunes_at_once_despite_a_full_disk_and_power_loss_at_any_write() {
+    let mut history = generate_pruned_history(8, Shape::SMALL);
+    let (retention_ms, unpruned_disk) = (history.retention_ms.take(), MemoryFileSystem::new(8));
+    Node::open_with_run_percent(&unpruned_disk, &history, 13).unwrap().sync_all().unwrap();
+    // Both snapshots are within this period.
+    history.retention_ms = retention_ms.map(|quarter_ms| 2 * quarter_ms);
+    for is_disk_full in [false, true] {
+        for mutation_index in 0.. {
+            println!("full {is_disk_full}, mutation {mutation_index}");
+            let disk = unpruned_disk.create_backup();
+            if is_disk_full {
+                disk.set_capacity(disk.get_used_bytes());
+            }
+            disk.fail_after(mutation_index, Fault::Crash);
+            let has_completed = Node::open(&disk, &history).is_ok();
+            disk.lose_power();
+            let mut node = Node::open(&disk, &history).unwrap();
+            node.writer.run_maintenance().unwrap();
+            assert_eq!(node.reader.get_stored_through(), history.get_last_number());
+            assert_pruned_to_retention(&node);
+            assert!(disk.get_used_bytes() < unpruned_disk.get_used_bytes());
+            node.assert_all_reads_correct();
+            if has_completed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_shorter_retention_period_prunes_at_once_and_later_ends_at_a_snapshot_again() {
+    let shape = Shape { checkpoint_count: 400, max_update_count: 2, ..Shape::SMALL };
+    let (mut history, disk) = (generate_pruned_history(9, shape), MemoryFileSystem::new(9));
+    let retention_ms = history.retention_ms.replace(1 << 50);
+    let mut source = Node::open_with_run_percent(&MemoryFileSystem::new(9), &history, 2).unwrap();
+    source.sync_through(CheckpointNumber(20)).unwrap();
+    let mut node = Node::open_with_run_percent(&disk, &history, 2).unwrap();
+    node.writer.install_snapshot(&download_snapshot(&source)).unwrap();
+    node.sync_through(CheckpointNumber(250)).unwrap();
+    drop((source, node));
+
+    history.retention_ms = retention_ms;
+    let mut node = Node::open_with_run_percent(&disk, &history, 2).unwrap();
+    assert_pruned_to_retention(&node);
+    node.sync_all().unwrap();
+    let pruned_through = node.reader.get_pruned_through();
+    let oldest_run = disk.list_files().into_iter().find(|path| path.ends_with(".run"));
+    disk.corrupt_file(&oldest_run.unwrap(), Corruption::Delete).unwrap();
+    node.scrub_and_repair(4).unwrap();
+    assert_eq!(node.reader.get_pruned_through(), pruned_through);
+    node.assert_all_reads_correct();
+}
+
+#[test]
+fn a_start_frees_a_disk_that_is_full_of_chunks_written_ahead() {
+    let shape =
+        Shape { checkpoint_count: 2_000, max_update_count: 60, window_length: 5, ..Shape::LARGE };
+    let history = History { retention_ms: Some(1), ..History::generate(1, shape) };
+    let disk = MemoryFileSystem::new(1);
+    let mut node = Node::open_with_run_percent(&disk, &history, 2).unwrap();
+    node.sync_through(CheckpointNumber(100)).unwrap();
+    node.append_all_windows();
+    let positions = history.list_positions();
+    for &position in &positions[positions.len() * 3 / 4..] {
+        node.writer.write_chunk(history.get_chunk(position)).unwrap();
+    }
+    node.commit_all().unwrap();
+    let capacity_bytes = 80 << 20;
+    disk.set_capacity(capacity_bytes);
+    assert!(node.sync_all().unwrap_err().is_disk_full());
+    let stored_through = node.reader.get_stored_through();
+
+    disk.lose_power();
+    let mut node = Node::open_with_run_percent(&disk, &history, 2).unwrap();
+    assert!(node.reader.get_stored_through() >= stored_through);
+    node.sync_all().unwrap();
+}

@@ -10,6 +10,7 @@ use crate::{
     Job, Payload, StoreReport,
     live::{FeedPool, Resolution},
     range::{REORDER_WINDOW_BYTES, REORDER_WINDOW_CHUNKS},
+    store_queue::StoreQueue,
     verification::CertifiedCheckpoint,
 };
 
@@ -21,12 +22,13 @@ const PUSH_DELAY: Duration = Duration::from_millis(150);
 const BUILD_DELAY: Duration = Duration::from_millis(500);
 
 impl SyncMachine {
-    /// Tells whether more manifests fit in memory.
+    /// Tells whether more manifests fit in memory and on disk.
     pub(super) fn has_manifest_capacity(&self) -> bool {
         let progress = &self.context.progress;
         self.bootstrap.is_none()
             && progress.count_pending_checkpoints() < MAX_PENDING_CHECKPOINTS
             && progress.count_pending_bytes() < 2 * REORDER_WINDOW_BYTES
+            && self.store_queue.has_space_through(&progress.verified, &progress.stored)
     }
 
     /// Returns `false`, and drops `window`, unless it extends the verified manifests.
@@ -188,10 +190,9 @@ impl SyncMachine {
     /// Starts on the checkpoints of the backlog that have come within the reorder window.
     fn admit_checkpoints(&mut self) {
         let stored = self.context.progress.stored;
-        while let Some(checkpoint) = self
-            .backlog
-            .pop_front_if(|checkpoint| is_in_reorder_window(&checkpoint.manifest().header, &stored))
-        {
+        while let Some(checkpoint) = self.backlog.pop_front_if(|checkpoint| {
+            is_in_reorder_window(&checkpoint.manifest().header, &stored, &self.store_queue)
+        }) {
             let (context, manifest) = (&mut self.context, checkpoint.manifest());
             let guess = self.pool.take_guess(&manifest.cut, context.clock.now);
             self.subscription.score_checkpoint(context, manifest, guess.update_count());
@@ -212,10 +213,15 @@ impl SyncMachine {
 }
 
 /// The next checkpoint always qualifies, whatever its size.
-fn is_in_reorder_window(header: &CheckpointHeader, stored: &CheckpointHeader) -> bool {
+fn is_in_reorder_window(
+    header: &CheckpointHeader,
+    stored: &CheckpointHeader,
+    store_queue: &StoreQueue,
+) -> bool {
     header.number <= stored.number.next()
-        || (header.cumulative_byte_count.saturating_sub(stored.cumulative_byte_count)
-            <= REORDER_WINDOW_BYTES
+        || (store_queue.has_space_through(header, stored)
+            && header.cumulative_byte_count.saturating_sub(stored.cumulative_byte_count)
+                <= REORDER_WINDOW_BYTES
             && header.cumulative_chunk_count.saturating_sub(stored.cumulative_chunk_count)
                 <= REORDER_WINDOW_CHUNKS as u64)
 }

@@ -109,6 +109,11 @@ impl SyncMachine {
         }
     }
 
+    /// Sets the [`crate::StoreReport::write_ahead_limit`] that holds until the first report.
+    pub fn set_write_ahead_limit(&mut self, byte_count: u64) {
+        self.store_queue.write_ahead_limit = Some(byte_count);
+    }
+
     /// Records that the store lacks, and does not need, the checkpoints through `number`.
     pub fn set_pruned_through(&mut self, number: CheckpointNumber) {
         self.context.progress.pruned_through = number;

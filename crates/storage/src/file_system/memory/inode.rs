@@ -12,7 +12,7 @@ const SECTOR_SIZE: usize = 512;
 #[derive(Clone)]
 pub(super) enum Modification {
     Write { offset: usize, bytes: Vec<u8> },
-    Truncate,
+    Truncate { length: usize },
 }
 
 #[derive(Clone, Default)]
@@ -42,7 +42,7 @@ impl Inode {
             Modification::Write { offset, bytes } => {
                 !get_blocks(*offset..offset + bytes.len()).contains(block)
             }
-            Modification::Truncate => false,
+            Modification::Truncate { length } => block * BLOCK_SIZE < *length,
         });
         modification.apply(&mut self.content);
         self.unsynced.push(modification);
@@ -87,7 +87,7 @@ impl Modification {
     fn apply(&self, content: &mut Vec<u8>) {
         match self {
             Self::Write { offset, bytes } => write_bytes(content, *offset, bytes),
-            Self::Truncate => content.clear(),
+            Self::Truncate { length } => content.truncate(*length),
         }
     }
 }

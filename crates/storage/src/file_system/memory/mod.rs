@@ -58,6 +58,7 @@ struct Disk {
     scheduled_fault: Option<(u64, Fault)>,
     has_crashed: bool,
     is_full: bool,
+    capacity_bytes: Option<u64>,
 }
 
 impl MemoryFileSystem {
@@ -70,6 +71,7 @@ impl MemoryFileSystem {
             scheduled_fault: None,
             has_crashed: false,
             is_full: false,
+            capacity_bytes: None,
         })
     }
 
@@ -119,6 +121,16 @@ impl MemoryFileSystem {
 
     pub fn set_disk_full(&self, is_full: bool) {
         self.disk.lock().is_full = is_full;
+    }
+
+    /// Limits [`Self::get_used_bytes`]. A write that would exceed the limit fails.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.disk.lock().capacity_bytes = Some(capacity_bytes);
+    }
+
+    /// Returns the sum of the file lengths.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.disk.lock().get_used_bytes()
     }
 
     /// Tells whether a [`Fault::Crash`] is in effect.
@@ -189,6 +201,15 @@ impl Disk {
         Ok(())
     }
 
+    fn get_used_bytes(&self) -> u64 {
+        let directories = self.directories.values().filter_map(|versions| versions.last());
+        directories.flat_map(Entries::values).map(|inode| inode.lock().content.len() as u64).sum()
+    }
+
+    fn get_unused_capacity(&self) -> Option<u64> {
+        Some(self.capacity_bytes?.saturating_sub(self.get_used_bytes()))
+    }
+
     fn get_entries(&self, directory: &str) -> io::Result<&Entries> {
         let entries = self.directories.get(directory).and_then(|versions| versions.last());
         Ok(entries.ok_or(io::ErrorKind::NotFound)?)
@@ -240,7 +261,7 @@ impl FileSystem for MemoryFileSystem {
         let inode = match (disk.get_inode(path), mode) {
             (Ok(inode), OpenMode::Truncate) => {
                 disk.begin_mutation()?;
-                inode.lock().modify(Modification::Truncate);
+                inode.lock().modify(Modification::Truncate { length: 0 });
                 inode
             }
             (Ok(inode), _) => inode,
@@ -296,6 +317,11 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
+    fn get_available_bytes(&self) -> Option<u64> {
+        let disk = self.disk.lock();
+        if disk.is_full { Some(0) } else { disk.get_unused_capacity() }
+    }
+
     fn generate_salt(&self) -> u32 {
         self.disk.lock().random.random()
     }
@@ -319,6 +345,10 @@ impl File for MemoryFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut disk = self.disk.lock();
         disk.begin_mutation()?;
+        let growth = (offset + bytes.len() as u64).saturating_sub(self.get_length()?);
+        if disk.get_unused_capacity().is_some_and(|unused| growth > unused) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let length =
             if disk.is_full { disk.random.random_range(0..=bytes.len()) } else { bytes.len() };
         let (offset, bytes) = (offset as usize, bytes[..length].to_vec());
@@ -330,6 +360,12 @@ impl File for MemoryFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.inode.lock().content.len() as u64)
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.disk.lock().begin_mutation()?;
+        self.inode.lock().modify(Modification::Truncate { length: length as usize });
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

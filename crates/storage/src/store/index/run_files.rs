@@ -33,7 +33,7 @@ pub(crate) struct RunSpan {
     pub(crate) first: CheckpointNumber,
     pub(crate) last: CheckpointNumber,
     pub(super) min_timestamp_ms: u64,
-    pub(super) max_timestamp_ms: u64,
+    pub(crate) max_timestamp_ms: u64,
 }
 
 impl RunSpan {

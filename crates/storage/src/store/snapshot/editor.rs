@@ -60,6 +60,11 @@ impl<'a> StoreEditor<'a> {
         self.0.snapshots.write_file(replay.header, &replay.state, BASE_EXTENSION)
     }
 
+    /// Durably makes `header`, of which no snapshot exists, the base.
+    pub fn write_header_base(&self, header: CheckpointHeader) -> Result<()> {
+        self.0.snapshots.write_header_base(header)
+    }
+
     /// Durably makes `file` the base, and returns its header.
     pub fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {
         self.0.snapshots.set_base(file)

@@ -78,7 +78,20 @@ impl SnapshotFile {
         let length = ENVELOPE_OVERHEAD + encoded_len(&genesis.to_header());
         let envelope = directory.read_range(path, 0, length)?.unwrap_or_default();
         let header = directory.decode_envelope(KIND, path, &envelope)?;
-        Ok(header.map(|header| Self::new(directory, genesis, path.into(), header)))
+        let is_header_only =
+            directory.open_readable(path)?.map(|file| file.get_length()).transpose()?
+                == Some(length as u64);
+        Ok(header.map(|header| Self {
+            is_damaged: is_header_only.into(),
+            ..Self::new(directory, genesis, path.into(), header)
+        }))
+    }
+
+    /// Writes the envelope alone. The missing columns count as damaged, without a warning.
+    pub(super) fn write_header(&self) -> Result<()> {
+        self.is_damaged.store(true, Ordering::Relaxed);
+        let envelope = self.directory.encode_envelope(KIND, &self.header);
+        self.directory.replace_file(&self.path, &[&envelope])
     }
 
     pub(super) fn write_state(&self, state: &LedgerState) -> Result<()> {

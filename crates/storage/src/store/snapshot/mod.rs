@@ -1,7 +1,8 @@
 //! Copies of the ledger state from which a replay can start.
 //!
 //! A store's history starts after its *base*: genesis, or after pruning the snapshot whose name
-//! ends in `.base`. A rename therefore prunes atomically, and on a full disk too.
+//! ends in `.base`. A rename therefore prunes atomically, and on a full disk too. Where no
+//! snapshot was kept, the base is a header without a state, which is used like a damaged snapshot.
 
 mod editor;
 mod file;
@@ -12,7 +13,7 @@ pub(super) use editor::{Published, PublishedLock, StoreEditor};
 pub(super) use file::{SnapshotFile, SnapshotScan};
 use parking_lot::Mutex;
 use quorumsync_ledger::LedgerState;
-use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, PublicKey};
 
 use super::{
     StoreOptions,
@@ -31,7 +32,7 @@ const BASE_EXTENSION: &str = "base";
 /// Log bytes per snapshot byte. It trades write bandwidth against the replay at a restart.
 const LOG_TO_SNAPSHOT_RATIO: u64 = 8;
 /// Pruning ends at a snapshot, so this many are kept per retention period.
-const SNAPSHOTS_PER_RETENTION: u64 = 8;
+pub(super) const SNAPSHOTS_PER_RETENTION: u64 = 8;
 
 type BalanceLoader = Box<dyn Fn() -> io::Result<Vec<u64>> + Send + Sync>;
 
@@ -143,10 +144,13 @@ impl Snapshots {
     pub(super) fn is_due(&self, replay: &Replay) -> bool {
         let scheduled = *self.scheduled.lock();
         let previous = scheduled.unwrap_or_else(|| self.get_restart_header());
-        let byte_count =
-            size_of_val(replay.state.get_balances()) + size_of_val(replay.state.get_opened_keys());
         get_replay_cost(&replay.header) - get_replay_cost(&previous)
-            >= LOG_TO_SNAPSHOT_RATIO * byte_count as u64
+            >= self.compute_interval_bytes(&replay.header)
+    }
+
+    /// Returns the least replay cost between a snapshot and the next one, at `header`.
+    pub(super) fn compute_interval_bytes(&self, header: &CheckpointHeader) -> u64 {
+        LOG_TO_SNAPSHOT_RATIO * compute_state_bytes(&self.genesis, header)
     }
 
     /// Returns the header of the state from which a start would replay.
@@ -190,6 +194,13 @@ impl Snapshots {
         Ok(file.header)
     }
 
+    fn write_header_base(&self, header: CheckpointHeader) -> Result<()> {
+        let base = self.create_handle(header, BASE_EXTENSION);
+        base.write_header()?;
+        self.files.lock().insert(header.number, base.clone());
+        self.set_base(&base).map(drop)
+    }
+
     /// Lists the base, and the first undamaged snapshot of each fraction of the retention period.
     fn list_pruning_points(&self, options: StoreOptions) -> Vec<CheckpointNumber> {
         let get_interval = |file: &SnapshotFile| {
@@ -197,12 +208,11 @@ impl Snapshots {
                 file.header.timestamp_ms / (options.retention_ms? / SNAPSHOTS_PER_RETENTION).max(1),
             )
         };
-        let is_base = |file: &SnapshotFile| file.path.ends_with(BASE_EXTENSION);
         let mut files = self.list_files(..);
-        files.retain(|file| !file.is_damaged() || is_base(file));
+        let base = files.iter().find(|file| file.path.ends_with(BASE_EXTENSION)).cloned();
+        files.retain(|file| options.retention_ms.is_some() && !file.is_damaged());
         files.dedup_by_key(|file| get_interval(file));
-        files.retain(|file| options.retention_ms.is_some() || is_base(file));
-        files.iter().map(|file| file.header.number).collect()
+        files.iter().chain(&base).map(|file| file.header.number).collect()
     }
 
     fn write_file(
@@ -230,4 +240,10 @@ impl Snapshots {
             })
         })
     }
+}
+
+/// Returns the size of the columns of a snapshot at `header`.
+pub(super) fn compute_state_bytes(genesis: &Genesis, header: &CheckpointHeader) -> u64 {
+    let opened_count = header.account_count - genesis.account_count;
+    header.account_count * size_of::<u64>() as u64 + opened_count * size_of::<PublicKey>() as u64
 }
