@@ -35,6 +35,7 @@ pub struct EvidenceStore {
     proofs: Arc<Mutex<BTreeMap<NodeId, Vec<StoredEvidence>>>>,
     incidents: Arc<Mutex<IncidentLog>>,
     recovered_fork: Option<Arc<ForkRecord>>,
+    saved_fork: Arc<Mutex<Option<ForkRecord>>>,
     scrubbed_proof_count: Arc<AtomicUsize>,
 }
 
@@ -61,6 +62,7 @@ impl EvidenceStore {
             Stored::Missing => None,
         };
         Ok(Self {
+            saved_fork: Arc::new(Mutex::new(recovered_fork.as_deref().cloned())),
             recovered_fork,
             directory: directory.clone(),
             proofs: Arc::new(Mutex::new(proofs)),
@@ -96,11 +98,15 @@ impl EvidenceStore {
     }
 
     pub fn save_fork(&self, record: &ForkRecord) -> Result<()> {
-        StateFile::new(&self.directory, FORK_FILE).store(record)
+        let mut saved_fork = self.saved_fork.lock();
+        StateFile::new(&self.directory, FORK_FILE).store(saved_fork.insert(record.clone()))
     }
 
-    /// Verifies the files of the next few proofs, cyclically, and writes the damaged ones again.
+    /// Verifies the fork record and the next few proofs, cyclically, and writes damaged ones again.
     pub fn scrub_proofs(&self) -> Result<()> {
+        if let Some(record) = &*self.saved_fork.lock() {
+            StateFile::new(&self.directory, FORK_FILE).scrub_value(record)?;
+        }
         let selected: Vec<_> = {
             let proofs = self.proofs.lock();
             let proof_count = proofs.values().map(Vec::len).sum::<usize>();

@@ -37,6 +37,11 @@ impl<T: BorshSerialize + BorshDeserialize> StateFile<T> {
         Ok(value.map_or(Stored::Damaged, Stored::Present))
     }
 
+    /// Writes the file again unless it holds `expected`.
+    pub(crate) fn scrub_value(&self, expected: &T) -> Result<()> {
+        self.directory.scrub_file(&self.path, &self.directory.encode_envelope(KIND, expected))
+    }
+
     /// Durably replaces the value, at the cost of two fsyncs.
     pub fn store(&self, value: &T) -> Result<()> {
         let bytes = self.directory.encode_envelope(KIND, value);

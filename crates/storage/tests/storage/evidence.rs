@@ -99,14 +99,16 @@ fn the_scrub_writes_damaged_proofs_again_once_there_is_space() {
     for number in 0..12 {
         store.save_evidence(&create_evidence(&ledger, number as u16 % 4, number)).unwrap();
     }
+    store.save_fork(&Default::default()).unwrap();
     for (path, corruption) in disk.list_files().iter().zip(ALL_CORRUPTIONS.into_iter().cycle()) {
         disk.corrupt_file(path, corruption).unwrap();
     }
-    for (is_disk_full, expected_count) in [(true, 12), (false, 0)] {
+    for (is_disk_full, expected_count) in [(true, 13), (false, 0)] {
         disk.set_disk_full(is_disk_full);
         (0..2).for_each(|_| store.scrub_proofs().unwrap());
         assert_eq!(directory.list_damaged_files().len(), expected_count);
     }
     disk.lose_power();
     assert_eq!(open_after_restart(&disk, &ledger).list_evidence().len(), 12);
+    assert!(open_after_restart(&disk, &ledger).get_recovered_fork().is_some());
 }
