@@ -44,7 +44,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Only {{ $value }} authorities vote, so the quorum survives no further failure."
+          summary: "Only {{ $value }} authorities are ready, so the quorum survives no further failure."
           runbook: docs/runbook.md#lost-quorum
 
       - alert: QuorumsyncNodeDown
@@ -81,7 +81,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} does not vote. Its status has the cause."
+          summary: "{{ $labels.instance }} is not ready. Its status has the cause."
           runbook: docs/monitoring.md#problems
 
       - alert: QuorumsyncDiskFull

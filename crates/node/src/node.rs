@@ -4,7 +4,9 @@ use std::{path::Path, sync::Arc};
 
 use futures::{FutureExt, future::pending};
 use quorumsync_authority::Limits;
-use quorumsync_storage::{DataDirectory, DiskFileSystem, EvidenceStore, open_store};
+use quorumsync_storage::{
+    DataDirectory, DiskFileSystem, DiskMonitor, EvidenceStore, TimedFileSystem, open_store,
+};
 use quorumsync_transport::{Transport, TransportConfig};
 use quorumsync_types::{Committee, Credential, Genesis, Identity, InvalidData};
 use tokio::{
@@ -64,7 +66,7 @@ impl Node {
     /// start without it, and then recovers through a fence.
     pub fn initialize(&self) -> Result<(), NodeError> {
         let directory =
-            DataDirectory::create(self.open_file_system()?, self.committee.ledger_id())?;
+            DataDirectory::create(Arc::new(self.open_file_system()?), self.committee.ledger_id())?;
         if let Some(index) = self.identity.node_id().as_authority() {
             authority::initialize(&directory, index)?;
         }
@@ -73,12 +75,17 @@ impl Node {
 
     /// Opens and locks the data directory.
     pub fn open_data_directory(&self) -> Result<DataDirectory, NodeError> {
-        Ok(DataDirectory::open(self.open_file_system()?, self.committee.ledger_id())?)
+        self.open_monitored_directory(DiskMonitor::default())
     }
 
-    fn open_file_system(&self) -> Result<Arc<DiskFileSystem>, NodeError> {
+    fn open_monitored_directory(&self, monitor: DiskMonitor) -> Result<DataDirectory, NodeError> {
+        let file_system = TimedFileSystem { inner: self.open_file_system()?, monitor };
+        Ok(DataDirectory::open(Arc::new(file_system), self.committee.ledger_id())?)
+    }
+
+    fn open_file_system(&self) -> Result<DiskFileSystem, NodeError> {
         let path = &self.settings.data_directory;
-        files::access_file(path, || Ok(Arc::new(DiskFileSystem::new(path)?)))
+        files::access_file(path, || Ok(DiskFileSystem::new(path)?))
     }
 
     /// Runs the node until a task fails. The process may end at any time without losing data.
@@ -90,7 +97,8 @@ impl Node {
             DescriptorBudget::new(max_open_files, self.committee.size(), http::count_cores())?;
         #[cfg(target_os = "linux")]
         process_limits::limit_huge_pages(self.genesis.account_count);
-        let directory = self.open_data_directory()?;
+        let disk = DiskMonitor::default();
+        let directory = self.open_monitored_directory(disk.clone())?;
         let Self { settings, genesis, committee, identity } = self;
         let load_genesis_balances = files::create_balance_loader(&settings.accounts, &genesis);
         let mut options = settings.storage.to_options();
@@ -152,6 +160,7 @@ impl Node {
         let router = middleware.wrap_router(http::create_router(
             context.clone(),
             transport,
+            disk,
             sync,
             authority,
             access_policy.clone(),

@@ -21,7 +21,10 @@ mod wal;
 pub use directory::DataDirectory;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, MAX_PROOFS_PER_OFFENDER, StoredEvidence};
-pub use file_system::{Corruption, DiskFileSystem, Fault, FileSystem, MemoryFileSystem};
+pub use file_system::{
+    CompletedSync, Corruption, DiskActivity, DiskFileSystem, DiskMonitor, Fault, FileSystem,
+    MemoryFileSystem, PendingOperation, TimedFileSystem,
+};
 pub use state_file::{StateFile, Stored};
 pub use store::{
     Archive, Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, MaintenanceStatus, Payload,

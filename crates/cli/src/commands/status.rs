@@ -7,7 +7,7 @@ use console::Term;
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use quorumsync_client::{NodeClient, Url, api::StatusReply, create_http_builder};
-use quorumsync_types::{AuthorityStatus, BehindCause, SyncStatus};
+use quorumsync_types::{BehindCause, SyncStatus};
 use serde_json::json;
 
 use super::{print_json, run_until_signal};
@@ -88,19 +88,23 @@ async fn fetch_status(node: &NodeClient) -> Result<StatusReply> {
 /// Lists the nodes that need attention first, since a fleet does not fit on one screen.
 fn format_table(replies: &[Result<StatusReply>]) -> Vec<String> {
     let errors: Vec<_> = replies.iter().filter_map(|reply| reply.as_ref().err()).collect();
-    let (mut unready, ready): (Vec<_>, Vec<_>) =
-        replies.iter().flatten().partition(|status| describe_problem(status).is_some());
-    unready.sort_by_key(|status| status.stored_through);
+    let mut statuses: Vec<_> = replies.iter().flatten().collect();
+    statuses.sort_by_key(|status| {
+        let unready_height = (!status.is_ready()).then_some(status.stored_through);
+        (status.is_ready(), unready_height, status.problems.is_empty())
+    });
+    let (unready, ready) = statuses.split_at(statuses.partition_point(|status| !status.is_ready()));
     let summary = format!(
-        "{} ready, {} not ready, {} without a reply",
+        "{} ready ({} with problems), {} not ready, {} without a reply",
         ready.len(),
+        ready.iter().filter(|status| !status.problems.is_empty()).count(),
         unready.len(),
         errors.len()
     );
     let error_lines = errors
         .iter()
         .map(|error| format!("{error}: {}", error.root_cause().to_string().escape_debug()));
-    let rows = unready.into_iter().chain(ready).map(|status| align_cells(format_cells(status)));
+    let rows = statuses.iter().map(|status| align_cells(format_cells(status)));
     [summary, align_cells(COLUMNS.map(str::to_owned))]
         .into_iter()
         .chain(error_lines)
@@ -140,21 +144,17 @@ fn format_time_left(sync: &SyncStatus) -> String {
     }
 }
 
-fn describe_problem(status: &StatusReply) -> Option<String> {
-    let inactivity = status.authority.as_ref().and_then(AuthorityStatus::describe_inactivity);
-    inactivity.or_else(|| status.sync.behind.map(|cause| format!("behind: {cause}")))
-}
-
+/// Shows the first problem of each kind, since a node can have one for every authority.
 fn describe_state(status: &StatusReply) -> String {
     let ready_state = if status.authority.is_some() { "active" } else { "current" };
-    let mut parts = vec![describe_problem(status).unwrap_or(ready_state.to_owned())];
-    if let Some(authority) = status.authority.as_ref().filter(|authority| authority.is_clock_skewed)
-    {
-        parts.push(format!("clock is off by {} ms", authority.clock_offset_ms));
-    }
-    if !status.sync.banned_peers.is_empty() {
-        parts.push(format!("proven faulty peers: {}", status.sync.banned_peers.len()));
-    }
-    parts.extend(status.warnings.first().map(|warning| warning.escape_debug().to_string()));
-    parts.join("; ")
+    let groups = status.problems.chunk_by(|first, second| first.kind == second.kind);
+    let problems = groups.map(|group| {
+        let first = group[0].to_string().escape_debug().to_string().replace("\\'", "'");
+        match group.len() - 1 {
+            0 => first,
+            other_count => format!("{first} and {other_count} more"),
+        }
+    });
+    let ready_state = status.is_ready().then(|| ready_state.to_owned());
+    ready_state.into_iter().chain(problems).collect::<Vec<_>>().join("; ")
 }

@@ -211,8 +211,39 @@ pub async fn wait_for_status(url: &Url, condition: impl Fn(&StatusReply) -> bool
     }
 }
 
-/// Returns the detail of the first problem of `kind` that the node at `url` reports.
+/// Waits until status, `/readyz`, the metrics and the `status` command of the node at `url` all
+/// report a problem of `kind`, and returns the detail of the first.
 pub async fn wait_for_problem(url: &Url, kind: ProblemKind) -> String {
-    let status = wait_for_status(url, |status| status.has_problem(kind)).await;
-    status.problems.into_iter().find(|problem| problem.kind == kind).unwrap().detail
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let status = wait_for_status(url, |status| status.has_problem(kind)).await;
+        let fetch_route = |route| reqwest::get(url.join(route).unwrap());
+        let readiness = fetch_route("readyz").await.unwrap();
+        let readiness = format!("{} {}", readiness.status(), readiness.text().await.unwrap());
+        let metrics = fetch_route("metrics").await.unwrap().text().await.unwrap();
+        let table =
+            tokio::process::Command::from(create_command(&format!("status {url}"))).output();
+        let table = String::from_utf8(table.await.unwrap().stdout).unwrap();
+
+        let mut expected = vec![
+            (&readiness, format!("{kind}: ")),
+            (&metrics, format!("quorumsync_problem{{kind=\"{kind}\"}} 1")),
+            (&table, format!("{kind}: ")),
+        ];
+        if kind.fails_readiness() {
+            let gauge = if status.authority.is_some() { "authority_is_active" } else { "is_ready" };
+            expected.push((&readiness, "503 Service Unavailable".to_owned()));
+            expected.push((&metrics, format!("quorumsync_{gauge} 0")));
+            expected.push((&table, "1 not ready".to_owned()));
+        }
+        let Some((text, part)) = expected.iter().find(|(text, part)| !text.contains(part)) else {
+            return status
+                .problems
+                .into_iter()
+                .find(|problem| problem.kind == kind)
+                .unwrap()
+                .detail;
+        };
+        assert!(Instant::now() < deadline, "{part:?} is missing from {text}");
+    }
 }

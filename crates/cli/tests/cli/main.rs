@@ -9,6 +9,7 @@ mod fixture;
 mod foreign_data;
 mod fork;
 mod genesis;
+mod health;
 mod history;
 mod partition;
 mod peer_connections;

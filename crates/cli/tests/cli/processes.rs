@@ -1,11 +1,18 @@
 //! Node processes that a test starts and kills one by one.
 
-use std::{collections::BTreeMap, fs, path::Path, process::Command, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
 
 use quorumsync::testnet::{Layout, ReservedPorts};
 use quorumsync_client::{Client, NodeClient, Url};
 use quorumsync_node::{Node, Settings, StorageSettings};
 use quorumsync_types::{testing::TestLedger, *};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::process::Child;
 
@@ -17,7 +24,9 @@ pub const FENCE_MESSAGE: &str = "is fenced because";
 pub struct NodeProcesses {
     pub layout: Layout,
     processes: BTreeMap<NodeId, Child>,
-    urls: BTreeMap<NodeId, Url>,
+    pub urls: BTreeMap<NodeId, Url>,
+    /// A library that later starts preload.
+    pub preload_path: Option<PathBuf>,
     pub directory: TempDir,
     _ports: ReservedPorts,
 }
@@ -42,7 +51,14 @@ impl NodeProcesses {
             settings.authority_addresses = authority_addresses.clone();
             layout.write_node(node, settings).unwrap();
         }
-        Self { layout, processes: BTreeMap::new(), urls, directory, _ports: ports }
+        Self {
+            layout,
+            processes: BTreeMap::new(),
+            urls,
+            preload_path: None,
+            directory,
+            _ports: ports,
+        }
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {
@@ -63,8 +79,16 @@ impl NodeProcesses {
     pub fn start_nodes(&mut self, nodes: &[NodeId]) {
         for &node in nodes {
             let log = fs::File::create(self.layout.get_node_directory(node).join("node.log"));
-            let process = create_node_command(&self.layout, node).stderr(log.unwrap()).spawn();
-            self.processes.insert(node, process.unwrap());
+            let mut command = create_node_command(&self.layout, node);
+            command.envs(self.preload_path.iter().map(|path| ("LD_PRELOAD", path)));
+            self.processes.insert(node, command.stderr(log.unwrap()).spawn().unwrap());
+        }
+    }
+
+    pub fn signal_nodes(&self, nodes: &[NodeId], signal: Signal) {
+        for node in nodes {
+            let pid = Pid::from_raw(self.processes[node].id().unwrap() as i32).unwrap();
+            kill_process(pid, signal).unwrap();
         }
     }
 

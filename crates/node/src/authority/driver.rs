@@ -65,6 +65,7 @@ pub fn start(
         replies: HashMap::new(),
         next_submission_id: 0,
         has_reported_fork: false,
+        consensus_event_count: 0,
         jobs: JoinSet::new(),
         busy_times: Arc::default(),
         status,
@@ -112,6 +113,7 @@ struct Driver {
     replies: HashMap<SubmissionId, oneshot::Sender<SubmissionResults>>,
     next_submission_id: u64,
     has_reported_fork: bool,
+    consensus_event_count: u64,
     jobs: JoinSet<Result<Completion, StorageError>>,
     busy_times: Arc<BusyTimeRecorder>,
     status: watch::Sender<AuthorityStatus>,
@@ -137,6 +139,7 @@ impl Driver {
         let mut status_timer = create_status_timer();
         loop {
             status.send_modify(|status| status.phase = AuthorityPhase::Halted);
+            record_progress(&sync, &status.borrow(), 0);
             status_timer.tick().await;
         }
     }
@@ -158,6 +161,7 @@ impl Driver {
                 }
                 event = self.consensus.receive_event() => {
                     now = read_clock();
+                    self.consensus_event_count += 1;
                     machine.handle_consensus_event(now, event?);
                 }
                 Some(result) = self.jobs.join_next() => {
@@ -206,7 +210,9 @@ impl Driver {
 
     fn publish_status(&self) {
         let busy_ms = self.busy_times.get_totals();
-        self.status.send_replace(AuthorityStatus { busy_ms, ..self.machine.get_status() });
+        let status = AuthorityStatus { busy_ms, ..self.machine.get_status() };
+        record_progress(&self.sync, &status, self.consensus_event_count);
+        self.status.send_replace(status);
     }
 
     fn perform_action(&mut self, action: Action) {
@@ -239,7 +245,16 @@ impl Driver {
                 self.has_reported_fork = true;
                 self.sync.report_fork(record);
             }
-            Action::ReportIncident(incident) => self.sync.report_incident(incident),
+            Action::ReportIncident(incident) => {
+                let monitor = &self.sync.get_monitors().invalid_messages;
+                monitor.record_incident(read_clock().monotonic, &incident);
+                self.sync.report_incident(incident);
+            }
         }
     }
+}
+
+fn record_progress(sync: &SyncHandle, status: &AuthorityStatus, consensus_event_count: u64) {
+    let monitor = &sync.get_monitors().progress;
+    monitor.record_authority_status(read_clock().monotonic, status, consensus_event_count);
 }

@@ -21,8 +21,10 @@ pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
         let detail = format!("chunks and manifests that await repair: {}", sync.damaged_item_count);
         add_problem(ProblemKind::DamagedData, detail);
     }
-    for peer in &sync.banned_peers {
-        add_problem(ProblemKind::ProvenOffender, format!("{peer} is proven faulty"));
+    if !sync.banned_peers.is_empty() {
+        let offenders: Vec<_> = sync.banned_peers.iter().map(ToString::to_string).collect();
+        let detail = format!("evidence against {}", offenders.join(", "));
+        add_problem(ProblemKind::ProvenOffender, detail);
     }
     if let Some(authority) = authority {
         if let Some(cause) = authority.describe_inactivity() {

@@ -5,20 +5,39 @@
 
 mod connections;
 mod damaged_files;
+mod disk;
 mod fork;
+mod invalid_messages;
 mod log_output;
 mod machines;
+mod progress;
 
+use std::time::{Duration, Instant};
+
+use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use quorumsync_types::{AuthorityStatus, Problem, SyncStatus};
 
 pub(crate) use self::fork::describe_fork;
-use crate::NodeContext;
+use self::{invalid_messages::InvalidMessageMonitor, progress::ProgressMonitor};
+use crate::{NodeContext, clock::read_clock};
+
+/// With a scrape and a rule evaluation every 2 s, an alert fires within 10 s (journal/health.md).
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What the drivers of the tasks record for the sources of problems.
+#[derive(Default)]
+pub(crate) struct TaskMonitors {
+    pub progress: ProgressMonitor,
+    pub invalid_messages: InvalidMessageMonitor,
+}
 
 /// What the sources of problems may read.
 pub(crate) struct HealthInputs<'a> {
     pub context: &'a NodeContext,
     pub transport: &'a Transport,
+    pub disk: &'a DiskMonitor,
+    pub tasks: &'a TaskMonitors,
     pub sync: &'a SyncStatus,
     /// `None` on a mirror.
     pub authority: Option<&'a AuthorityStatus>,
@@ -26,12 +45,20 @@ pub(crate) struct HealthInputs<'a> {
 
 /// Returns the problems of all sources, in the order of their kinds.
 pub(crate) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
+    let (now, data_directory) = (read_clock().monotonic, &inputs.context.settings.data_directory);
     let mut problems = Vec::new();
     problems.extend(connections::list_problems(inputs));
     problems.extend(log_output::find_problem());
     problems.extend(inputs.sync.forked_at.map(describe_fork));
     problems.extend(damaged_files::list_problems(&inputs.context.directory));
+    problems.extend(disk::find_problem(
+        &inputs.disk.get_activity(),
+        data_directory,
+        Instant::now(),
+    ));
     problems.extend(machines::list_problems(inputs));
+    problems.extend(inputs.tasks.progress.list_problems(now));
+    problems.extend(inputs.tasks.invalid_messages.list_problems(now));
     problems.sort_by_key(|problem| problem.kind);
     problems
 }

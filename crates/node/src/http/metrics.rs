@@ -13,7 +13,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use quorumsync_client::api::StatusReply;
-use quorumsync_types::{AuthorityPhase, BehindCause, ProblemKind};
+use quorumsync_types::{BehindCause, ProblemKind};
 use serde_json::{Value, json};
 
 use super::{
@@ -39,9 +39,9 @@ fn encode_metrics(status: &StatusReply) -> Result<String, fmt::Error> {
     let mut fields = json!(status);
     fields["sync"]["behind"] = status.sync.behind.is_some().into();
     fields["sync"]["is_disk_full"] = (status.sync.behind == Some(BehindCause::DiskFull)).into();
-    if let Some(authority) = &status.authority {
-        let is_active = authority.phase == AuthorityPhase::Active && !authority.is_disk_full;
-        fields["authority"]["is_active"] = is_active.into();
+    fields["is_ready"] = status.is_ready().into();
+    if status.authority.is_some() {
+        fields["authority"]["is_active"] = status.is_ready().into();
     }
     let mut registry = Registry::with_prefix("quorumsync");
     register_fields(&mut registry, &fields, false);

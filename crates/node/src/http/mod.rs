@@ -31,6 +31,7 @@ use axum::{
     routing::get,
 };
 use quorumsync_client::api::{ErrorCode, MAX_UPDATES_PER_REQUEST};
+use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use quorumsync_types::MAX_UPDATE_BYTES;
 pub(crate) use server::HttpServer;
@@ -56,6 +57,7 @@ const MAX_BODY_BYTES: usize = MAX_UPDATES_PER_REQUEST * MAX_UPDATE_BYTES * 3 / 2
 pub(crate) fn create_router(
     context: Arc<NodeContext>,
     transport: Arc<Transport>,
+    disk: DiskMonitor,
     sync: SyncHandle,
     authority: Option<AuthorityHandle>,
     access_policy: watch::Receiver<AccessPolicy>,
@@ -63,6 +65,7 @@ pub(crate) fn create_router(
     let state = Arc::new(ApiState {
         context,
         transport,
+        disk,
         sync,
         authority: authority.clone(),
         access_policy,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum_macros::FromRef;
+use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
@@ -12,6 +13,7 @@ use crate::{NodeContext, access::AccessPolicy, authority::AuthorityHandle, sync:
 pub(super) struct ApiState {
     pub context: Arc<NodeContext>,
     pub transport: Arc<Transport>,
+    pub disk: DiskMonitor,
     pub sync: SyncHandle,
     pub authority: Option<AuthorityHandle>,
     pub access_policy: watch::Receiver<AccessPolicy>,

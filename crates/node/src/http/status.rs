@@ -31,6 +31,8 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
     let problems = health::list_problems(&HealthInputs {
         context,
         transport: &caller.transport,
+        disk: &caller.disk,
+        tasks: caller.sync.get_monitors(),
         sync: &sync,
         authority: authority.as_ref(),
     });

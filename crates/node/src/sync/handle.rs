@@ -17,7 +17,10 @@ use quorumsync_types::{
 };
 use tokio::sync::{Notify, Semaphore, mpsc::UnboundedSender, watch};
 
-use crate::clock::{measure_clock_divergence, read_clock};
+use crate::{
+    clock::{measure_clock_divergence, read_clock},
+    health::TaskMonitors,
+};
 
 /// Bounds the queued feed batches and incidents. Further ones are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -39,6 +42,7 @@ struct Shared {
     watermark: watch::Sender<Option<CheckpointNumber>>,
     fresh_time: watch::Sender<Option<Now>>,
     status: Mutex<SyncStatus>,
+    monitors: TaskMonitors,
     /// The latest time, in nanoseconds, after which a read needs a probe. One value instead of a
     /// queue, so that the sync task's work does not grow with the read rate.
     probe_needed_after: AtomicU64,
@@ -60,6 +64,7 @@ impl SyncHandle {
             watermark: watch::Sender::new(machine.get_watermark()),
             fresh_time: watch::Sender::new(machine.get_fresh_reading()),
             status: Mutex::new(machine.get_status()),
+            monitors: TaskMonitors::default(),
             probe_needed_after: AtomicU64::new(0),
             probe_requested: Notify::new(),
         }))
@@ -133,6 +138,11 @@ impl SyncHandle {
         }
     }
 
+    /// The authority task records in them too.
+    pub(crate) fn get_monitors(&self) -> &TaskMonitors {
+        &self.0.monitors
+    }
+
     /// See [`Command::StoreCheckpoint`].
     pub fn store_checkpoint(&self, window: VerifiedWindow, chunks: Vec<VerifiedChunk>) {
         self.send_command(Command::StoreCheckpoint(window, chunks));
@@ -183,6 +193,7 @@ impl SyncHandle {
     }
 
     pub(super) fn publish_status(&self, status: SyncStatus) {
+        self.0.monitors.progress.record_sync_status(read_clock().monotonic, &status);
         // A mirror that follows the ledger is briefly catching up after every checkpoint.
         let get_fault =
             |status: &SyncStatus| status.behind.filter(|&cause| cause != BehindCause::CatchingUp);

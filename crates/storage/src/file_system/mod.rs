@@ -4,6 +4,7 @@ mod aligned;
 mod disk;
 mod memory;
 mod read_only;
+mod timed;
 
 use std::{any::Any, fmt, io, sync::Arc};
 
@@ -12,6 +13,7 @@ pub use disk::DiskFileSystem;
 pub use memory::{Corruption, Fault, MemoryFileSystem};
 pub use quorumsync_types::BLOCK_SIZE;
 pub use read_only::ReadOnlyFileSystem;
+pub use timed::{CompletedSync, DiskActivity, DiskMonitor, PendingOperation, TimedFileSystem};
 
 /// Holds the exclusive lock of a file system until it is dropped.
 pub type LockGuard = Box<dyn Any + Send + Sync>;

@@ -43,6 +43,7 @@ pub enum ProblemKind {
     Behind,
     /// This node has learned of no new certificate for seconds.
     LedgerStalled,
+    /// Most recent fsyncs were slow, or one large file is.
     DiskSlow,
     DamagedData,
     /// A handshake failed: a revoked identity, another ledger or another protocol version.
@@ -51,6 +52,7 @@ pub enum ProblemKind {
     AuthorityUnreachable,
     ConnectionLimit,
     LogOutputBlocked,
+    /// Another authority recently sent this one messages that break the protocol.
     InvalidMessages,
     ProvenOffender,
     ClockSkewed,
