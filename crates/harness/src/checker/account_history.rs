@@ -1,8 +1,8 @@
 //! The model's histories of the accounts whose history a mirror has served.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
+use foldhash::HashMap;
 use quorumsync_client::api::HistoryCursor;
 use quorumsync_types::testing::LedgerModel;
 use quorumsync_types::{AccountId, CheckpointNumber, Operation, Outcome};

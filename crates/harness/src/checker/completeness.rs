@@ -14,7 +14,7 @@ pub fn validate_completeness(checker: &Checker) -> Vec<String> {
         .chain(check_final_headers(checker))
         .chain(check_watermarks(checker))
         .chain((0..record.queries.len()).filter_map(|index| check_answer(checker, index)))
-        .chain(record.queries.iter().filter_map(check_error))
+        .chain(record.queries.iter().filter_map(|query| check_error(checker, query)))
         .collect()
 }
 
@@ -53,11 +53,12 @@ fn check_watermarks(checker: &Checker) -> impl Iterator<Item = String> {
     })
 }
 
-/// The harness queries only existing accounts on honest mirrors that keep all history. Under every
-/// fault, disk damage included, such a mirror may refuse only because it is behind or overloaded.
-fn check_error(query: &Query) -> Option<String> {
+/// The harness queries only existing accounts on honest mirrors. Under every fault, disk damage
+/// included, a mirror may refuse only because it is behind, overloaded or set to hold less history.
+fn check_error(checker: &Checker, query: &Query) -> Option<String> {
     let Query { mirror, subject, consistency, replied_s, .. } = query;
     let reply = match query.error? {
+        _ if checker.is_pruned_by_setting(query) => return None,
         ReplyError::Code(ErrorCode::Behind | ErrorCode::RateLimited) => return None,
         ReplyError::Code(code) => format!("error {} {code:?}", code.http_status()),
         ReplyError::Malformed => "a malformed reply".to_owned(),
@@ -105,8 +106,8 @@ pub(super) fn check_answer(checker: &Checker, query_index: usize) -> Option<Stri
 }
 
 fn get_update_status(checker: &Checker, id: UpdateId, header: &CheckpointHeader) -> Value {
-    match checker.replay.saved_updates.get(&id) {
-        Some(&(_, inclusion)) if inclusion.checkpoint <= header.number => Value::Saved(inclusion),
+    match checker.saved_updates.find_by_id(id).map(|update| checker.get_inclusion(update)) {
+        Some(inclusion) if inclusion.checkpoint <= header.number => Value::Saved(inclusion),
         // The next checkpoint's timestamp is at least one millisecond later.
         _ if id.expires_at_ms <= header.timestamp_ms + 1 => Value::Expired,
         _ => Value::NotFound,

@@ -1,22 +1,31 @@
 //! P2: an update that was reported as saved stays saved.
 
-use super::Checker;
+use super::{Checker, IndexedUpdate};
 use crate::record::Submission;
 
 pub fn validate_durability(checker: &Checker) -> Vec<String> {
-    let submissions = checker.record.submissions.iter();
+    let submissions =
+        checker.record.submissions.iter().zip(checker.saved_updates.list_by_submission());
     (check_final_height(checker).into_iter())
-        .chain(submissions.filter_map(|submission| check_receipt(checker, submission)))
+        .chain(
+            submissions.filter_map(|(submission, saved)| check_receipt(checker, submission, saved)),
+        )
         .collect()
 }
 
-fn check_receipt(checker: &Checker, submission: &Submission) -> Option<String> {
+fn check_receipt(
+    checker: &Checker,
+    submission: &Submission,
+    saved: Option<&IndexedUpdate>,
+) -> Option<String> {
     let promised = submission.receipt?.inclusion;
     if checker.get_header(promised.checkpoint).is_none() && !checker.has_final_quorum() {
         return None;
     }
-    let actual = checker.replay.saved_updates.get(&submission.id);
-    (actual != Some(&(submission.digest, promised))).then(|| {
+    let actual = saved.map(|saved| {
+        (checker.saved_updates.get_content(saved).digest, checker.get_inclusion(saved))
+    });
+    (actual != Some((submission.digest, promised))).then(|| {
         format!(
             "update {} with {:?} has a receipt for {promised:?}, but the history holds {actual:?}",
             submission.id, submission.digest

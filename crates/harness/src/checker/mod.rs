@@ -11,13 +11,17 @@ mod fairness;
 mod freshness;
 mod monotonicity;
 mod replay;
+mod update_index;
 mod validity;
 
+use quorumsync_client::api::ErrorCode;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, NodeId};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use self::replay::Replay;
-use crate::record::{Frontier, Record};
+use self::update_index::{IndexedUpdate, UpdateIndex};
+use crate::record::{Consistency, Frontier, Inclusion, Query, Record, ReplyError, Subject};
 use crate::scenario::{ClusterState, Scenario};
 
 /// One bug usually affects thousands of answers; the report lists this many for each promise.
@@ -65,7 +69,8 @@ pub struct Checker<'a> {
     pub scenario: &'a Scenario,
     pub record: &'a Record,
     pub frontier: Frontier,
-    pub replay: Replay,
+    pub saved_updates: UpdateIndex<'a>,
+    replay: Replay,
     genesis: &'a Genesis,
     genesis_header: CheckpointHeader,
     /// The honest nodes that reach an honest quorum after the last fault.
@@ -74,11 +79,16 @@ pub struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     pub fn new(scenario: &'a Scenario, genesis: &'a Genesis, record: &'a Record) -> Self {
+        let (frontier, (replay, saved_updates)) = rayon::join(
+            || Frontier::new(record),
+            || rayon::join(|| Replay::new(genesis, record), || UpdateIndex::new(record)),
+        );
         Self {
             scenario,
             record,
-            frontier: Frontier::new(record),
-            replay: Replay::new(genesis, record),
+            frontier,
+            saved_updates,
+            replay,
             genesis,
             genesis_header: genesis.to_header(),
             live_nodes: ClusterState::list_finally_live_nodes(scenario),
@@ -87,8 +97,9 @@ impl<'a> Checker<'a> {
 
     pub fn find_violations(&self) -> Vec<Violation> {
         let mut violations = Vec::new();
-        for (promise, validate) in VALIDATORS {
-            let mut details = validate(self);
+        let results: Vec<_> =
+            VALIDATORS.par_iter().map(|&(promise, validate)| (promise, validate(self))).collect();
+        for (promise, mut details) in results {
             if details.len() > MAX_VIOLATIONS_PER_PROMISE {
                 let omitted_count = details.split_off(MAX_VIOLATIONS_PER_PROMISE).len();
                 details.push(format!("{omitted_count} more violations are not listed"));
@@ -138,6 +149,21 @@ impl<'a> Checker<'a> {
         query.answer.is_some()
             && completeness::check_answer(self, query_index).is_none()
             && freshness::check_answer(self, query).is_none()
+    }
+
+    /// Whether `query` needs history that its mirror is set not to hold, and was refused for that.
+    pub fn is_pruned_by_setting(&self, query: &Query) -> bool {
+        let needs_history = !matches!(query.subject, Subject::Balance(_))
+            || matches!(query.consistency, Consistency::AsOf(_));
+        matches!(query.error, Some(ReplyError::Code(ErrorCode::Pruned)))
+            && needs_history
+            && !self.scenario.keeps_all_history(query.mirror)
+    }
+
+    /// Where the history holds `update`, and what it did there.
+    fn get_inclusion(&self, update: &IndexedUpdate) -> Inclusion {
+        let outcome = self.replay.outcomes[update.history_index as usize][update.index as usize];
+        Inclusion { checkpoint: update.get_checkpoint(), outcome }
     }
 
     pub fn get_header(&self, number: CheckpointNumber) -> Option<&CheckpointHeader> {

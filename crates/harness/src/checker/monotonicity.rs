@@ -24,10 +24,10 @@ pub fn validate_monotonicity(checker: &Checker) -> Vec<String> {
             observations.entry(node).or_default().push(observation);
         }
     };
-    for status in &checker.record.statuses {
+    for status in checker.record.statuses.iter() {
         add_observation(status.node, status.sent_s, status.replied_s, status.watermark, false);
     }
-    for query in &checker.record.queries {
+    for query in checker.record.queries.iter() {
         let checkpoint = query.answer.map(|answer| answer.checkpoint);
         let is_lower_bound = matches!(query.consistency, Consistency::AsOf(_));
         add_observation(query.mirror, query.sent_s, query.replied_s, checkpoint, is_lower_bound);

@@ -1,34 +1,27 @@
 //! The result of running the certified history through the reference ledger.
 
-use std::collections::HashMap;
-
 use quorumsync_client::api::HistoryCursor;
 use quorumsync_types::testing::LedgerModel;
-use quorumsync_types::{
-    AccountId, CheckpointNumber, Digest, Genesis, UpdateDigest, UpdateId, compute_outcomes_root,
-};
+use quorumsync_types::{AccountId, CheckpointNumber, Genesis, Outcome};
 
 use super::account_history::AccountHistories;
-use crate::record::{Inclusion, Record, SavedUpdate, Subject};
+use crate::record::{Record, SavedUpdate, Subject};
 
 pub struct Replay {
-    /// The first update in the history under each ID.
-    pub saved_updates: HashMap<UpdateId, (UpdateDigest, Inclusion)>,
     /// By query index: the queried account's balance at the checkpoint that the answer names.
     pub(super) expected_balances: Vec<Option<u64>>,
     pub(super) account_histories: AccountHistories,
-    /// By index into the history.
-    pub(super) outcomes_roots: Vec<Digest>,
+    /// By index into the history, and then into the checkpoint.
+    pub(super) outcomes: Vec<Vec<Outcome>>,
     pub(super) model: LedgerModel,
 }
 
 impl Replay {
     pub(super) fn new(genesis: &Genesis, record: &Record) -> Self {
         let mut replay = Self {
-            saved_updates: HashMap::new(),
             expected_balances: vec![None; record.queries.len()],
             account_histories: AccountHistories::new(record),
-            outcomes_roots: Vec::new(),
+            outcomes: Vec::new(),
             model: LedgerModel::new(genesis),
         };
         for (number, reads) in (0..).map(CheckpointNumber).zip(group_balance_reads(record)) {
@@ -49,10 +42,8 @@ impl Replay {
             outcomes.push(outcome);
             let position = HistoryCursor((checkpoint, index));
             self.account_histories.add_update(position, update, outcome, &self.model);
-            let saved = (update.digest, Inclusion { checkpoint, outcome });
-            self.saved_updates.entry(update.id).or_insert(saved);
         }
-        self.outcomes_roots.push(compute_outcomes_root(&outcomes));
+        self.outcomes.push(outcomes);
     }
 }
 

@@ -1,47 +1,72 @@
 //! P6: only valid updates are saved, each at most once, and total supply is constant.
 
-use std::collections::{HashMap, HashSet};
+use quorumsync_types::{Outcome, compute_outcomes_root};
 
-use super::Checker;
-use crate::record::{SavedUpdate, SubmissionKind};
+use super::{Checker, IndexedUpdate};
+use crate::record::{CertifiedCheckpoint, SubmissionKind};
 
 pub fn validate_saved_updates(checker: &Checker) -> Vec<String> {
-    let record = checker.record;
-    let kinds: HashMap<_, _> =
-        record.submissions.iter().map(|submission| (&submission.digest, submission.kind)).collect();
-    let mut saved_ids = HashSet::new();
-    let mut violations = Vec::from_iter(check_final_state(checker));
-    for (checkpoint, outcomes_root) in record.history.iter().zip(&checker.replay.outcomes_roots) {
-        let header = &checkpoint.header;
-        let mut report =
-            |problem| violations.push(format!("checkpoint {} {problem}", header.number));
-        if header.outcomes_root != *outcomes_root {
-            report("certifies other outcomes than the model computes".to_owned());
-        }
-        if !checkpoint.updates.is_sorted_by_key(|update| update.id) {
-            report("is not in update ID order".to_owned());
-        }
-        let max_expiry_ms = header.timestamp_ms + checker.genesis.parameters.max_ttl_ms;
-        for update in &checkpoint.updates {
-            let id = update.id;
-            if !saved_ids.insert(&update.id) {
-                report(format!("saves update {id} a second time"));
-            } else if !(header.timestamp_ms + 1..=max_expiry_ms).contains(&id.expires_at_ms) {
-                report(format!("with timestamp {} saves update {id}", header.timestamp_ms));
-            } else if let Some(problem) = check_origin(update, kinds.get(&update.digest)) {
-                report(format!("saves update {id}, which {problem}"));
-            }
-        }
-    }
-    violations
+    let index = &checker.saved_updates;
+    let checkpoints = checker.record.history.iter().zip(&checker.replay.outcomes);
+    let repetitions = index.repetitions.iter().map(|update| {
+        format!("checkpoint {} saves update {} a second time", update.get_checkpoint(), update.id)
+    });
+    let updates = index.entries.iter().zip(list_origins(checker));
+    (check_final_state(checker).into_iter())
+        .chain(checkpoints.flat_map(|(checkpoint, outcomes)| check_execution(checkpoint, outcomes)))
+        .chain(repetitions)
+        .chain(updates.filter_map(|(update, origin)| check_update(checker, update, origin)))
+        .collect()
 }
 
-fn check_origin(update: &SavedUpdate, kind: Option<&SubmissionKind>) -> Option<String> {
-    match kind {
-        Some(SubmissionKind::Invalid(defect)) => Some(format!("is invalid: {defect:?}")),
-        None if !update.is_valid_flood => Some("its payer never signed".to_owned()),
-        _ => None,
+/// For each entry of the index, the kind of a submission with the same bytes.
+fn list_origins(checker: &Checker) -> Vec<Option<SubmissionKind>> {
+    let index = &checker.saved_updates;
+    let mut origins = vec![None; index.entries.len()];
+    for (submission, entry_index) in checker.record.submissions.iter().zip(&index.entry_indexes) {
+        if let Some(entry_index) = entry_index.map(|index| index as usize)
+            && index.get_content(&index.entries[entry_index]).digest == submission.digest
+        {
+            origins[entry_index] = Some(submission.kind);
+        }
     }
+    origins
+}
+
+fn check_execution(checkpoint: &CertifiedCheckpoint, outcomes: &[Outcome]) -> Vec<String> {
+    let CertifiedCheckpoint { header, updates, .. } = checkpoint;
+    let problems = [
+        (header.outcomes_root != compute_outcomes_root(outcomes))
+            .then_some("certifies other outcomes than the model computes"),
+        (!updates.is_sorted_by_key(|update| update.id)).then_some("is not in update ID order"),
+    ];
+    problems
+        .iter()
+        .flatten()
+        .map(|problem| format!("checkpoint {} {problem}", header.number))
+        .collect()
+}
+
+fn check_update(
+    checker: &Checker,
+    update: &IndexedUpdate,
+    origin: Option<SubmissionKind>,
+) -> Option<String> {
+    let (id, header) = (update.id, checker.get_header(update.get_checkpoint())?);
+    let max_expiry_ms = header.timestamp_ms + checker.genesis.parameters.max_ttl_ms;
+    let problem = match origin {
+        _ if !(header.timestamp_ms + 1..=max_expiry_ms).contains(&id.expires_at_ms) => {
+            format!("with timestamp {} saves update {id}", header.timestamp_ms)
+        }
+        Some(SubmissionKind::Invalid(defect)) => {
+            format!("saves update {id}, which is invalid: {defect:?}")
+        }
+        None if !checker.saved_updates.get_content(update).is_valid_flood => {
+            format!("saves update {id}, which its payer never signed")
+        }
+        _ => return None,
+    };
+    Some(format!("checkpoint {} {problem}", header.number))
 }
 
 /// The model conserves the supply, so the ledger does if it certifies the model's balances.

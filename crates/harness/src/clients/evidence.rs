@@ -1,6 +1,6 @@
-//! Collects the proofs that honest nodes hold, and verifies each against genesis alone.
+//! Collects the incidents and proofs that honest nodes hold, and verifies each proof against genesis alone.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,11 +8,11 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::join_all;
 use quorumsync_client::api::EvidenceRecord;
-use quorumsync_types::{Evidence, NodeId};
+use quorumsync_types::{Evidence, Incident, IncidentKind, NodeId};
 
 use super::Recorder;
 use super::recorder::await_reply;
-use crate::record::SavedEvidence;
+use crate::record::{ReportedIncident, SavedEvidence};
 
 /// Each reply holds all of a node's proofs, so a large cluster is polled in turns.
 const NODES_PER_POLL: usize = 16;
@@ -24,11 +24,13 @@ pub struct EvidenceCollector<'a> {
     directory: PathBuf,
     /// By file content: the result of verification, and the holders so far.
     proofs: HashMap<Bytes, (SavedEvidence, BTreeSet<NodeId>)>,
+    /// By reporter, peer and kind, the Unix time of the last recorded incident. A node keeps no earlier one.
+    incident_times_ms: BTreeMap<(NodeId, NodeId, IncidentKind), u64>,
 }
 
 impl<'a> EvidenceCollector<'a> {
     pub fn new(recorder: &'a Recorder, directory: PathBuf) -> Self {
-        Self { recorder, directory, proofs: HashMap::new() }
+        Self { recorder, directory, proofs: HashMap::new(), incident_times_ms: BTreeMap::new() }
     }
 
     /// Returns only on an error, or if no node is honest.
@@ -45,10 +47,11 @@ impl<'a> EvidenceCollector<'a> {
         let recorder = self.recorder;
         let requests = nodes.map(|node| async move {
             let reply = await_reply(recorder.nodes[&node].get_evidence()).await?;
-            Some((node, recorder.timeline.read_time_s(), reply.evidence))
+            Some((node, recorder.timeline.read_time_s(), reply))
         });
-        for (holder, first_seen_s, proofs) in join_all(requests).await.into_iter().flatten() {
-            for proof in proofs {
+        for (holder, first_seen_s, reply) in join_all(requests).await.into_iter().flatten() {
+            self.record_incidents(holder, reply.incidents);
+            for proof in reply.evidence {
                 let content = proof.content.0.clone();
                 let (evidence, mut holders) = match self.proofs.remove(&content) {
                     Some(known) => known,
@@ -65,6 +68,17 @@ impl<'a> EvidenceCollector<'a> {
             }
         }
         Ok(())
+    }
+
+    fn record_incidents(&mut self, reporter: NodeId, incidents: Vec<Incident>) {
+        for Incident { peer, kind, unix_ms, .. } in incidents {
+            if self.incident_times_ms.insert((reporter, peer, kind), unix_ms) != Some(unix_ms) {
+                let time_s =
+                    (unix_ms as f64 - self.recorder.timeline.start_unix_ms as f64) / 1000.0;
+                let incident = ReportedIncident { reporter, peer, time_s };
+                self.recorder.record.lock().incidents.push(incident);
+            }
+        }
     }
 
     fn save_proof(

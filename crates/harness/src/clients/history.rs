@@ -57,6 +57,9 @@ async fn fetch_checkpoint(
     loop {
         let source = (recorder.latest_statuses.lock().iter())
             .filter(|(_, status)| status.stored_through >= number)
+            .filter(|(_, status)| {
+                status.sync.oldest_checkpoint.is_none_or(|oldest| oldest <= number)
+            })
             .choose(&mut rand::rng())
             .map(|(node, _)| &recorder.nodes[node]);
         if let Some(source) = source

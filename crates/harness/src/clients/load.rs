@@ -61,8 +61,14 @@ struct SignedUpdate {
     bytes: Bytes,
 }
 
-/// Updates with their indexes in the record's submissions.
-type Batch = Vec<(usize, Update)>;
+#[derive(Clone, Default)]
+struct Batch {
+    updates: Vec<Update>,
+    /// The index of each update in the record's submissions.
+    submission_indexes: Vec<usize>,
+    /// [`BATCH_INTERVAL_S`] after the scheduled time of the first update.
+    due_s: Option<f64>,
+}
 
 /// Returns once every update has a result and every sampled one is visible.
 pub async fn run_load(recorder: Arc<Recorder>, share: LoadShare) {
@@ -72,7 +78,6 @@ pub async fn run_load(recorder: Arc<Recorder>, share: LoadShare) {
     tokio::task::spawn_blocking(move || sign_slices(&recorder, share, &slice_sender));
     while let Some((end_s, updates)) = slices.recv().await {
         timeline.sleep_until(end_s).await;
-        dispatcher.record_delay(timeline.read_time_s() - end_s);
         updates.into_iter().for_each(|update| dispatcher.dispatch_update(update));
         if end_s >= dispatcher.next_flush_s {
             dispatcher.flush_batches(end_s);
@@ -122,17 +127,12 @@ impl Dispatcher {
     fn new(recorder: Arc<Recorder>, share: LoadShare) -> Self {
         Self {
             share,
-            batches: vec![Batch::new(); recorder.scenario.cluster.authorities.into()],
+            batches: vec![Batch::default(); recorder.scenario.cluster.authorities.into()],
             next_flush_s: 0.0,
             submissions: JoinSet::new(),
             visibility: VisibilitySampler::new(recorder.clone()),
             recorder,
         }
-    }
-
-    fn record_delay(&self, delay_s: f64) {
-        let mut record = self.recorder.record.lock();
-        record.max_load_delay_s = record.max_load_delay_s.max(delay_s);
     }
 
     fn dispatch_update(&mut self, SignedUpdate { plan, digest, bytes }: SignedUpdate) {
@@ -145,14 +145,16 @@ impl Dispatcher {
         if !self.share.contains_update(&plan) {
             return;
         }
-        match Update::parse(bytes.clone()) {
-            // A sampled update waits for no batch, since its latency is measured.
-            Ok(update) if self.share.is_recorded() && self.visibility.sample_update(&plan) => {
-                self.submit_batch(authority_index, vec![(submission_index, update)]);
-            }
-            Ok(update) => self.batches[authority_index].push((submission_index, update)),
-            Err(_) => self.post_malformed_update(authority_index, bytes),
+        let Ok(update) = Update::parse(bytes.clone()) else {
+            return self.post_malformed_update(authority_index, bytes);
+        };
+        if self.share.is_recorded() {
+            self.visibility.sample_update(&plan);
         }
+        let batch = &mut self.batches[authority_index];
+        batch.updates.push(update);
+        batch.submission_indexes.push(submission_index);
+        batch.due_s.get_or_insert(scheduled_s + BATCH_INTERVAL_S);
     }
 
     fn flush_batches(&mut self, now_s: f64) {
@@ -162,16 +164,15 @@ impl Dispatcher {
         self.next_flush_s = now_s + BATCH_INTERVAL_S * (1.0 + congestion.powi(2));
         for authority_index in 0..self.batches.len() {
             let batch = std::mem::take(&mut self.batches[authority_index]);
-            if !batch.is_empty() {
-                self.submit_batch(authority_index, batch);
-            }
+            self.submit_batch(authority_index, batch);
         }
     }
 
     fn submit_batch(&mut self, authority_index: usize, batch: Batch) {
+        let Batch { updates, submission_indexes, due_s: Some(due_s) } = batch else { return };
         let recorder = self.recorder.clone();
-        let (submission_indexes, updates): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         self.submissions.spawn(async move {
+            record_delay(&recorder, due_s);
             let results = recorder.client.submit_starting_at(authority_index, &updates).await;
             let received_s = recorder.timeline.read_time_s();
             let submissions = &mut recorder.record.lock().submissions;
@@ -195,4 +196,11 @@ impl Dispatcher {
             super::recorder::await_reply(authority.post_updates(vec![bytes], false)).await;
         });
     }
+}
+
+/// Reads the clock under the record's lock, so that the wait for it counts.
+fn record_delay(recorder: &Recorder, due_s: f64) {
+    let mut record = recorder.record.lock();
+    let max_delay_s = record.load_delays_s.entry(due_s as u64).or_default();
+    *max_delay_s = max_delay_s.max(recorder.timeline.read_time_s() - due_s);
 }

@@ -2,6 +2,7 @@
 
 mod account_history;
 mod answers;
+mod catch_up;
 pub(crate) mod distributions;
 mod evidence;
 mod history;

@@ -7,9 +7,11 @@ use quorumsync_types::{CheckpointNumber, NodeId, UpdateId};
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 use strum::VariantArray;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use super::Recorder;
+use super::catch_up::poll_while_behind;
 use super::distributions::{AccountDistribution, draw_arrival_times};
 use crate::random::create_rng;
 use crate::record::Consistency;
@@ -26,7 +28,10 @@ pub async fn run_queries(recorder: Arc<Recorder>, mirror: NodeId) {
     let mut rng = create_rng(scenario.seed, &format!("queries to {mirror}"));
     let arrival_rng = create_rng(scenario.seed, &format!("query arrivals at {mirror}"));
     let rate_steps = vec![(0.0, scenario.queries.rate_per_mirror)];
-    let mut requests = JoinSet::new();
+    let (mut requests, failure) = (JoinSet::new(), Arc::new(Notify::new()));
+    if scenario.queries.rate_per_mirror > 0.0 {
+        requests.spawn(poll_while_behind(recorder.clone(), mirror, failure.clone()));
+    }
     for scheduled_s in draw_arrival_times(rate_steps, scenario.duration_s, arrival_rng) {
         recorder.timeline.sleep_until(scheduled_s).await;
         let account = accounts.draw_account(scheduled_s, &mut rng);
@@ -42,13 +47,17 @@ pub async fn run_queries(recorder: Arc<Recorder>, mirror: NodeId) {
                 (Some(draw_update_id(&recorder, &mut rng)), Consistency::Current)
             }
         };
-        let (recorder, scheduled_s) = (recorder.clone(), Some(scheduled_s));
+        let (recorder, scheduled_s, failure) =
+            (recorder.clone(), Some(scheduled_s), failure.clone());
         requests.spawn(async move {
-            match update_id {
+            let answer = match update_id {
                 Some(id) => {
                     recorder.query_update_status(mirror, id, consistency, scheduled_s).await
                 }
                 None => recorder.query_balance(mirror, account, consistency, scheduled_s).await,
+            };
+            if answer.is_none() {
+                failure.notify_one();
             }
         });
         while requests.try_join_next().is_some() {}
@@ -66,5 +75,5 @@ fn draw_update_id(recorder: &Recorder, rng: &mut impl Rng) -> UpdateId {
         payer: Default::default(),
         nonce: rng.random(),
     };
-    submissions.iter().nth_back(age.saturating_sub(1)).map_or(unused_id, |submission| submission.id)
+    submissions.len().checked_sub(age.max(1)).map_or(unused_id, |index| submissions[index].id)
 }

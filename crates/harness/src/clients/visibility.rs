@@ -42,17 +42,19 @@ impl VisibilitySampler {
         }
     }
 
-    /// Starts to watch for the update of `plan` if a sample is due, and returns whether it did.
-    pub fn sample_update(&mut self, plan: &UpdatePlan) -> bool {
+    /// Starts to watch for the update of `plan` if a sample is due.
+    pub fn sample_update(&mut self, plan: &UpdatePlan) {
         let UpdatePlan { scheduled_s, kind, id, .. } = *plan;
         if kind != SubmissionKind::Original || scheduled_s < self.next_sample_s {
-            return false;
+            return;
         }
         let group_index = self.rng.random_range(0..self.groups.len());
         let Some(&mirror) = self.groups[group_index].iter().choose(&mut self.rng) else {
-            return false;
+            return;
         };
-        self.next_sample_s = scheduled_s + 1.0 / (SAMPLE_RATE * self.groups.len() as f64);
+        // A fixed gap could lock the samples to one phase of the batch interval.
+        let mean_gap_s = 1.0 / (SAMPLE_RATE * self.groups.len() as f64);
+        self.next_sample_s = scheduled_s + self.rng.random_range(0.0..2.0 * mean_gap_s);
         let sample_index = {
             let samples = &mut self.recorder.record.lock().visibility_samples;
             samples.push(VisibilitySample { group_index, scheduled_s, visible_s: f64::INFINITY });
@@ -66,7 +68,6 @@ impl VisibilitySampler {
                 sample.visible_s = recorder.timeline.read_time_s();
             }
         });
-        true
     }
 
     pub async fn wait_for_samples(self) {

@@ -141,6 +141,7 @@ impl Topology {
             authority_addresses: authorities
                 .map(|(_, peer)| self.get_advertised_address(peer))
                 .collect(),
+            storage: scenario.get_storage_settings(node),
             ..Settings::default()
         }
     }

@@ -2,36 +2,83 @@
 
 use quorumsync_types::{CheckpointNumber, NodeId};
 
-use super::{CheckedQuery, Metrics, Scope, compute_share};
+use super::{Metrics, Scope, compute_quantile};
+use crate::record::Query;
 use crate::scenario::{Action, BYTES_PER_MBIT};
 
-/// A mirror is current from an answer that begins this long a period of right answers.
+/// A mirror counts as current only if no query fails for this long, even beyond the window.
 const STABLE_PERIOD_S: f64 = 10.0;
-const STABLE_SHARE: f64 = 0.99;
 
 /// The time for a process's start and first probe, which the floor ratio leaves out.
 pub(crate) const START_UP_ALLOWANCE_S: f64 = 2.0;
 
 impl Metrics<'_> {
-    pub(super) fn compute_time_to_current(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
-        let queries = self.queries.get(&mirror)?;
-        let start_s = self.find_catch_up_start(mirror, scope);
-        // The window selects the start only. The stable period must lie within the load.
-        let last_s = self.checker.scenario.duration_s - STABLE_PERIOD_S;
-        let mut answer_times_s: Vec<_> = (queries.iter())
-            .filter(|checked| checked.is_right && checked.query.is_current_balance())
-            .map(|checked| checked.query.replied_s)
-            .filter(|replied_s| (start_s..=last_s).contains(replied_s))
-            .collect();
-        answer_times_s.sort_by(f64::total_cmp);
-        let current_s = answer_times_s.into_iter().find(|&time_s| is_stable_from(queries, time_s));
-        Some(current_s.unwrap_or(f64::INFINITY) - start_s)
+    /// A quantile of the mirrors' times to current, less the scope's multiple of their floors.
+    pub(super) fn compute_time_quantile(&self, scope: &Scope, quantile: f64) -> Option<f64> {
+        let compute_excess_s = |&mirror: &NodeId| {
+            let time_s = self.compute_time_to_current(mirror, scope)?;
+            let Some(multiple) = scope.floor_multiple else { return Some(time_s) };
+            let floor_s = self.compute_floor_s(mirror, scope, time_s)?;
+            Some(if floor_s.is_finite() { time_s - multiple * floor_s } else { f64::INFINITY })
+        };
+        compute_quantile(scope.mirrors.iter().filter_map(compute_excess_s), quantile)
     }
 
     pub(super) fn compute_floor_ratio(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
+        let time_s = self.compute_time_to_current(mirror, scope)?;
+        match self.compute_floor_s(mirror, scope, time_s)? {
+            0.0 => None,
+            f64::INFINITY => Some(f64::INFINITY),
+            floor_s => Some((time_s - START_UP_ALLOWANCE_S).max(0.0) / floor_s),
+        }
+    }
+
+    /// How often a query fails although `mirror` had become current since the previous failure.
+    pub(super) fn count_relapses(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
+        let start_s = self.find_catch_up_start(mirror, scope);
+        let answer_times_s = self.list_current_answer_times(mirror, start_s)?;
+        let outage_s = self.find_next_outage(mirror, start_s);
+        let mut earlier_answer_counts: Vec<_> = (self.list_failures(mirror))
+            .filter(|query| query.sent_s < scope.until_s && query.replied_s < outage_s)
+            .map(|query| answer_times_s.partition_point(|&time_s| time_s <= query.sent_s))
+            .filter(|&count| count > 0)
+            .collect();
+        earlier_answer_counts.dedup();
+        Some(earlier_answer_counts.len() as f64)
+    }
+
+    /// Ends at the first `current` answer after the last failure of the window. Failures that a
+    /// later outage of `mirror` causes do not count, unless they cut the stable period short.
+    fn compute_time_to_current(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
+        let start_s = self.find_catch_up_start(mirror, scope);
+        let outage_s = self.find_next_outage(mirror, start_s);
+        let answer_times_s = self.list_current_answer_times(mirror, start_s)?;
+        let find_answer_after = |time_s: f64| {
+            let index = answer_times_s.partition_point(|&answer_s| answer_s <= time_s);
+            answer_times_s.get(index).copied().unwrap_or(f64::INFINITY)
+        };
+        let mut current_s = find_answer_after(f64::NEG_INFINITY);
+        for query in self.list_failures(mirror) {
+            let is_in_window = query.sent_s < scope.until_s && query.replied_s < outage_s;
+            if query.sent_s >= current_s
+                && (is_in_window || query.sent_s < current_s + STABLE_PERIOD_S)
+            {
+                current_s = find_answer_after(query.sent_s);
+            }
+        }
+        let is_within_load = current_s + STABLE_PERIOD_S <= self.checker.scenario.duration_s;
+        Some(if is_within_load { current_s - start_s } else { f64::INFINITY })
+    }
+
+    /// Infinite if the mirror's link is no faster than the live rate.
+    fn compute_floor_s(
+        &self,
+        mirror: NodeId,
+        scope: &Scope,
+        time_to_current_s: f64,
+    ) -> Option<f64> {
         let link_rate =
             self.checker.scenario.find_link_mbit_s(mirror).or(self.link_mbit_s)? * BYTES_PER_MBIT;
-        let time_to_current_s = self.compute_time_to_current(mirror, scope)?;
         let start_s = self.find_catch_up_start(mirror, scope);
         // Checkpoints are too coarse to give the live rate over a shorter period.
         let end_s = (start_s + time_to_current_s.max(STABLE_PERIOD_S))
@@ -40,14 +87,45 @@ impl Metrics<'_> {
             [start_s, end_s].map(|time_s| self.checker.frontier.get_checkpoint_before(time_s));
         let live_rate = self.count_update_bytes(start, end) / (end_s - start_s);
         let missing_bytes = self.count_update_bytes(self.find_disk_height(mirror, start_s), start);
-        let floor_s = missing_bytes / (link_rate - live_rate);
-        (floor_s > 0.0).then(|| (time_to_current_s - START_UP_ALLOWANCE_S).max(0.0) / floor_s)
+        Some(if link_rate > live_rate {
+            missing_bytes / (link_rate - live_rate)
+        } else {
+            f64::INFINITY
+        })
+    }
+
+    /// The times from `start_s` of the right answers to `current` balance reads, in ascending order.
+    fn list_current_answer_times(&self, mirror: NodeId, start_s: f64) -> Option<Vec<f64>> {
+        let mut times_s: Vec<_> = (self.queries.get(&mirror)?.iter())
+            .filter(|checked| checked.is_right && checked.query.is_current_balance())
+            .map(|checked| checked.query.replied_s)
+            .filter(|&replied_s| replied_s >= start_s)
+            .collect();
+        times_s.sort_by(f64::total_cmp);
+        Some(times_s)
+    }
+
+    fn list_failures(&self, mirror: NodeId) -> impl Iterator<Item = &Query> {
+        self.queries[&mirror]
+            .iter()
+            .filter(|checked| !checked.is_right)
+            .map(|checked| checked.query)
     }
 
     fn find_catch_up_start(&self, mirror: NodeId, scope: &Scope) -> f64 {
-        let actions = [Action::Restart, Action::Resume, Action::Heal];
-        (self.find_last_fault(mirror, &actions, scope.until_s.next_down()))
-            .map_or(scope.from_s, |(at_s, _)| at_s.max(scope.from_s))
+        (self.checker.record.faults.iter())
+            .rfind(|event| {
+                event.at_s < scope.until_s && event.action.ends_outage() && event.affects(mirror)
+            })
+            .map_or(scope.from_s, |event| event.at_s.max(scope.from_s))
+    }
+
+    fn find_next_outage(&self, mirror: NodeId, time_s: f64) -> f64 {
+        (self.checker.record.faults.iter())
+            .find(|event| {
+                event.at_s > time_s && event.action.starts_outage() && event.affects(mirror)
+            })
+            .map_or(f64::INFINITY, |event| event.at_s)
     }
 
     /// The last of `actions` that hit `mirror` no later than `time_s`.
@@ -72,7 +150,7 @@ impl Metrics<'_> {
             .and_then(|(at_s, _)| self.find_last_fault(mirror, &[Action::BackupDisk], at_s))
             .map(|(backup_s, _)| self.find_disk_height(mirror, backup_s.next_down()));
         let since_s = replacement.map_or(f64::NEG_INFINITY, |(at_s, _)| at_s);
-        let statuses = (self.checker.record.statuses.iter().filter(|status| status.node == mirror))
+        let statuses = (self.statuses.get(&mirror).into_iter().flatten())
             .map(|status| (status.sent_s, status.replied_s, status.stored_through));
         let answers = (self.queries[&mirror].iter().map(|checked| checked.query))
             .filter_map(|query| Some((query.sent_s, query.replied_s, query.answer?.checkpoint)));
@@ -83,16 +161,13 @@ impl Metrics<'_> {
     }
 
     /// The size of the updates in the checkpoints after `after` up to and including `through`.
-    fn count_update_bytes(&self, after: CheckpointNumber, through: CheckpointNumber) -> f64 {
+    pub(super) fn count_update_bytes(
+        &self,
+        after: CheckpointNumber,
+        through: CheckpointNumber,
+    ) -> f64 {
         (self.checker.record.history.iter().take(through.0 as usize).skip(after.0 as usize))
             .map(|checkpoint| checkpoint.update_byte_count as f64)
             .sum()
     }
-}
-
-fn is_stable_from(queries: &[CheckedQuery], start_s: f64) -> bool {
-    let [first, end] = [start_s, start_s + STABLE_PERIOD_S]
-        .map(|time_s| queries.partition_point(|checked| checked.query.scheduled_s < time_s));
-    compute_share(queries[first..end].iter().map(|checked| checked.is_right))
-        .is_some_and(|share| share >= STABLE_SHARE)
 }

@@ -7,8 +7,10 @@ mod scope;
 mod statistics;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Add;
 
-use quorumsync_types::NodeId;
+use quorumsync_types::{CheckpointNumber, NodeId};
+use rayon::prelude::*;
 
 pub(crate) use self::catch_up::START_UP_ALLOWANCE_S;
 use self::resources::{get_cpu_s, get_egress_mbit, list_rates};
@@ -21,7 +23,11 @@ use crate::checker::Checker;
 use crate::record::{Query, StatusSample, Submission, SubmissionKind};
 use crate::scenario::{Expectation, Metric};
 
-/// A query of the scenario's load with the checker's verdict.
+/// A ledger certifies about four checkpoints a second, also when idle. After this long without one, its
+/// mirrors have nothing to keep up with, so their answers do not count in the shares of current reads.
+const MAX_STALL_S: f64 = 5.0;
+
+/// A query of the scenario's mix, or one that polls for the end of a catch-up, with the checker's verdict.
 #[derive(Clone, Copy)]
 pub struct CheckedQuery<'a> {
     pub query: &'a Query,
@@ -39,24 +45,35 @@ pub struct Metrics<'a> {
     checker: &'a Checker<'a>,
     /// By mirror, in order of scheduled time.
     queries: BTreeMap<NodeId, Vec<CheckedQuery<'a>>>,
+    /// By node, in time order.
+    statuses: BTreeMap<NodeId, Vec<&'a StatusSample>>,
     link_mbit_s: Option<f64>,
 }
 
 impl<'a> Metrics<'a> {
     /// `measured_link_mbit_s` replaces the scenario's `node_mbit_s` in the catch-up floor.
     pub fn new(checker: &'a Checker<'a>, measured_link_mbit_s: Option<f64>) -> Self {
+        let check_query = |index| {
+            let query: &Query = &checker.record.queries[index];
+            ((query.is_in_mix || query.is_current_balance())
+                && !checker.is_pruned_by_setting(query))
+            .then(|| CheckedQuery { query, is_right: checker.has_right_answer(index) })
+        };
+        let checked_queries: Vec<_> =
+            (0..checker.record.queries.len()).into_par_iter().filter_map(check_query).collect();
         let mut queries: BTreeMap<NodeId, Vec<CheckedQuery>> = BTreeMap::new();
-        for (index, query) in checker.record.queries.iter().enumerate() {
-            if query.is_in_mix {
-                let checked = CheckedQuery { query, is_right: checker.has_right_answer(index) };
-                queries.entry(query.mirror).or_default().push(checked);
-            }
+        for checked in checked_queries {
+            queries.entry(checked.query.mirror).or_default().push(checked);
+        }
+        let mut statuses: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        for status in checker.record.statuses.iter() {
+            statuses.entry(status.node).or_default().push(status);
         }
         for list in queries.values_mut() {
             list.sort_by(|left, right| left.query.scheduled_s.total_cmp(&right.query.scheduled_s));
         }
         let link_mbit_s = measured_link_mbit_s.or(checker.scenario.network.node_mbit_s);
-        Self { checker, queries, link_mbit_s }
+        Self { checker, queries, statuses, link_mbit_s }
     }
 
     /// The value to which the bounds of `expectation` apply.
@@ -81,28 +98,55 @@ impl<'a> Metrics<'a> {
         let record = self.checker.record;
         let mirrors = scope.mirrors.iter().copied();
         match metric {
-            Metric::TimeToCurrentMaxS => {
-                find_max(mirrors.filter_map(|mirror| self.compute_time_to_current(mirror, scope)))
+            Metric::TimeToCurrentMinS => self.compute_time_quantile(scope, 0.0),
+            Metric::TimeToCurrentMedianS => self.compute_time_quantile(scope, 0.5),
+            Metric::TimeToCurrentMaxS => self.compute_time_quantile(scope, 1.0),
+            Metric::RelapseCount => {
+                mirrors.filter_map(|mirror| self.count_relapses(mirror, scope)).reduce(f64::add)
             }
             Metric::CatchUpFloorRatio => {
                 find_max(mirrors.filter_map(|mirror| self.compute_floor_ratio(mirror, scope)))
             }
-            Metric::CurrentShare => {
-                compute_share(self.list_current_reads(scope).map(|read| read.is_right))
-            }
+            Metric::CurrentShare => self.compute_current_share(self.list_current_reads(scope)),
             Metric::WorstCurrentShare => mirrors
-                .map(|mirror| self.list_current_reads_of(mirror, scope))
-                .filter_map(|reads| compute_share(reads.map(|read| read.is_right)))
+                .filter_map(|mirror| {
+                    self.compute_current_share(self.list_current_reads_of(mirror, scope))
+                })
                 .reduce(f64::min),
-            Metric::SavedShare => self.compute_saved_share(scope),
+            Metric::SavedShare => compute_share(
+                (self.list_original_submissions())
+                    .filter(|(submission, _)| scope.contains_time(submission.scheduled_s))
+                    .map(|(_, checkpoint)| checkpoint.is_some()),
+            ),
             Metric::SavedUpdatesPerS => {
-                let save_times_s = (record.submissions.iter())
-                    .filter(|submission| submission.kind == SubmissionKind::Original)
-                    .filter_map(|submission| self.find_save_time(submission))
+                let save_times_s = (self.list_original_submissions())
+                    .filter_map(|(submission, checkpoint)| {
+                        self.find_save_time(submission, checkpoint)
+                    })
                     .filter(|&time_s| scope.contains_time(time_s));
                 compute_ratio(
                     [(save_times_s.count() as f64, scope.until_s - scope.from_s)].into_iter(),
                 )
+            }
+            Metric::LoadDelayMaxS => find_max(
+                (record.load_delays_s.iter())
+                    .filter(|&(&second, _)| scope.contains_time(second as f64))
+                    .map(|(_, &delay_s)| delay_s),
+            ),
+            Metric::LagMaxS => {
+                find_max(self.group_statuses(scope, &scope.mirrors).flatten().map(|status| {
+                    let certified_s =
+                        self.checker.frontier.find_first_time(status.stored_through.next());
+                    certified_s.map_or(0.0, |certified_s| (status.sent_s - certified_s).max(0.0))
+                }))
+            }
+            Metric::DuplicateByteShare => self.compute_duplicate_share(scope),
+            Metric::HonestPeerIncidentCount => {
+                let incidents = (record.incidents.iter())
+                    .filter(|incident| scope.contains_time(incident.time_s))
+                    .filter(|incident| scope.contains_node(incident.reporter))
+                    .filter(|incident| self.checker.scenario.is_honest(incident.peer));
+                Some(incidents.count() as f64)
             }
             Metric::VisibleP99Ms => compute_quantile(self.list_visibility_ms(scope), 0.99),
             Metric::VisibleMaxMs => find_max(self.list_visibility_ms(scope)),
@@ -179,7 +223,9 @@ impl<'a> Metrics<'a> {
         scope: &Scope,
     ) -> impl Iterator<Item = CheckedQuery<'a>> {
         self.queries.get(&mirror).into_iter().flatten().copied().filter(|checked| {
-            checked.query.is_current_balance() && scope.contains_time(checked.query.scheduled_s)
+            checked.query.is_in_mix
+                && checked.query.is_current_balance()
+                && scope.contains_time(checked.query.scheduled_s)
         })
     }
 
@@ -192,7 +238,7 @@ impl<'a> Metrics<'a> {
             if *is_right {
                 answered_s = answered_s.min(query.replied_s);
             }
-            if scope.contains_time(query.scheduled_s) {
+            if query.is_in_mix && scope.contains_time(query.scheduled_s) {
                 waits_ms.push((answered_s - query.scheduled_s) * 1000.0);
             }
         }
@@ -201,23 +247,36 @@ impl<'a> Metrics<'a> {
 
     /// The time of the receipt. Other hosts' receipts are not in the record, so with `load.hosts` it
     /// is the time at which host 0 learned of the update's checkpoint.
-    fn find_save_time(&self, submission: &Submission) -> Option<f64> {
-        let Checker { scenario, replay, frontier, .. } = self.checker;
-        match scenario.load.hosts {
+    fn find_save_time(
+        &self,
+        submission: &Submission,
+        checkpoint: Option<CheckpointNumber>,
+    ) -> Option<f64> {
+        match self.checker.scenario.load.hosts {
             None => Some(submission.receipt?.received_s),
-            Some(_) => {
-                frontier.find_first_time(replay.saved_updates.get(&submission.id)?.1.checkpoint)
-            }
+            Some(_) => self.checker.frontier.find_first_time(checkpoint?),
         }
     }
 
-    fn compute_saved_share(&self, scope: &Scope) -> Option<f64> {
-        compute_share(
-            (self.checker.record.submissions.iter())
-                .filter(|submission| submission.kind == SubmissionKind::Original)
-                .filter(|submission| scope.contains_time(submission.scheduled_s))
-                .map(|submission| self.checker.replay.saved_updates.contains_key(&submission.id)),
-        )
+    /// Each with the checkpoint that saves its ID.
+    fn list_original_submissions(
+        &self,
+    ) -> impl Iterator<Item = (&Submission, Option<CheckpointNumber>)> {
+        (self
+            .checker
+            .record
+            .submissions
+            .iter()
+            .zip(self.checker.saved_updates.list_by_submission()))
+        .filter(|(submission, _)| submission.kind == SubmissionKind::Original)
+        .map(|(submission, saved)| (submission, saved.map(|update| update.get_checkpoint())))
+    }
+
+    fn compute_current_share(&self, reads: impl Iterator<Item = CheckedQuery<'a>>) -> Option<f64> {
+        compute_share(reads.map(|read| {
+            read.is_right
+                && self.checker.frontier.compute_stall_s(read.query.replied_s) <= MAX_STALL_S
+        }))
     }
 
     fn list_visibility_ms(&self, scope: &Scope) -> impl Iterator<Item = f64> {
@@ -234,14 +293,13 @@ impl<'a> Metrics<'a> {
         &self,
         scope: &Scope,
         nodes: &BTreeSet<NodeId>,
-    ) -> impl Iterator<Item = Vec<&'a StatusSample>> + use<'a> {
-        let mut groups: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
-        for status in &self.checker.record.statuses {
-            if scope.contains_time(status.replied_s) && nodes.contains(&status.node) {
-                groups.entry(status.node).or_default().push(status);
-            }
-        }
-        groups.into_values()
+    ) -> impl Iterator<Item = &[&'a StatusSample]> {
+        nodes.iter().filter_map(|node| {
+            let statuses = self.statuses.get(node)?;
+            let [start, end] = [scope.from_s, scope.until_s]
+                .map(|time_s| statuses.partition_point(|status| status.replied_s < time_s));
+            (start < end).then(|| &statuses[start..end])
+        })
     }
 
     /// Honest nodes that the scope names restrict the holders; Byzantine ones, the offenders.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quorumsync_types::NodeId;
 
-use super::{Scope, compute_ratio, find_max};
+use super::{Metrics, Scope, compute_ratio, find_max};
 use crate::record::{ReceivedBytes, Record, ResourceSample, ResourceUsage, StatusSample};
 use crate::scenario::{Action, BYTES_PER_MBIT};
 
@@ -21,7 +21,7 @@ fn pair_samples<'a, T: 'a>(
 pub fn list_received_increments(
     record: &Record,
 ) -> impl Iterator<Item = (&StatusSample, ReceivedBytes)> {
-    pair_samples(&record.statuses, |status| status.node).map(|(previous, status)| {
+    pair_samples(record.statuses.iter(), |status| status.node).map(|(previous, status)| {
         let is_same_process = |previous: &&StatusSample| {
             let has_restarted = record.faults.iter().any(|event| {
                 event.action == Action::Restart
@@ -37,6 +37,7 @@ pub fn list_received_increments(
             total: received.total - base.total,
             from_authorities: received.from_authorities.saturating_sub(base.from_authorities),
             from_other_zones: received.from_other_zones.saturating_sub(base.from_other_zones),
+            by_audit: received.by_audit.saturating_sub(base.by_audit),
         };
         (status, increment)
     })
@@ -53,6 +54,25 @@ pub(super) fn compute_byte_share(
             .filter(|(status, _)| scope.contains_time(status.replied_s))
             .map(|(_, increment)| (get_part(&increment) as f64, increment.total as f64)),
     )
+}
+
+impl Metrics<'_> {
+    /// The share of the received update bytes, audits apart, that exceeds what the mirrors stored.
+    pub(super) fn compute_duplicate_share(&self, scope: &Scope) -> Option<f64> {
+        let (mut heights, mut totals) = (BTreeMap::new(), BTreeMap::<_, (f64, f64)>::new());
+        for (status, increment) in list_received_increments(self.checker.record) {
+            let previous_height = heights.insert(status.node, status.stored_through);
+            if scope.mirrors.contains(&status.node) && scope.contains_time(status.replied_s) {
+                let (stored, received) = totals.entry(status.node).or_default();
+                *stored += self
+                    .count_update_bytes(previous_height.unwrap_or_default(), status.stored_through);
+                *received += increment.total.saturating_sub(increment.by_audit) as f64;
+            }
+        }
+        compute_ratio(
+            totals.into_values().map(|(stored, received)| ((received - stored).max(0.0), received)),
+        )
+    }
 }
 
 pub(super) fn get_egress_mbit(usage: &ResourceUsage) -> Option<f64> {
@@ -91,7 +111,7 @@ pub(super) fn list_rates(
 /// For each sample of a running node, its highest known resident memory since the previous one.
 /// A change of the kernel's high-water mark reveals a peak between two samples.
 pub fn list_rss_peaks(record: &Record) -> impl Iterator<Item = (&ResourceSample, f64)> {
-    pair_samples(&record.resources, |sample| sample.node).filter_map(|(previous, sample)| {
+    pair_samples(record.resources.iter(), |sample| sample.node).filter_map(|(previous, sample)| {
         let usage = sample.usage;
         let has_new_peak =
             previous.is_none_or(|previous| previous.usage.peak_rss_mib != usage.peak_rss_mib);

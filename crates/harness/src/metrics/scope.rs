@@ -15,6 +15,7 @@ pub struct Scope {
     pub(super) named_nodes: Vec<NodeId>,
     pub(super) from_s: f64,
     pub(super) until_s: f64,
+    pub(super) floor_multiple: Option<f64>,
 }
 
 impl Scope {
@@ -26,6 +27,7 @@ impl Scope {
         Self {
             from_s: expectation.from_s,
             until_s: expectation.until_s.unwrap_or(f64::INFINITY).min(scenario.duration_s),
+            floor_multiple: expectation.floor_multiple,
             ..Self::select_nodes(scenario, &expectation.authorities, &expectation.mirrors)
         }
     }
@@ -42,7 +44,18 @@ impl Scope {
             .into_iter()
             .filter(|&node| scenario.is_honest(node))
             .partition(is_mirror);
-        Self { authorities, mirrors, named_nodes, from_s: 0.0, until_s: scenario.duration_s }
+        Self {
+            authorities,
+            mirrors,
+            named_nodes,
+            from_s: 0.0,
+            until_s: scenario.duration_s,
+            floor_multiple: None,
+        }
+    }
+
+    pub(super) fn contains_node(&self, node: NodeId) -> bool {
+        self.authorities.contains(&node) || self.mirrors.contains(&node)
     }
 
     pub(super) fn contains_time(&self, time_s: f64) -> bool {

@@ -26,6 +26,6 @@ pub(crate) fn compute_quantile(
     quantile: f64,
 ) -> Option<f64> {
     let mut values = Vec::from_iter(values);
-    let index = ((values.len() as f64 * quantile).ceil() as usize).checked_sub(1)?;
-    Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
+    let index = ((values.len() as f64 * quantile).ceil() as usize).saturating_sub(1);
+    (!values.is_empty()).then(|| *values.select_nth_unstable_by(index, f64::total_cmp).1)
 }

@@ -16,6 +16,7 @@ use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation, Outcome, UpdateDigest,
     UpdateId,
 };
+use segvec::SegVec;
 use serde::{Deserialize, Serialize};
 
 pub use frontier::Frontier;
@@ -24,14 +25,16 @@ pub use query::*;
 use crate::byzantine::ActionCounts;
 use crate::scenario::FaultEvent;
 
+/// The long lists are segmented. All clients append under one lock, and a `Vec` that doubled would
+/// stop them for as long as it takes to copy gigabytes.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
-    pub submissions: Vec<Submission>,
-    pub queries: Vec<Query>,
+    pub submissions: SegVec<Submission>,
+    pub queries: SegVec<Query>,
     pub visibility_samples: Vec<VisibilitySample>,
-    pub statuses: Vec<StatusSample>,
+    pub statuses: SegVec<StatusSample>,
     pub status_summaries: Vec<StatusSummary>,
-    pub resources: Vec<ResourceSample>,
+    pub resources: SegVec<ResourceSample>,
     /// Checkpoints 1, 2 and so on, each fetched soon after its certification.
     pub history: Vec<CertifiedCheckpoint>,
     /// The newest header of each node that answered after the load.
@@ -39,12 +42,13 @@ pub struct Record {
     /// The honest authorities that signed a new checkpoint after the load.
     pub active_authorities: BTreeSet<NodeId>,
     pub evidence: Vec<SavedEvidence>,
+    pub incidents: Vec<ReportedIncident>,
     pub action_counts: BTreeMap<NodeId, ActionCounts>,
     pub crashes: BTreeSet<Crash>,
     /// The scheduled faults, and those inferred from restarts of whole hosts, in time order.
     pub faults: Vec<FaultEvent>,
-    /// The longest time by which the harness handed an update to the client library late.
-    pub max_load_delay_s: f64,
+    /// By the second in which a batch was due, the longest delay until the client library got it.
+    pub load_delays_s: BTreeMap<u64, f64>,
     pub host_restart_times_s: Vec<f64>,
 }
 
@@ -139,6 +143,7 @@ pub struct ReceivedBytes {
     pub total: u64,
     pub from_authorities: u64,
     pub from_other_zones: u64,
+    pub by_audit: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -193,6 +198,15 @@ pub struct SavedEvidence {
     pub path: PathBuf,
     /// Why the proof fails to verify against genesis alone, if it does.
     pub verification_error: Option<String>,
+}
+
+/// A complaint of one honest node about a peer, which proves nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct ReportedIncident {
+    pub reporter: NodeId,
+    pub peer: NodeId,
+    /// On the reporter's clock.
+    pub time_s: f64,
 }
 
 /// The exit of a node that no fault caused.

@@ -18,7 +18,7 @@ pub struct Query {
     pub mirror: NodeId,
     pub subject: Subject,
     pub consistency: Consistency,
-    /// False for the harness's own queries, which are checked but left out of the metrics.
+    /// False for the harness's own queries, which count only in the times to current.
     pub is_in_mix: bool,
     pub scheduled_s: f64,
     pub sent_s: f64,

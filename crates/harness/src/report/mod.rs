@@ -6,6 +6,7 @@ mod summary;
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
 use serde::Serialize;
 use strum::VariantArray;
 
@@ -68,6 +69,8 @@ pub struct ExpectationResult {
     pub until_s: Option<f64>,
     /// The metric over `relative_to_s`, of which `value` is a multiple.
     pub reference: Option<f64>,
+    /// The multiple of each mirror's floor that is subtracted in `value`.
+    pub floor_multiple: Option<f64>,
 }
 
 /// The peak resident memory of the largest honest node of each role, from `from_s` to the start
@@ -84,11 +87,22 @@ impl Report {
         let Checker { scenario, record, .. } = checker;
         let whole_run = Scope::for_whole_run(scenario);
         let evaluate_expectation = |expectation: &Expectation| {
-            let Expectation { metric, min, max, from_s, until_s, .. } = *expectation;
+            let Expectation { metric, min, max, from_s, until_s, floor_multiple, .. } =
+                *expectation;
             let value = metrics.compute_expected_value(expectation);
             let passed = expectation.is_met_by(value);
             let reference = metrics.compute_reference_value(expectation);
-            ExpectationResult { metric, value, min, max, passed, from_s, until_s, reference }
+            ExpectationResult {
+                metric,
+                value,
+                min,
+                max,
+                passed,
+                from_s,
+                until_s,
+                reference,
+                floor_multiple,
+            }
         };
         let mut evidence = record.evidence.clone();
         evidence.sort_by_key(|evidence| evidence.offender);
@@ -97,20 +111,20 @@ impl Report {
             name: scenario.name.clone(),
             violations: checker.find_violations(),
             checked_answers: checker.count_checked_answers(),
-            metrics: (Metric::VARIANTS.iter())
+            metrics: (Metric::VARIANTS.par_iter())
                 .map(|&metric| (metric, metrics.compute_metric(metric, &whole_run)))
                 .collect(),
-            expectations: scenario.expectations.iter().map(evaluate_expectation).collect(),
+            expectations: scenario.expectations.par_iter().map(evaluate_expectation).collect(),
             skipped_checks: checker.list_skipped_checks(),
             seed: scenario.seed,
             submitted_updates: record.submissions.len(),
-            max_load_delay_s: record.max_load_delay_s,
+            max_load_delay_s: record.load_delays_s.values().copied().fold(0.0, f64::max),
             checked_receipts: record
                 .submissions
                 .iter()
                 .flat_map(|submission| submission.receipt)
                 .count(),
-            saved_updates: checker.replay.saved_updates.len(),
+            saved_updates: checker.saved_updates.entries.len(),
             checkpoints: record.history.len(),
             attacks: count_attack_actions(checker),
             evidence,

@@ -6,7 +6,7 @@ use std::path::Path;
 use super::{Report, Verdict};
 use crate::scenario::Metric;
 
-const MAX_TOLERATED_LOAD_DELAY_S: f64 = 0.5;
+const MAX_TOLERATED_LOAD_DELAY_S: f64 = 0.2;
 
 pub struct Summary<'a> {
     pub report: &'a Report,
@@ -27,7 +27,7 @@ impl Display for Summary<'_> {
             let delay_s = report.max_load_delay_s;
             writeln!(
                 output,
-                "Warning: the machine is overloaded; the load ran {delay_s:.1} s late"
+                "Warning: the load ran {delay_s:.2} s late; the machine is overloaded or the ledger stalled"
             )?;
         }
         for crash in &report.byzantine_crashes {
@@ -67,7 +67,12 @@ impl Summary<'_> {
         writeln!(output, "Expectations")?;
         for result in &self.report.expectations {
             let (label, value) = (format_result(result.passed), format_value(result.value));
-            write!(output, "  {label} {} = {value}", result.metric)?;
+            write!(output, "  {label} {} = ", result.metric)?;
+            result
+                .floor_multiple
+                .iter()
+                .try_for_each(|multiple| write!(output, "{multiple} x floor + "))?;
+            output.write_str(&value)?;
             if result.reference.is_some() {
                 write!(output, " x {}", format_value(result.reference))?;
             }
@@ -90,12 +95,17 @@ impl Summary<'_> {
     fn write_totals(&self, output: &mut Formatter<'_>) -> fmt::Result {
         let Report { checked_answers, checked_receipts, saved_updates, checkpoints, .. } =
             self.report;
-        match self.report.metrics[&Metric::TimeToCurrentMaxS] {
-            Some(time_s) if time_s.is_finite() => {
-                writeln!(output, "Time to current:  {time_s:.2} s (slowest mirror)")?;
-            }
-            _ => writeln!(output, "Time to current:  not every mirror was current for 10 s")?,
-        }
+        let metrics =
+            [Metric::TimeToCurrentMinS, Metric::TimeToCurrentMedianS, Metric::TimeToCurrentMaxS];
+        let [fastest, median, slowest] = metrics.map(|metric| match self.report.metrics[&metric] {
+            Some(time_s) if time_s.is_finite() => format!("{time_s:.2} s"),
+            Some(_) => "never".to_owned(),
+            None => format_value(None),
+        });
+        writeln!(
+            output,
+            "Time to current:  fastest {fastest}, median {median}, slowest {slowest}"
+        )?;
         writeln!(output, "Answers checked:  {checked_answers}, and {checked_receipts} receipts")?;
         writeln!(output, "Updates saved:    {saved_updates} in {checkpoints} checkpoints")
     }

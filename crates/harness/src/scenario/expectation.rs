@@ -10,7 +10,10 @@ use super::Selection;
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Metric {
+    TimeToCurrentMinS,
+    TimeToCurrentMedianS,
     TimeToCurrentMaxS,
+    RelapseCount,
     CatchUpFloorRatio,
     CurrentShare,
     WorstCurrentShare,
@@ -35,6 +38,24 @@ pub enum Metric {
     AuthorityCpuMeanCores,
     MirrorEgressMeanMbitS,
     BehindMaxMs,
+    LagMaxS,
+    DuplicateByteShare,
+    HonestPeerIncidentCount,
+    LoadDelayMaxS,
+}
+
+impl Metric {
+    pub fn is_time_to_current(self) -> bool {
+        matches!(
+            self,
+            Self::TimeToCurrentMinS | Self::TimeToCurrentMedianS | Self::TimeToCurrentMaxS
+        )
+    }
+
+    /// Whether the metric depends on the moment at which a mirror becomes current.
+    pub fn is_catch_up_time(self) -> bool {
+        self.is_time_to_current() || self == Self::CatchUpFloorRatio
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -49,6 +70,9 @@ pub struct Expectation {
     /// `[from_s, until_s]` of a second window. The bounds then apply to the metric divided by its
     /// value there.
     pub relative_to_s: Option<(f64, f64)>,
+    /// Subtracts this multiple of its floor from each mirror's time to current, so that `max = b`
+    /// means at most `floor_multiple` x floor + b seconds.
+    pub floor_multiple: Option<f64>,
     pub min: Option<f64>,
     pub max: Option<f64>,
 }

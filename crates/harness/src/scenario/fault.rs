@@ -24,6 +24,16 @@ pub enum Action {
     StallConnections,
 }
 
+impl Action {
+    pub fn starts_outage(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss | Self::Pause | Self::Partition)
+    }
+
+    pub fn ends_outage(self) -> bool {
+        matches!(self, Self::Restart | Self::Resume | Self::Heal)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 pub enum CorruptionMode {

@@ -13,7 +13,9 @@ mod traffic;
 mod validate;
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
+use quorumsync_node::StorageSettings;
 use quorumsync_types::NodeId;
 use serde::Deserialize;
 
@@ -56,6 +58,8 @@ pub struct Scenario {
     pub network: Network,
     #[serde(default, rename = "link")]
     links: Vec<LinkEntry>,
+    #[serde(default)]
+    storage: Vec<StorageEntry>,
     #[serde(default)]
     pub load: Load,
     #[serde(default)]
@@ -102,6 +106,16 @@ struct LinkEntry {
     authorities: Option<Selection>,
     mirrors: Option<Selection>,
     mbit_s: f64,
+}
+
+/// The storage settings of the selected mirrors, by default all.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StorageEntry {
+    mirrors: Option<Selection>,
+    retention_s: Option<NonZeroU32>,
+    #[serde(default)]
+    start_from_snapshot: bool,
 }
 
 pub const BYTES_PER_MBIT: f64 = 125_000.0;
@@ -163,6 +177,23 @@ impl Scenario {
         (self.links.iter())
             .find(|link| selection::is_selected(node, &link.authorities, &link.mirrors))
             .map(|link| link.mbit_s)
+    }
+
+    /// The settings of the first `[[storage]]` that selects `node`.
+    pub fn get_storage_settings(&self, node: NodeId) -> StorageSettings {
+        let entry = self.storage.iter().find(|entry| {
+            selection::is_selected(node, &None, &entry.mirrors.clone().or(Some(Selection::All)))
+        });
+        StorageSettings {
+            retention_s: entry.and_then(|entry| entry.retention_s),
+            start_from_snapshot: entry.is_some_and(|entry| entry.start_from_snapshot),
+            ..StorageSettings::default()
+        }
+    }
+
+    pub fn keeps_all_history(&self, node: NodeId) -> bool {
+        let settings = self.get_storage_settings(node);
+        settings.retention_s.is_none() && !settings.start_from_snapshot
     }
 
     pub fn get_zone_name(&self, node: NodeId) -> &str {

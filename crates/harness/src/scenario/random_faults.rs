@@ -49,6 +49,7 @@ pub enum RandomFaultKind {
     WipeDisk,
     RestoreDisk,
     CorruptDisk,
+    StallConnections,
 }
 
 impl RandomFaultKind {
@@ -61,6 +62,7 @@ impl RandomFaultKind {
             Self::PowerLoss => vec![(start_s, Action::PowerLoss), (end_s, Action::Restart)],
             Self::Pause => vec![(start_s, Action::Pause), (end_s, Action::Resume)],
             Self::Partition => vec![(start_s, Action::Partition), (end_s, Action::Heal)],
+            Self::StallConnections => vec![(start_s, Action::StallConnections)],
             Self::WipeDisk => while_stopped(Action::WipeDisk),
             Self::CorruptDisk => while_stopped(Action::CorruptDisk),
             Self::RestoreDisk => {

@@ -29,6 +29,9 @@ pub(super) fn validate_fields(scenario: &Scenario) -> Validation {
     for (index, link) in scenario.links.iter().enumerate() {
         open_table(&format!("link[{index}].")).validate_link(link)?;
     }
+    for (index, storage) in scenario.storage.iter().enumerate() {
+        open_table(&format!("storage[{index}].")).require_known_nodes(&None, &storage.mirrors)?;
+    }
     for (index, fault) in scenario.faults.iter().enumerate() {
         open_table(&format!("fault[{index}].")).validate_fault(fault)?;
     }
@@ -186,6 +189,12 @@ impl Table<'_> {
         if let Some((from_s, until_s)) = expectation.relative_to_s {
             self.require_range("relative_to_s", from_s, 0.0, self.scenario.duration_s)?;
             self.require_range("relative_to_s", until_s, from_s, self.scenario.duration_s)?;
+        }
+        if let Some(multiple) = expectation.floor_multiple {
+            let Expectation { metric, .. } = expectation;
+            let reason = format!("applies to time_to_current_* only, not to {metric}");
+            self.require("floor_multiple", metric.is_time_to_current(), reason)?;
+            self.require_range("floor_multiple", multiple, 0.001, 1000.0)?;
         }
         let has_bound = expectation.min.is_some() || expectation.max.is_some();
         self.require("max", has_bound, "an expectation needs min, max or both")?;

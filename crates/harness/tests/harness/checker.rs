@@ -163,6 +163,22 @@ fn p1_catches_every_error_except_behind_and_rate_limited() {
 }
 
 #[test]
+fn p1_accepts_pruned_only_for_history_that_the_mirror_is_set_not_to_hold() {
+    let create_fixture = |mirrors, consistency| {
+        let mut fixture =
+            Fixture::new(&format!("storage = [{{mirrors = '{mirrors}', retention_s = 1}}]"));
+        let query = fixture.get_query(7);
+        (query.answer, query.error) = (None, Some(ReplyError::Code(ErrorCode::Pruned)));
+        query.consistency = consistency;
+        fixture
+    };
+    let as_of = Consistency::AsOf(CheckpointNumber(1));
+    assert_no_violation(&create_fixture(0, as_of));
+    assert_violation(&create_fixture(1, as_of), P1, "error 410");
+    assert_violation(&create_fixture(0, Consistency::Current), P1, "error 410");
+}
+
+#[test]
 fn p1_accepts_last_full_short_and_empty_history_pages() {
     for (numbers, has_more) in [(15..21, false), (3..11, true), (3..5, true), (30..30, false)] {
         assert_no_violation(&create_history_page(numbers, has_more, |_| {}));
@@ -274,7 +290,9 @@ fn p4_catches_bounded_answer_labelled_current() {
 fn p4_requires_recovery_only_with_an_honest_quorum() {
     let create_stalled_fixture = |fault: &str| {
         let mut fixture = Fixture::new(&format!("fault = [{{at_s = 39, {fault}}}]"));
-        fixture.record.queries.retain(|query| query.sent_s < 39.0 || query.mirror != MIRROR_0);
+        let queries = std::mem::take(&mut fixture.record.queries).into_iter();
+        fixture.record.queries =
+            queries.filter(|query| query.sent_s < 39.0 || query.mirror != MIRROR_0).collect();
         fixture
     };
     let fixture = create_stalled_fixture("action = 'kill', authorities = '0'");

@@ -73,7 +73,7 @@ impl Fixture {
 
     pub fn add_status(&mut self, time_s: f64, watermark: Option<u64>) -> &mut StatusSample {
         let watermark = watermark.map(CheckpointNumber);
-        self.record.statuses.push_mut(StatusSample {
+        self.record.statuses.push(StatusSample {
             node: MIRROR_0,
             sent_s: time_s,
             replied_s: time_s,
@@ -82,7 +82,9 @@ impl Fixture {
             received: ReceivedBytes::default(),
             largest_sketches_failed: 0,
             unordered_bytes: 0,
-        })
+        });
+        let last_index = self.record.statuses.len() - 1;
+        &mut self.record.statuses[last_index]
     }
 
     pub fn add_evidence(&mut self, offender: NodeId) -> &mut SavedEvidence {

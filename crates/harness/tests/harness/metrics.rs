@@ -45,6 +45,138 @@ fn time_to_current_runs_from_restart_to_a_stable_period() {
 }
 
 #[test]
+fn times_to_current_have_a_minimum_a_median_and_a_maximum() {
+    let mut fixture = create_outage("");
+    for (statistic, expected) in [("min", 1.75), ("median", 1.75), ("max", 5.5)] {
+        let metric = format!("time_to_current_{statistic}_s");
+        assert_eq!(compute_metric(&mut fixture, &metric, ""), Some(expected));
+    }
+}
+
+#[test]
+fn poll_between_queries_ends_the_catch_up_but_is_not_in_the_share() {
+    let mut fixture = create_outage("");
+    let expected_share = compute_metric(&mut fixture, "current_share", "");
+    let poll = Query {
+        is_in_mix: false,
+        scheduled_s: 19.125,
+        sent_s: 19.125,
+        replied_s: 19.25,
+        ..*fixture.get_query(19)
+    };
+    fixture.record.queries.push(poll);
+    assert_eq!(compute_metric(&mut fixture, "time_to_current_max_s", ""), Some(5.0));
+    assert_eq!(compute_metric(&mut fixture, "current_share", ""), expected_share);
+}
+
+#[test]
+fn relapse_counts_at_any_time_in_the_window() {
+    let mut fixture = Fixture::new("");
+    assert_eq!(compute_metric(&mut fixture, "relapse_count", ""), Some(0.0));
+    [15, 16, 27].into_iter().for_each(|number| fixture.get_query(number).answer = None);
+    for (scope, expected_s, expected_count) in
+        [("", 28.75, 2.0), ("until_s = 16", 28.75, 1.0), ("until_s = 15", 1.75, 0.0)]
+    {
+        assert_eq!(
+            compute_metric(&mut fixture, "time_to_current_max_s", scope),
+            Some(expected_s),
+            "{scope}"
+        );
+        assert_eq!(
+            compute_metric(&mut fixture, "relapse_count", scope),
+            Some(expected_count),
+            "{scope}"
+        );
+    }
+}
+
+#[test]
+fn later_outage_is_no_relapse() {
+    let mut fixture = create_outage("{at_s = 35, action = 'kill', mirrors = '0'}");
+    (35..=41).for_each(|number| fixture.get_query(number).answer = None);
+    assert_eq!(compute_metric(&mut fixture, "time_to_current_max_s", ""), Some(5.5));
+    assert_eq!(compute_metric(&mut fixture, "relapse_count", ""), Some(0.0));
+}
+
+#[test]
+fn floor_multiple_is_subtracted_from_each_mirrors_time() {
+    let mut fixture = create_outage("");
+    for (mirror, expected) in [(0, 5.5 - 1.5 * 2.0), (1, 1.75)] {
+        let scope = format!("mirrors = '{mirror}'\nfloor_multiple = 1.5");
+        assert_eq!(compute_metric(&mut fixture, "time_to_current_max_s", &scope), Some(expected));
+    }
+}
+
+#[test]
+fn mirror_on_a_link_below_the_live_rate_misses_every_floor_bound() {
+    let mut fixture = create_outage("");
+    fixture.scenario.network.node_mbit_s = Some(0.5);
+    for (metric, scope) in
+        [("catch_up_floor_ratio", ""), ("time_to_current_max_s", "floor_multiple = 1")]
+    {
+        assert_eq!(compute_metric(&mut fixture, metric, scope), Some(f64::INFINITY));
+    }
+}
+
+#[test]
+fn reads_of_a_stalled_ledger_are_not_current() {
+    let mut fixture = Fixture::new("");
+    fixture.record.submissions.truncate(20);
+    let last_answer = fixture.get_query(20).answer;
+    (40..82).for_each(|index| fixture.record.queries[index].answer = last_answer);
+    for metric in ["current_share", "worst_current_share"] {
+        assert_eq!(compute_metric(&mut fixture, metric, "from_s = 20\nuntil_s = 30"), Some(0.5));
+    }
+}
+
+#[test]
+fn load_delay_is_the_maximum_within_the_window() {
+    let mut fixture = Fixture::new("");
+    fixture.record.load_delays_s.extend([(3, 4.0), (7, 0.25), (8, 0.125)]);
+    assert_eq!(compute_metric(&mut fixture, "load_delay_max_s", "from_s = 4"), Some(0.25));
+    assert_eq!(create_report(&fixture).max_load_delay_s, 4.0);
+}
+
+#[test]
+fn lag_is_the_age_of_the_first_missing_checkpoint() {
+    let mut fixture = Fixture::new("");
+    for (time_s, stored_through) in [(9.5, 2), (12.5, 11), (13.5, 13)] {
+        fixture.add_status(time_s, Some(stored_through));
+    }
+    for (from_s, expected) in [(0, 6.5), (10, 0.5), (13, 0.0)] {
+        assert_eq!(
+            compute_metric(&mut fixture, "lag_max_s", &format!("from_s = {from_s}")),
+            Some(expected)
+        );
+    }
+}
+
+#[test]
+fn duplicate_bytes_are_those_neither_stored_nor_audited() {
+    let mut fixture = Fixture::new("");
+    for (stored_through, total, by_audit) in [(4, 500_000, 0), (7, 1_100_000, 100_000)] {
+        fixture.add_status(stored_through as f64, Some(stored_through)).received =
+            ReceivedBytes { total, by_audit, ..ReceivedBytes::default() };
+    }
+    assert_eq!(compute_metric(&mut fixture, "duplicate_byte_share", "until_s = 5"), Some(0.0));
+    assert_eq!(compute_metric(&mut fixture, "duplicate_byte_share", "from_s = 5"), Some(0.25));
+}
+
+#[test]
+fn only_incidents_about_honest_peers_are_counted() {
+    let mut fixture = Fixture::new(BYZANTINE_AUTHORITY_3);
+    for (peer, time_s) in [(AUTHORITY_3, 9.0), (AUTHORITY_0, 1.0), (MIRROR_1, 9.0)] {
+        fixture.record.incidents.push(ReportedIncident { reporter: MIRROR_0, peer, time_s });
+    }
+    for (scope, expected) in [("", 2.0), ("from_s = 2", 1.0), ("mirrors = '1'", 0.0)] {
+        assert_eq!(
+            compute_metric(&mut fixture, "honest_peer_incident_count", scope),
+            Some(expected)
+        );
+    }
+}
+
+#[test]
 fn catch_up_floor_counts_what_the_disk_lacks() {
     let restore = "{at_s = 3, action = 'backup_disk', mirrors = '0'},
                    {at_s = 6, action = 'restore_disk', mirrors = '0'}";
@@ -75,7 +207,7 @@ fn checkpoint_gap_includes_a_stall_at_the_end() {
     let mut fixture = Fixture::new("");
     assert_eq!(compute_metric(&mut fixture, "checkpoint_gap_max_ms", ""), Some(1000.0));
     fixture.record.submissions.truncate(33);
-    fixture.record.queries.clear();
+    fixture.record.queries.truncate(0);
     assert_eq!(compute_metric(&mut fixture, "checkpoint_gap_max_ms", ""), Some(7000.0));
 }
 
@@ -84,7 +216,7 @@ fn byte_shares_allow_for_counters_that_restart() {
     let mut fixture = create_outage("");
     for (time_s, total, from_authorities) in [(4.0, 100, 100), (15.0, 200, 100), (16.0, 400, 100)] {
         fixture.add_status(time_s, None).received =
-            ReceivedBytes { total, from_authorities, from_other_zones: total / 2 };
+            ReceivedBytes { total, from_authorities, from_other_zones: total / 2, by_audit: 0 };
     }
     assert_eq!(compute_metric(&mut fixture, "authority_byte_share", ""), Some(0.4));
     assert_eq!(compute_metric(&mut fixture, "authority_byte_share", "from_s = 10"), Some(0.25));
@@ -94,7 +226,6 @@ fn byte_shares_allow_for_counters_that_restart() {
 #[test]
 fn progress_gap_is_the_longest_time_at_one_stored_checkpoint() {
     let mut fixture = Fixture::new("");
-    fixture.record.statuses.clear();
     for (time_s, stored_through) in [(1.0, 1), (2.0, 2), (3.0, 2), (4.5, 3), (5.0, 3)] {
         fixture.add_status(time_s, Some(stored_through));
     }

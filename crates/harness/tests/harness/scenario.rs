@@ -37,6 +37,8 @@ fn errors_name_the_field_and_the_value() {
         ("fault = [{at_s = 1, action = 'wipe_disk', mirrors = '1'}]", "mirror-1 is not stopped"),
         ("expect = [{metric = 'saved_share'}]", "needs min, max or both"),
         ("expect = [{metric = 'saved_share', min = nan}]", "NaN is outside the range"),
+        ("expect = [{metric = 'saved_share', floor_multiple = 1}]", "not to saved_share"),
+        ("storage = [{mirrors = '2'}]", "storage[0].mirrors: index 2 is out of range"),
         ("zone = [{name = 'a', mirrors = 'all'}, {name = 'b', mirrors = '1'}]", "already in zone"),
     ] {
         let message = parse_scenario(lines).expect_err(lines).to_string();
