@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_converge() {
-    (0..64).into_par_iter().for_each(|seed| {
+    (0..80).into_par_iter().for_each(|seed| {
         if let Some(violation) = simulate_plan(&Plan::generate(seed, 4..=7)).violation {
             panic!("replay with `quorumsync-harness simulate --seed {seed}`: {violation}");
         }

@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumsync_node::{NodeError, authority::unfence};
-use quorumsync_storage::{Corruption, DataDirectory, Fault, MemoryFileSystem};
+use quorumsync_storage::{
+    Corruption, DataDirectory, Fault, FileSystem, MemoryFileSystem, file_system::OpenMode,
+};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
@@ -35,8 +37,19 @@ impl Simulation<'_> {
     }
 
     fn apply_host_action(&mut self, index: HostIndex, action: HostAction) -> Result<(), Violation> {
-        use HostAction::{CorruptDisk, RestoreDisk, TruncateVoteLogs, WipeDisk};
-        if let WipeDisk | RestoreDisk | TruncateVoteLogs | CorruptDisk(_) = action {
+        use HostAction::{
+            CorruptDisk, DeleteFiles, RestoreDirectories, RestoreDisk, TruncateVoteLogs, WipeDisk,
+        };
+        if matches!(action, RestoreDirectories { .. }) && !self.can_lose_data(index) {
+            return Ok(());
+        }
+        if let WipeDisk
+        | RestoreDisk
+        | TruncateVoteLogs
+        | CorruptDisk(_)
+        | DeleteFiles(_)
+        | RestoreDirectories { .. } = action
+        {
             self.kill_process(index);
             if !self.can_lose_data(index) {
                 return Ok(());
@@ -84,6 +97,20 @@ impl Simulation<'_> {
             HostAction::BackUpDisk => host.backup = Some(host.disk.create_backup()),
             HostAction::RestoreDisk => {
                 host.disk = host.backup.as_ref().unwrap_or(&host.disk).create_backup()
+            }
+            RestoreDirectories { mask } => {
+                let backup = host.backup.as_ref().unwrap_or(&host.disk).create_backup();
+                // A copy has no pending disk fault.
+                host.disk = host.disk.create_backup();
+                restore_directories(&host.disk, &backup, mask).expect("the disk has no fault");
+                self.start_process(index)?;
+            }
+            DeleteFiles(prefix) => {
+                for path in host.disk.list_files().iter().filter(|path| path.starts_with(prefix)) {
+                    host.disk
+                        .corrupt_file(path, Corruption::Delete)
+                        .expect("the listed file exists");
+                }
             }
             HostAction::TruncateVoteLogs => truncate_vote_logs(&host.disk),
             HostAction::CorruptDisk(corruption) => {
@@ -173,6 +200,28 @@ impl Simulation<'_> {
             add_counters(&mut self.statistics, &process);
         }
     }
+}
+
+fn restore_directories(
+    disk: &MemoryFileSystem,
+    backup: &MemoryFileSystem,
+    mask: u8,
+) -> std::io::Result<()> {
+    let logs = ["signing/", "consensus/", "pending/", "retained/", "admitted/"];
+    let is_selected = |path: &String| {
+        mask >> logs.iter().position(|log| path.starts_with(log)).unwrap_or(logs.len()) & 1 == 1
+    };
+    for path in disk.list_files().into_iter().filter(is_selected) {
+        disk.corrupt_file(&path, Corruption::Delete)?;
+    }
+    for path in backup.list_files().into_iter().filter(is_selected) {
+        let source = backup.open_file(&path, OpenMode::Read)?;
+        let target = disk.open_file(&path, OpenMode::Truncate)?;
+        target.write_at(0, &source.read_range(0, source.get_length()? as usize)?)?;
+        target.sync()?;
+        disk.sync_directory(path.rsplit_once('/').map_or("", |(parent, _)| parent))?;
+    }
+    Ok(())
 }
 
 fn truncate_vote_logs(disk: &MemoryFileSystem) {

@@ -9,6 +9,8 @@ use quorumsync_node::StorageSettings;
 use quorumsync_storage::{Corruption, Fault};
 use quorumsync_types::{Lane, NodeId, Parameters};
 
+pub use self::rollbacks::draw_partial_restore;
+
 /// The accounts that Byzantine nodes may pay from. They are the last in genesis.
 pub const ADVERSARY_ACCOUNTS: Range<u64> = 12..16;
 
@@ -132,6 +134,14 @@ pub enum HostAction {
     Unfence,
     BackUpDisk,
     RestoreDisk,
+    /// Restores parts of the backup and restarts the process, or does nothing if `max_recovering_count`
+    /// forbids it. Bits 0 to 4 of `mask` select `signing/`, `consensus/`, `pending/`, `retained/` and
+    /// `admitted/`, and bit 5 all other files.
+    RestoreDirectories {
+        mask: u8,
+    },
+    /// Deletes the files whose path has this prefix.
+    DeleteFiles(&'static str),
     /// Deletes the `head` files of `signing/` and `consensus/` and shortens their newest segments, so
     /// that the loss of synced votes passes for a torn tail.
     TruncateVoteLogs,

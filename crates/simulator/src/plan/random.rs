@@ -17,7 +17,7 @@ use strum::VariantArray;
 
 use super::{
     FaultAction, HostAction, HostIndex, HostPlan, LoadPlan, NetworkConditions, NetworkPlan, Plan,
-    Role, rollbacks::add_rollbacks,
+    Role, rollbacks::{add_rollbacks, draw_partial_restore},
 };
 
 const BYTES_PER_MBIT: u64 = 125_000;
@@ -69,7 +69,9 @@ impl Plan {
         let mut generator = FaultGenerator::new(rng, plan);
         if authority_count >= 4 && generator.rng.random_bool(ROLLBACK_PLAN_PROBABILITY) {
             use HostAction::{RestoreDisk, TruncateVoteLogs, WipeDisk};
-            let actions = [&[RestoreDisk][..], &[RestoreDisk, TruncateVoteLogs, WipeDisk]];
+            let partial_restore = draw_partial_restore(&mut generator.rng);
+            let actions =
+                [&[RestoreDisk][..], &[RestoreDisk, partial_restore, TruncateVoteLogs, WipeDisk]];
             let actions = choose_value(&mut generator.rng, &actions);
             add_rollbacks(&mut generator.rng, &mut generator.plan, actions);
             if generator.rng.random() {
@@ -279,7 +281,8 @@ impl FaultGenerator {
             FaultKind::OldDisk => {
                 let backup_time = self.draw_duration(start);
                 self.plan.faults.push((backup_time, FaultAction::Host(host, BackUpDisk)));
-                address_host(RestoreDisk, Start)
+                let restores = [RestoreDisk, draw_partial_restore(&mut self.rng)];
+                address_host(choose_value(&mut self.rng, &restores), Start)
             }
             FaultKind::LostVotes => address_host(TruncateVoteLogs, Start),
             FaultKind::CorruptDisk => {

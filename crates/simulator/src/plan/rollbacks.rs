@@ -18,6 +18,12 @@ struct RollbackSchedule<'a> {
     targets: Vec<HostIndex>,
 }
 
+/// Favors `signing/` and `consensus/`, alone and together, and the store alone.
+pub fn draw_partial_restore(rng: &mut ChaCha8Rng) -> HostAction {
+    let masks = [0b1, 0b10, 0b11, 0b10_0000, rng.random_range(1..=0b11_1111)];
+    HostAction::RestoreDirectories { mask: choose_value(rng, &masks) }
+}
+
 /// Adds fewer than f faulty authorities, and rollbacks that are each one of `actions`.
 pub(super) fn add_rollbacks(rng: &mut ChaCha8Rng, plan: &mut Plan, actions: &[HostAction]) {
     let authority_count = usize::from(plan.count_authorities());
