@@ -6,7 +6,7 @@ use std::{
 };
 
 use quorumsync_types::{
-    AuthorityIndex, CheckpointNumber, CommitmentDigest, Cut, CutDigest, CutEntry, Genesis,
+    AuthorityIndex, CheckpointNumber, CommitmentDigest, Cut, CutDigest, CutEntry, Genesis, Round,
 };
 
 /// The most finalized cuts that an authority holds beyond its store. One that falls further behind
@@ -84,6 +84,12 @@ impl CutChain {
     pub fn find_cut(&self, digest: &CutDigest) -> Option<&HashedCut> {
         let mut others = self.announced.values().chain(self.finalized.values());
         self.candidates.get(digest).or_else(|| others.find(|cut| cut.digest == *digest))
+    }
+
+    /// Returns the digest of a finalized cut or candidate that was proposed in `round`.
+    pub fn find_digest(&self, round: Round) -> Option<CutDigest> {
+        let mut cuts = self.iter_unstored(CheckpointNumber::GENESIS);
+        cuts.find(|cut| cut.get_round() == round).map(|cut| cut.digest)
     }
 
     /// Returns the checkpoint whose finalized cut names the commitment of `entry`.

@@ -117,7 +117,7 @@ impl Journal {
         if self.is_lost() {
             return JournalState::Lost;
         }
-        JournalState::Intact { newest_vote: self.content.newest_vote }
+        JournalState::Intact { epoch: self.content.epoch, newest_vote: self.content.newest_vote }
     }
 
     pub fn get_blobs(&self) -> &BTreeMap<BlobName, Vec<u8>> {

@@ -38,13 +38,15 @@ impl Simulation<'_> {
 
     fn apply_host_action(&mut self, index: HostIndex, action: HostAction) -> Result<(), Violation> {
         use HostAction::{
-            CorruptDisk, DeleteFiles, RestoreDirectories, RestoreDisk, TruncateVoteLogs, WipeDisk,
+            CopyDisk, CorruptDisk, DeleteFiles, RestoreDirectories, RestoreDisk, TruncateVoteLogs,
+            WipeDisk,
         };
         if matches!(action, RestoreDirectories { .. }) && !self.can_lose_data(index) {
             return Ok(());
         }
         if let WipeDisk
         | RestoreDisk
+        | CopyDisk { .. }
         | TruncateVoteLogs
         | CorruptDisk(_)
         | DeleteFiles(_)
@@ -93,11 +95,17 @@ impl Simulation<'_> {
                     .expect("only an authority has a fence");
                 unfence(&directory.expect("the host is stopped"), authority)
                     .expect("the disk has no fault");
+                let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+                let heights = processes.map(|process| process.sync.store.get_stored_through());
+                if heights.max() < Some(self.checker.get_certified_through()) {
+                    self.statistics.add_count("unfences_with_unstored_checkpoints", 1);
+                }
             }
             HostAction::BackUpDisk => host.backup = Some(host.disk.create_backup()),
             HostAction::RestoreDisk => {
                 host.disk = host.backup.as_ref().unwrap_or(&host.disk).create_backup()
             }
+            CopyDisk { source } => self.hosts[index].disk = self.hosts[source].disk.create_backup(),
             RestoreDirectories { mask } => {
                 let backup = host.backup.as_ref().unwrap_or(&host.disk).create_backup();
                 // A copy has no pending disk fault.

@@ -92,24 +92,29 @@ fn quorum_of_false_probe_replies_makes_a_stale_answer_current() {
     });
 }
 
+/// Applies `actions` to `hosts`, which then cannot learn of later views and heights for 5 s.
+fn add_isolated_actions(plan: &mut Plan, hosts: &[usize], actions: &[HostAction]) {
+    let time = Duration::from_secs(5);
+    plan.parameters = Parameters::default();
+    plan.faults.push((time, FaultAction::Partition([hosts, &[MIRROR]].concat())));
+    for &action in actions {
+        plan.faults.extend(hosts.iter().map(|&host| (time, FaultAction::Host(host, action))));
+    }
+    plan.faults.push((plan.heal_time, FaultAction::Partition(Vec::new())));
+}
+
 #[test]
 fn wiped_quorum_without_a_fence_contradicts_its_votes() {
     use HostAction::{Start, Unfence, WipeDisk};
     // Without a mirror there is no probe, so only the consensus votes show the missing fence.
-    for (host_count, expected) in [(MIRROR, "lost its votes"), (MIRROR + 1, "reported height")] {
+    for (host_count, expected) in
+        [(MIRROR, "lost its votes"), (MIRROR + 1, "reported height 0, but checkpoint")]
+    {
         let find_violation = |hosts: &[usize], actions: &[HostAction]| {
-            let time = Duration::from_secs(5);
             let report = run_plan(|plan| {
                 plan.hosts.truncate(host_count);
                 plan.load.interval = Duration::from_millis(20);
-                plan.parameters = Parameters::default();
-                // The authorities cannot learn of later views and heights before they use old ones.
-                plan.faults.push((time, FaultAction::Partition([hosts, &[MIRROR]].concat())));
-                for &action in actions {
-                    plan.faults
-                        .extend(hosts.iter().map(|&host| (time, FaultAction::Host(host, action))));
-                }
-                plan.faults.push((plan.heal_time, FaultAction::Partition(Vec::new())));
+                add_isolated_actions(plan, hosts, actions);
             });
             report.violation
         };
@@ -119,6 +124,15 @@ fn wiped_quorum_without_a_fence_contradicts_its_votes() {
             find_violation(&[0, 2, 3], &[WipeDisk, Unfence, Start]).expect("the run must fail");
         assert!(violation.detail.contains(expected), "{violation}");
     }
+}
+
+#[test]
+fn wiped_quorum_with_fences_only_stalls_the_cluster() {
+    let actions = [HostAction::WipeDisk, HostAction::Start];
+    let report = run_plan(|plan| add_isolated_actions(plan, &[0, 2, 3], &actions));
+    let violation = report.violation.expect("the run must fail");
+    assert_eq!(violation.property, Property::Liveness, "{violation}");
+    assert!(!violation.detail.contains("VoteConsistency"), "{violation}");
 }
 
 #[test]

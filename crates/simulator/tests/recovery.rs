@@ -1,55 +1,243 @@
-//! Authorities that return with old, damaged or intact disks.
+//! Authorities that return with old, damaged or intact disks, and the operator's `unfence`.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use quorumsync_simulator::{FaultAction, HostAction, Plan, Report, run_simulation};
+use quorumsync_simulator::{
+    FaultAction,
+    HostAction::{self, *},
+    Plan, Property, Report, Role, draw_partial_restore, run_simulation,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const SEED_COUNT: u64 = 16;
+
+fn run_plan(plan: &Plan) -> Report {
+    run_simulation(plan, &|_| unreachable!("the plan has no Byzantine host"))
+}
 
 fn assert_converges(plan: &Plan) -> Report {
-    let report = run_simulation(plan, &|_| unreachable!("the plan has no Byzantine host"));
+    let report = run_plan(plan);
     if let Some(violation) = &report.violation {
         panic!("seed {}: {violation}", plan.seed);
     }
     report
 }
 
-fn assert_rollbacks_are_safe(action: HostAction) {
-    let plans = (0..16).map(|seed| Plan::generate_rollbacks(seed, 4, action));
-    let reports = plans.map(|plan| assert_converges(&plan));
-    let max_count = reports.map(|report| report.statistics.0["authorities_rolled_back"]).max();
-    assert!(max_count > Some(1), "no run rolled back more than f authorities");
+/// Faults must be added in the order of their times.
+fn add_fault(plan: &mut Plan, time_ms: u64, action: FaultAction) {
+    plan.heal_time = Duration::from_millis(time_ms);
+    plan.faults.push((plan.heal_time, action));
+}
+
+fn add_actions(plan: &mut Plan, time_ms: u64, hosts: Range<usize>, actions: &[HostAction]) {
+    for &action in actions {
+        hosts.clone().for_each(|host| add_fault(plan, time_ms, FaultAction::Host(host, action)));
+    }
+}
+
+/// Each seed selects another point of a view.
+fn compute_fault_time_ms(seed: u64) -> u64 {
+    2_000 + seed * 153 % 3_000
+}
+
+/// Runs rollbacks across a partition, and then of every authority in turn. Returns the former plans.
+fn assert_rollbacks_are_safe(action: HostAction) -> Vec<Plan> {
+    let generate_plans = |authority_count| {
+        let plans = (0..).map(move |seed| Plan::generate_rollbacks(seed, authority_count, action));
+        plans.filter(|plan| plan.hosts.iter().all(|host| host.role != Role::Byzantine))
+    };
+    let plans = Vec::from_iter(generate_plans(4).take(16).chain(generate_plans(7).take(4)));
+    let beyond_f_count: u64 = plans
+        .iter()
+        .map(|plan| assert_converges(plan).statistics.0["runs_beyond_f_rollbacks"])
+        .sum();
+    assert!(beyond_f_count > 0, "no run rolled back more than f authorities");
+
+    for seed in 0..4 {
+        let mut plan = Plan::generate_fault_free(seed, 4, 1);
+        plan.max_recovering_count = Some(1);
+        add_actions(&mut plan, 1_000, 0..4, &[BackUpDisk]);
+        for host in 0..4 {
+            let time_ms = compute_fault_time_ms(seed) + 5_000 * host as u64;
+            add_actions(&mut plan, time_ms, host..host + 1, &[action, Start]);
+        }
+        assert_eq!(
+            assert_converges(&plan).statistics.0["authorities_rolled_back"],
+            4,
+            "seed {seed}"
+        );
+    }
+    plans
 }
 
 #[test]
 fn restores_of_one_authority_after_another_keep_every_promise() {
-    assert_rollbacks_are_safe(HostAction::RestoreDisk);
+    let is_unsafe_without_waiting = |plan: Plan| {
+        let violation = run_plan(&Plan { max_recovering_count: None, ..plan }).violation;
+        violation.is_some_and(|violation| violation.property != Property::Liveness)
+    };
+    let mut plans = assert_rollbacks_are_safe(RestoreDisk).into_iter();
+    assert!(plans.any(is_unsafe_without_waiting), "no plan depends on waiting for readiness");
 }
 
 #[test]
 fn votes_that_are_lost_as_a_torn_tail_keep_every_promise() {
-    assert_rollbacks_are_safe(HostAction::TruncateVoteLogs);
+    assert_rollbacks_are_safe(TruncateVoteLogs);
+    // More than f fences would stall the cluster.
+    let is_undetected = |seed| {
+        let mut plan = Plan::generate_fault_free(seed, 4, 1);
+        add_actions(&mut plan, compute_fault_time_ms(seed), 0..2, &[TruncateVoteLogs, Start]);
+        run_plan(&plan).violation.is_none()
+    };
+    assert!((0..SEED_COUNT).any(is_undetected), "every truncation raised a fence");
 }
 
-fn create_plan(seed: u64) -> Plan {
-    let mut plan = Plan::generate_fault_free(seed, 7, 1);
-    // Each seed stops the processes at another point of a view.
-    plan.heal_time = Duration::from_millis(4_000 + seed * 37);
-    plan
-}
-
-fn add_actions(plan: &mut Plan, hosts: std::ops::Range<usize>, actions: &[HostAction]) {
-    for &action in actions {
-        plan.faults
-            .extend(hosts.clone().map(|host| (plan.heal_time, FaultAction::Host(host, action))));
+#[test]
+fn partial_restores_directly_after_readiness_keep_every_promise() {
+    for seed in 0..SEED_COUNT {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let count = if seed % 4 == 0 { 7 } else { 4 };
+        let mut plan = Plan::generate_fault_free(seed, count as u16, 1);
+        if count == 7 {
+            plan.add_twin(6);
+        }
+        plan.max_recovering_count = Some(1);
+        add_actions(&mut plan, 1_000, 0..count, &[BackUpDisk]);
+        let links = (0..count).flat_map(|second| (0..second).map(move |first| [first, second]));
+        for time_ms in (1_000..20_000).step_by(47) {
+            let host = rng.random_range(0..count);
+            let action = match rng.random_range(0..100) {
+                0..4 => FaultAction::Host(host, BackUpDisk),
+                4..24 => FaultAction::Host(host, draw_partial_restore(&mut rng)),
+                24..26 => {
+                    FaultAction::CutLinks(links.clone().filter(|_| rng.random_bool(0.3)).collect())
+                }
+                26..32 => FaultAction::CutLinks(Vec::new()),
+                32..34 => FaultAction::RouteTwins((0..count).filter(|_| rng.random()).collect()),
+                _ => continue,
+            };
+            add_fault(&mut plan, time_ms, action);
+        }
+        add_fault(&mut plan, 20_000, FaultAction::CutLinks(Vec::new()));
+        let statistics = assert_converges(&plan).statistics;
+        assert_eq!(statistics.0["runs_beyond_f_rollbacks"], 1, "seed {seed}");
     }
 }
 
 #[test]
 fn restarts_need_no_operator_while_f_authorities_are_silent() {
     for seed in 0..8 {
-        let mut plan = create_plan(seed);
-        add_actions(&mut plan, 0..2, &[HostAction::Kill]);
+        let (mut plan, time_ms) = (Plan::generate_fault_free(seed, 7, 1), 4_000 + seed * 37);
+        add_actions(&mut plan, time_ms, 0..2, &[Kill]);
         let restarted_hosts = if seed % 2 == 0 { 2..3 } else { 2..7 };
-        add_actions(&mut plan, restarted_hosts, &[HostAction::LosePower, HostAction::Start]);
+        add_actions(&mut plan, time_ms, restarted_hosts, &[LosePower, Start]);
         assert_converges(&plan);
     }
+}
+
+/// Runs four authorities and a mirror under the faults that `add_faults` adds from the given time on.
+/// Unfenced authorities may repeat votes, but the ledger must resume and break no promise. The one
+/// exception is a checkpoint that a quorum signed and no node stored, which `unfence` may replace.
+fn assert_ledger_resumes(add_faults: impl Fn(&mut Plan, u64)) {
+    let mut replaced_count = 0;
+    for seed in 0..SEED_COUNT {
+        let mut plan = Plan::generate_fault_free(seed, 4, 1);
+        add_faults(&mut plan, compute_fault_time_ms(seed));
+        let Report { violation, statistics, .. } = run_plan(&plan);
+        let Some(violation) = violation else { continue };
+        let has_unstored = statistics.0.contains_key("unfences_with_unstored_checkpoints");
+        match violation.property {
+            Property::VoteConsistency => {}
+            Property::Durability | Property::Freshness if has_unstored => replaced_count += 1,
+            _ => panic!("seed {seed}: {violation}"),
+        }
+    }
+    assert!(replaced_count <= SEED_COUNT / 2, "{replaced_count} runs ended before they resumed");
+}
+
+/// Follows the runbook: starts all, waits for equal stores, then unfences `unfenced_hosts`.
+fn add_unfencing(plan: &mut Plan, time_ms: u64, unfenced_hosts: Range<usize>) {
+    add_actions(plan, time_ms, 0..4, &[Start]);
+    add_actions(plan, time_ms + 10_000, unfenced_hosts, &[Kill, Unfence, Start]);
+}
+
+#[test]
+fn ledger_resumes_after_every_signing_state_is_deleted() {
+    assert_ledger_resumes(|plan, time_ms| {
+        if plan.seed % 4 < 2 {
+            // The penalty of this leader ends epoch 0.
+            add_actions(plan, 1_500, 0..1, &[Kill]);
+        }
+        add_actions(plan, time_ms, 0..4, &[DeleteFiles("signing/")]);
+        add_unfencing(plan, time_ms, plan.seed as usize % 2..4);
+    });
+}
+
+#[test]
+fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
+    assert_ledger_resumes(|plan, time_ms| {
+        add_actions(plan, time_ms, 0..4, &["signing/", "pending/", "retained/"].map(DeleteFiles));
+        add_unfencing(plan, time_ms, 0..4);
+    });
+}
+
+#[test]
+fn ledger_resumes_from_stores_alone() {
+    assert_ledger_resumes(|plan, time_ms| {
+        let deletions = ["signing/", "pending/", "retained/", "consensus/"].map(DeleteFiles);
+        add_actions(plan, time_ms, 0..4, &deletions);
+        add_unfencing(plan, time_ms, 0..4);
+    });
+}
+
+/// Wipes all authorities but the first, which lags. Nothing is stored in the last 2 s before
+/// that, so the mirror has caught up. Returns the time of the loss.
+fn add_loss_of_quorum(plan: &mut Plan, time_ms: u64) -> u64 {
+    add_fault(plan, time_ms - 1_000, FaultAction::Partition(vec![0]));
+    add_fault(plan, time_ms + 1_000, FaultAction::CutLinks(vec![[1, 2], [1, 3], [2, 3]]));
+    let loss_time_ms = time_ms + 3_000;
+    add_actions(plan, loss_time_ms, 1..4, &[WipeDisk]);
+    add_fault(plan, loss_time_ms, FaultAction::CutLinks(Vec::new()));
+    add_fault(plan, loss_time_ms, FaultAction::Partition(Vec::new()));
+    loss_time_ms
+}
+
+#[test]
+fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
+    assert_ledger_resumes(|plan, time_ms| {
+        let time_ms = add_loss_of_quorum(plan, time_ms);
+        add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
+        add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
+    });
+}
+
+#[test]
+fn unfencing_below_the_height_of_a_mirror_forks_the_ledger() {
+    let mut plan = Plan::generate_fault_free(0, 4, 1);
+    let time_ms = add_loss_of_quorum(&mut plan, 2_000);
+    add_unfencing(&mut plan, time_ms, 1..4);
+    let violation = run_plan(&plan).violation.expect("the run must fail");
+    assert_eq!(violation.property, Property::Durability, "{violation}");
+}
+
+#[test]
+fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
+    assert_ledger_resumes(|plan, time_ms| {
+        add_actions(plan, time_ms, 1..4, &[BackUpDisk]);
+        add_actions(plan, 15_000, 1..4, &[RestoreDisk]);
+        add_actions(plan, 16_000, 0..4, &[DeleteFiles("signing/"), Unfence, Start]);
+    });
+}
+
+#[test]
+fn unfencing_twice_resumes_the_ledger_when_f_authorities_never_return() {
+    assert_ledger_resumes(|plan, time_ms| {
+        add_actions(plan, 1_500, 1..2, &[Kill]);
+        add_actions(plan, time_ms + 3_000, 0..1, &[Kill]);
+        add_actions(plan, time_ms + 3_000, 2..4, &[DeleteFiles("signing/")]);
+        add_actions(plan, time_ms + 3_000, 1..4, &[Start]);
+        add_actions(plan, time_ms + 11_000, 2..4, &[Kill, Unfence, Start]);
+        add_actions(plan, time_ms + 15_000, 1..2, &[Kill, Unfence, Start]);
+    });
 }

@@ -114,6 +114,8 @@ pub enum ConsensusCommand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JournalState {
     Intact {
+        /// No engine can start in an earlier epoch. The journal may hold no vote of this one.
+        epoch: u64,
         newest_vote: Option<Round>,
     },
     /// Missing or damaged: the authority may have cast votes that it no longer knows.

@@ -328,25 +328,25 @@ impl Authority {
     /// result on unasked, so the others need not guess whom to ask.
     fn update_lagging_peers(&mut self) {
         let previous = self.heights.previous_progress;
-        let mut updates = Vec::new();
-        for (&index, peer) in &self.peers {
-            let Some(progress) = peer.get_recent_progress(self.now.monotonic) else { continue };
+        let reports = self.peers.iter().filter_map(|(&index, peer)| {
+            Some((index, peer.get_recent_progress(self.now.monotonic)?))
+        });
+        for (index, progress) in Vec::from_iter(reports) {
             if progress.finalized_round < previous.finalized_round
-                && let Some(finalization) = &self.signing_state.finalization
+                && let Some(finalization) = self.signing_state.finalization.clone()
             {
-                updates.push((index, AuthorityMessage::Finalization(finalization.clone())));
+                self.send_message(index, AuthorityMessage::Finalization(finalization));
             }
-            if progress.certified_through < previous.certified_through
-                && let Some(certificate) = &self.heights.newest_certificate
-            {
-                updates.push((
-                    index,
-                    AuthorityMessage::Certificate(Box::new(certificate.to_certificate())),
-                ));
+            if progress.certified_through < previous.certified_through {
+                self.send_newest_certificate(index);
             }
         }
-        for (recipient, message) in updates {
-            self.send_message(recipient, message);
+    }
+
+    pub(super) fn send_newest_certificate(&mut self, recipient: AuthorityIndex) {
+        if let Some(certificate) = &self.heights.newest_certificate {
+            let certificate = Box::new(certificate.to_certificate());
+            self.send_message(recipient, AuthorityMessage::Certificate(certificate));
         }
     }
 }

@@ -37,9 +37,17 @@ pub(super) struct LeaderMonitor {
     pacing_start_time: Option<Duration>,
     /// The times between the proposals of consecutive views.
     proposal_intervals: Samples<32>,
+    /// When this process began to vote. A peer's silence counts from then.
+    start_time: Duration,
+    /// The certified height at `start_time`. Peers send no signatures for earlier checkpoints.
+    start_height: CheckpointNumber,
 }
 
 impl LeaderMonitor {
+    pub fn record_start(&mut self, now: Duration, certified_through: CheckpointNumber) {
+        (self.start_time, self.start_height) = (now, certified_through);
+    }
+
     pub fn record_proposal(&mut self, now: Duration, digest: CutDigest) {
         self.proposal_times.truncate(MAX_UNCERTIFIED_CUTS as usize);
         self.proposal_times.push_front((digest, now));
@@ -110,7 +118,6 @@ impl Authority {
     pub(super) fn broadcast_complaint(&mut self) {
         let head = self.chain.get_head();
         // Under overload every leader is late at times, and a new epoch would only add work.
-        let slowdown = self.pacing.get_slowdown();
         self.monitor.faults.retain(|&leader, &mut number| {
             !self.pacing.is_overloaded()
                 && is_statement_recent(&self.committee, number, head.number)
@@ -118,12 +125,13 @@ impl Authority {
         });
         let min_signed_through =
             self.heights.get_certified_through().0.saturating_sub(MAX_UNSIGNED_CHECKPOINTS);
+        let timeout = RESPONSIVE_TIMEOUT * self.pacing.get_slowdown();
+        let can_detect_silence = self.now.monotonic >= self.monitor.start_time + timeout;
         let is_at_fault = |leader: &AuthorityIndex| {
             let is_absent = self.peers.get(leader).is_some_and(|peer| {
-                let progress =
-                    peer.get_progress_within(self.now.monotonic, RESPONSIVE_TIMEOUT * slowdown);
-                peer.signed_through.0 < min_signed_through
-                    || progress.is_none_or(|last| {
+                let progress = peer.get_progress_within(self.now.monotonic, timeout);
+                peer.signed_through.max(self.monitor.start_height).0 < min_signed_through
+                    || progress.map_or(can_detect_silence, |last| {
                         last.certified_through.0 < head.number.0.saturating_sub(MAX_UNSTORED_CUTS)
                     })
             });

@@ -11,8 +11,10 @@ pub(super) struct EngineState {
     pub running_epoch: Option<u64>,
     /// The newest finalization that an engine has reported, and so has broadcast to all voters.
     pub finalized_round: Round,
-    /// The epoch of the newest vote in the journal at start-up.
+    /// The epoch of the journal at start-up.
     pub journal_epoch: u64,
+    /// The newest vote in the journal at start-up.
+    pub journal_vote: Option<Round>,
     /// Whether the next engine must not use the journal.
     is_journal_obsolete: bool,
     /// The write that records the signing state's epoch.

@@ -10,7 +10,7 @@ use rand::RngExt;
 use super::Authority;
 use crate::{
     FenceState, WriteId,
-    chain::HashedCut,
+    chain::{Ancestry, HashedCut, collect_commitments},
     start_check::{Incarnation, StartCheck},
 };
 
@@ -76,7 +76,7 @@ impl Authority {
         Some(match (&self.recovery.phase, &self.recovery.nonce_state) {
             _ if self.is_ready() => return None,
             (Phase::OpeningJournal, _) => RecoveryStep::AwaitingQuorum,
-            (Phase::Checking(check), _) => match check.find_required_height() {
+            (Phase::Checking(check), _) => match self.find_required_height(check) {
                 None => RecoveryStep::AwaitingQuorum,
                 Some(height) if height > self.heights.get_settled_through() => {
                     RecoveryStep::CatchingUp
@@ -90,9 +90,16 @@ impl Authority {
         })
     }
 
+    /// After `unfence`, a whole quorum of replies may be too low, so any certificate counts as well.
+    fn find_required_height(&self, check: &StartCheck) -> Option<CheckpointNumber> {
+        let height = check.find_required_height()?;
+        let certified_through = self.heights.get_certified_through();
+        Some(if self.is_fence_overridden() { height.max(certified_through) } else { height })
+    }
+
     pub(super) fn begin_recovery(&mut self, journal: JournalState) {
-        if let JournalState::Intact { newest_vote: Some(round) } = journal {
-            self.engine.journal_epoch = round.epoch;
+        if let JournalState::Intact { epoch, newest_vote } = journal {
+            (self.engine.journal_epoch, self.engine.journal_vote) = (epoch, newest_vote);
         }
         let is_journal_lost = journal == JournalState::Lost;
         let is_journal_newer = self.engine.journal_epoch > self.signing_state.get_epoch();
@@ -159,6 +166,7 @@ impl Authority {
         nonce: u64,
         finalized_round: Round,
     ) {
+        self.send_newest_certificate(sender);
         let finalization = self.signing_state.finalization.clone();
         if let Some(newer) = finalization.filter(|own| own.round > finalized_round) {
             self.send_message(sender, AuthorityMessage::Finalization(newer));
@@ -215,7 +223,7 @@ impl Authority {
         }
         let can_vote = match &self.recovery.phase {
             Phase::Checking(check) => {
-                check.find_required_height().is_some_and(|height| self.has_reached(height))
+                self.find_required_height(check).is_some_and(|height| self.has_reached(height))
             }
             Phase::Fenced => matches!(self.recovery.nonce_state, NonceState::Stored(_)),
             Phase::OpeningJournal | Phase::Active => false,
@@ -235,9 +243,24 @@ impl Authority {
             && (is_below_floor || number == CheckpointNumber::GENESIS)
     }
 
+    /// Whether this authority holds the cut of its journal's newest vote, the unfinalized ancestors
+    /// of that cut, and all their commitments.
+    fn holds_voted_cuts(&mut self) -> bool {
+        let voted_cut = self.engine.journal_vote.and_then(|round| self.chain.find_digest(round));
+        let ancestry = voted_cut.map(|digest| self.chain.trace_ancestry(digest));
+        let Some(Ancestry::Complete(cuts)) = ancestry else { return false };
+        collect_commitments(&cuts).iter().all(|digest| self.pool.get(digest).is_some())
+    }
+
     /// Voting need not wait for the cleared fence to be durable: a crash before then fences again.
     fn enter_active_phase(&mut self) {
+        // The engine would replay certificates for cuts that may be lost on every disk, and then
+        // extend no other chain. Where the cuts survive, the journal keeps them final.
+        if self.is_fence_overridden() && !self.holds_voted_cuts() {
+            self.engine.discard_journal();
+        }
         self.recovery.phase = Phase::Active;
+        self.monitor.record_start(self.now.monotonic, self.heights.get_certified_through());
         if self.signing_state.fence != FenceState::Clear {
             self.signing_state.fence = FenceState::Clear;
             self.writes.store_signing_state(&self.signing_state);

@@ -120,6 +120,7 @@ impl Node {
 
     pub fn open_intact_journal(&mut self) {
         self.report_event(ConsensusEvent::JournalOpened(JournalState::Intact {
+            epoch: 0,
             newest_vote: None,
         }));
     }

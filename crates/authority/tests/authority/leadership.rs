@@ -182,6 +182,20 @@ fn authority_complains_about_a_peer_that_signs_no_checkpoint() {
 }
 
 #[test]
+fn restarted_authority_complains_only_about_absence_that_it_has_observed() {
+    let mut node = Node::new();
+    (0..10).for_each(|_| drop(run_view(&mut node, 250)));
+    let mut node = node.restart();
+    node.pass_start_check();
+    for expected in [vec![], vec![], vec![], vec![AuthorityIndex(3)]] {
+        node.advance_ms(250);
+        (1..=2).for_each(|sender| node.receive_have(sender, &[]));
+        node.store_checkpoint(&[]);
+        assert_eq!(list_accused_leaders(&node), expected);
+    }
+}
+
+#[test]
 fn last_cut_of_an_epoch_has_no_child_in_that_epoch() {
     let mut node = Node::new();
     let last = create_empty_cut(&node.peers, 1);

@@ -165,3 +165,62 @@ fn operator_override_keeps_the_start_check_and_applies_once() {
     node.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));
     assert_inactive(&mut node, AuthorityPhase::Fenced);
 }
+
+#[test]
+fn journal_of_a_later_epoch_raises_a_fence_although_it_holds_no_vote_of_that_epoch() {
+    let mut node = Node::new().restart();
+    let newest_vote = Some(Round { epoch: 0, view: 1 });
+    node.report_event(ConsensusEvent::JournalOpened(JournalState::Intact {
+        epoch: 1,
+        newest_vote,
+    }));
+    node.advance_ms(500);
+    assert_inactive(&mut node, AuthorityPhase::Fenced);
+}
+
+fn restart_unfenced(mut node: Node, newest_vote: Option<Round>) -> Node {
+    node.disk.state.signing_state.as_mut().unwrap().fence = FenceState::Overridden;
+    let mut node = node.restart();
+    node.report_event(ConsensusEvent::JournalOpened(JournalState::Intact {
+        epoch: 0,
+        newest_vote,
+    }));
+    node
+}
+
+#[test]
+fn unfenced_authority_keeps_its_journal_only_with_the_cut_of_its_newest_vote() {
+    for is_cut_lost in [false, true] {
+        let mut node = Node::new();
+        let cut = node.create_cut(&[]);
+        node.request_verdict(&cut);
+        if is_cut_lost {
+            (node.disk.state.records, node.disk.generation_start) = (Vec::new(), 0);
+        }
+        let mut node = restart_unfenced(node, Some(cut.get_round()));
+        node.answer_start_check(&[(1, 1), (2, 1)]);
+        assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 1 }, is_cut_lost)]);
+    }
+}
+
+#[test]
+fn unfenced_authority_does_not_vote_below_the_certificate_in_a_start_check_reply() {
+    let mut newer_node = Node::new();
+    newer_node.store_checkpoint(&[]);
+    let finalized_round = newer_node.peers.head.get_round();
+    newer_node.receive_from(1, AuthorityMessage::StartCheck { nonce: 1, finalized_round });
+    let mut certificates = collect_sent!(newer_node, AuthorityMessage::Certificate(sent) => sent);
+    let certificate = certificates.pop().unwrap();
+
+    for signing_state in [Some(SigningState::new(FenceState::Fenced)), None] {
+        let mut node = Node::new();
+        node.disk.state.signing_state = signing_state.or(node.disk.state.signing_state);
+        let mut node = restart_unfenced(node, None);
+        node.receive_from(3, AuthorityMessage::Certificate(certificate.clone()));
+        node.answer_start_check(&[(1, 1), (2, 1)]);
+        node.advance_ms(1_000);
+        assert_inactive(&mut node, AuthorityPhase::Starting);
+        assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::CatchingUp));
+        assert!(collect_actions!(node, Action::Consensus(command) => command).is_empty());
+    }
+}

@@ -187,9 +187,11 @@ impl ProxiedCommittee {
     }
 
     /// Waits until authority `index` has stored the checkpoint of `receipt`, and compares the two.
-    pub async fn assert_holds_receipt(&self, index: u16, receipt: &Receipt) {
+    /// Returns the checkpoint's cut.
+    pub async fn assert_holds_receipt(&self, index: u16, receipt: &Receipt) -> Cut {
         self.wait_for_status(index, |status| status.stored_through >= receipt.checkpoint).await;
         let stored = self.connect_to(index).get_checkpoint(receipt.checkpoint).await.unwrap();
         assert_eq!(stored.digest, receipt.checkpoint_digest, "the ledger forked");
+        stored.cut.decode_value().unwrap()
     }
 }

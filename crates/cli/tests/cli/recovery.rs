@@ -2,9 +2,14 @@
 
 use std::fs;
 
-use quorumsync_types::AuthorityPhase;
+use quorumsync_client::api::StatusReply;
+use quorumsync_types::{AuthorityPhase, CheckpointNumber, Cut, NodeId, Round, testing::TestLedger};
 
-use crate::proxied_committee::{Groups, ProxiedCommittee};
+use crate::{
+    fixture::{AUTHORITY, MIRROR, create_command, run_command},
+    processes::{NodeProcesses, replace_directory},
+    proxied_committee::{Groups, ProxiedCommittee},
+};
 
 const LAGGING: [u16; 2] = [0, 1];
 const RELAYS: [u16; 2] = [2, 3];
@@ -18,6 +23,16 @@ fn split_network(moved_count: usize) -> Groups {
     groups.chain([[&LAGGING, moved].concat()]).collect()
 }
 
+/// Asserts what must precede a vote: the authority has built the checkpoint of `cut`, has stored or
+/// signed it, so that its probe replies cover it, and holds a finalization of that round or later.
+fn assert_has_reached(status: &StatusReply, cut: &Cut) {
+    let authority = status.authority.as_ref().unwrap();
+    let covered_through = status.stored_through.max(authority.signed_through);
+    assert!(covered_through.min(authority.built_through) >= cut.number, "{cut:?}: {status:?}");
+    let finalized_round = Round { epoch: authority.epoch, view: authority.finalized_view };
+    assert!(finalized_round >= cut.get_round(), "{cut:?}: {status:?}");
+}
+
 #[tokio::test]
 async fn authorities_restored_one_at_a_time_cannot_fork_the_ledger() {
     let mut committee = ProxiedCommittee::start(7).await;
@@ -25,7 +40,7 @@ async fn authorities_restored_one_at_a_time_cannot_fork_the_ledger() {
     RESTORED.iter().for_each(|&index| committee.back_up_disk(index));
     let receipt = committee.submit_transfer(RELAYS[0]).await;
 
-    let mut heights_at_first_vote = Vec::new();
+    let mut statuses_at_first_vote = Vec::new();
     for (position, index) in RESTORED.into_iter().enumerate() {
         let restarted = &RESTORED[position..];
         committee.stop_authorities(restarted).await;
@@ -36,8 +51,7 @@ async fn authorities_restored_one_at_a_time_cannot_fork_the_ledger() {
         committee.start_authorities(restarted);
         let status = committee.wait_for_phase(index, AuthorityPhase::Active).await;
         committee.set_groups(split_network(position + 1));
-        let signed_through = status.authority.unwrap().signed_through;
-        heights_at_first_vote.push(status.stored_through.max(signed_through));
+        statuses_at_first_vote.push(status);
         if !committee.is_ready(index).await {
             committee.set_groups(vec![[&RELAYS[..], &RESTORED].concat()]);
             committee.wait_until_ready(&[index]).await;
@@ -46,8 +60,8 @@ async fn authorities_restored_one_at_a_time_cannot_fork_the_ledger() {
 
     committee.set_groups(split_network(RESTORED.len()));
     committee.submit_transfer(LAGGING[0]).await;
-    committee.assert_holds_receipt(LAGGING[0], &receipt).await;
-    assert!(heights_at_first_vote.iter().all(|&height| height >= receipt.checkpoint));
+    let cut = committee.assert_holds_receipt(LAGGING[0], &receipt).await;
+    statuses_at_first_vote.iter().for_each(|status| assert_has_reached(status, &cut));
 }
 
 #[tokio::test]
@@ -78,5 +92,56 @@ async fn ledger_resumes_after_every_signing_state_is_lost_and_a_quorum_is_unfenc
     let last_receipt = committee.submit_transfer(0).await;
     for receipt in [first_receipt, second_receipt, last_receipt] {
         committee.assert_holds_receipt(3, &receipt).await;
+    }
+}
+
+async fn wait_until_stored(
+    processes: &mut NodeProcesses,
+    nodes: &[NodeId],
+    number: CheckpointNumber,
+) {
+    for &node in nodes {
+        let has_stored = async |processes: &NodeProcesses| {
+            let status = processes.connect_to(node).get_status().await;
+            status.is_ok_and(|status| status.stored_through >= number)
+        };
+        processes.wait_until(&format!("{node} stores checkpoint {number}"), has_stored).await;
+    }
+}
+
+#[tokio::test]
+async fn ledger_resumes_from_the_store_of_a_mirror_after_every_authority_loses_its_disk() {
+    let mirrors = [(MIRROR, Default::default())];
+    let mut processes = NodeProcesses::create(TestLedger::new(5, 4, 4), &mirrors);
+    let (nodes, authorities) = (processes.list_nodes(), processes.list_authorities());
+    processes.initialize_nodes();
+    processes.start_nodes(&nodes);
+    processes.wait_until_active(&authorities).await;
+    let saved = processes.save_transfer(1).await;
+    wait_until_stored(&mut processes, &[MIRROR], saved).await;
+    let digest = processes.connect_to(MIRROR).get_checkpoint(saved).await.unwrap().digest;
+    processes.kill_nodes(&nodes).await;
+
+    let get_directory = |node| processes.layout.get_data_directory(node);
+    authorities.iter().for_each(|&node| fs::remove_dir_all(get_directory(node)).unwrap());
+    replace_directory(&get_directory(MIRROR), &get_directory(AUTHORITY));
+    processes.start_nodes(&nodes);
+    wait_until_stored(&mut processes, &[MIRROR], saved).await;
+    let newest = processes.connect_to(MIRROR).get_status().await.unwrap().stored_through;
+    wait_until_stored(&mut processes, &authorities, newest).await;
+
+    let quorum = &authorities[1..];
+    processes.kill_nodes(quorum).await;
+    for &node in quorum {
+        let settings_path = processes.layout.get_settings_path(node);
+        run_command(create_command("unfence --settings").arg(settings_path)).unwrap();
+    }
+    processes.start_nodes(quorum);
+    processes.wait_until_active(&authorities).await;
+    let last = processes.save_transfer(2).await;
+    assert!(last > newest);
+    wait_until_stored(&mut processes, &nodes, last).await;
+    for node in nodes {
+        assert_eq!(processes.connect_to(node).get_checkpoint(saved).await.unwrap().digest, digest);
     }
 }

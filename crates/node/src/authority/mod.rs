@@ -25,9 +25,10 @@ pub fn initialize(directory: &DataDirectory, index: AuthorityIndex) -> Result<()
     SigningLog::open(directory, index)?.0.store_state(&SigningState::new(FenceState::Clear))
 }
 
-/// Makes a stopped authority vote at its next start, with no start check and no fence.
+/// Lifts the fence of a stopped authority, so that the start check alone precedes its next vote.
 ///
-/// It may then contradict votes that it has lost, so it counts among the f faulty authorities.
+/// It may then contradict votes that it has lost, so it counts among the f faulty authorities
+/// until it is ready.
 pub fn unfence(directory: &DataDirectory, index: AuthorityIndex) -> Result<(), StorageError> {
     let (mut log, state) = SigningLog::open(directory, index)?;
     let fence = FenceState::Overridden;

@@ -7,7 +7,7 @@ use quorumsync_types::{ConsensusFloor, JournalState};
 use crate::cluster::{Cluster, GENESIS, Node};
 
 fn assert_journal_covers_votes(node: &Node) {
-    let Some(JournalState::Intact { newest_vote }) = node.journal_state else {
+    let Some(JournalState::Intact { newest_vote, .. }) = node.journal_state else {
         panic!("the journal is {:?}", node.journal_state);
     };
     assert!(newest_vote >= node.votes.iter().map(VoteBody::get_round).max());
@@ -51,6 +51,20 @@ fn damaged_journal_is_lost_until_discarded() {
         cluster.reopen_node(0);
         assert_journal_covers_votes(&cluster.nodes[0]);
     }
+}
+
+#[test]
+fn journal_reports_an_epoch_in_which_it_holds_no_vote() {
+    let mut cluster = Cluster::start(4);
+    cluster.finalize_views(3);
+    let digest = cluster.get_newest_finalization().digest;
+    cluster.start_engine(0, ConsensusFloor::Genesis { epoch: 1, digest }, false);
+    cluster.run_for(Duration::from_millis(1));
+    cluster.reopen_node(0);
+    let Some(JournalState::Intact { epoch, newest_vote }) = cluster.nodes[0].journal_state else {
+        panic!("the journal is lost");
+    };
+    assert_eq!((epoch, newest_vote.map(|round| round.epoch)), (1, Some(0)));
 }
 
 #[test]

@@ -42,6 +42,10 @@ impl FreshnessChecker {
         }
     }
 
+    pub fn get_certified_through(&self) -> CheckpointNumber {
+        self.certifications.last().map(|&(_, number)| number).unwrap_or_default()
+    }
+
     /// A mirror answers every read that arrived before `fresh_time` from `stored_through`.
     pub fn check_mirror(
         &self,

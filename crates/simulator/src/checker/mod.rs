@@ -15,8 +15,8 @@ use quorumsync_ordering::{VoteBody, decode_vote};
 use quorumsync_storage::StoreReader;
 use quorumsync_sync::SyncMachine;
 use quorumsync_types::{
-    AuthorityMessage, Message, NodeId, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
-    testing::TestLedger,
+    AuthorityMessage, CheckpointNumber, Message, NodeId, VerifiedChunk, VerifiedEvidence,
+    VerifiedWindow, testing::TestLedger,
 };
 
 use self::{freshness::FreshnessChecker, replica::ReplicaChecker, votes::VoteChecker};
@@ -73,6 +73,11 @@ impl Checker {
     /// Whether the honest `host` has proposed or accepted a cut after `time`.
     pub fn has_notarized_since(&self, host: HostIndex, time: Duration) -> bool {
         self.hosts[host].as_ref().is_some_and(|host| host.last_notarize_time > time)
+    }
+
+    /// Returns the newest checkpoint that a quorum has signed, whether or not any node has stored it.
+    pub fn get_certified_through(&self) -> CheckpointNumber {
+        self.freshness.get_certified_through()
     }
 
     pub fn allow_data_loss(&mut self, index: HostIndex, is_detectable: bool) {

@@ -134,6 +134,10 @@ pub enum HostAction {
     Unfence,
     BackUpDisk,
     RestoreDisk,
+    /// Replaces the disk by a copy of another host's.
+    CopyDisk {
+        source: HostIndex,
+    },
     /// Restores parts of the backup and restarts the process, or does nothing if `max_recovering_count`
     /// forbids it. Bits 0 to 4 of `mask` select `signing/`, `consensus/`, `pending/`, `retained/` and
     /// `admitted/`, and bit 5 all other files.

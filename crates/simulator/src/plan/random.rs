@@ -17,7 +17,8 @@ use strum::VariantArray;
 
 use super::{
     FaultAction, HostAction, HostIndex, HostPlan, LoadPlan, NetworkConditions, NetworkPlan, Plan,
-    Role, rollbacks::{add_rollbacks, draw_partial_restore},
+    Role,
+    rollbacks::{add_rollbacks, draw_partial_restore},
 };
 
 const BYTES_PER_MBIT: u64 = 125_000;
