@@ -7,6 +7,7 @@ use quorumsync_simulator::{
     HostAction::{self, *},
     Plan, Property, Report, Role, draw_partial_restore, run_simulation,
 };
+use quorumsync_types::Lane;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -177,6 +178,11 @@ fn ledger_resumes_after_every_signing_state_is_deleted() {
 #[test]
 fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
     assert_ledger_resumes(|plan, time_ms| {
+        // Long links make a notarized cut wait for its checkpoint, and fast disks keep epoch 0.
+        plan.network.zone_delay = Duration::from_millis(50);
+        for (zone, host) in plan.hosts.iter_mut().enumerate() {
+            (host.zone, host.max_disk_latency) = (zone, Duration::from_millis(1));
+        }
         add_actions(plan, time_ms, 0..4, &["signing/", "pending/", "retained/"].map(DeleteFiles));
         add_unfencing(plan, time_ms, 0..4);
     });
@@ -226,7 +232,12 @@ fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
     assert_ledger_resumes(|plan, time_ms| {
         add_actions(plan, time_ms, 1..4, &[BackUpDisk]);
         add_actions(plan, 15_000, 1..4, &[RestoreDisk]);
+        // They hear of the newer checkpoints at once, and can fetch them only later.
+        let streams =
+            (1..4).flat_map(|host| [Lane::Live, Lane::Bulk].map(|lane| ([0, host], lane)));
+        add_fault(plan, 16_000, FaultAction::StallStreams(streams.collect()));
         add_actions(plan, 16_000, 0..4, &[DeleteFiles("signing/"), Unfence, Start]);
+        add_fault(plan, 19_000, FaultAction::StallStreams(Vec::new()));
     });
 }
 
