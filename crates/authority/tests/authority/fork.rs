@@ -35,6 +35,15 @@ fn finalization_that_does_not_descend_from_the_head_is_a_fork() {
 }
 
 #[test]
+fn replay_that_diverges_from_the_built_header_is_a_fork() {
+    let mut node = Node::new();
+    let completion = Completion::ReplayDiverged(CheckpointNumber(1));
+    node.machine.handle_completion(node.now, completion);
+    node.advance_ms(1);
+    assert_eq!(find_reported_fork(&node), Some(1));
+}
+
+#[test]
 fn stored_cut_that_contradicts_a_finalized_one_is_a_fork() {
     let (mut node, mut other) = (Node::new(), create_other_branch());
     let missing_batch = node.peers.create_commitment(1, 1);

@@ -1,10 +1,12 @@
 //! A mirror whose disk holds another branch than the authorities' disks.
 
+use quorumsync_storage::{Corruption, MemoryFileSystem};
+use quorumsync_sync::{Completion, Job, StoreBatch, StoreWrites};
 use quorumsync_types::{
     CheckpointNumber, CheckpointProof, ForkProof, IncidentKind, Message, SyncMessage,
 };
 
-use crate::{SECOND, authority, cluster::Cluster, mirror};
+use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror, replica::Process};
 
 /// Certifies one window per entry of `window_lengths`. Chains with equal seeds share their keys.
 fn create_branch(window_lengths: &[usize], updates_per_checkpoint: usize) -> Cluster {
@@ -17,14 +19,17 @@ fn create_branch(window_lengths: &[usize], updates_per_checkpoint: usize) -> Clu
     cluster
 }
 
+fn move_mirror_disk(mut source: Cluster, destination: &mut Cluster) {
+    source.stop_node(mirror(0));
+    destination.stop_node(mirror(0));
+    let replica = destination.get_replica(mirror(0));
+    (replica.disk, replica.highest_watermark) = (source.get_replica(mirror(0)).disk.clone(), None);
+    destination.start_node(mirror(0));
+}
+
 fn assert_all_halt(mirror_windows: &[usize], authority_windows: &[usize], offender_count: usize) {
-    let (mut other, mut cluster) =
-        (create_branch(mirror_windows, 9), create_branch(authority_windows, 1));
-    other.stop_node(mirror(0));
-    cluster.stop_node(mirror(0));
-    let replica = cluster.get_replica(mirror(0));
-    (replica.disk, replica.highest_watermark) = (other.get_replica(mirror(0)).disk.clone(), None);
-    cluster.start_node(mirror(0));
+    let mut cluster = create_branch(authority_windows, 1);
+    move_mirror_disk(create_branch(mirror_windows, 9), &mut cluster);
     let stored_through = cluster.get_status(mirror(0)).stored_through;
     cluster.run_for(20 * SECOND);
     assert_eq!(cluster.get_status(mirror(0)).stored_through, stored_through);
@@ -92,4 +97,86 @@ fn forged_and_consistent_proofs_halt_nobody() {
         assert_eq!(cluster.get_status(authority(0)).forked_at, None);
     }
     cluster.wait_until_current(mirror(0), SECOND);
+}
+
+/// Certifies each checkpoint alone. Every replica then has a snapshot at the same number.
+fn create_branch_with_snapshots(updates_per_checkpoint: usize) -> Cluster {
+    let mut cluster = Cluster::start(1, 4, 2);
+    for id in Vec::from_iter(cluster.replicas.keys().copied()) {
+        cluster.stop_node(id);
+        cluster.get_replica(id).run_byte_count = 256 << 10;
+        cluster.start_node(id);
+    }
+    for _ in 0..40 {
+        cluster.create_history(1, updates_per_checkpoint);
+        cluster.run_for(SECOND / 4);
+    }
+    cluster.run_for(5 * SECOND);
+    cluster
+}
+
+#[test]
+fn repair_takes_no_manifest_from_another_branch() {
+    let (other, mut cluster) = (create_branch_with_snapshots(2), create_branch_with_snapshots(1));
+    cluster.stop_node(mirror(0));
+    let disk = &cluster.get_replica(mirror(0)).disk;
+    for path in disk.list_files().iter().filter(|path| path.starts_with("manifests/")) {
+        disk.corrupt_file(path, Corruption::Flip).unwrap();
+    }
+    cluster.start_node(mirror(0));
+    let Process { store, executor, .. } = cluster.get_process(mirror(0));
+    let mut numbers = (1..=store.get_stored_through().0).map(CheckpointNumber);
+    let damaged = numbers.find(|&number| store.read_header(number).is_err()).unwrap();
+
+    let offer_repair = |source: &Cluster| {
+        let window = source.get_process(authority(0)).store.read_window_prefix(damaged, 1);
+        let window = window.unwrap().unwrap().verify(&source.chain.ledger.committee).unwrap();
+        let writes = StoreWrites { windows: vec![window], ..StoreWrites::default() };
+        let batch = StoreBatch { writes, force_commit: true, run_maintenance: false };
+        let Ok(Completion::Stored(report)) = executor.execute(Job::Store(batch)) else { panic!() };
+        (report.conflicting_checkpoint.is_some(), store.read_header(damaged).is_ok())
+    };
+    assert_eq!(offer_repair(&other), (true, false));
+    assert_eq!(offer_repair(&cluster), (false, true));
+}
+
+fn restart_mirror_from_snapshot(cluster: &mut Cluster) {
+    cluster.stop_node(mirror(0));
+    let replica = cluster.get_replica(mirror(0));
+    (replica.disk, replica.highest_watermark) = (MemoryFileSystem::new(1), None);
+    replica.starts_from_snapshot = true;
+    cluster.start_node(mirror(0));
+}
+
+#[test]
+fn snapshot_offers_of_two_branches_halt_a_new_mirror() {
+    let (other, mut cluster) = (create_branch_with_snapshots(2), create_branch_with_snapshots(1));
+    let offer = other.get_process(authority(0)).store.read_snapshot_offer().unwrap().unwrap();
+    cluster.set_fault((0..4).map(authority), Fault::Drip(SECOND / 5));
+    cluster.stop_node(mirror(1));
+    restart_mirror_from_snapshot(&mut cluster);
+    for _ in 0..100 {
+        let message = Message::Sync(SyncMessage::SnapshotOffer(Box::new(offer.clone())));
+        cluster.send_message(authority(0), mirror(0), message);
+        cluster.run_for(SECOND / 20);
+    }
+    let status = cluster.get_status(mirror(0));
+    assert_eq!(status.forked_at, Some(offer.checkpoint.get_header().number), "{status:?}");
+    assert_eq!(status.stored_through, CheckpointNumber::GENESIS);
+}
+
+#[test]
+fn mirror_with_only_a_snapshot_of_another_branch_halts_at_the_next_checkpoint() {
+    let (mut other, mut cluster) =
+        (create_branch_with_snapshots(2), create_branch_with_snapshots(1));
+    restart_mirror_from_snapshot(&mut other);
+    other.wait_until_current(mirror(0), 30 * SECOND);
+    let next = other.get_status(mirror(0)).stored_through.next();
+    assert_eq!(other.get_status(mirror(0)).oldest_checkpoint, Some(next));
+
+    move_mirror_disk(other, &mut cluster);
+    cluster.create_history(1, 1);
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status(mirror(0));
+    assert_eq!((status.forked_at, status.stored_through.next()), (Some(next), next));
 }
