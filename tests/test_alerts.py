@@ -115,9 +115,14 @@ def check_alerts(
         ],
     }
     input_series = [{"series": name, "values": values} for name, values in series.items()]
-    test = {"interval": "15s", "input_series": input_series, "promql_expr_test": [query]}
+    run_rule_test(directory, "15s", input_series, query)
+
+
+def run_rule_test(directory: Path, interval: str, input_series: object, query: object) -> None:
+    test = {"interval": interval, "input_series": input_series, "promql_expr_test": [query]}
+    suite = {"rule_files": [str(RULES_PATH)], "evaluation_interval": interval, "tests": [test]}
     path = directory / "test.yml"
-    path.write_text(yaml.safe_dump({"rule_files": [str(RULES_PATH)], "tests": [test]}))
+    path.write_text(yaml.safe_dump(suite))
     run_command("promtool", "test", "rules", path)
 
 
@@ -137,6 +142,22 @@ def test_faulty_nodes_cannot_silence_alerts_about_others(
     for node in [*faulty_authorities, "mirror-1"]:
         series |= create_false_series(node)
     check_alerts(tmp_path, series, expected, "|".join(expected))
+
+
+def test_problem_that_is_reported_after_five_seconds_fires_within_ten(tmp_path: Path) -> None:
+    intervals = yaml.safe_load((REPOSITORY / "deploy/prometheus.yml").read_bytes())["global"]
+    scrape_s, evaluation_s = (
+        int(intervals[f"{name}_interval"].removesuffix("s")) for name in ("scrape", "evaluation")
+    )
+    # The fault begins at time 0. At worst, each step has just missed the result of the one before.
+    values = f"0x{5 + scrape_s + evaluation_s - 1} 1x10"
+    query = {
+        "expr": 'count(ALERTS{alertstate="firing",kind="disk_hung"})',
+        "eval_time": "10s",
+        "exp_samples": [{"labels": "{}", "value": 1}],
+    }
+    series = {"series": format_series(MIRRORS[0], 'problem{kind="disk_hung"}'), "values": values}
+    run_rule_test(tmp_path, "1s", [series], query)
 
 
 def test_every_alert_has_a_case() -> None:

@@ -110,4 +110,13 @@ def test_lost_quorum_raises_alerts_until_it_returns(
     expected = {"MirrorBehind", "NodeDown", "NodeProblem", "QuorumAtRisk"}
     with cluster.kill_nodes(*AUTHORITIES[2:]):
         wait_until(lambda: get_active_alerts(prometheus) >= expected, f"{expected} are active")
+        for kind in ("ledger_stalled", "authority_unreachable"):
+            query = f'count(ALERTS{{alertstate="firing",kind="{kind}"}}) == 3'
+            wait_until(partial(run_query, prometheus, query), f"all running nodes report {kind}")
     wait_until(lambda: not get_active_alerts(prometheus), "no alert is active")
+
+
+def test_every_kind_of_problem_is_documented(prometheus: httpx.Client) -> None:
+    manual = (REPOSITORY / "docs/monitoring.md").read_text().partition("## Problems")[2]
+    documented = re.findall(r"^\| `(\w+)` \|", manual.partition("## Metrics")[0], re.MULTILINE)
+    assert set(documented) - {"kind"} == set(get_data(prometheus, "label/kind/values"))

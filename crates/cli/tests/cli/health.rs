@@ -12,6 +12,7 @@ use crate::{
         wait_until_ready,
     },
     processes::NodeProcesses,
+    scripted_peers::send_repeatedly,
 };
 
 const AUTHORITIES: [NodeId; 4] = [
@@ -25,7 +26,7 @@ fn create_processes() -> NodeProcesses {
     let mut processes =
         NodeProcesses::create(TestLedger::new(5, 4, 100), &[(MIRROR, Default::default())]);
     processes.preload_path =
-        Some(compile_preload_library("slow_fsync", processes.directory.path()));
+        Some(compile_preload_library("disk_faults", processes.directory.path()));
     processes.initialize_nodes();
     processes
 }
@@ -82,6 +83,19 @@ async fn hung_disks_are_named_and_so_is_the_halt_that_they_cause() {
 
     fs::write(get_directory(MIRROR).join("hang-fsync"), "").unwrap();
     wait_for_problem(&processes.urls[&MIRROR], ProblemKind::DiskHung).await;
+}
+
+#[tokio::test]
+async fn full_disk_is_named_until_it_has_space() {
+    let processes = start_processes().await;
+    let nodes = [AUTHORITY, MIRROR];
+    let get_trigger_path = |node| processes.layout.get_node_directory(node).join("full-disk");
+    nodes.into_iter().for_each(|node| fs::write(get_trigger_path(node), "").unwrap());
+    for node in nodes {
+        wait_for_problem(&processes.urls[&node], ProblemKind::DiskFull).await;
+        fs::remove_file(get_trigger_path(node)).unwrap();
+    }
+    wait_until_all_ready(&processes).await;
 }
 
 #[tokio::test]
@@ -156,4 +170,21 @@ async fn proven_offender_is_named_by_a_node_that_got_the_evidence_from_a_peer() 
     let detail = wait_for_problem(&processes.urls[&MIRROR], ProblemKind::ProvenOffender).await;
     assert_eq!(detail, "evidence against authority-3");
     wait_until_ready(&processes.urls[&MIRROR]).await;
+}
+
+#[tokio::test]
+async fn ready_authority_names_the_sender_of_an_invalid_certificate() {
+    let mut processes = create_processes();
+    processes.start_nodes(&AUTHORITIES[..3]);
+    let url = &processes.urls[&AUTHORITY];
+    wait_until_ready(url).await;
+    let round = Round { epoch: 1_000, view: 1 };
+    let finalization = Finalization { round, digest: CutDigest([0; 32]), proof: "junk".into() };
+    let message = Message::Authority(AuthorityMessage::Finalization(finalization));
+    let detail = tokio::select! {
+        detail = wait_for_problem(url, ProblemKind::InvalidMessages) => detail,
+        never = send_repeatedly(&processes.layout, &AUTHORITIES[3..], message) => never,
+    };
+    assert_eq!(detail, "authority-3: finalization of view 1 does not verify");
+    wait_until_ready(url).await;
 }

@@ -21,6 +21,7 @@ mod recovery;
 mod released_data;
 mod retention;
 mod retryable_errors;
+mod scripted_peers;
 mod scrub;
 mod settings;
 mod signature_vectors;

@@ -1,6 +1,6 @@
 //! Peer connections between real processes: their limits, and what status says when they fail.
 
-use std::{fs, net::SocketAddr, process::Command};
+use std::{fs, net::SocketAddr, process::Command, thread::available_parallelism};
 
 use quorumsync::testnet::{Layout, ReservedPorts};
 use quorumsync_client::{NodeClient, Url, api::Consistency};
@@ -13,6 +13,7 @@ use crate::fixture::{
     AUTHORITY, MIRROR, create_node_command, initialize_nodes, retry_while_behind, run_command,
     wait_for_problem, wait_for_status, wait_until_ready,
 };
+use crate::scripted_peers::send_repeatedly;
 
 /// The files of one authority and one mirror.
 struct NodePair {
@@ -79,6 +80,24 @@ async fn idle_connections_beyond_the_open_file_limit_stop_neither_the_ledger_nor
     tokio::select! {
         () = wait_for_progress(&pair.mirror_url) => {}
         status = authority.wait() => panic!("the authority exited with {status:?}"),
+    }
+}
+
+#[tokio::test]
+async fn ready_authority_reports_that_mirrors_exceed_their_descriptors() {
+    let (pair, core_count) = (NodePair::new(), available_parallelism().unwrap().get());
+    let min_open_file_limit = 256 + 8 * core_count + 10;
+    let command = pair.create_limited_command(min_open_file_limit);
+    let _authority = tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap();
+    wait_until_ready(&pair.authority_url).await;
+    let mirrors: Vec<_> = (0..32).map(|id| MirrorId(id).into()).collect();
+    let check_status = async {
+        wait_for_problem(&pair.authority_url, ProblemKind::ConnectionLimit).await;
+        wait_until_ready(&pair.authority_url).await;
+    };
+    tokio::select! {
+        () = check_status => {}
+        never = send_repeatedly(&pair.layout, &mirrors, Message::Probe { nonce: 0 }) => never,
     }
 }
 

@@ -10,7 +10,7 @@ use quorumsync_types::{Problem, ProblemKind};
 
 use super::STALL_TIMEOUT;
 
-/// A checkpoint waits for about six fsyncs in a row, so this halves the rate of checkpoints.
+/// A checkpoint waits for several fsyncs in a row, so this lowers the rate of checkpoints.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(75);
 
 pub(super) fn find_problem(activity: &DiskActivity, root: &Path, now: Instant) -> Option<Problem> {

@@ -1,6 +1,7 @@
-/* Preloaded into a node. A file in any parent directory changes each fdatasync below it:
- * `slow-fsync` adds 100 ms, and `hang-fsync` blocks it until that file is removed. */
+/* Preloaded into a node. While a trigger file exists, it affects all files below its directory:
+ * `slow-fsync` adds 100 ms to fdatasync, `hang-fsync` blocks it, and `full-disk` fails pwrite. */
 #define _GNU_SOURCE
+#include <errno.h>
 #include <limits.h>
 #include <stdio.h>
 #include <string.h>
@@ -23,4 +24,10 @@ int fdatasync(int fd) {
     if (has_trigger(fd, "slow-fsync")) usleep(100000);
     while (has_trigger(fd, "hang-fsync")) usleep(10000);
     return syscall(SYS_fdatasync, fd);
+}
+
+ssize_t pwrite64(int fd, const void *buffer, size_t length, off64_t offset) {
+    if (!has_trigger(fd, "full-disk")) return syscall(SYS_pwrite64, fd, buffer, length, offset);
+    errno = ENOSPC;
+    return -1;
 }
