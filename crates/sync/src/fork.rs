@@ -165,6 +165,16 @@ impl ForkMonitor {
         }
     }
 
+    pub fn handle_conflict(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        checkpoint: CheckpointProof,
+    ) {
+        self.finish_check(context, peer, CheckKind::Checkpoint, None);
+        self.record_conflict(context, checkpoint);
+    }
+
     /// After a full disk, the next announcement repeats the save.
     pub fn handle_saved(&mut self, context: &mut Context, is_saved: bool) {
         self.is_saving = false;

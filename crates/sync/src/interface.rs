@@ -109,6 +109,8 @@ pub enum Completion {
     IncidentsSaved,
     /// An error means that the peer's proof is invalid.
     Compared(Comparison, Result<Option<Box<CheckpointProof>>, InvalidData>),
+    /// The peer's checkpoint is valid and contradicts the store, which has no certificate of its own.
+    ConflictFound(NodeId, Box<CheckpointProof>),
     ForkSaved {
         /// `false` if the disk was full.
         is_saved: bool,

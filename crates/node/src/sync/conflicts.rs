@@ -30,7 +30,12 @@ pub(super) fn run_comparison(
         Comparison::Announcement(number) => Some(*number),
     };
     let proof = skip_recoverable(number.map(|number| store.prove_checkpoint(number)).transpose())?;
-    Ok(Completion::Compared(comparison, Ok(proof.flatten().map(Box::new))))
+    Ok(match (comparison, proof.flatten()) {
+        (Comparison::Checkpoint(peer, remote), None) if number.is_some() => {
+            Completion::ConflictFound(peer, remote)
+        }
+        (comparison, proof) => Completion::Compared(comparison, Ok(proof.map(Box::new))),
+    })
 }
 
 /// Returns a checkpoint of `window` that contradicts the store, if there is one.

@@ -166,7 +166,7 @@ fn snapshot_offers_of_two_branches_halt_a_new_mirror() {
 }
 
 #[test]
-fn mirror_with_only_a_snapshot_of_another_branch_halts_at_the_next_checkpoint() {
+fn mirror_with_only_a_snapshot_of_another_branch_halts() {
     let (mut other, mut cluster) =
         (create_branch_with_snapshots(2), create_branch_with_snapshots(1));
     restart_mirror_from_snapshot(&mut other);
@@ -175,8 +175,8 @@ fn mirror_with_only_a_snapshot_of_another_branch_halts_at_the_next_checkpoint() 
     assert_eq!(other.get_status(mirror(0)).oldest_checkpoint, Some(next));
 
     move_mirror_disk(other, &mut cluster);
-    cluster.create_history(1, 1);
     cluster.run_for(5 * SECOND);
     let status = cluster.get_status(mirror(0));
-    assert_eq!((status.forked_at, status.stored_through.next()), (Some(next), next));
+    assert_eq!((status.forked_at, status.watermark), (Some(next.previous()), None));
+    assert_eq!(status.stored_through.next(), next);
 }

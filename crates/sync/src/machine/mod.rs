@@ -167,6 +167,9 @@ impl SyncMachine {
             Completion::Compared(comparison, result) => {
                 self.fork.handle_compared(context, comparison, result)
             }
+            Completion::ConflictFound(peer, checkpoint) => {
+                self.fork.handle_conflict(context, peer, *checkpoint)
+            }
             Completion::ForkSaved { is_saved } => self.fork.handle_saved(context, is_saved),
         }
     }
