@@ -241,6 +241,7 @@ impl Interceptor for Adversary {
     ) {
         self.set_time(now);
         self.observe_message(self.context.node, &message);
+        self.context.observe_subscription(recipients, &message);
         for outgoing in self.forge_message(Outgoing::new(recipients.to_vec(), message)) {
             self.send_message(outgoing, &mut lease);
         }

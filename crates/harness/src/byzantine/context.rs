@@ -31,6 +31,8 @@ pub(super) struct Context {
     pub stored_through: CheckpointNumber,
     /// The last window that the node sent, or received from an honest peer.
     pub latest_window: Option<Box<ManifestWindow>>,
+    /// The peers to whose feed the node itself is subscribed.
+    pub feed_parents: BTreeSet<NodeId>,
     /// Whether any peer has listed this node as an offender.
     pub is_proven_faulty: bool,
     /// How much later than the node intends its proposals leave.
@@ -62,6 +64,7 @@ impl Context {
             honest_authorities,
             stored_through: CheckpointNumber::GENESIS,
             latest_window: None,
+            feed_parents: BTreeSet::new(),
             is_proven_faulty: false,
             proposal_delay: Duration::ZERO,
             rng: create_rng(seed, &format!("adversary {node}")),
@@ -108,6 +111,17 @@ impl Context {
         self.injected.push(Outgoing::new(recipients, message));
     }
 
+    /// `message` is one that the node sends.
+    pub fn observe_subscription(&mut self, recipients: &[NodeId], message: &Message) {
+        match message {
+            Message::Sync(SyncMessage::Subscribe(_)) => self.feed_parents.extend(recipients),
+            Message::Sync(SyncMessage::Unsubscribe) => {
+                self.feed_parents.retain(|parent| !recipients.contains(parent));
+            }
+            _ => {}
+        }
+    }
+
     pub fn observe_message(&mut self, sender: NodeId, message: &Message) {
         let is_own = sender == self.node;
         if self.is_honest(sender) {
@@ -126,6 +140,9 @@ impl Context {
                     holdings: Holdings { stored_through, .. }, ..
                 }),
             ) if is_own => self.stored_through = *stored_through,
+            Message::Sync(SyncMessage::FeedPath(path)) if path.is_empty() => {
+                self.feed_parents.remove(&sender);
+            }
             Message::Authority(AuthorityMessage::Have(have)) if is_own => {
                 self.stored_through = have.progress.certified_through;
             }

@@ -35,6 +35,7 @@ pub enum ActionKind {
     CommittedUpdates,
     DroppedUpdates,
     Requests,
+    Subscriptions,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]

@@ -56,6 +56,12 @@ pub enum Behavior {
     DelayNotarizations,
     /// Sends bursts of consensus certificates with wrong signatures to one authority after another.
     InvalidCertificates,
+    /// Reports the height of the slowest honest mirror, and downloads later history from every peer.
+    PoseAsLagging,
+    /// Serves each peer at the lowest rate that keeps its requests and its service.
+    UploadMinimum,
+    /// Occupies every feed slot that a peer advertises, and offers none.
+    TakeFeedSlots,
 }
 
 #[derive(Clone, Debug, Deserialize)]

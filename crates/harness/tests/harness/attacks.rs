@@ -97,6 +97,13 @@ fn promises_hold_against_attacks_on_ordering() {
     assert_promises_hold(7, 10, &[Equivocate, SelectiveSend, ReplayCommitments, FloodUpdates]);
 }
 
+const ADAPTIVE_BEHAVIORS: &[Behavior] = &[PoseAsLagging, UploadMinimum, TakeFeedSlots];
+
+#[test]
+fn promises_hold_against_adaptive_attackers() {
+    assert_promises_hold(4, 10, ADAPTIVE_BEHAVIORS);
+}
+
 #[test]
 fn promises_hold_against_all_behaviors_at_once() {
     assert_promises_hold(4, 12, ALL_BEHAVIORS);
@@ -153,4 +160,9 @@ define_attack_tests! {
     delay_and_censor_all = &[DelayProposals, EmptyProposals],
     withhold_commitments = &[WithholdCommitments],
     delay_notarizations = &[DelayNotarizations],
+}
+
+// Not part of `combined`: they stay within the protocol, and a banned node is not served.
+define_attack_tests! {
+    adaptive = ADAPTIVE_BEHAVIORS,
 }

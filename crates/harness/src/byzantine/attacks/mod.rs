@@ -1,5 +1,6 @@
 //! The attacks of which the behaviors consist.
 
+mod adaptive;
 mod clients;
 mod delays;
 mod equivocation;
@@ -55,6 +56,9 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::InvalidCertificates => {
             vec![Box::<invalid_certificates::InvalidCertificates>::default()]
         }
+        Behavior::PoseAsLagging => vec![Box::<adaptive::FalseLag>::default()],
+        Behavior::UploadMinimum => create_server(Box::<adaptive::MinimumUpload>::default()),
+        Behavior::TakeFeedSlots => vec![Box::<adaptive::FeedSlots>::default()],
         Behavior::Equivocate => vec![Box::<equivocation::Equivocation>::default()],
     }
 }
