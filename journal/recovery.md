@@ -45,6 +45,30 @@ authorities started at view 0 of epoch 0, far below their stores, and the ledger
 
 `unfence` also no longer skips the start check, so one unfenced authority in a partition stays silent.
 
+## Faults after `unfence`
+
+| fault | options | choice |
+|---|---|---|
+| A kept journal replayed a certificate for a cut that no disk held, and the ledger halted. | Discard the journal always; only after voting to finalize again; or unless the authority holds what it last voted for. | The last. A journal with its cuts keeps a signed checkpoint final, and an authority can receive the new finalization without having voted for it. |
+| A quorum of old stores resumed below a reachable newer peer, since their own replies made a quorum. | Refuse only the vote to finalize again; or raise the start check to every known certificate. | The second, which also covers an old signing state. Replies now carry a certificate. |
+| Only a mirror held the newest checkpoint, and the authorities never fetched it. | Let authorities sync from mirrors; or copy the mirror's data directory. | The copy, which already fenced correctly. It is needed only beyond f faults, where an operator acts anyway. |
+| A journal had entered an epoch without a vote in it. With an older signing state, the process exited. | | The journal reports its own epoch, and the authority fences. |
+
+With the first two fixes removed, 2 and 10 of the 16 seeds of their tests halt. The first plans for these tests passed
+without the fixes: the first needed long links and no epoch change, and the second a peer whose data arrives late.
+
+One loss has no fix. If a quorum signs a checkpoint and loses its disks before any node stores it, `unfence` replaces it.
+Plans that wiped disks at arbitrary instants failed for this reason, and at first looked like new forks. The simulator now
+counts that case, and it excuses nothing else.
+
+## Signed or stored
+
+The test with real processes first required a restored authority to have *stored* the receipt's checkpoint at its first
+vote, and failed on a loaded machine. The authority had pulled the finalized cuts, built and signed them, and
+lacked only the certificate, which peers sent every 500 ms. Before replies carried one, that held in 28 of 72 restores.
+It is safe, because the signature follows the fsync of the payload and probe replies cover it. The height alone
+would not show that the authority stays out of old views, so the test also checks its build and its finalized round.
+
 ## Finding it in the simulator
 
 The simulator missed the fork because it kept rollbacks to f in all, cut no single links, and stopped checking an

@@ -34,8 +34,33 @@ figures are checkpoints per second / epoch changes.
 | 300 ms | before | 0.2 / 1 | 0.23 / 3 |
 | 300 ms | after | 0.3 / 1 | 0.50 / 0 |
 
-The onset still suspended one honest leader in each run. The likely cause is that voters who await a proposal commit
-nothing, so they cannot yet tell slow disks from a slow leader.
+## Suspensions that remain
+
+The onset still suspended one honest leader in each run. No local measurement can prevent that. If disks slow down
+while a leader paces, it syncs its cut and its vote before any voter syncs anything. Its proposal then arrives
+at 450 ms, when the view is about to expire, and the voters have seen exactly what a slow leader shows them. This
+is derived from the timeouts, and was not traced.
+
+| option | verdict |
+|---|---|
+| Measure the log's fsyncs too, or react to a single one | It narrows the interval, and leaves the case above. Not built. |
+| Forgive a leader's first failed view | Each of f faulty leaders could fail twice as many views. A record of the failure in the cut would end the epoch all the same. Not built. |
+| Accept it | Chosen. The failed view is lost either way. The suspension adds two epoch changes, and takes no vote or rate from anyone. |
+
+Suspensions right after a start had two causes. One was a bug: a restarted authority had no signature from any peer,
+so at its first finalization it accused all of them of not signing the last nine checkpoints. Absence now counts from
+the complainer's first vote.
+
+The other is a view that really fails. The first guess was that the start check's 500 ms retry spreads the first
+votes, but seven authorities that restarted together usually voted within 60 ms of each other, also in a run with a
+suspension. The length of the outage decides: the view that was open at the stop fails, and a gap of up to 4 s does not count as an outage. These
+counts are from seven debug builds on a machine with a load average of 25 to 60, after the fix.
+
+| start | runs | with a suspension |
+|---|---|---|
+| new ledger | 24 | 1 |
+| restart at once | 12 | 3 |
+| restart after 4.5 s | 12 | 0 |
 
 ## Rejected proposals
 

@@ -224,10 +224,12 @@ fn restore_directories(
     }
     for path in backup.list_files().into_iter().filter(is_selected) {
         let source = backup.open_file(&path, OpenMode::Read)?;
+        let parent = path.rsplit_once('/').map_or("", |(parent, _)| parent);
+        disk.create_directory(parent)?;
         let target = disk.open_file(&path, OpenMode::Truncate)?;
         target.write_at(0, &source.read_range(0, source.get_length()? as usize)?)?;
         target.sync()?;
-        disk.sync_directory(path.rsplit_once('/').map_or("", |(parent, _)| parent))?;
+        disk.sync_directory(parent)?;
     }
     Ok(())
 }
