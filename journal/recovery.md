@@ -64,8 +64,8 @@ counts that case, and it excuses nothing else.
 ## Signed or stored
 
 The test with real processes first required a restored authority to have *stored* the receipt's checkpoint at its first
-vote, and failed on a loaded machine. The authority had pulled the finalized cuts, built and signed them, and
-lacked only the certificate, which peers sent every 500 ms. Before replies carried one, that held in 28 of 72 restores.
+vote, and failed on a loaded machine. The authority had pulled the finalized cuts, built and signed them, but
+had not stored them. Before replies carried a certificate, that held in 28 of 72 restores; 25 of those still lacked one.
 It is safe, because the signature follows the fsync of the payload and probe replies cover it. The height alone
 would not show that the authority stays out of old views, so the test also checks its build and its finalized round.
 
