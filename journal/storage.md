@@ -37,6 +37,21 @@ fetched from the end of their hash chain, so each is verified on arrival.
 The first snapshot downloader waited out its doubled timeout before each retry. The simulator showed a
 livelock: peers had replaced the chosen snapshot by then. A retry now proceeds once a quorum has answered.
 
+## Skipping ahead, and downloads in progress
+
+A skip could empty the store and then install the snapshot, but a crash in between would lower the stored height.
+The new base is written first, and its rename is the commit point. A store that waits for that write never prunes, so
+on a full disk it first prunes through its own newest snapshot. Staged chunks and uninstalled runs are dropped too, or
+a later flush would create the removed files again.
+
+The first crash test expected every read to be available after the restart. It failed at the first write, before the
+skip had changed anything: a power loss can tear unsynced manifests, and a start then publishes checkpoints whose
+certificate awaits repair. The test accepts that damage alone until the sync has resumed.
+
+A superseded snapshot is unlinked as before and read through an open descriptor. Deferring the unlink would need
+another rule for pruning and for a start. The first such snapshot keeps the single slot, because a newer one that
+displaced it would end the slowest downloads, which need the slot most.
+
 ## Streams of few accounts
 
 A stream with `accounts=` read and hashed every chunk, so an exchange that resumed after a day would have

@@ -14,6 +14,7 @@ pub struct StorageSettings {
     /// A mirror prunes history that is older than this, in certified time. The default keeps all.
     pub retention_s: Option<NonZeroU32>,
     /// A mirror with an empty data directory starts from a peer's snapshot, without earlier history.
+    /// With `retention_s`, so does a mirror that was down for longer than that.
     pub start_from_snapshot: bool,
     /// How much log one index file covers. Snapshots and pruning happen between such files.
     pub index_run_kib: u64,

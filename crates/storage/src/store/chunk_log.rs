@@ -185,6 +185,19 @@ impl ChunkLog {
         self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
     }
 
+    /// Drops the staged chunks through `base`, whose flush would create removed segments again, and
+    /// syncs and closes the written segments.
+    pub(super) fn discard_staged_through(&self, base: CheckpointNumber) -> Result<()> {
+        let mut output = self.output.lock();
+        {
+            let Staging { chunks, byte_count } = &mut *self.staging.lock();
+            chunks.retain(|position, _| position.checkpoint > base);
+            *byte_count = chunks.values().map(|staged| staged.slot.get_padded_length()).sum();
+        }
+        output.unsynced.sync()?;
+        self.sync_queue.sync_files()
+    }
+
     /// Removes the chunks of all checkpoints after `last`. None of them may be pending.
     pub(super) fn remove_after(&self, last: &CheckpointHeader) -> Result<()> {
         let end_block =

@@ -131,10 +131,14 @@ impl ManifestLog {
         Ok(())
     }
 
-    /// Removes the segments that hold no checkpoint after `base`, and continues the log after it.
+    /// Moves the end of the log to `base`, unless it is later.
+    pub(super) fn continue_after(&self, base: CheckpointNumber) {
+        self.last_number.fetch_max(base.0, Ordering::Release);
+    }
+
+    /// Removes the segments that hold no checkpoint after `base`.
     pub(super) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {
         let first = get_segment(base.next());
-        self.last_number.fetch_max(base.0, Ordering::Release);
         self.tables.lock().retain(|&segment, _| segment >= first);
         self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
     }

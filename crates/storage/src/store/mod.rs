@@ -20,6 +20,7 @@ mod rebuild;
 mod replay;
 mod restore;
 mod scrub;
+mod skip;
 mod snapshot;
 mod space;
 mod writer;
@@ -106,5 +107,7 @@ pub fn open_store(
     let reader = StoreReader { shared };
     pruning::remove_history_through(&reader, base)?;
     space::remove_chunks_written_ahead(&reader)?;
-    Ok((StoreWriter::recover(reader.clone(), replay)?, reader))
+    let mut writer = StoreWriter::new(reader.clone(), replay);
+    writer.recover()?;
+    Ok((writer, reader))
 }

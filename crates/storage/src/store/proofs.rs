@@ -45,17 +45,14 @@ impl StoreReader {
         Ok(None)
     }
 
-    /// Returns `None` unless the snapshot at `number` was offered and still has an intact `part`.
+    /// Returns `None` unless the snapshot at `number` is readable and has an intact `part`. Requests
+    /// keep one superseded snapshot readable for a limited time.
     pub fn read_snapshot_part(
         &self,
         number: CheckpointNumber,
         part: SnapshotPart,
     ) -> Result<Option<Vec<u8>>> {
-        self.shared
-            .snapshots
-            .list_files(number..=number)
-            .pop()
-            .map_or(Ok(None), |file| file.read_part(part))
+        self.shared.snapshots.read_part(number, part)
     }
 
     /// Proves the updates at `indexes` of the stored checkpoint `number`, with their outcomes.

@@ -94,6 +94,16 @@ fn prune_through_header(
     ignore_disk_full(result.and_then(|()| remove_history_through(reader, header)))
 }
 
+/// Prunes all history that a start does not replay, regardless of the retention period.
+pub(super) fn prune_through_newest_snapshot(
+    reader: &StoreReader,
+    editor: &StoreEditor<'_>,
+) -> Result<()> {
+    let files = reader.shared.snapshots.list_files(reader.get_pruned_through().next()..);
+    let newest = files.iter().rfind(|file| !file.is_damaged());
+    newest.map_or(Ok(()), |file| prune_through(reader, editor, file))
+}
+
 /// Makes `file` the base if it is intact, and otherwise discards it.
 pub(super) fn prune_through(
     reader: &StoreReader,

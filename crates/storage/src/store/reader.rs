@@ -57,9 +57,10 @@ impl StoreReader {
     /// damaged.
     pub fn has_chunk(&self, position: ChunkPosition) -> bool {
         // A commit publishes before it forgets pending chunks, so this order cannot miss one.
-        let is_held = self.shared.chunks.is_pending(position)
-            || (self.get_pruned_through().next()..=self.get_stored_through())
-                .contains(&position.checkpoint);
+        let is_held = self.shared.chunks.is_pending(position) || {
+            let index = &self.shared.published.read().index;
+            (index.base.number.next()..=index.header.number).contains(&position.checkpoint)
+        };
         is_held && !self.shared.damage.contains(Damage::Chunk(position))
     }
 
@@ -178,9 +179,9 @@ impl StoreReader {
     }
 
     fn find_written_slot(&self, position: ChunkPosition) -> Result<Option<ChunkSlot>> {
-        self.get_index().check_retained(position.checkpoint)?;
         if !self.has_chunk(position) && !self.shared.damage.contains(Damage::Chunk(position)) {
-            return Ok(None);
+            // Checked second, so that a chunk that was just pruned does not count as never written.
+            return self.get_index().check_retained(position.checkpoint).map(|()| None);
         }
         self.find_slot(position)
     }
@@ -197,7 +198,7 @@ impl StoreReader {
         self.shared
             .chunks
             .read_chunk(slot)?
-            .ok_or_else(|| self.shared.damage.report(Damage::Chunk(slot.position)))
+            .ok_or_else(|| self.report_missing(Damage::Chunk(slot.position)))
     }
 
     pub(super) fn find_slot(&self, position: ChunkPosition) -> Result<Option<ChunkSlot>> {
@@ -214,7 +215,7 @@ impl StoreReader {
         self.shared
             .manifests
             .read_entry(number)?
-            .ok_or_else(|| self.shared.damage.report(Damage::Manifest(number)))
+            .ok_or_else(|| self.report_missing(Damage::Manifest(number)))
     }
 
     /// Yields the entries from `first` on that fit in one window.
@@ -245,7 +246,16 @@ impl StoreReader {
                 return Ok((manifests, certificate));
             }
         }
-        Err(self.shared.damage.report(Damage::Manifest(first)))
+        Err(self.report_missing(Damage::Manifest(first)))
+    }
+
+    /// Returns the error for data that a read did not find. Files are removed after the new base is
+    /// published, so data that is still retained at this point is damaged.
+    fn report_missing(&self, damage: Damage) -> StorageError {
+        let (Damage::Manifest(number) | Damage::Chunk(ChunkPosition { checkpoint: number, .. })) =
+            damage;
+        let pruned = self.get_index().check_retained(number).err();
+        pruned.unwrap_or_else(|| self.shared.damage.report(damage))
     }
 
     pub(super) fn get_index(&self) -> Arc<IndexView> {

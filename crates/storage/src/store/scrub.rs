@@ -91,7 +91,7 @@ impl Scrubber {
         while budget > 0
             && let Some((file, scan)) = scans.last_mut()
         {
-            match file.scan_next_part(genesis, scan)? {
+            match file.scan_next_part(scan)? {
                 Some(byte_count) => budget = budget.saturating_sub(byte_count as u64),
                 None => drop(scans.pop()),
             }

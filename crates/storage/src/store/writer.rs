@@ -9,7 +9,7 @@ use quorumsync_types::{
 };
 
 use super::{
-    Damage, Published, StoreEditor, StoreFlusher, StoreReader,
+    Damage, StoreEditor, StoreFlusher, StoreReader,
     chunk_log::ChunkSlot,
     commit_marker::write_commit_marker,
     index::{IndexView, Run},
@@ -17,6 +17,7 @@ use super::{
     rebuild::IndexRebuilder,
     replay::Replay,
     scrub::Scrubber,
+    skip,
     space::measure_write_ahead_limit,
 };
 use crate::{
@@ -61,10 +62,9 @@ pub struct StoreWriter {
 }
 
 impl StoreWriter {
-    /// Finds the chunks that follow the snapshot in `replay`, and commits the complete checkpoints.
-    pub(super) fn recover(reader: StoreReader, replay: Replay) -> Result<Self> {
-        let first = replay.header.number.next();
-        let mut writer = Self {
+    /// `replay` is the published state. Call [`Self::recover`] next.
+    pub(super) fn new(reader: StoreReader, replay: Replay) -> Self {
+        Self {
             reader,
             replay,
             unpublished_runs: Vec::new(),
@@ -73,20 +73,22 @@ impl StoreWriter {
             write_ahead_limit: 0,
             scrubber: Scrubber::default(),
             rebuilder: IndexRebuilder::default(),
-        };
-        writer.reclaim_space()?;
-        for number in first.0..=writer.reader.get_manifests_through().0 {
-            if let Some(entry) =
-                skip_unavailable(writer.reader.read_entry(CheckpointNumber(number)))?
-            {
-                writer.recover_chunks(&entry.manifest)?;
-            }
-            writer.execute_complete_checkpoints()?;
-            writer.commit_while(Self::is_waiting_for_commit)?;
         }
-        writer.commit_while(Self::has_uncommitted)?;
-        write_commit_marker(&writer.reader.shared.directory, writer.reader.get_stored_through())?;
-        Ok(writer)
+    }
+
+    /// Finds the chunks that follow the published state, and commits the complete checkpoints.
+    pub(super) fn recover(&mut self) -> Result<()> {
+        self.reclaim_space()?;
+        for number in self.replay.header.number.next().0..=self.reader.get_manifests_through().0 {
+            if let Some(entry) = skip_unavailable(self.reader.read_entry(CheckpointNumber(number)))?
+            {
+                self.recover_chunks(&entry.manifest)?;
+            }
+            self.execute_complete_checkpoints()?;
+            self.commit_while(Self::is_waiting_for_commit)?;
+        }
+        self.commit_while(Self::has_uncommitted)?;
+        write_commit_marker(&self.reader.shared.directory, self.reader.get_stored_through())
     }
 
     /// A full disk does not prevent a start: the driver's later commits continue from here.
@@ -105,26 +107,21 @@ impl StoreWriter {
     }
 
     /// Durably makes `snapshot` the state of this store, which then lacks all history through that
-    /// checkpoint. It does nothing if the store has already executed a checkpoint.
+    /// checkpoint and keeps the manifests and chunks after it. It does nothing if the store has
+    /// already executed that checkpoint.
     pub fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<()> {
-        if self.replay.header.number > CheckpointNumber::GENESIS {
+        let (reader, header) = (self.reader.clone(), *snapshot.header());
+        if header.number <= self.replay.header.number {
             return Ok(());
         }
-        let (shared, header) = (&self.reader.shared, *snapshot.header());
         let (balances, keys) = (snapshot.balances().to_vec(), snapshot.to_opened_keys());
-        let replay = Replay::new(
-            header,
-            LedgerState::from_columns(&shared.genesis, &header, balances, keys)?,
-        );
-        let editor = StoreEditor::new(shared)?;
-        editor.write_base(&replay)?;
-        let index = IndexView { base: header, header, runs: Arc::default(), recent: Vec::new() };
-        *editor.lock_published() =
-            Published { state: replay.state.clone(), index: Arc::new(index) };
-        shared.chunks.mark_published(header.number);
-        pruning::remove_history_through(&self.reader, header)?;
-        *self = Self::recover(self.reader.clone(), replay)?;
-        Ok(())
+        let state = LedgerState::from_columns(&reader.shared.genesis, &header, balances, keys)?;
+        let replay = Replay::new(header, state);
+        skip::publish_base(&reader, &replay)?;
+        // Staged chunks after the snapshot may remain.
+        *self = Self { has_unsynced: true, ..Self::new(reader, replay) };
+        skip::remove_skipped_history(&self.reader, header)?;
+        self.recover()
     }
 
     /// Stores the manifests and the certificate of `window`, which starts at or before
@@ -236,12 +233,20 @@ impl StoreWriter {
         if self.rebuilder.run_step(&self.reader)? {
             return Ok(MaintenanceStatus::Unfinished);
         }
-        self.scrubber.run_step(&self.reader)
+        let status = self.scrubber.run_step(&self.reader)?;
+        if status != MaintenanceStatus::Unfinished {
+            self.reader.shared.snapshots.downloads.advance_step();
+        }
+        Ok(status)
     }
 
     fn reclaim_space(&mut self) -> Result<()> {
         pruning::prune_expired(&self.reader)?;
         self.write_ahead_limit = measure_write_ahead_limit(&self.reader);
+        if self.write_ahead_limit == 0 {
+            // A peer's download must not take the space that this node needs to advance.
+            self.reader.shared.snapshots.downloads.release_retained();
+        }
         Ok(())
     }
 

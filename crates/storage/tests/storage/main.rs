@@ -8,6 +8,8 @@ mod history;
 mod node;
 mod oracle;
 mod pruning;
+mod skipping;
+mod snapshot_downloads;
 mod store;
 mod wal;
 

@@ -11,7 +11,7 @@ use crate::{
     node::Node,
 };
 
-fn generate_pruned_history(seed: u64, shape: Shape) -> History {
+pub fn generate_pruned_history(seed: u64, shape: Shape) -> History {
     let history = History::generate(seed, shape);
     let last = history.get_checkpoint(history.get_last_number()).manifest.header;
     let retention_ms = Some((last.timestamp_ms - history.ledger.genesis.timestamp_ms) / 4);
@@ -26,7 +26,7 @@ fn open_pruned<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
 }
 
 /// Also checks that each part is refused when it is altered.
-fn download_snapshot(source: &Node<'_>) -> Snapshot {
+pub fn download_snapshot(source: &Node<'_>) -> Snapshot {
     let ledger = &source.history.ledger;
     let verify_offer =
         |offer| SnapshotAssembler::new(offer, &ledger.committee, ledger.genesis.account_count);

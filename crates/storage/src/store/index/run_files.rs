@@ -104,6 +104,8 @@ pub(crate) struct RunFiles {
     unreplayed: Mutex<Vec<RunSpan>>,
     /// Files whose balances no state root has confirmed yet.
     uninstalled: Mutex<BTreeMap<RunSpan, Replacement>>,
+    /// A reader with an earlier view of the index may still ask for runs through this checkpoint.
+    removed_through: Mutex<CheckpointNumber>,
     pub(crate) sync_queue: SyncQueue,
 }
 
@@ -134,6 +136,7 @@ impl RunFiles {
             metadata: Cache::new(METADATA_CACHE_BYTES),
             unreplayed: Mutex::new(unreplayed),
             uninstalled: Mutex::default(),
+            removed_through: Mutex::new(base.number),
             sync_queue: SyncQueue::default(),
         };
         Ok((files, runs))
@@ -190,6 +193,7 @@ impl RunFiles {
     }
 
     pub(crate) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {
+        *self.removed_through.lock() = base;
         let names = self.directory.list_directory(DIRECTORY)?;
         let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
         spans
@@ -202,10 +206,15 @@ impl RunFiles {
     }
 
     pub(super) fn open_run<'a>(&self, run: &'a Run) -> Result<OpenRun<'a>> {
-        let file = self
-            .directory
-            .open_readable(&run.span.format_path())?
-            .ok_or_else(|| run.report_damage())?;
+        let Some(file) = self.directory.open_readable(&run.span.format_path())? else {
+            let through = *self.removed_through.lock();
+            let is_pruned = run.span.last <= through;
+            return Err(if is_pruned {
+                StorageError::Pruned { through }
+            } else {
+                run.report_damage()
+            });
+        };
         if let Some(metadata) = self.metadata.get(run.span) {
             return Ok(OpenRun { run, file, metadata });
         }

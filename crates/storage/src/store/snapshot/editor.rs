@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use quorumsync_ledger::LedgerState;
-use quorumsync_types::CheckpointHeader;
+use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{BASE_EXTENSION, SnapshotFile};
 use crate::{
@@ -55,7 +55,7 @@ impl<'a> StoreEditor<'a> {
         *self.0.snapshots.scheduled.lock() = Some(header);
     }
 
-    /// Durably makes the state of `replay` the base of an empty store.
+    /// Durably makes the state of `replay` the base. Older snapshots are not yet removed.
     pub fn write_base(&self, replay: &Replay) -> Result<()> {
         self.0.snapshots.write_file(replay.header, &replay.state, BASE_EXTENSION)
     }
@@ -68,6 +68,10 @@ impl<'a> StoreEditor<'a> {
     /// Durably makes `file` the base, and returns its header.
     pub fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {
         self.0.snapshots.set_base(file)
+    }
+
+    pub fn remove_snapshots_before(&self, base: CheckpointNumber) -> Result<()> {
+        self.0.snapshots.remove_files(|number| number < base)
     }
 
     pub fn remove_snapshot(&self, file: &SnapshotFile) -> Result<()> {

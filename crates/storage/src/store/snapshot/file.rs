@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
     CheckpointHeader, Digest, Genesis, PublicKey, SnapshotDigests, SnapshotPart, encoded_len,
@@ -12,6 +12,7 @@ use quorumsync_types::{
 
 use crate::{
     DataDirectory,
+    directory::DataFile,
     envelope::{ENVELOPE_OVERHEAD, FileKind},
     error::Result,
     store::replay::Replay,
@@ -21,12 +22,19 @@ const KIND: FileKind = *b"QSSN";
 
 pub(crate) struct SnapshotFile {
     pub(crate) header: CheckpointHeader,
-    pub(super) path: String,
+    /// Held while the file is opened or renamed, so that a read never uses an outdated path.
+    location: Mutex<Location>,
     directory: DataDirectory,
     opened_key_count: usize,
-    /// Computed by the first offer, so that peers cannot force repeated hashing.
-    offered: Mutex<Option<SnapshotScan>>,
+    /// Computed for the first request of a peer, so that peers cannot force repeated hashing.
+    served_scan: Mutex<Option<SnapshotScan>>,
     is_damaged: AtomicBool,
+}
+
+struct Location {
+    path: String,
+    /// Keeps the columns readable after `path` is removed.
+    descriptor: Option<DataFile>,
 }
 
 /// The digests of the parts of one snapshot that were read so far.
@@ -61,10 +69,10 @@ impl SnapshotFile {
         let opened_key_count = (header.account_count - genesis.account_count) as usize;
         Self {
             header,
-            path,
+            location: Mutex::new(Location { path, descriptor: None }),
             directory: directory.clone(),
             opened_key_count,
-            offered: Mutex::default(),
+            served_scan: Mutex::default(),
             is_damaged: AtomicBool::new(false),
         }
     }
@@ -91,7 +99,7 @@ impl SnapshotFile {
     pub(super) fn write_header(&self) -> Result<()> {
         self.is_damaged.store(true, Ordering::Relaxed);
         let envelope = self.directory.encode_envelope(KIND, &self.header);
-        self.directory.replace_file(&self.path, &[&envelope])
+        self.directory.replace_file(&self.get_path(), &[&envelope])
     }
 
     pub(super) fn write_state(&self, state: &LedgerState) -> Result<()> {
@@ -99,10 +107,41 @@ impl SnapshotFile {
         let balances = bytemuck::cast_slice(state.get_balances());
         let keys = bytemuck::cast_slice(state.get_opened_keys());
         self.directory
-            .write_replacement(&self.path, |file| {
+            .write_replacement(&self.get_path(), |file| {
                 file.write_uncached(&[&envelope, balances, keys])
             })?
             .install()
+    }
+
+    pub(super) fn get_path(&self) -> String {
+        self.location.lock().path.clone()
+    }
+
+    /// Durably moves the file to `path`, unless it is there.
+    pub(super) fn rename_file(&self, path: String) -> Result<()> {
+        let mut location = self.location.lock();
+        if location.path != path {
+            self.directory.rename_file(&location.path, &path)?;
+            location.path = path;
+        }
+        Ok(())
+    }
+
+    pub(super) fn open_descriptor(&self) -> Result<()> {
+        let mut location = self.location.lock();
+        location.descriptor = self.directory.open_readable(&location.path)?;
+        Ok(())
+    }
+
+    pub(super) fn close_descriptor(&self) {
+        self.location.lock().descriptor = None;
+    }
+
+    fn open_readable(&self) -> Result<Option<DataFile>> {
+        match &*self.location.lock() {
+            Location { descriptor: Some(file), .. } => Ok(Some(file.clone())),
+            Location { path, .. } => self.directory.open_readable(path),
+        }
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
@@ -112,15 +151,15 @@ impl SnapshotFile {
     pub(super) fn report_damage(&self) {
         // A read also fails if it races with the removal of an obsolete snapshot.
         if !self.is_damaged.swap(true, Ordering::Relaxed)
-            && !matches!(self.directory.open_readable(&self.path), Ok(None))
+            && !matches!(self.open_readable(), Ok(None))
         {
-            tracing::warn!(path = self.path, "ignoring a damaged snapshot");
+            tracing::warn!(path = self.get_path(), "ignoring a damaged snapshot");
         }
     }
 
     /// Returns `None` if the columns are damaged.
     pub(super) fn load_state(&self, genesis: &Genesis) -> Result<Option<Replay>> {
-        let Some(file) = self.directory.open_readable(&self.path)? else { return Ok(None) };
+        let Some(file) = self.open_readable()? else { return Ok(None) };
         let mut balances = vec![0_u64; self.header.account_count as usize];
         let mut keys = vec![PublicKey::default(); self.opened_key_count];
         let [balances_offset, keys_offset, _] = self.get_column_offsets();
@@ -135,18 +174,18 @@ impl SnapshotFile {
 
     /// Returns `None` if the file is damaged.
     pub(crate) fn read_digests(&self, genesis: &Genesis) -> Result<Option<SnapshotDigests>> {
-        let mut offered = self.offered.lock();
-        if offered.is_none() || self.is_damaged() {
-            *offered = self.scan_all_parts(genesis)?;
-        }
-        Ok(offered.as_ref().map(|scan| scan.digests.clone()))
+        Ok(self.lock_served_scan(genesis)?.as_ref().map(|scan| scan.digests.clone()))
     }
 
-    /// Returns `None` unless the snapshot was offered and `part` is unchanged since then.
-    pub(crate) fn read_part(&self, part: SnapshotPart) -> Result<Option<Vec<u8>>> {
+    /// Returns `None` unless the file was intact at the first request, and `part` is unchanged.
+    pub(super) fn read_part(
+        &self,
+        genesis: &Genesis,
+        part: SnapshotPart,
+    ) -> Result<Option<Vec<u8>>> {
         let find_part =
             |scan: &SnapshotScan| scan.parts.iter().copied().find(|scanned| scanned.part == part);
-        let Some(scanned) = self.offered.lock().as_ref().and_then(find_part) else {
+        let Some(scanned) = self.lock_served_scan(genesis)?.as_ref().and_then(find_part) else {
             return Ok(None);
         };
         match self.read_column(part)? {
@@ -160,6 +199,15 @@ impl SnapshotFile {
         }
     }
 
+    /// The guard holds `None` if the file is damaged.
+    fn lock_served_scan(&self, genesis: &Genesis) -> Result<MutexGuard<'_, Option<SnapshotScan>>> {
+        let mut scan = self.served_scan.lock();
+        if scan.is_none() || self.is_damaged() {
+            *scan = self.scan_all_parts(genesis)?;
+        }
+        Ok(scan)
+    }
+
     pub(crate) fn is_intact(&self, genesis: &Genesis) -> Result<bool> {
         Ok(self.scan_all_parts(genesis)?.is_some())
     }
@@ -167,17 +215,13 @@ impl SnapshotFile {
     /// Returns `None` if the file is damaged.
     fn scan_all_parts(&self, genesis: &Genesis) -> Result<Option<SnapshotScan>> {
         let mut scan = SnapshotScan::new(genesis);
-        while self.scan_next_part(genesis, &mut scan)?.is_some() {}
+        while self.scan_next_part(&mut scan)?.is_some() {}
         Ok((!self.is_damaged()).then_some(scan))
     }
 
     /// Adds one part to `scan` and returns its size. When no part is left, it checks the envelope
     /// and the state root, reports any damage, and returns `None`.
-    pub(crate) fn scan_next_part(
-        &self,
-        genesis: &Genesis,
-        scan: &mut SnapshotScan,
-    ) -> Result<Option<usize>> {
+    pub(crate) fn scan_next_part(&self, scan: &mut SnapshotScan) -> Result<Option<usize>> {
         if self.is_damaged() {
             return Ok(None);
         }
@@ -189,9 +233,7 @@ impl SnapshotFile {
                 (parts.len() - digests.balance_parts.len()) as u32,
             ));
         let Some((offset, bytes)) = self.read_column(part)? else {
-            if digests.check_state_root(&self.header).is_err()
-                || Self::open(&self.directory, genesis, &self.path)?.is_none()
-            {
+            if digests.check_state_root(&self.header).is_err() || !self.has_intact_envelope()? {
                 self.report_damage();
             }
             return Ok(None);
@@ -212,13 +254,21 @@ impl SnapshotFile {
         Ok(Some(bytes.len()))
     }
 
+    fn has_intact_envelope(&self) -> Result<bool> {
+        let expected = self.directory.encode_envelope(KIND, &self.header);
+        Ok(self.read_range(0, expected.len())? == Some(expected))
+    }
+
+    fn read_range(&self, offset: usize, length: usize) -> Result<Option<Vec<u8>>> {
+        self.open_readable()?.map_or(Ok(None), |file| file.read_range(offset as u64, length))
+    }
+
     /// Returns the bytes of `part` with their offset in its column.
     fn read_column(&self, part: SnapshotPart) -> Result<Option<(usize, Vec<u8>)>> {
         let ((SnapshotPart::Balances(_), [start, end, _])
         | (SnapshotPart::OpenedKeys(_), [_, start, end])) = (part, self.get_column_offsets());
         let Some(range) = part.get_range(end - start) else { return Ok(None) };
-        let bytes =
-            self.directory.read_range(&self.path, (start + range.start) as u64, range.len())?;
+        let bytes = self.read_range(start + range.start, range.len())?;
         Ok(bytes.map(|bytes| (range.start, bytes)))
     }
 

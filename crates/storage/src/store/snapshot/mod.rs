@@ -4,6 +4,7 @@
 //! ends in `.base`. A rename therefore prunes atomically, and on a full disk too. Where no
 //! snapshot was kept, the base is a header without a state, which is used like a damaged snapshot.
 
+mod downloads;
 mod editor;
 mod file;
 
@@ -13,8 +14,9 @@ pub(super) use editor::{Published, PublishedLock, StoreEditor};
 pub(super) use file::{SnapshotFile, SnapshotScan};
 use parking_lot::Mutex;
 use quorumsync_ledger::LedgerState;
-use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, PublicKey};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, PublicKey, SnapshotPart};
 
+use self::downloads::Downloads;
 use super::{
     StoreOptions,
     pruning::remove_all_history,
@@ -46,6 +48,7 @@ pub(super) struct Snapshots {
     scheduled: Mutex<Option<CheckpointHeader>>,
     /// Held while the scheduled snapshot is written.
     write_lock: Mutex<()>,
+    pub(super) downloads: Downloads,
 }
 
 impl Snapshots {
@@ -79,6 +82,7 @@ impl Snapshots {
             files,
             scheduled: Mutex::default(),
             write_lock: Mutex::default(),
+            downloads: Downloads::default(),
         };
         Ok((snapshots, pruned_through.map(CheckpointNumber)))
     }
@@ -115,6 +119,20 @@ impl Snapshots {
         numbers: impl RangeBounds<CheckpointNumber>,
     ) -> Vec<Arc<SnapshotFile>> {
         self.files.lock().range(numbers).map(|(_, file)| file.clone()).collect()
+    }
+
+    /// Returns `None` unless the snapshot at `number` is held or retained, and `part` is intact.
+    pub(super) fn read_part(
+        &self,
+        number: CheckpointNumber,
+        part: SnapshotPart,
+    ) -> Result<Option<Vec<u8>>> {
+        // A snapshot is retained before it leaves `files`, so this order cannot miss it.
+        let held = self.list_files(number..=number).pop();
+        let Some(file) = held.or_else(|| self.downloads.find_retained(number)) else {
+            return Ok(None);
+        };
+        Ok(file.read_part(&self.genesis, part)?.inspect(|_| self.downloads.record_request(number)))
     }
 
     /// Loads the newest intact snapshot within `numbers`.
@@ -185,11 +203,7 @@ impl Snapshots {
     }
 
     fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {
-        let base = self.create_handle(file.header, BASE_EXTENSION);
-        if base.path != file.path {
-            self.directory.rename_file(&file.path, &base.path)?;
-            self.files.lock().insert(file.header.number, base);
-        }
+        file.rename_file(format_numbered_path(DIRECTORY, file.header.number.0, BASE_EXTENSION))?;
         self.remove_files(|number| number < file.header.number)?;
         Ok(file.header)
     }
@@ -209,7 +223,7 @@ impl Snapshots {
             )
         };
         let mut files = self.list_files(..);
-        let base = files.iter().find(|file| file.path.ends_with(BASE_EXTENSION)).cloned();
+        let base = files.iter().find(|file| file.get_path().ends_with(BASE_EXTENSION)).cloned();
         files.retain(|file| options.retention_ms.is_some() && !file.is_damaged());
         files.dedup_by_key(|file| get_interval(file));
         files.iter().chain(&base).map(|file| file.header.number).collect()
@@ -233,6 +247,10 @@ impl Snapshots {
     }
 
     fn remove_files(&self, is_obsolete: impl Fn(CheckpointNumber) -> bool) -> Result<()> {
+        for file in self.list_files(..).iter().rev().filter(|file| is_obsolete(file.header.number))
+        {
+            self.downloads.retain_if_requested(file)?;
+        }
         self.files.lock().retain(|&number, _| !is_obsolete(number));
         [EXTENSION, BASE_EXTENSION].into_iter().try_for_each(|extension| {
             self.directory.remove_numbered_files(DIRECTORY, extension, |number| {
