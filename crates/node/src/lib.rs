@@ -9,6 +9,7 @@ pub mod clock;
 mod context;
 mod descriptor_budget;
 mod error;
+mod event_queues;
 pub mod files;
 mod health;
 mod http;

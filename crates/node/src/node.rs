@@ -19,6 +19,7 @@ use crate::{
     access::{AccessPolicy, reload_policy},
     authority,
     descriptor_budget::DescriptorBudget,
+    event_queues::create_event_queues,
     files,
     http::{self, HttpServer},
     process_limits,
@@ -119,7 +120,7 @@ impl Node {
         let evidence = EvidenceStore::open(&directory, &committee)?;
 
         let (sync_sender, sync_events) = unbounded_channel();
-        let (authority_sender, authority_events) = unbounded_channel();
+        let (authority_sender, authority_events) = create_event_queues();
         let inbound = middleware
             .wrap_inbound(Arc::new(EventRouter { sync: sync_sender, authority: authority_sender }));
         let config = TransportConfig {

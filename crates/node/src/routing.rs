@@ -4,6 +4,8 @@ use quorumsync_transport::Inbound;
 use quorumsync_types::{Message, NetworkEvent};
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::event_queues::EventSender;
+
 /// What each task receives of one network event.
 pub struct RoutedEvent {
     pub sync: Option<NetworkEvent>,
@@ -33,17 +35,18 @@ pub fn route_event(event: NetworkEvent) -> RoutedEvent {
 /// Passes events to the tasks. Leases bound the channels.
 pub(crate) struct EventRouter {
     pub sync: UnboundedSender<NetworkEvent>,
-    pub authority: UnboundedSender<NetworkEvent>,
+    pub authority: EventSender,
 }
 
 impl Inbound for EventRouter {
     fn deliver(&self, event: NetworkEvent) {
         let routed = route_event(event);
-        for (channel, event) in [(&self.sync, routed.sync), (&self.authority, routed.authority)] {
-            if let Some(event) = event {
-                // A closed channel belongs to a task that has stopped, or that this role lacks.
-                let _ = channel.send(event);
-            }
+        if let Some(event) = routed.sync {
+            // The channel is closed once the task has stopped.
+            let _ = self.sync.send(event);
+        }
+        if let Some(event) = routed.authority {
+            self.authority.send_event(event);
         }
     }
 }

@@ -11,7 +11,7 @@ use quorumsync_ordering::{
 };
 use quorumsync_storage::StorageError;
 use quorumsync_transport::Outbound;
-use quorumsync_types::{AuthorityPhase, AuthorityStatus, Lease, NetworkEvent, NodeId, Now};
+use quorumsync_types::{AuthorityPhase, AuthorityStatus, Lease, NodeId, Now};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
@@ -26,9 +26,10 @@ use super::{
 use crate::{
     NodeContext, NodeError,
     clock::{read_clock, sleep_until},
+    event_queues::EventReceiver,
     files::read_accounts,
     sync::SyncHandle,
-    task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
+    task::{create_status_timer, propagate_panic},
 };
 
 /// Further callers of [`AuthorityHandle::submit_updates`] wait. The machine takes each submission at once.
@@ -37,10 +38,10 @@ const MAX_QUEUED_SUBMISSIONS: usize = 256;
 const FORK_DETECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Creates the authority task. The future runs until storage or consensus fails.
-pub fn start(
+pub(crate) fn start(
     context: Arc<NodeContext>,
     sync: SyncHandle,
-    events: mpsc::UnboundedReceiver<NetworkEvent>,
+    events: EventReceiver,
 ) -> Result<(AuthorityHandle, impl Future<Output = Result<(), NodeError>>), NodeError> {
     let (executor, machine) = create_executor_and_machine(&context)?;
     let config = ConsensusConfig {
@@ -107,7 +108,7 @@ struct Driver {
     outbound: Arc<dyn Outbound>,
     /// All other authorities.
     peers: Vec<NodeId>,
-    events: mpsc::UnboundedReceiver<NetworkEvent>,
+    events: EventReceiver,
     submissions: mpsc::Receiver<Submission>,
     /// The submissions that the machine has not answered yet.
     replies: HashMap<SubmissionId, oneshot::Sender<SubmissionResults>>,
@@ -155,7 +156,7 @@ impl Driver {
             let machine = &mut self.machine;
             let now;
             tokio::select! {
-                1.. = self.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
+                () = self.events.receive_batch(&mut events) => {
                     now = read_clock();
                     events.drain(..).for_each(|event| machine.handle_network_event(now, event));
                 }

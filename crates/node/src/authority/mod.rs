@@ -9,7 +9,7 @@ mod id_cache;
 mod logs;
 mod replay;
 
-pub use driver::start;
+pub(crate) use driver::start;
 pub use executor::AuthorityExecutor;
 pub use handle::AuthorityHandle;
 use quorumsync_authority::{FenceState, SigningState};
