@@ -44,3 +44,10 @@ HTTP could take half of the limit and handshakes 512, so at 1,024 storage got `E
 alone are not enough, because both listeners counted an evicted connection as closed before its task had run. They now
 wait for the close. Evicting from the address with the most handshakes also picked an authority's three lanes before
 idle sockets with one address each, so three handshakes from each authority's address no longer count.
+
+## Many mirrors at once
+
+600 mirrors that return together open up to 1,800 connections to each authority. With room for 512 handshakes, the newest
+evicted the oldest. The limit is now 2,048, still within a quarter of the shared descriptors. Redials had a fixed back-off
+from the start of the attempt, so peers that timed out together retried together. A random delay now follows the end of
+every attempt. Both faults were found by reading, and neither gain was measured.

@@ -16,8 +16,8 @@ const CONNECTIONS_PER_AUTHORITY: usize = 2 * Lane::ALL.len() + 1;
 pub(crate) const HANDSHAKES_PER_AUTHORITY: usize = Lane::ALL.len();
 /// The file descriptors that the transport reserves for each authority.
 pub const DESCRIPTORS_PER_AUTHORITY: usize = CONNECTIONS_PER_AUTHORITY + HANDSHAKES_PER_AUTHORITY;
-/// Bounds the memory of unauthenticated connections.
-const MAX_SHARED_HANDSHAKES: usize = 512;
+/// Bounds the memory of unauthenticated connections. It admits all lanes of 600 mirrors at once.
+const MAX_SHARED_HANDSHAKES: usize = 2048;
 /// Longer than the interval at which a refused mirror retries.
 const EXHAUSTION_REPORT_DURATION: Duration = Duration::from_secs(5);
 

@@ -8,9 +8,10 @@ use std::{
     time::Duration,
 };
 
+use rand::prelude::*;
 use tokio::{
     net::{TcpStream, lookup_host},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -35,8 +36,19 @@ pub(crate) async fn run_dialer(endpoint: Arc<Endpoint>, link: Arc<Link>) {
         // Boxed, so that a link without a connection does not hold the memory of a TLS session.
         let lifetime = Box::pin(dial_and_serve(&endpoint, &link)).await;
         backoff = if lifetime > MAX_BACKOFF { MIN_BACKOFF } else { MAX_BACKOFF.min(backoff * 2) };
-        sleep_until(started_at + backoff).await;
+        let delay = draw_redial_delay(backoff, started_at.elapsed(), &mut rand::rng());
+        sleep(delay).await;
     }
+}
+
+/// Spaces quick attempts `backoff` apart on average. The random part also follows a slow attempt,
+/// since all peers of one node time out together.
+pub(crate) fn draw_redial_delay(
+    backoff: Duration,
+    attempt_duration: Duration,
+    rng: &mut impl Rng,
+) -> Duration {
+    (backoff / 2).saturating_sub(attempt_duration) + rng.random_range(Duration::ZERO..backoff)
 }
 
 /// Returns how long the connection lasted.

@@ -7,7 +7,7 @@ use tokio::{
 };
 
 use super::*;
-use crate::handshake::Authenticator;
+use crate::{descriptors::DescriptorPools, handshake::Authenticator, link::Direction};
 
 /// Gives 4 handshakes, 3 dialed connections and 9 accepted ones.
 const SHARED_DESCRIPTOR_COUNT: usize = 16;
@@ -66,4 +66,15 @@ async fn idle_sockets_from_many_addresses_evict_no_handshake_of_an_authority() {
     for (lane, stream) in authority_streams {
         authority.connect(stream, SERVER, lane).await.unwrap();
     }
+}
+
+#[test]
+fn handshakes_of_600_mirrors_fit_within_the_descriptor_budget() {
+    let (descriptor_count, expected) = (7200, 600 * Lane::ALL.len());
+    let pools = DescriptorPools::new(0, descriptor_count);
+    let [dialed, accepted] = [Direction::Dialed, Direction::Accepted].map(|direction| {
+        Vec::from_iter(std::iter::from_fn(|| pools.try_acquire(MIRROR, direction)))
+    });
+    assert!(pools.max_handshakes >= expected && accepted.len() >= expected);
+    assert_eq!(pools.max_handshakes + dialed.len() + accepted.len(), descriptor_count);
 }

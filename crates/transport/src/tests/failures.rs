@@ -1,12 +1,15 @@
 //! What a node reports about a peer that it cannot use.
 
+use std::collections::BTreeSet;
+
+use rand::prelude::*;
 use tokio::{
     net::{TcpListener, TcpSocket},
     time::Instant,
 };
 
 use super::*;
-use crate::{PeerFailure, failure::FailureTracker};
+use crate::{PeerFailure, dialer::draw_redial_delay, failure::FailureTracker};
 
 /// Dials [`SERVER`] at `address` until the failure is reported, and then at its real address.
 async fn assert_failure_begins_and_ends(address: String, expected: FailureKind) {
@@ -62,4 +65,14 @@ fn errors_of_a_data_lane_are_reported_only_while_they_recur() {
     assert_eq!(tracker.get_failure(to_time(3), true), Some(failure.clone()));
     assert_eq!(tracker.get_failure(to_time(12), true), None);
     assert_eq!(tracker.get_failure(to_time(12), false), Some(failure));
+}
+
+#[test]
+fn redials_are_spread_over_the_backoff_after_quick_and_slow_attempts() {
+    let (backoff, mut rng) = (Duration::from_millis(500), StdRng::seed_from_u64(1));
+    for (attempt_duration, expected) in [(Duration::ZERO, 5..15), (Duration::from_secs(7), 0..10)] {
+        let delays = (0..600).map(|_| draw_redial_delay(backoff, attempt_duration, &mut rng));
+        let buckets: BTreeSet<_> = delays.map(|delay| delay.as_millis() / 50).collect();
+        assert_eq!(buckets, expected.collect());
+    }
 }
