@@ -116,7 +116,9 @@ the position and the digest. Damaged bytes that pass it, one time in 2^32, arriv
 receiver rejects them and backs off, and the scrub, which still hashes, repairs them. A false claim needs
 a damaged digest that passes both the manifest's CRC and this one. On any mismatch the server hashes.
 
-### Why the record layer is ours
+### Why the record layer was ours
+
+It was later removed; see [tls-records.md](tls-records.md).
 
 rustls reads 4 KiB at a time into its own buffer, and copies each record to a `Vec`; its unbuffered API
 keeps that copy. It exports its keys for kernel TLS, which the test kernel lacks. The replacement is about

@@ -1,32 +1,30 @@
 //! Moves frames in both directions over one authenticated connection.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io::{self, IoSlice},
+    sync::Arc,
+};
 
 use quorumsync_types::{Envelope, Lease, NetworkEvent};
-use socket2::SockRef;
 use tokio::{
-    io::AsyncWriteExt,
-    net::tcp::{ReadHalf, WriteHalf},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     sync::OwnedSemaphorePermit,
-    task::spawn_blocking,
     time::{Instant, timeout},
 };
 
 use crate::{
     ConnectionError, Inbound,
     frame::{Frame, read_body, read_length},
-    handshake::{Stream, extract_keys},
+    handshake::Stream,
     link::{ConnectionHandle, Direction, Link, QueuedFrame},
-    liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, STALL_TIMEOUT, StallDetector},
+    liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, STALL_TIMEOUT},
     processes::PeerProcess,
-    record::{RecordReader, TrafficKey},
     transport::Endpoint,
 };
 
-/// Frames of about this total size are encrypted together and written in one system call.
+/// Frames of about this total size share TLS records and system calls.
 const WRITE_BATCH_BYTES: usize = 1 << 20;
-/// A smaller batch takes less time to encrypt than another thread takes to wake.
-const MIN_PIPELINED_BYTES: usize = 384 << 10;
 
 /// Waking a thread costs about a tenth of the work on this many bytes.
 const HANDOFF_BYTES: usize = 1 << 20;
@@ -66,20 +64,17 @@ pub(crate) async fn run_connection(
 async fn exchange_frames(
     link: &Link,
     connection: &Arc<ConnectionHandle>,
-    stream: Stream,
+    mut stream: Stream,
     inbound: &dyn Inbound,
 ) -> Result<Infallible, ConnectionError> {
-    stream.get_ref().0.configure_for_lane(link.lane)?;
-    let (mut stream, receiving_key, sending_key) = extract_keys(stream)?;
-    let (reader, writer) = stream.split();
-    let reader = RecordReader::new(StallDetector::new(reader), receiving_key);
+    stream.get_mut().0.configure_for_lane(link.lane)?;
+    let (reader, writer) = tokio::io::split(&mut stream);
     let Err(error) = tokio::select! {
         result = receive_messages(link, reader, inbound) => result,
-        result = send_frames(link, connection, writer, sending_key) => Ok(result?),
+        result = send_frames(link, connection, writer) => Ok(result?),
     };
     if matches!(&error, ConnectionError::Io(error) if error.kind() == io::ErrorKind::TimedOut) {
-        // A normal close would wait behind the unsent bytes, and keep them in the kernel.
-        SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+        stream.get_ref().0.discard_on_close()?;
         return Err(ConnectionError::Stalled(STALL_TIMEOUT));
     }
     Err(error)
@@ -87,7 +82,7 @@ async fn exchange_frames(
 
 async fn receive_messages(
     link: &Link,
-    mut reader: RecordReader<StallDetector<ReadHalf<'_>>>,
+    mut reader: impl AsyncRead + Unpin,
     inbound: &dyn Inbound,
 ) -> Result<Infallible, ConnectionError> {
     let (limits, mut handoff) = (link.receive_limits, Handoff::default());
@@ -113,63 +108,38 @@ async fn receive_messages(
 async fn send_frames(
     link: &Link,
     connection: &Arc<ConnectionHandle>,
-    mut socket: WriteHalf<'_>,
-    mut key: TrafficKey,
+    mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<Infallible> {
-    let (mut handoff, mut unsent) = (Handoff::default(), None::<SealedBatch>);
+    let mut handoff = Handoff::default();
     loop {
         let mut frames = link.take_frames(connection, WRITE_BATCH_BYTES);
-        let byte_count: usize = frames.iter().map(|queued| queued.frame.get_body_length()).sum();
-        match unsent.take() {
-            // With a backlog, another thread encrypts the next batch during this write.
-            Some(batch) if byte_count >= MIN_PIPELINED_BYTES => {
-                let sealing = spawn_blocking(move || (SealedBatch::new(&mut key, frames), key));
-                batch.write_records(&mut socket, &mut handoff).await?;
-                let (next_batch, returned_key) = sealing.await?;
-                (unsent, key) = (next_batch?, returned_key);
+        if frames.is_empty() {
+            if timeout(HEARTBEAT_INTERVAL, connection.frames_queued.notified()).await.is_ok() {
                 continue;
             }
-            Some(batch) => batch.write_records(&mut socket, &mut handoff).await?,
-            None if frames.is_empty() => {
-                let frames_queued = connection.frames_queued.notified();
-                if timeout(HEARTBEAT_INTERVAL, frames_queued).await.is_err() {
-                    frames.push(QueuedFrame {
-                        frame: Frame::create_heartbeat(),
-                        lease: Lease::default(),
-                    });
-                }
-            }
-            None => {}
+            frames.push(QueuedFrame { frame: Frame::create_heartbeat(), lease: Lease::default() });
         }
-        unsent = SealedBatch::new(&mut key, frames)?;
+        let byte_count = write_frames(&mut writer, frames).await?;
+        handoff.record_bytes(byte_count);
     }
 }
 
-/// Encrypted frames, whose leases end when the socket has taken all of them.
-struct SealedBatch {
-    records: Vec<u8>,
-    leases: Vec<Lease>,
-}
-
-impl SealedBatch {
-    /// Returns `None` if `frames` is empty.
-    fn new(key: &mut TrafficKey, frames: Vec<QueuedFrame>) -> io::Result<Option<Self>> {
-        let slices: Vec<_> = frames.iter().flat_map(|queued| queued.frame.as_slices()).collect();
-        let records = key.seal_slices(&slices)?;
-        let leases = frames.into_iter().map(|queued| queued.lease).collect();
-        Ok((!records.is_empty()).then_some(Self { records, leases }))
+/// Returns the number of bytes. The leases of `frames` end when the socket has taken all of them.
+async fn write_frames(
+    writer: &mut (impl AsyncWrite + Unpin),
+    frames: Vec<QueuedFrame>,
+) -> io::Result<usize> {
+    let (frames, _leases): (Vec<_>, Vec<_>) =
+        frames.into_iter().map(|queued| (queued.frame, queued.lease)).unzip();
+    let mut slices: Vec<_> = frames.iter().flat_map(Frame::as_slices).map(IoSlice::new).collect();
+    let (mut unwritten, mut byte_count) = (&mut slices[..], 0);
+    while !unwritten.is_empty() {
+        let written_count = writer.write_vectored(unwritten).await?;
+        IoSlice::advance_slices(&mut unwritten, written_count);
+        byte_count += written_count;
     }
-
-    async fn write_records(
-        self,
-        socket: &mut WriteHalf<'_>,
-        handoff: &mut Handoff,
-    ) -> io::Result<()> {
-        socket.write_all(&self.records).await?;
-        drop(self.leases);
-        handoff.record_bytes(self.records.len());
-        Ok(())
-    }
+    writer.flush().await?;
+    Ok(byte_count)
 }
 
 /// Lets a busy connection run in parallel with the task that consumes or produces its messages.

@@ -1,12 +1,14 @@
 //! A frame is a little-endian `u32` length followed by that many bytes of one borsh value.
 //! A frame of length zero is a heartbeat.
 
-use borsh::BorshSerialize;
-use bytes::Bytes;
-use quorumsync_types::{Message, decode, encoded_len};
-use tokio::io::AsyncRead;
+use std::io;
 
-use crate::{ConnectionError, record::RecordReader};
+use borsh::BorshSerialize;
+use bytes::{BufMut, Bytes};
+use quorumsync_types::{BLOCK_SIZE, Message, decode, encoded_len, get_block_padding};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::ConnectionError;
 
 pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 /// More than any message has before its payload.
@@ -52,30 +54,39 @@ impl Frame {
     }
 }
 
-/// Decodes the length of a frame's body, and rejects one above `limit`.
-pub(crate) fn decode_length(bytes: &[u8], limit: usize) -> Result<usize, ConnectionError> {
-    let byte_count = decode::<u32>(bytes)? as usize;
+/// Reads the length of a frame's body, and rejects one above `limit`.
+pub(crate) async fn read_length(
+    reader: &mut (impl AsyncRead + Unpin),
+    limit: usize,
+) -> Result<usize, ConnectionError> {
+    let byte_count = reader.read_u32_le().await? as usize;
     if byte_count > limit {
         return Err(ConnectionError::FrameTooLarge { byte_count, limit });
     }
     Ok(byte_count)
 }
 
-pub(crate) async fn read_length(
-    reader: &mut RecordReader<impl AsyncRead + Unpin>,
-    limit: usize,
-) -> Result<usize, ConnectionError> {
-    decode_length(reader.read_bytes(LENGTH_BYTES).await?, limit)
-}
-
 /// Reads and decodes a body. Its payload is aligned, so that a direct write needs no copy of it.
 pub(crate) async fn read_body(
-    reader: &mut RecordReader<impl AsyncRead + Unpin>,
+    reader: &mut (impl AsyncRead + Unpin),
     byte_count: usize,
 ) -> Result<Message, ConnectionError> {
-    let head = reader.peek_bytes(byte_count.min(MAX_HEAD_BYTES)).await?;
-    Ok(match Message::find_payload_offset(head) {
-        Some(offset) => Message::decode_shared(&reader.read_aligned(byte_count, offset).await?)?,
-        None => decode(reader.read_bytes(byte_count).await?)?,
+    let head = &mut [0; MAX_HEAD_BYTES][..byte_count.min(MAX_HEAD_BYTES)];
+    reader.read_exact(head).await?;
+    let payload_offset = Message::find_payload_offset(head);
+    let mut buffer = Vec::with_capacity(byte_count + payload_offset.map_or(0, |_| BLOCK_SIZE));
+    let start = payload_offset.map_or(0, |offset| get_block_padding(&buffer, offset));
+    buffer.resize(start, 0);
+    buffer.extend_from_slice(head);
+    // Unlike `read_exact`, this needs no zeroed buffer.
+    let mut rest = (&mut buffer).limit(byte_count - head.len());
+    while rest.has_remaining_mut() {
+        if reader.read_buf(&mut rest).await? == 0 {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
+    }
+    Ok(match payload_offset {
+        Some(_) => Message::decode_shared(&Bytes::from(buffer).slice(start..))?,
+        None => decode(&buffer)?,
     })
 }

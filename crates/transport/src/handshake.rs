@@ -19,8 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::{
     ConnectionError,
     error::Refusal,
-    frame::{Frame, LENGTH_BYTES, decode_length},
-    record::TrafficKey,
+    frame::{Frame, read_length},
     socket::Socket,
     timer::run_with_timeout,
     tls,
@@ -166,29 +165,7 @@ async fn write_frame(stream: &mut Stream, frame: Frame) -> io::Result<()> {
 }
 
 async fn read_frame<T: BorshDeserialize>(stream: &mut Stream) -> Result<T, ConnectionError> {
-    let mut length = [0; LENGTH_BYTES];
-    stream.read_exact(&mut length).await?;
-    let mut body = vec![0; decode_length(&length, MAX_FRAME_BYTES)?];
+    let mut body = vec![0; read_length(stream, MAX_FRAME_BYTES).await?];
     stream.read_exact(&mut body).await?;
     Ok(decode(&body)?)
-}
-
-/// Takes an authenticated stream from rustls. Returns it with its receiving and its sending key.
-pub(crate) fn extract_keys(stream: Stream) -> io::Result<(TcpStream, TrafficKey, TrafficKey)> {
-    let (socket, session): (_, rustls::Connection) = match stream {
-        Stream::Client(stream) => {
-            let (socket, session) = stream.into_inner();
-            (socket, session.into())
-        }
-        Stream::Server(stream) => {
-            let (socket, session) = stream.into_inner();
-            (socket, session.into())
-        }
-    };
-    let secrets = session.dangerous_extract_secrets().map_err(io::Error::other)?;
-    Ok((
-        socket.into_stream(),
-        TrafficKey::from_secrets(secrets.rx)?,
-        TrafficKey::from_secrets(secrets.tx)?,
-    ))
 }

@@ -21,7 +21,6 @@ mod listener;
 mod liveness;
 mod peer_table;
 mod processes;
-mod record;
 #[cfg(target_os = "linux")]
 mod send_buffer;
 mod socket;

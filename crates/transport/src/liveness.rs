@@ -12,10 +12,7 @@ use std::{
 };
 
 use quorumsync_types::TokenBucket;
-use tokio::{
-    io::{AsyncRead, ReadBuf},
-    time::{Instant, sleep_until},
-};
+use tokio::time::{Instant, sleep_until};
 
 use crate::timer::RunTimer;
 
@@ -27,25 +24,22 @@ const MAX_HEARTBEATS_PER_SECOND: u64 = 100;
 
 /// Fails a read with [`io::ErrorKind::TimedOut`] after [`STALL_TIMEOUT`]. The time between reads,
 /// in which this node applies backpressure, does not count.
-pub(crate) struct StallDetector<R> {
-    socket: R,
+pub(crate) struct StallDetector {
     timer: RunTimer,
     is_read_pending: bool,
 }
 
-impl<R> StallDetector<R> {
-    pub fn new(socket: R) -> Self {
-        Self { socket, timer: RunTimer::new(STALL_TIMEOUT), is_read_pending: false }
+impl StallDetector {
+    pub fn new() -> Self {
+        Self { timer: RunTimer::new(STALL_TIMEOUT), is_read_pending: false }
     }
-}
 
-impl<R: AsyncRead + Unpin> AsyncRead for StallDetector<R> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
+    /// Takes the `result` of each poll of the socket, and returns it unless the read has timed out.
+    pub fn check_read<T>(
+        &mut self,
         context: &mut Context<'_>,
-        output: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let result = Pin::new(&mut self.socket).poll_read(context, output);
+        result: Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
         let was_read_pending = std::mem::replace(&mut self.is_read_pending, result.is_pending());
         if result.is_ready() {
             return result;

@@ -5,18 +5,24 @@ use std::{
     net::SocketAddr,
     pin::{Pin, pin},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
+use bytes::{Buf, BytesMut};
 use quorumsync_types::Lane;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
 };
 
-use crate::record::{HEADER_BYTES, get_record_length};
+use crate::liveness::StallDetector;
 
 /// Sufficient for all mirrors, or all clients, to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
+/// rustls reads 4 KiB at a time, and a system call for each costs more than a copy.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+/// Chunks cost a quarter less CPU time with this size. See journal/tls-records.md.
+const BULK_READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// Listens on `address`, even while connections of a previous process are in `TIME_WAIT`.
 /// Must be called inside a tokio runtime.
@@ -34,29 +40,40 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// A TCP stream whose reads end at each TLS record, so that rustls buffers nothing beyond the
-/// handshake.
+/// A TCP stream that, once authenticated, buffers its reads and detects a stall. It does so below TLS,
+/// where each byte of an incomplete record counts as progress.
 pub(crate) struct Socket {
     stream: TcpStream,
-    /// The part of a record's header that was read.
-    header: Vec<u8>,
-    /// The unread bytes of a record whose header was read.
-    remaining_count: usize,
+    /// Holds no memory while the connection is idle, since an authority has 1,900 of them.
+    read_buffer: BytesMut,
+    read_size: usize,
+    /// `None` during the handshake, which has its own timeout.
+    stall_detector: Option<StallDetector>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, header: Vec::new(), remaining_count: 0 })
+        Ok(Self {
+            stream,
+            read_buffer: BytesMut::new(),
+            read_size: READ_BUFFER_BYTES,
+            stall_detector: None,
+        })
     }
 
-    pub fn into_stream(self) -> TcpStream {
-        self.stream
+    /// Makes the close discard unsent bytes, instead of waiting behind them in the kernel.
+    pub fn discard_on_close(&self) -> io::Result<()> {
+        socket2::SockRef::from(&self.stream).set_linger(Some(Duration::ZERO))
     }
 
-    /// Sizes the kernel's buffers. `TCP_USER_TIMEOUT` stays off, because it also expires while a
-    /// receiver applies backpressure.
-    pub fn configure_for_lane(&self, lane: Lane) -> io::Result<()> {
+    /// Ends the handshake, and sizes the kernel's buffers. `TCP_USER_TIMEOUT` stays off, because it
+    /// also expires while a receiver applies backpressure.
+    pub fn configure_for_lane(&mut self, lane: Lane) -> io::Result<()> {
+        self.stall_detector = Some(StallDetector::new());
+        if lane == Lane::Bulk {
+            self.read_size = BULK_READ_BUFFER_BYTES;
+        }
         #[cfg(target_os = "linux")]
         {
             let socket = socket2::SockRef::from(&self.stream);
@@ -78,21 +95,26 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { stream, header, remaining_count } = &mut *self;
-        let limit =
-            if *remaining_count > 0 { *remaining_count } else { HEADER_BYTES - header.len() };
-        let start = output.filled().len();
-        ready!(pin!(stream.take(limit as u64)).poll_read(context, output))?;
-        let bytes = &output.filled()[start..];
-        if *remaining_count > 0 {
-            *remaining_count -= bytes.len();
-        } else {
-            header.extend_from_slice(bytes);
+        let Self { stream, read_buffer, read_size, stall_detector } = &mut *self;
+        let Some(stall_detector) = stall_detector else {
+            return Pin::new(stream).poll_read(context, output);
+        };
+        if read_buffer.is_empty() {
+            let result = match stream.poll_read_ready(context) {
+                Poll::Ready(Ok(())) => {
+                    read_buffer.reserve(*read_size);
+                    pin!(stream.read_buf(read_buffer)).poll(context)
+                }
+                other => other.map_ok(|()| 0),
+            };
+            if result.is_pending() {
+                *read_buffer = BytesMut::new();
+            }
+            ready!(stall_detector.check_read(context, result))?;
         }
-        if let Some(record_length) = get_record_length(header) {
-            *remaining_count = record_length - HEADER_BYTES;
-            header.clear();
-        }
+        let byte_count = output.remaining().min(read_buffer.len());
+        output.put_slice(&read_buffer[..byte_count]);
+        read_buffer.advance(byte_count);
         Poll::Ready(Ok(()))
     }
 }

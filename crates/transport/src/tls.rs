@@ -55,7 +55,6 @@ pub(crate) fn create_configs(key: &SecretKey) -> Result<(ClientConfig, ServerCon
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified_key)));
     server.send_tls13_tickets = 0;
-    (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
     Ok((client, server))
 }
 

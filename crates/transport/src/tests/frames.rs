@@ -5,14 +5,10 @@ use quorumsync_types::{
 };
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
-use super::{
-    records::{create_key, seal_slices},
-    *,
-};
+use super::*;
 use crate::{
     frame::{Frame, read_body, read_length},
     handshake::Authenticator,
-    record::RecordReader,
 };
 
 #[tokio::test]
@@ -51,9 +47,9 @@ async fn chunk_arrives_aligned_and_only_with_its_stated_length() {
         let claim = SignedClaim::new(claim, &ledger.derive_identity(server));
         let reply = ChunkReply { position, claim, checksum: 7, bytes: bytes.into() };
         let expected = Message::Sync(SyncMessage::Chunk(Box::new(reply)));
-        let read_message = async |body: &[u8]| {
-            let records = seal_slices(&[body]);
-            read_body(&mut RecordReader::new(&records[..], create_key()), body.len()).await
+        let read_message = async |mut body: &[u8]| {
+            let byte_count = body.len();
+            read_body(&mut body, byte_count).await
         };
         let body = encode(&expected);
         let actual = read_message(&body).await.unwrap();
@@ -74,10 +70,9 @@ proptest! {
     ) {
         let frame = encode(&body);
         let read_message = async {
-            let records = seal_slices(&[&frame]);
-let mut reader = RecordReader::new(&records[..], create_key());
+            let mut reader = &frame[..];
             let byte_count = read_length(&mut reader, 20).await?;
-read_body(&mut reader, byte_count).await
+            read_body(&mut reader, byte_count).await
         };
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         if let Ok(message) = runtime.block_on(read_message) {
