@@ -10,6 +10,7 @@ use quorumsync_harness::host::child::{ExecChildArguments, exec_child};
 use quorumsync_harness::report::Verdict;
 use quorumsync_harness::run::{RunArguments, run_scenario};
 use quorumsync_harness::simulate::{SimulateArguments, run_simulations};
+use quorumsync_harness::sweep::{SweepArguments, run_sweep};
 
 /// The product's allocator, without the huge pages that slow the simulator.
 #[global_allocator]
@@ -28,6 +29,10 @@ enum Command {
     ///
     /// Exit status: 0 if every seed keeps every promise and converges after healing, otherwise 1.
     Simulate(SimulateArguments),
+    /// Simulate overloads of honest clusters that derive from a seed, and check the recovery.
+    ///
+    /// Exit status: 0 if every seed meets every target, otherwise 1.
+    Sweep(SweepArguments),
     /// Measure real processes.
     #[command(subcommand)]
     Bench(Benchmark),
@@ -55,6 +60,7 @@ fn execute_command(command: Command) -> Result<Verdict> {
             run_byzantine_node(&arguments).map(|()| Verdict::Passed)
         }
         Command::Simulate(arguments) => run_simulations(&arguments),
+        Command::Sweep(arguments) => run_sweep(&arguments),
         Command::ExecChild(arguments) => match exec_child(arguments)? {},
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     io::IsTerminal,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     time::{Duration, Instant},
 };
 
@@ -26,47 +26,67 @@ use crate::{
 };
 
 #[derive(Debug, clap::Args)]
-pub struct SimulateArguments {
+pub(crate) struct SeedRange {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// How many consecutive seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// The committee size, or a range from which each seed draws one.
-    #[arg(long, default_value = "4-7", value_parser = parse_authority_counts)]
-    authorities: RangeInclusive<u16>,
     /// How many seeds run at once. The default is one per core.
     #[arg(long)]
     jobs: Option<usize>,
+}
+
+impl SeedRange {
+    pub fn list_seeds(&self) -> Range<u64> {
+        self.seed..self.seed.saturating_add(self.count)
+    }
+
+    /// `run_seed` returns its result, and the description of a failure, which is printed at once.
+    pub fn run_seeds<T: Send>(
+        &self,
+        run_seed: impl Fn(u64) -> (T, Option<String>) + Sync,
+    ) -> Result<Vec<T>> {
+        let progress = ProgressBar::new(self.count);
+        let report_seed = |seed| {
+            let (result, failure) = run_seed(seed);
+            failure.inspect(|failure| progress.suspend(|| println!("FAILED {failure}")));
+            progress.inc(1);
+            result
+        };
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.jobs.unwrap_or(0)).build()?;
+        let results = pool.install(|| self.list_seeds().par_bridge().map(report_seed).collect());
+        progress.finish_and_clear();
+        Ok(results)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct SimulateArguments {
+    #[command(flatten)]
+    seeds: SeedRange,
+    /// The committee size, or a range from which each seed draws one.
+    #[arg(long, default_value = "4-7", value_parser = parse_authority_counts)]
+    authorities: RangeInclusive<u16>,
     /// Print the plan, the faults and the nodes' logs that pass this filter, such as `info`.
     #[arg(long, value_name = "FILTER", conflicts_with = "count")]
     log: Option<String>,
 }
 
 pub fn run_simulations(arguments: &SimulateArguments) -> Result<Verdict> {
-    let SimulateArguments { seed, count, ref authorities, jobs, ref log } = *arguments;
+    let SimulateArguments { seeds, authorities, log } = arguments;
     enable_logging(log.as_deref())?;
-    let (started_at, progress) = (Instant::now(), ProgressBar::new(count));
-    let run_seed = |seed| {
+    let started_at = Instant::now();
+    let results = seeds.run_seeds(|seed| {
         let plan = Plan::generate(seed, authorities.clone());
         let report = simulate_plan(&plan);
-        if let Some(violation) = &report.violation {
-            let (min, max, time) = (authorities.start(), authorities.end(), report.end_time);
-            progress.suspend(|| {
-                println!(
-                    "FAILED --seed {seed} --authorities {min}-{max} at {time:.3?}: {violation}"
-                )
-            });
-        }
-        progress.inc(1);
-        (seed, report.end_time.saturating_sub(plan.heal_time), report)
-    };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(jobs.unwrap_or(0)).build()?;
-    let seeds = seed..seed.saturating_add(count);
-    let results: Vec<_> = pool.install(|| seeds.par_bridge().map(run_seed).collect());
-    progress.finish_and_clear();
-
+        let (min, max, time) = (authorities.start(), authorities.end(), report.end_time);
+        let failure = report.violation.as_ref().map(|violation| {
+            format!("--seed {seed} --authorities {min}-{max} at {time:.3?}: {violation}")
+        });
+        ((seed, time.saturating_sub(plan.heal_time), report), failure)
+    })?;
     print_totals(&results);
     let failure_count = results.iter().filter(|(.., report)| report.violation.is_some()).count();
     println!("{} seeds, {failure_count} failed, in {:.1?}", results.len(), started_at.elapsed());
@@ -103,7 +123,7 @@ pub(crate) fn create_adversary<'a>(
     windows: Vec<BehaviorWindow>,
     context: InterceptorContext,
 ) -> Box<dyn Interceptor> {
-    let InterceptorContext { node, ledger, now, seed } = context;
+    let InterceptorContext { node, ledger, now, seed, .. } = context;
     tracing::info!("{node} has {windows:?}");
     let colluders = hosts.filter(|host| host.role != Role::Honest && host.node != node);
     let mut adversary = Adversary::new(AdversaryConfig {

@@ -31,3 +31,4 @@ pub use process_limits::raise_open_file_limit;
 pub use routing::{RoutedEvent, route_event};
 pub use settings::{HttpSettings, Settings, TlsSettings};
 pub use storage_settings::StorageSettings;
+pub use task::MAX_EVENT_BATCH;

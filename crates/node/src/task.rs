@@ -8,7 +8,7 @@ use tokio::{
 };
 
 /// The most network events between two advances of a machine.
-pub(crate) const MAX_EVENT_BATCH: usize = 64;
+pub const MAX_EVENT_BATCH: usize = 64;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Ticks whenever a driver is to publish its machine's status.

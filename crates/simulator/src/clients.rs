@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumsync_sync::Command;
 use quorumsync_types::{
     AccountId, LedgerId, Operation, SecretKey, Update, UpdateId,
     testing::{INITIAL_BALANCE, TestLedger},
@@ -15,7 +16,7 @@ use crate::{
     checker::History,
     host::to_unix_ms,
     latencies::LatencyRecorder,
-    process::Input,
+    process::{Input, SyncInput},
     scheduler::{Event, Scheduler},
 };
 
@@ -71,14 +72,12 @@ impl Clients {
             && self.pending.first().is_none_or(|batch| batch.created_at > time)
     }
 
-    /// Returns this tick's requests, and schedules the next tick.
+    /// Returns this tick's requests.
     pub fn run_tick(
         &mut self,
         scheduler: &mut Scheduler<Event>,
         history: &History,
     ) -> Vec<(HostIndex, Input)> {
-        let delay = scheduler.draw_delay(self.load.interval * 2);
-        scheduler.schedule_after(delay, Event::ClientTick);
         let (now, rng) = (scheduler.now, &mut scheduler.rng);
         self.remove_settled_updates(now, history);
         self.create_batch(now, history.get_newest_header().account_count, rng);
@@ -99,7 +98,8 @@ impl Clients {
         }
         if let Some(&host) = self.mirrors.choose(rng) {
             self.recorder.record_read(now, host);
-            requests.push((host, Input::CurrentRead));
+            let probe_request = SyncInput::Command(Command::RequestProbe { after: now });
+            requests.push((host, Input::Sync(probe_request)));
         }
         requests
     }

@@ -6,8 +6,12 @@ use quorumsync_storage::StoreReader;
 use quorumsync_types::{CheckpointNumber, SyncStatus};
 
 use crate::{
-    HostPlan, Role, Violation, checker::Checker, host::Host, process::Process, report::ensure,
-    simulation::Simulation,
+    HostPlan, Role, Simulation, Violation,
+    checker::Checker,
+    consensus::{ConsensusSimulation, ConsensusWorkload},
+    host::Host,
+    process::Process,
+    report::ensure,
 };
 
 /// Virtual time from healing until a run counts as stalled.
@@ -20,7 +24,7 @@ pub(crate) struct Convergence {
 }
 
 impl Convergence {
-    pub fn has_converged(&mut self, simulation: &Simulation) -> Result<bool, Violation> {
+    pub fn has_converged(&mut self, simulation: &ConsensusSimulation) -> Result<bool, Violation> {
         let Some(reason) = self.find_unmet_condition(simulation) else { return Ok(true) };
         tracing::debug!("not converged: {reason}");
         ensure!(
@@ -32,8 +36,9 @@ impl Convergence {
         Ok(false)
     }
 
-    fn find_unmet_condition(&mut self, simulation: &Simulation) -> Option<String> {
-        let Simulation { plan, hosts, clients, checker, scheduler, .. } = simulation;
+    fn find_unmet_condition(&mut self, simulation: &ConsensusSimulation) -> Option<String> {
+        let Simulation { plan, hosts, workload, scheduler, .. } = simulation;
+        let ConsensusWorkload { clients, checker, .. } = workload;
         if !clients.are_settled_through(plan.heal_time) {
             return Some("the clients' updates are not saved".into());
         }
@@ -58,9 +63,9 @@ fn find_unmet_host_condition(
     target_time: Duration,
 ) -> Option<&'static str> {
     let Some(process) = &host.process else {
-        return host.is_restart_pending.then_some("has not restarted");
+        return host.is_start_pending.then_some("has not restarted");
     };
-    let (machine, store) = (&process.sync.machine, &process.sync.store);
+    let (machine, store) = (&process.sync.machine, &process.sync.get_real_store().reader);
     match &process.authority {
         _ if store.get_stored_through() < target => Some("has not caught up"),
         None if machine.get_fresh_time() < Some(target_time) => Some("is not current"),
@@ -86,7 +91,7 @@ fn is_history_readable(store: &StoreReader, last: CheckpointNumber) -> bool {
     numbers.filter(|&number| !is_readable(CheckpointNumber(number))).count() == 0
 }
 
-fn describe_hosts(simulation: &Simulation) -> String {
+fn describe_hosts(simulation: &ConsensusSimulation) -> String {
     let describe_host = |(plan, host): (&HostPlan, &Host)| {
         let state = host.process.as_ref().map_or("stopped".into(), describe_process);
         format!("\n  {} ({:?}): {state}", plan.node, plan.role)
@@ -96,7 +101,7 @@ fn describe_hosts(simulation: &Simulation) -> String {
 
 fn describe_process(process: &Process) -> String {
     let SyncStatus { stored_through, target, behind, .. } = process.sync.machine.get_status();
-    let damage = process.sync.store.list_damage();
+    let damage = process.sync.get_real_store().reader.list_damage();
     let sync = format!(
         "stored {stored_through} of {target}, behind {behind:?}, first damage {:?}",
         damage.first()

@@ -9,7 +9,8 @@ use quorumsync_storage::{
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
-    FaultAction, HostAction, HostIndex, InterceptorContext, Role, Statistics, Violation,
+    FaultAction, HostAction, HostIndex, InterceptorContext, Statistics, Violation, Workload,
+    cpu_costs,
     process::{Input, Process},
     report::ensure,
     scheduler::Event,
@@ -18,9 +19,9 @@ use crate::{
 
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(1);
 
-impl Simulation<'_> {
+impl<W: Workload> Simulation<W> {
     pub fn apply_fault(&mut self, action: FaultAction) -> Result<(), Violation> {
-        tracing::info!("{action:?}");
+        tracing::info!(time = ?self.scheduler.now, "{action:?}");
         match action {
             FaultAction::Host(host, action) => return self.apply_host_action(host, action),
             FaultAction::Partition(hosts) => {
@@ -41,7 +42,7 @@ impl Simulation<'_> {
             CopyDisk, CorruptDisk, DeleteFiles, RestoreDirectories, RestoreDisk, TruncateVoteLogs,
             WipeDisk,
         };
-        if matches!(action, RestoreDirectories { .. }) && !self.can_lose_data(index) {
+        if matches!(action, RestoreDirectories { .. }) && !self.workload.can_lose_data(index) {
             return Ok(());
         }
         if let WipeDisk
@@ -53,24 +54,27 @@ impl Simulation<'_> {
         | RestoreDirectories { .. } = action
         {
             self.kill_process(index);
-            if !self.can_lose_data(index) {
+            if !self.workload.can_lose_data(index) {
                 return Ok(());
             }
             // An empty disk is always detected, so its authority must still never vote twice.
-            self.checker.allow_data_loss(index, matches!(action, WipeDisk));
+            self.workload.observe_data_loss(index, matches!(action, WipeDisk));
             self.statistics.add_count("disks_damaged", 1);
         }
         let (host, rng) = (&mut self.hosts[index], &mut self.scheduler.rng);
         match action {
-            HostAction::Start if host.process.is_none() => self.start_process(index)?,
+            HostAction::Start if host.process.is_none() => self.begin_start_up(index)?,
             HostAction::Start => {}
             HostAction::Kill => self.kill_process(index),
             HostAction::LosePower => self.cut_power(index),
             HostAction::SetPaused(true) => {
                 host.paused_inputs.get_or_insert_default();
+                self.network.set_paused(&mut self.scheduler, index, true);
             }
             HostAction::SetPaused(false) => {
-                for input in host.paused_inputs.take().unwrap_or_default() {
+                let inputs = host.paused_inputs.take().unwrap_or_default();
+                self.network.set_paused(&mut self.scheduler, index, false);
+                for input in inputs {
                     self.deliver_input(index, input)?;
                 }
             }
@@ -83,7 +87,7 @@ impl Simulation<'_> {
                 host.disk.clear_faults();
             }
             HostAction::StallDisk(duration) => {
-                host.disk_bandwidth.reserve_transfer(self.scheduler.now + duration, 0);
+                host.resources.stall_disk(self.scheduler.now + duration)
             }
             HostAction::WipeDisk => host.disk = MemoryFileSystem::new(rng.random()),
             HostAction::Unfence => {
@@ -96,8 +100,9 @@ impl Simulation<'_> {
                 unfence(&directory.expect("the host is stopped"), authority)
                     .expect("the disk has no fault");
                 let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
-                let heights = processes.map(|process| process.sync.store.get_stored_through());
-                if heights.max() < Some(self.checker.get_certified_through()) {
+                let stores = processes.map(|process| &process.sync.get_real_store().reader);
+                let height = stores.map(|store| store.get_stored_through()).max();
+                if height < self.workload.get_signed_through(self.scheduler.now) {
                     self.statistics.add_count("unfences_with_unstored_checkpoints", 1);
                 }
             }
@@ -131,6 +136,13 @@ impl Simulation<'_> {
             HostAction::LimitUplink { bytes_per_second } => {
                 self.network.set_uplink_rate(index, bytes_per_second)
             }
+            HostAction::SetLinkRate { bytes_per_second } => {
+                self.network.set_link_rates(index, bytes_per_second, bytes_per_second)
+            }
+            HostAction::SetDiskRate { bytes_per_second } => {
+                host.resources.set_disk_rate(bytes_per_second)
+            }
+            HostAction::SetCpuCores(cores) => host.resources.set_cpu_cores(cores),
             HostAction::ResetConnections => {
                 self.network.reset_connections(&mut self.scheduler, index)
             }
@@ -138,35 +150,45 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn can_lose_data(&self, index: HostIndex) -> bool {
-        let other_count = self.checker.iter_recovering().filter(|&host| host != index).count();
-        !self.plan.hosts[index].node.is_authority()
-            || self.plan.max_recovering_count.is_none_or(|max_count| other_count < max_count)
+    fn begin_start_up(&mut self, index: HostIndex) -> Result<(), Violation> {
+        let cost = cpu_costs::estimate_start_up(self.ledger.genesis.account_count);
+        let time = self.hosts[index].resources.reserve_cpu(self.scheduler.now, cost);
+        if time == self.scheduler.now {
+            return self.start_process(index);
+        }
+        self.schedule_start(index, time);
+        Ok(())
     }
 
+    fn schedule_start(&mut self, index: HostIndex, time: Duration) {
+        let host = &mut self.hosts[index];
+        (host.is_start_pending, host.timer_time) = (true, time);
+        self.scheduler.schedule_at(time, Event::Input(host.process_id, Input::Timer));
+    }
+
+    /// Runs a new process on a stopped host at once, without the time of a start-up.
     pub fn start_process(&mut self, index: HostIndex) -> Result<(), Violation> {
-        self.checker.observe_start(index);
+        self.workload.observe_start(index);
         let host = &mut self.hosts[index];
         host.process_id.start_count += 1;
-        (host.paused_inputs, host.timer_time) = (None, Duration::MAX);
+        (host.paused_inputs, host.timer_time) = (None, Duration::ZERO);
+        host.is_start_pending = false;
         let (disk, ledger) = (host.disk.clone(), self.ledger.clone());
         let (slot, mut environment) = self.borrow_process(index);
         match Process::start(&mut environment, &ledger, &disk) {
             Ok(process) => *slot = Some(process),
             Err(error) => return self.handle_process_failure(index, &error),
         }
-        let (now, plan) = (environment.now, &self.plan.hosts[index]);
-        if plan.role == Role::Byzantine {
-            let seed = self.scheduler.rng.random();
-            let context = InterceptorContext { node: plan.node, ledger: &ledger, now, seed };
-            self.hosts[index].interceptor = Some((self.create_interceptor)(context));
-        }
+        let (now, node) = (environment.now, self.plan.hosts[index].node);
+        let seed = self.scheduler.rng.random();
+        let context = InterceptorContext { host: index, node, ledger: &ledger, now, seed };
+        self.hosts[index].interceptor = self.workload.create_interceptor(context);
         self.network.attach_host(&mut self.scheduler, index);
         self.deliver_input(index, Input::Timer)
     }
 
     /// Ends a process whose disk failed, with or without a power loss, and restarts it later.
-    pub fn handle_process_failure(
+    pub(crate) fn handle_process_failure(
         &mut self,
         index: HostIndex,
         error: &NodeError,
@@ -181,10 +203,8 @@ impl Simulation<'_> {
             host.disk.clear_faults();
             self.kill_process(index);
         }
-        let host = &mut self.hosts[index];
-        host.is_restart_pending = true;
-        host.timer_time = self.scheduler.now + self.scheduler.draw_delay(MAX_RESTART_DELAY);
-        self.scheduler.schedule_at(host.timer_time, Event::Input(host.process_id, Input::Timer));
+        let delay = self.scheduler.draw_delay(MAX_RESTART_DELAY);
+        self.schedule_start(index, self.scheduler.now + delay);
         Ok(())
     }
 
@@ -201,9 +221,9 @@ impl Simulation<'_> {
         self.hosts[index].disk.lose_power();
     }
 
-    pub fn end_process(&mut self, index: HostIndex) {
+    pub(crate) fn end_process(&mut self, index: HostIndex) {
         let host = &mut self.hosts[index];
-        (host.interceptor, host.is_restart_pending) = (None, false);
+        (host.interceptor, host.is_start_pending) = (None, false);
         if let Some(process) = host.process.take() {
             add_counters(&mut self.statistics, &process);
         }
@@ -247,12 +267,13 @@ fn truncate_vote_logs(disk: &MemoryFileSystem) {
 }
 
 fn add_counters(statistics: &mut Statistics, process: &Process) {
-    let counters = process.sync.machine.get_status().counters;
+    let status = process.sync.machine.get_status();
+    let counters = status.counters;
     statistics.add_count("checkpoints_from_feed", counters.checkpoints_from_feed);
     statistics.add_count("checkpoints_from_sketch", counters.checkpoints_from_sketch);
     statistics.add_count("checkpoints_from_chunks", counters.checkpoints_from_chunks);
     statistics.add_count("fallbacks_to_chunks", counters.fallbacks_to_chunks);
-    statistics.add_count("pruned_stores", u64::from(process.sync.store.get_pruned_through().0 > 0));
+    statistics.add_count("pruned_stores", u64::from(status.oldest_checkpoint.is_some()));
     statistics.add_count("chunks_repaired", counters.chunks_repaired);
     if let Some(authority) = &process.authority {
         let counters = authority.machine.get_status().counters;

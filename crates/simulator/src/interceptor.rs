@@ -3,7 +3,22 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumsync_types::{Lease, Message, NetworkEvent, NodeId, Now};
+use quorumsync_types::{Lease, Message, NetworkEvent, NodeId, Now, testing::TestLedger};
+
+use crate::HostIndex;
+
+/// Creates the interceptor of a [`crate::Role::Byzantine`] host, at each start of its process.
+pub type InterceptorFactory<'a> = &'a dyn Fn(InterceptorContext) -> Box<dyn Interceptor>;
+
+pub struct InterceptorContext<'a> {
+    pub host: HostIndex,
+    pub node: NodeId,
+    pub ledger: &'a TestLedger,
+    /// Its monotonic part is the time since the simulation began.
+    pub now: Now,
+    /// Differs at each start.
+    pub seed: u64,
+}
 
 /// A sans-IO state machine between an unmodified node and its network.
 ///

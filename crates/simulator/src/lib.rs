@@ -1,13 +1,19 @@
 //! Seeded whole-cluster simulation.
 //!
-//! A [`Plan`] describes a cluster, its load and its faults; [`Plan::generate`] draws one from a
-//! seed. [`run_simulation`] runs it on one thread and on virtual time, with the product's state
-//! machines, executors, storage and consensus. Only the drivers, the transport and the disk are
-//! models. The same plan always gives the same [`Report`].
+//! A [`Simulation`] runs the hosts of a [`Plan`] on one thread and on virtual time, with the
+//! product's state machines. Only the drivers, the transport, the CPU and the disk are models. Its
+//! [`Workload`] supplies the checkpoints and observes the nodes. Equal plans give equal results.
+//!
+//! | entry point | checkpoints | store |
+//! |---|---|---|
+//! | [`run_simulation`] | real consensus on clients' updates | real |
+//! | [`run_herd_simulation`] | scripted, at a given byte rate | [`SizeOnlyStore`] |
 
 mod checker;
 mod clients;
+mod consensus;
 mod convergence;
+mod cpu_costs;
 mod faults;
 mod herd;
 mod host;
@@ -17,15 +23,21 @@ mod network;
 mod plan;
 mod process;
 mod report;
+mod resources;
 mod scheduler;
 mod simulation;
+mod workload;
 
 pub use checker::FairnessChecker;
-pub use herd::{HerdHost, HerdPlan, ReplicaReport, WARM_UP as HERD_WARM_UP, run_herd_simulation};
-pub use interceptor::{Interceptor, InterceptorOutput};
+pub use consensus::run_simulation;
+pub use herd::*;
+pub use host::Host;
+pub use interceptor::*;
 pub use latencies::Latencies;
-pub use network::{Network, NetworkStep};
+pub use network::{Network, NetworkStep, TcpPlan};
 pub use plan::*;
+pub use process::{Effect, Process, RealStore, SyncTask};
 pub use report::{Property, Report, Statistics, Violation};
 pub use scheduler::Scheduler;
-pub use simulation::{InterceptorContext, InterceptorFactory, run_simulation};
+pub use simulation::Simulation;
+pub use workload::Workload;

@@ -1,6 +1,6 @@
 //! Virtual time, the queue of future events, and the run's only source of randomness.
 
-use std::{collections::BTreeMap, sync::mpsc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::mpsc, time::Duration};
 
 use quorumsync_types::Lease;
 use rand::{RngExt, SeedableRng};
@@ -13,8 +13,6 @@ pub(crate) enum Event {
     /// Dropped if the process has ended.
     Input(ProcessId, Input),
     Fault(FaultAction),
-    ClientTick,
-    ConvergenceCheck,
 }
 
 impl From<NetworkStep> for Event {
@@ -53,7 +51,7 @@ impl<E> Scheduler<E> {
 
     pub fn schedule_at(&mut self, time: Duration, event: E) {
         self.scheduled_count += 1;
-        self.events.insert((time.as_nanos() as u64, self.scheduled_count), Box::new(event));
+        self.events.insert((to_nanoseconds(time), self.scheduled_count), Box::new(event));
     }
 
     pub fn schedule_after(&mut self, delay: Duration, event: E) {
@@ -65,6 +63,11 @@ impl<E> Scheduler<E> {
         Duration::from_nanos(self.rng.random_range(0..=limit.as_nanos() as u64))
     }
 
+    pub fn draw_latency(&mut self, range: RangeInclusive<Duration>) -> Duration {
+        let (min, max) = range.into_inner();
+        if min == max { min } else { min + self.draw_delay(max - min) }
+    }
+
     /// Returns a lease that schedules `event` when it is dropped.
     pub fn create_lease(&self, event: E) -> Lease
     where
@@ -73,15 +76,24 @@ impl<E> Scheduler<E> {
         Lease::new(LeaseGuard { event: Some(event), sender: self.lease_sender.clone() })
     }
 
-    /// Advances time to the next event. No two events see the same time, as on a real clock.
-    pub fn pop_event(&mut self) -> Option<E> {
+    /// Advances time to the next event, or to `limit` if that is earlier. No two events see the same
+    /// time, as on a real clock.
+    pub fn pop_event(&mut self, limit: Duration) -> Option<E> {
         while let Ok(event) = self.released_leases.try_recv() {
             self.schedule_at(self.now, event);
         }
-        let ((time, _), event) = self.events.pop_first()?;
+        let next = self.events.first_entry().filter(|next| next.key().0 <= to_nanoseconds(limit));
+        let Some(((time, _), event)) = next.map(|next| next.remove_entry()) else {
+            self.now = self.now.max(limit);
+            return None;
+        };
         self.now = Duration::from_nanos(time).max(self.now + Duration::from_nanos(1));
         Some(*event)
     }
+}
+
+fn to_nanoseconds(time: Duration) -> u64 {
+    time.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 struct LeaseGuard<E> {
@@ -95,25 +107,5 @@ impl<E> Drop for LeaseGuard<E> {
             // The channel is closed once the simulation has ended.
             let _ = self.sender.send(event);
         }
-    }
-}
-
-/// A link or a disk, which transfers bytes in order of arrival at a fixed rate.
-#[derive(Clone)]
-pub(crate) struct Bandwidth {
-    pub bytes_per_second: u64,
-    busy_until: Duration,
-}
-
-impl Bandwidth {
-    pub fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second, busy_until: Duration::ZERO }
-    }
-
-    /// Queues `byte_count` bytes, and returns when the last of them is transferred.
-    pub fn reserve_transfer(&mut self, now: Duration, byte_count: usize) -> Duration {
-        let nanoseconds = byte_count as u64 * 1_000_000_000 / self.bytes_per_second;
-        self.busy_until = self.busy_until.max(now) + Duration::from_nanos(nanoseconds);
-        self.busy_until
     }
 }

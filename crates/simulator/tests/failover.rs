@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorumsync_simulator::{
     FaultAction, HerdHost, HerdPlan,
     HostAction::{self, Kill, LimitUplink, LosePower},
-    HostPlan, NetworkPlan, ReplicaReport, Role, run_herd_simulation,
+    HostPlan, NetworkPlan, ReplicaReport, TcpPlan, run_herd_simulation,
 };
 use quorumsync_types::{AuthorityIndex, CUT_INTERVAL, MAX_CHUNK_BYTES, MirrorId, NodeId};
 
@@ -34,13 +34,8 @@ fn create_plan(seed: u64) -> HerdPlan {
     let nodes = authorities.chain((0..MIRROR_COUNT as u32).map(|id| MirrorId(id).into()));
     let hosts = nodes.enumerate().map(|(index, node)| HerdHost {
         plan: HostPlan {
-            node,
-            role: Role::Honest,
-            zone: index % ZONE_COUNT,
-            storage: Default::default(),
-            link_bytes_per_second: LINK_BYTES_PER_SECOND,
-            disk_bytes_per_second: 500_000_000,
-            max_disk_latency: Duration::from_millis(20),
+            write_latency: Duration::ZERO..=Duration::from_millis(20),
+            ..HostPlan::new(node, index % ZONE_COUNT, LINK_BYTES_PER_SECOND)
         },
         returns_at: None,
         loses_power_at: None,
@@ -53,10 +48,17 @@ fn create_plan(seed: u64) -> HerdPlan {
             zone_delay: Duration::from_millis(25),
             zone_bytes_per_second: 10 * LINK_BYTES_PER_SECOND,
             segment_bytes: 256 << 10,
+            zone_loss_probability: 0.0,
+            tcp: TcpPlan::UNLIMITED,
         },
         live_bytes_per_second: LIVE_BYTES_PER_SECOND,
+        bursts: Vec::new(),
+        account_count: 10_000_000,
         max_chunk_bytes: MAX_CHUNK_BYTES,
         outage: Duration::from_secs(10),
+        overload_end: None,
+        reads_per_second: 2.0,
+        read_timeout: READ_TIMEOUT,
         time_limit: Duration::from_secs(4),
         faults: Vec::new(),
     }

@@ -181,7 +181,8 @@ fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
         // Long links make a notarized cut wait for its checkpoint, and fast disks keep epoch 0.
         plan.network.zone_delay = Duration::from_millis(50);
         for (zone, host) in plan.hosts.iter_mut().enumerate() {
-            (host.zone, host.max_disk_latency) = (zone, Duration::from_millis(1));
+            let latency = Duration::ZERO..=Duration::from_millis(1);
+            (host.zone, host.read_latency, host.write_latency) = (zone, latency.clone(), latency);
         }
         add_actions(plan, time_ms, 0..4, &["signing/", "pending/", "retained/"].map(DeleteFiles));
         add_unfencing(plan, time_ms, 0..4);

@@ -16,9 +16,10 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::timer::RunTimer;
 
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest time for which a side writes nothing.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The sender notices a one-way stall within twice this time, because the heartbeats stop.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(4);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Far above an honest rate, so that the heartbeats that queued during backpressure drain quickly.
 const MAX_HEARTBEATS_PER_SECOND: u64 = 100;
 

@@ -7,8 +7,9 @@ use std::{iter::once, time::Duration};
 
 use anyhow::{Result, bail};
 use quorumsync_authority::compute_leader_schedule;
-use quorumsync_node::StorageSettings;
-use quorumsync_simulator::{HostPlan, Latencies, LoadPlan, NetworkPlan, Plan, Role};
+use quorumsync_simulator::{
+    DriverPlan, HostPlan, Latencies, LoadPlan, NetworkPlan, Plan, Role, TcpPlan,
+};
 use quorumsync_types::{
     AuthorityIndex, CUT_INTERVAL, MirrorId, NodeId, Parameters, testing::TestLedger,
 };
@@ -128,17 +129,18 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
     let LeadersArguments { authorities, mirrors, zones, .. } = *arguments;
     let attackers = list_attackers(arguments);
     let create_host = |node: NodeId, index: u16, node_count: u16| HostPlan {
-        node,
         role: if attackers.iter().any(|&attacker| node == attacker.into()) {
             Role::Byzantine
         } else {
             Role::Honest
         },
-        zone: usize::from(index) * usize::from(zones) / usize::from(node_count),
-        storage: StorageSettings::default(),
-        link_bytes_per_second: GIGABIT_BYTES,
-        disk_bytes_per_second: 500 << 20,
-        max_disk_latency: Duration::from_millis(4),
+        read_latency: Duration::ZERO..=Duration::from_millis(4),
+        write_latency: Duration::ZERO..=Duration::from_millis(4),
+        ..HostPlan::new(
+            node,
+            usize::from(index) * usize::from(zones) / usize::from(node_count),
+            GIGABIT_BYTES,
+        )
     };
     let authority_hosts =
         (0..authorities).map(|index| create_host(AuthorityIndex(index).into(), index, authorities));
@@ -159,7 +161,10 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
             zone_delay: Duration::from_millis(25),
             zone_bytes_per_second: 10 * GIGABIT_BYTES,
             segment_bytes: 16 << 10,
+            zone_loss_probability: 0.0,
+            tcp: TcpPlan::UNLIMITED,
         },
+        driver: DriverPlan::default(),
         // Enough to keep most streams busy in every view.
         load: LoadPlan {
             interval: Duration::from_millis(2),

@@ -10,7 +10,7 @@ use crate::scenario::{Action, BYTES_PER_MBIT};
 const STABLE_PERIOD_S: f64 = 10.0;
 
 /// The time for a process's start and first probe, which the floor ratio leaves out.
-pub(crate) const START_UP_ALLOWANCE_S: f64 = 2.0;
+const START_UP_ALLOWANCE_S: f64 = 2.0;
 
 impl Metrics<'_> {
     /// A quantile of the mirrors' times to current, less the scope's multiple of their floors.

@@ -12,7 +12,6 @@ use std::ops::Add;
 use quorumsync_types::{CheckpointNumber, NodeId};
 use rayon::prelude::*;
 
-pub(crate) use self::catch_up::START_UP_ALLOWANCE_S;
 use self::resources::{get_cpu_s, get_egress_mbit, list_rates};
 pub use self::resources::{list_received_increments, list_rss_peaks};
 pub use self::scope::{Scope, list_visibility_groups};

@@ -5,18 +5,17 @@ use quorumsync_harness::bench::herd::{HerdCase, HerdFigures, HerdSize, simulate_
 const SIZE: HerdSize = HerdSize {
     authorities: 4,
     mirrors: 20,
-    updates_per_s: 20_000,
-    link_mbit_s: 1000,
     zone_link_multiple: 2,
     outage_s: 150,
     chunk_kib: 1280,
+    ..HerdSize::DEFAULT
 };
 
-/// Requires that the herd is current within `max_floor_ratio`, and that any survivors stay current.
+/// Requires that the herd is current within `max_floor_ratio` x floor + 2 s, and that any survivors stay current.
 #[track_caller]
 fn assert_catch_up(case: HerdCase, size: &HerdSize, max_floor_ratio: f64) -> HerdFigures {
     let figures = simulate_herd(case, size, 1);
-    assert!(figures.floor_ratio_max.is_some_and(|ratio| ratio < max_floor_ratio), "{figures:?}");
+    assert!(figures.meets_time_target(max_floor_ratio, 2.0), "{figures:?}");
     let expected_share = (case != HerdCase::All).then_some(1.0);
     assert_eq!(figures.survivor_current_share, expected_share, "{figures:?}");
     figures
@@ -47,7 +46,7 @@ fn flood_of_thin_zone_links_delays_a_herd_by_a_bounded_factor() {
         link_mbit_s: 100,
         zone_link_multiple: 1,
         outage_s: 120,
-        chunk_kib: 256,
+        ..HerdSize::DEFAULT
     };
     // Servers that do not pace their replies take 4.5.
     assert_catch_up(HerdCase::Flood, &size, 2.5);
@@ -61,9 +60,8 @@ fn all_mirrors_catch_up_from_few_authorities() {
         mirrors: 30,
         updates_per_s: 640,
         link_mbit_s: 24,
-        zone_link_multiple: 10,
         outage_s: 100,
-        chunk_kib: 256,
+        ..HerdSize::DEFAULT
     };
     assert_catch_up(HerdCase::All, &size, 3.5);
 }

@@ -1,18 +1,21 @@
 //! A certified chain whose updates stand for more bytes than they hold.
 
-use std::{cell::OnceCell, time::Duration};
+use std::{cell::OnceCell, ops::Range, sync::Arc, time::Duration};
 
 use quorumsync_types::{
     AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, ChunkPosition, CommitmentDigest,
-    Cut, CutEntry, FeedBatch, Manifest, Message, Operation, SyncMessage, Update, UpdateId,
-    VerifiedChunk, VerifiedWindow, compute_chunk_list_root, describe_chunks, encoded_len,
+    Cut, CutEntry, FeedBatch, Genesis, Manifest, Message, Operation, SyncMessage, Update, UpdateId,
+    VerifiedChunk, VerifiedWindow, compute_chunk_list_root, describe_chunks, encode, encoded_len,
     pack_chunks, testing::TestLedger,
 };
 
-use super::HerdPlan;
+use super::{HERD_WARM_UP, HerdPlan, snapshots::Snapshots};
+use crate::ADVERSARY_ACCOUNTS;
 
 pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const BATCHES_PER_CHECKPOINT: usize = 5;
+/// How many checkpoints the feed runs ahead of certification.
+pub(super) const FEED_LEAD: u64 = 2;
 /// The nominal size of the cut of 40 busy authorities.
 const CUT_BYTES: usize = 8 << 10;
 
@@ -24,39 +27,64 @@ pub(super) struct Checkpoint {
     pub batches: Vec<FeedBatch>,
 }
 
+/// The nonce of each update is its index, counted from genesis.
 pub(super) struct Chain {
-    ledger: TestLedger,
+    pub ledger: TestLedger,
+    pub snapshots: Snapshots,
+    /// The nominal size of every update.
+    pub update_bytes: usize,
     genesis: CheckpointHeader,
     checkpoints: Vec<Checkpoint>,
-    chunks_per_checkpoint: usize,
-    updates_per_chunk: usize,
-    update_bytes: usize,
+    /// The age of the ledger when the simulation begins.
+    initial_age: Duration,
 }
 
 impl Chain {
-    /// Creates what the authorities produce in `duration`.
-    pub fn generate(ledger: &TestLedger, plan: &HerdPlan, duration: Duration) -> Self {
-        let byte_count =
-            (plan.live_bytes_per_second as f64 * CHECKPOINT_INTERVAL.as_secs_f64()) as usize;
-        let chunks_per_checkpoint = byte_count.div_ceil(plan.max_chunk_bytes).max(1);
-        let updates_per_chunk = BATCHES_PER_CHECKPOINT.div_ceil(chunks_per_checkpoint);
+    /// Creates what the authorities produce until the time limit.
+    pub fn generate(plan: &HerdPlan, authority_count: u16) -> Self {
+        let byte_count = plan.live_bytes_per_second as f64 * CHECKPOINT_INTERVAL.as_secs_f64();
+        let chunk_count = (byte_count as usize).div_ceil(plan.max_chunk_bytes).max(1);
+        let updates_per_chunk = BATCHES_PER_CHECKPOINT.div_ceil(chunk_count);
+        let live_update_count = chunk_count * updates_per_chunk;
+        let small = TestLedger::new(plan.seed, authority_count, ADVERSARY_ACCOUNTS.end);
+        let mut genesis = Genesis { account_count: plan.account_count, ..(*small.genesis).clone() };
+        let snapshots = Snapshots::create(plan, &mut genesis);
         let mut chain = Self {
-            ledger: ledger.clone(),
-            genesis: ledger.genesis.to_header(),
+            genesis: genesis.to_header(),
+            ledger: TestLedger::from_genesis(plan.seed, Arc::new(genesis)),
+            snapshots,
+            update_bytes: byte_count as usize / live_update_count,
             checkpoints: Vec::new(),
-            chunks_per_checkpoint,
-            updates_per_chunk,
-            update_bytes: byte_count / (chunks_per_checkpoint * updates_per_chunk),
+            initial_age: plan.outage - HERD_WARM_UP,
         };
-        for _ in 0..=duration.div_duration_f64(CHECKPOINT_INTERVAL) as u64 {
-            chain.checkpoints.push(chain.create_next_checkpoint());
+        let last = chain.get_certified_through(HERD_WARM_UP + plan.time_limit).0 + FEED_LEAD;
+        let mut update_count = 0.0;
+        for index in 0..last as u32 {
+            let time = (CHECKPOINT_INTERVAL * index).checked_sub(plan.outage);
+            let mut bursts = plan.bursts.iter();
+            let burst = bursts.find(|(period, _)| time.is_some_and(|time| period.contains(&time)));
+            update_count += live_update_count as f64 * burst.map_or(1.0, |&(_, multiple)| multiple);
+            let checkpoint = chain.create_checkpoint(update_count as u64, updates_per_chunk);
+            chain.snapshots.observe_header(&checkpoint.manifest.header);
+            chain.checkpoints.push(checkpoint);
         }
         chain
     }
 
-    /// Returns the nominal size of every chunk.
-    pub fn get_chunk_bytes(&self) -> usize {
-        self.updates_per_chunk * self.update_bytes
+    /// `time` counts from the beginning of the simulation.
+    pub fn get_certified_through(&self, time: Duration) -> CheckpointNumber {
+        let age = self.initial_age + time;
+        CheckpointNumber(age.as_micros() as u64 / CHECKPOINT_INTERVAL.as_micros() as u64)
+    }
+
+    /// Returns the time from the certification of checkpoint `number` until `time`.
+    pub fn compute_lag(&self, time: Duration, number: CheckpointNumber) -> Duration {
+        (self.initial_age + time).saturating_sub(CHECKPOINT_INTERVAL * number.0 as u32)
+    }
+
+    pub fn count_updates(&self) -> usize {
+        let last = CheckpointNumber(self.checkpoints.len() as u64);
+        self.get_header(last).cumulative_update_count as usize
     }
 
     pub fn get_checkpoint(&self, number: CheckpointNumber) -> Option<&Checkpoint> {
@@ -78,42 +106,64 @@ impl Chain {
         self.get_checkpoint(position.checkpoint)?.chunks.get(position.index as usize)
     }
 
+    /// Returns the indexes of the updates of a chunk.
+    pub fn list_updates(&self, position: ChunkPosition) -> Option<Range<u64>> {
+        let Manifest { header, chunks, .. } = &self.get_checkpoint(position.checkpoint)?.manifest;
+        let chunk = chunks.get(position.index as usize)?;
+        let first = header.cumulative_update_count
+            - u64::from(header.update_count - chunk.first_update_index);
+        Some(first..first + u64::from(chunk.update_count))
+    }
+
     /// Returns the position of the chunk with this index, counted from genesis.
-    pub fn locate_chunk(&self, chunk_index: u64) -> ChunkPosition {
-        let count = self.chunks_per_checkpoint as u64;
-        let checkpoint = CheckpointNumber(chunk_index / count).next();
-        ChunkPosition { checkpoint, index: (chunk_index % count) as u32 }
+    pub fn locate_chunk(&self, chunk_index: u64) -> Option<ChunkPosition> {
+        let parent = self.checkpoints.partition_point(|checkpoint| {
+            checkpoint.manifest.header.cumulative_chunk_count <= chunk_index
+        });
+        let parent = self.get_header(CheckpointNumber(parent as u64));
+        let index = (chunk_index - parent.cumulative_chunk_count).try_into().ok()?;
+        Some(ChunkPosition { checkpoint: parent.number.next(), index })
     }
 
     /// Returns the size that `message` has on a link.
     pub fn compute_nominal_size(&self, message: &Message) -> usize {
-        let update_count = match message {
-            Message::Sync(SyncMessage::Chunk(_)) => self.updates_per_chunk,
-            Message::Sync(SyncMessage::Updates(reply)) => reply.bodies.len(),
+        let (update_count, real_bytes) = match message {
+            Message::Sync(SyncMessage::Chunk(reply)) => {
+                (self.list_updates(reply.position).map_or(0, Iterator::count), reply.bytes.len())
+            }
+            Message::Sync(SyncMessage::Updates(reply)) => {
+                (reply.bodies.len(), reply.bodies.iter().map(|body| body.len()).sum())
+            }
             Message::Sync(SyncMessage::Feed(frame)) => {
-                frame.body.batches.iter().map(|batch| batch.updates.len()).sum()
+                let batches = frame.body.batches.iter();
+                let update_count = batches.clone().map(|batch| batch.updates.len()).sum();
+                (update_count, batches.map(FeedBatch::count_bytes).sum())
             }
             Message::Sync(SyncMessage::Window(window)) => {
                 return window.manifests.len() * CUT_BYTES;
             }
-            _ => 0,
+            _ => (0, 0),
         };
-        encoded_len(message) + update_count * self.update_bytes
+        encoded_len(message) - real_bytes + update_count * self.update_bytes
     }
 
-    fn create_next_checkpoint(&self) -> Checkpoint {
+    /// Creates the next checkpoint, with which the ledger has `cumulative_update_count` updates.
+    fn create_checkpoint(
+        &self,
+        cumulative_update_count: u64,
+        updates_per_chunk: usize,
+    ) -> Checkpoint {
         let parent = self.get_header(CheckpointNumber(self.checkpoints.len() as u64));
-        let updates: Vec<_> = (parent.cumulative_update_count..)
-            .take(self.chunks_per_checkpoint * self.updates_per_chunk)
+        let updates: Vec<_> = (parent.cumulative_update_count..cumulative_update_count)
             .map(|nonce| create_update(&self.ledger, nonce))
             .collect();
-        let chunks: Vec<_> = updates.chunks(self.updates_per_chunk).flat_map(pack_chunks).collect();
+        let chunks: Vec<_> = updates.chunks(updates_per_chunk).flat_map(pack_chunks).collect();
         let mut descriptors = describe_chunks(&chunks);
         for descriptor in &mut descriptors {
-            descriptor.byte_count = self.get_chunk_bytes() as u32;
+            descriptor.byte_count = descriptor.update_count * self.update_bytes as u32;
         }
-        let (batches, entries) =
-            (0..BATCHES_PER_CHECKPOINT).map(|index| create_batch(&updates[index..])).unzip();
+        let batch_indexes = 0..BATCHES_PER_CHECKPOINT.min(updates.len());
+        let (batches, entries) = batch_indexes.map(|index| create_batch(&updates[index..])).unzip();
         let cut = Cut { entries, ..Cut::default() };
         let header = CheckpointHeader {
             number: parent.number.next(),
@@ -121,9 +171,8 @@ impl Chain {
             cut_digest: cut.compute_digest(),
             timestamp_ms: parent.timestamp_ms + CHECKPOINT_INTERVAL.as_millis() as u64,
             update_count: updates.len() as u32,
-            cumulative_update_count: parent.cumulative_update_count + updates.len() as u64,
-            cumulative_byte_count: parent.cumulative_byte_count
-                + (updates.len() * self.update_bytes) as u64,
+            cumulative_update_count,
+            cumulative_byte_count: cumulative_update_count * self.update_bytes as u64,
             cumulative_chunk_count: parent.cumulative_chunk_count + chunks.len() as u64,
             chunk_list_root: compute_chunk_list_root(&descriptors),
             ..*parent
@@ -134,9 +183,13 @@ impl Chain {
     }
 }
 
+/// The signature is zero, because replicas do not check it.
 fn create_update(ledger: &TestLedger, nonce: u64) -> Update {
     let id = UpdateId { expires_at_ms: u64::MAX, payer: AccountId(0), nonce };
-    ledger.sign_update(id, Operation::Transfer { payee: AccountId(1), amount: 0 }, &[])
+    let signer = ledger.get_account_key(id.payer).public_key();
+    let operation = Operation::Transfer { payee: AccountId(1), amount: 0 };
+    let bytes = encode(&(id, signer, operation, Vec::<u8>::new(), [0u8; 64]));
+    Update::parse(bytes.into()).expect("these are the fields of an update")
 }
 
 /// Takes the first of `updates`, and every [`BATCHES_PER_CHECKPOINT`]th after it.

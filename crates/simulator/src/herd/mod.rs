@@ -1,46 +1,72 @@
-//! Simulation of mirrors that return from an outage, at sizes too large for real data.
+//! The workload for outages and overloads, at sizes too large for real data.
 //!
-//! Every node runs the product's sync machine on the simulator's network. Chunks hold a few real
-//! updates, but their manifests certify a nominal size, at which links and disks are charged.
-//! Consensus, the store and the authorities' answers to probes are models.
+//! Authorities are scripted. Chunks hold a few real updates, but their manifests certify a nominal
+//! size, at which links, disks and CPUs are charged.
 
 mod chain;
+mod floor;
 mod measurements;
-mod replica;
-mod simulation;
+mod script;
+mod snapshots;
 mod store;
+mod trace;
+mod workload;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-pub use self::{measurements::ReplicaReport, simulation::run_herd_simulation};
+pub use self::{
+    measurements::{CatchUp, ReplicaReport, Traffic},
+    script::run_herd_simulation,
+    store::SizeOnlyStore,
+    trace::TRACE_TARGET,
+};
 use crate::{FaultAction, HostPlan, NetworkPlan};
 
-/// How long the other nodes run before the end of the outage. Its second half is measured.
-pub const WARM_UP: Duration = Duration::from_secs(10);
+/// How long the nodes without an outage run before time 0. Its second half is measured.
+pub const HERD_WARM_UP: Duration = Duration::from_secs(10);
 
+/// All times count from the end of the warm-up.
 #[derive(Clone, Debug)]
 pub struct HerdPlan {
     pub seed: u64,
     pub hosts: Vec<HerdHost>,
     pub network: NetworkPlan,
-    /// The rate at which the ledger grows, during the outage and after it.
+    /// The rate at which the ledger grows, outside of `bursts`.
     pub live_bytes_per_second: u64,
+    /// Periods with this multiple of the live rate, which may be zero.
+    pub bursts: Vec<(Range<Duration>, f64)>,
+    /// It sets the size of snapshots, and the CPU time of a start-up and of a state root.
+    pub account_count: u64,
     /// The largest nominal chunk. Larger chunks than the real ones take fewer events.
     pub max_chunk_bytes: usize,
-    /// At least ten seconds.
+    /// The age of the ledger at time 0; at least [`HERD_WARM_UP`].
     pub outage: Duration,
-    /// The simulation ends this long after the outage, unless a herd returns and is current earlier.
-    pub time_limit: Duration,
-    /// Kills, power losses and uplink limits, with their times from the end of the outage.
     pub faults: Vec<(Duration, FaultAction)>,
+    /// If it is set, the catch-up of every mirror is measured, from this time on.
+    pub overload_end: Option<Duration>,
+    /// The `current` reads of each mirror; at most 20.
+    pub reads_per_second: f64,
+    /// A read that waits this long fails.
+    pub read_timeout: Duration,
+    /// The simulation ends earlier once every catch-up has been complete for ten seconds.
+    pub time_limit: Duration,
 }
 
-/// Times count from the end of the outage.
 #[derive(Clone, Debug)]
 pub struct HerdHost {
     pub plan: HostPlan,
-    /// `None` for a node that had no outage.
+    /// When the node starts with an empty store; `None` for a node that had no outage.
     pub returns_at: Option<Duration>,
-    /// When the host stops, without closing its connections.
+    /// When the host stops for good, without closing its connections.
     pub loses_power_at: Option<Duration>,
+}
+
+impl HerdPlan {
+    /// Returns the time from which the catch-up of `host` is measured, if it is.
+    fn get_catch_up_start(&self, host: &HerdHost) -> Option<Duration> {
+        let is_honest_mirror =
+            host.plan.role == crate::Role::Honest && !host.plan.node.is_authority();
+        (host.returns_at.max(self.overload_end))
+            .filter(|_| is_honest_mirror && host.loses_power_at.is_none())
+    }
 }

@@ -1,6 +1,9 @@
 //! A model of a replica's store, which records only which parts of the shared chain it holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use foldhash::HashSet;
 use quorumsync_storage::StoreOptions;
@@ -9,15 +12,17 @@ use quorumsync_sync::{
     StoreWrites, UpdateSet, derive_sketch_key,
 };
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, DataRequest,
-    Evidence, Identity, MAX_WINDOW_MANIFESTS, ManifestWindow, Message, NodeId, SignedClaim,
-    SyncMessage, UpdatesReply, VerifiedEvidence,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, ChunkReply, DataClaim,
+    DataRequest, Evidence, Identity, MAX_WINDOW_MANIFESTS, ManifestWindow, Message, NodeId,
+    SignedClaim, SnapshotOffer, SyncMessage, UpdatesReply, VerifiedChunk, VerifiedEvidence,
 };
 
 use super::chain::Chain;
 
-pub(super) struct ModelStore<'a> {
-    chain: &'a Chain,
+/// Stands in for the store in a herd simulation.
+pub struct SizeOnlyStore {
+    chain: Rc<Chain>,
+    pruned_through: CheckpointNumber,
     stored_through: CheckpointNumber,
     executed_through: CheckpointNumber,
     /// The checkpoints at which a served window can end.
@@ -29,10 +34,15 @@ pub(super) struct ModelStore<'a> {
     claim: SignedClaim,
 }
 
-impl<'a> ModelStore<'a> {
-    pub fn new(chain: &'a Chain, identity: &Identity, stored_through: CheckpointNumber) -> Self {
+impl SizeOnlyStore {
+    pub(super) fn new(
+        chain: Rc<Chain>,
+        identity: &Identity,
+        stored_through: CheckpointNumber,
+    ) -> Self {
         Self {
             chain,
+            pruned_through: CheckpointNumber::GENESIS,
             stored_through,
             executed_through: stored_through,
             certified: (1..=stored_through.0).map(CheckpointNumber).collect(),
@@ -42,11 +52,15 @@ impl<'a> ModelStore<'a> {
         }
     }
 
-    pub fn get_stored_header(&self) -> CheckpointHeader {
+    pub(crate) fn get_stored_header(&self) -> CheckpointHeader {
         *self.chain.get_header(self.stored_through)
     }
 
-    pub fn execute_job(&mut self, job: Job) -> Completion {
+    pub(crate) fn measure_chunk(&self, chunk: &VerifiedChunk) -> usize {
+        chunk.update_count() * self.chain.update_bytes
+    }
+
+    pub(crate) fn execute_job(&mut self, job: Job) -> Completion {
         match job {
             Job::Store(batch) => Completion::Stored(Box::new(self.write_batch(batch))),
             Job::Serve(ticket, request) => {
@@ -58,12 +72,7 @@ impl<'a> ModelStore<'a> {
             Job::CacheUpdates(header, _) => Completion::UpdatesCached(header.number),
             Job::ListDamage => Completion::DamageListed(DamageList::default()),
             Job::LocateChunk { chunk_index } => {
-                let ChunkPosition { checkpoint, index } = self.chain.locate_chunk(chunk_index);
-                Completion::ChunkLocated(
-                    self.chain.get_window(checkpoint).and_then(|window| {
-                        ExpectedChunk::list_in_window(window).nth(index as usize)
-                    }),
-                )
+                Completion::ChunkLocated(self.locate_chunk(chunk_index))
             }
             Job::SaveEvidence(evidence) => {
                 let offender = evidence.offender();
@@ -76,17 +85,32 @@ impl<'a> ModelStore<'a> {
         }
     }
 
+    fn locate_chunk(&self, chunk_index: u64) -> Option<ExpectedChunk> {
+        let ChunkPosition { checkpoint, index } = self.chain.locate_chunk(chunk_index)?;
+        let window =
+            self.chain.get_window(checkpoint).filter(|_| checkpoint > self.pruned_through)?;
+        ExpectedChunk::list_in_window(window).nth(index as usize)
+    }
+
     fn get_manifests_through(&self) -> CheckpointNumber {
-        self.certified.last().copied().unwrap_or_default()
+        self.certified.last().copied().unwrap_or(self.pruned_through)
     }
 
     /// Commits when the real store would: near the last manifest, after a full run, or if forced.
     fn write_batch(&mut self, batch: StoreBatch) -> StoreReport {
+        if let Some(snapshot) = batch.writes.snapshot
+            && self.executed_through == CheckpointNumber::GENESIS
+        {
+            let number = snapshot.header().number;
+            (self.pruned_through, self.stored_through, self.executed_through) =
+                (number, number, number);
+        }
         self.certified.extend(batch.writes.windows.iter().map(|window| window.last_number()));
         let mut held_chunks: Vec<_> =
             batch.writes.chunks.iter().map(|chunk| chunk.position()).collect();
         self.unexecuted_chunks.extend(&held_chunks);
         while let Some(next) = self.chain.get_checkpoint(self.executed_through.next())
+            && next.manifest.header.number <= self.get_manifests_through()
             && next.chunks.iter().all(|chunk| self.unexecuted_chunks.contains(&chunk.position()))
         {
             for chunk in &next.chunks {
@@ -106,7 +130,7 @@ impl<'a> ModelStore<'a> {
         held_chunks.retain(|position| position.checkpoint > self.stored_through);
         StoreReport {
             stored: self.get_stored_header(),
-            pruned_through: CheckpointNumber::GENESIS,
+            pruned_through: self.pruned_through,
             manifests_through,
             held_chunks,
             rejected: StoreWrites::default(),
@@ -121,10 +145,34 @@ impl<'a> ModelStore<'a> {
     }
 
     fn read_reply(&self, request: &DataRequest) -> Option<SyncMessage> {
-        let (chain, claim) = (self.chain, self.claim);
+        let (chain, claim) = (&self.chain, self.claim);
         let hash_updates =
             |number| Some(UpdateSet::from_chunks(&chain.get_checkpoint(number)?.chunks));
+        let mut snapshots = chain.snapshots.list_retained(self.stored_through);
         Some(match *request {
+            DataRequest::Window { first: number, .. }
+            | DataRequest::Chunk(ChunkPosition { checkpoint: number, .. })
+                if number <= self.pruned_through =>
+            {
+                return None;
+            }
+            DataRequest::SnapshotOffer => {
+                // The store has no certificate of the snapshot that it started from.
+                let number = snapshots.find(|&number| number > self.pruned_through)?;
+                let certificate = chain.get_window(number)?.certificate().to_certificate();
+                let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate };
+                let digests = chain.snapshots.digests.clone();
+                SyncMessage::SnapshotOffer(Box::new(SnapshotOffer { checkpoint, digests }))
+            }
+            DataRequest::SnapshotPart { checkpoint, part }
+                if snapshots.any(|number| number == checkpoint) =>
+            {
+                SyncMessage::SnapshotPart {
+                    checkpoint,
+                    part,
+                    bytes: chain.snapshots.read_part(part)?,
+                }
+            }
             DataRequest::Window { first, length } => {
                 SyncMessage::Window(Box::new(self.read_window(first, length.into())?))
             }

@@ -1,23 +1,25 @@
 //! A model of the transport: one ordered connection per lane and pair of hosts, dialed on demand.
 
 mod stream;
+mod tcp;
 mod topology;
 
 use std::{collections::VecDeque, marker::PhantomData, time::Duration};
 
 use foldhash::{HashMap, HashSet};
-use quorumsync_transport::LaneLimits;
+use quorumsync_transport::{HANDSHAKE_TIMEOUT, HEARTBEAT_INTERVAL, LaneLimits, STALL_TIMEOUT};
 use quorumsync_types::{Envelope, Lane, NetworkEvent, NodeId};
 use rand::RngExt;
 
+pub use self::tcp::TcpPlan;
 use self::{stream::Stream, topology::Topology};
 use crate::{HostIndex, NetworkConditions, Plan, scheduler::Scheduler};
 
 /// One-way delays of the TCP and TLS handshakes and the hello.
 const HANDSHAKE_DELAY_COUNT: u32 = 5;
 const MAX_DIAL_BACKOFF: Duration = Duration::from_millis(500);
-/// How long a connection to an unreachable host stays open, at most.
-const MAX_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(12);
+/// How often a handshake with a paused process looks again.
+const HANDSHAKE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How far a stream may run ahead of its links, so that a small frame needs one event only.
 const TRANSMIT_LOOKAHEAD: Duration = Duration::from_millis(1);
 /// How often a stream whose receiver holds too many leases looks again.
@@ -31,8 +33,8 @@ pub struct NetworkStep {
 }
 
 enum StepKind {
-    FinishDial,
-    CheckKeepalive,
+    FinishDial { deadline: Duration },
+    CheckStall,
     Transmit,
     Arrive(Envelope),
     Read,
@@ -50,6 +52,8 @@ struct Connection {
     streams: [Stream; 2],
     lane: Lane,
     state: ConnectionState,
+    /// When an open connection that delivers no heartbeats in some direction is closed.
+    stall_deadline: Option<Duration>,
     generation: u32,
 }
 
@@ -146,7 +150,13 @@ impl<E: From<NetworkStep>> Network<E> {
     pub fn attach_host(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex) {
         self.reset_connections(scheduler, host);
         self.known_mirrors[host].clear();
-        self.topology.interfaces[host].is_listening = true;
+        let interface = &mut self.topology.interfaces[host];
+        (interface.is_listening, interface.is_paused) = (true, false);
+    }
+
+    pub fn set_paused(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex, is_paused: bool) {
+        self.topology.interfaces[host].is_paused = is_paused;
+        self.apply_reachability(scheduler, |hosts| hosts.contains(&host));
     }
 
     /// Silences `host` without telling its peers.
@@ -206,13 +216,15 @@ impl<E: From<NetworkStep>> Network<E> {
         }
         let stream = &mut connection.streams[endpoint.side];
         match kind {
-            StepKind::FinishDial | StepKind::CheckKeepalive
-                if !self.topology.is_reachable(connection.hosts) =>
-            {
-                return self.close_connection(scheduler, endpoint.connection);
+            StepKind::FinishDial { deadline } => {
+                return self.finish_dial(scheduler, endpoint, deadline);
             }
-            StepKind::FinishDial => return self.open_connection(scheduler, endpoint.connection),
-            StepKind::CheckKeepalive => return,
+            StepKind::CheckStall => {
+                if connection.stall_deadline.is_some_and(|deadline| deadline <= scheduler.now) {
+                    self.close_connection(scheduler, endpoint.connection);
+                }
+                return;
+            }
             StepKind::Transmit => stream.is_transmit_scheduled = false,
             StepKind::Arrive(frame) => stream.buffer_arrival(frame),
             StepKind::Read => stream.is_read_scheduled = false,
@@ -225,10 +237,19 @@ impl<E: From<NetworkStep>> Network<E> {
         let remote = self.topology.resolve_node(host, peer)?;
         let hosts = [host.min(remote), host.max(remote)];
         let connection = *self.connection_indexes.entry((hosts, lane)).or_insert_with(|| {
-            let streams =
-                hosts.map(|host| Stream::new(LaneLimits::new(self.topology.get_node(host), lane)));
-            let state = ConnectionState::Closed;
-            self.connections.push(Connection { hosts, streams, lane, state, generation: 0 });
+            let streams = hosts.map(|host| {
+                let limits = LaneLimits::new(self.topology.get_node(host), lane);
+                Stream::new(limits, self.topology.plan.network.tcp)
+            });
+            let (state, stall_deadline, generation) = (ConnectionState::Closed, None, 0);
+            self.connections.push(Connection {
+                hosts,
+                streams,
+                lane,
+                state,
+                stall_deadline,
+                generation,
+            });
             self.connections.len() - 1
         });
         Some(Endpoint { connection, side: usize::from(host > remote) })
@@ -245,18 +266,10 @@ impl<E: From<NetworkStep>> Network<E> {
             if state != ConnectionState::Open || !is_affected(hosts) {
                 continue;
             }
-            if !self.topology.has_route(hosts) {
-                self.close_connection(scheduler, connection);
-            } else if self.topology.is_reachable(hosts) {
+            if self.topology.has_route(hosts) {
                 self.resume_streams(scheduler, connection);
             } else {
-                let time = scheduler.now + scheduler.draw_delay(MAX_KEEPALIVE_TIMEOUT);
-                self.schedule_step(
-                    scheduler,
-                    time,
-                    Endpoint { connection, side: 0 },
-                    StepKind::CheckKeepalive,
-                );
+                self.close_connection(scheduler, connection);
             }
         }
     }
@@ -265,7 +278,27 @@ impl<E: From<NetworkStep>> Network<E> {
         self.connections[connection].state = ConnectionState::Dialing;
         let delay = self.topology.draw_one_way_delay(scheduler, self.connections[connection].hosts);
         let time = scheduler.now + backoff + delay * HANDSHAKE_DELAY_COUNT;
-        self.schedule_step(scheduler, time, Endpoint { connection, side: 0 }, StepKind::FinishDial);
+        let kind = StepKind::FinishDial { deadline: time + HANDSHAKE_TIMEOUT };
+        self.schedule_step(scheduler, time, Endpoint { connection, side: 0 }, kind);
+    }
+
+    /// The kernel of a paused process accepts a connection, whose handshake then waits.
+    fn finish_dial(
+        &mut self,
+        scheduler: &mut Scheduler<E>,
+        endpoint: Endpoint,
+        deadline: Duration,
+    ) {
+        let hosts = self.connections[endpoint.connection].hosts;
+        let is_paused = self.topology.is_any_paused(hosts);
+        if !self.topology.is_reachable(hosts) || (is_paused && deadline <= scheduler.now) {
+            self.close_connection(scheduler, endpoint.connection);
+        } else if is_paused {
+            let time = scheduler.now + HANDSHAKE_RETRY_INTERVAL;
+            self.schedule_step(scheduler, time, endpoint, StepKind::FinishDial { deadline });
+        } else {
+            self.open_connection(scheduler, endpoint.connection);
+        }
     }
 
     fn open_connection(&mut self, scheduler: &mut Scheduler<E>, connection: usize) {
@@ -280,9 +313,10 @@ impl<E: From<NetworkStep>> Network<E> {
             self.notify_hosts(index, |peer, lane| NetworkEvent::Disconnected { peer, lane });
         }
         let connection = &mut self.connections[index];
-        connection.state = ConnectionState::Closed;
+        (connection.state, connection.stall_deadline) = (ConnectionState::Closed, None);
         connection.generation += 1;
-        connection.streams.iter_mut().for_each(Stream::discard_frames);
+        let tcp = self.topology.plan.network.tcp;
+        connection.streams.iter_mut().for_each(|stream| stream.discard_frames(tcp));
         if connection.hosts.iter().all(|&host| self.topology.get_node(host).is_authority()) {
             let backoff = scheduler.draw_delay(MAX_DIAL_BACKOFF);
             self.start_dial(scheduler, index, backoff);
@@ -299,7 +333,21 @@ impl<E: From<NetworkStep>> Network<E> {
         }
     }
 
+    /// Transmits what can pass, and starts or cancels the stall timeout.
     fn resume_streams(&mut self, scheduler: &mut Scheduler<E>, connection: usize) {
+        let Connection { hosts, lane, stall_deadline, .. } = self.connections[connection];
+        let paths = [hosts, [hosts[1], hosts[0]]];
+        let is_stalled = !self.topology.is_reachable(hosts)
+            || self.topology.is_any_paused(hosts)
+            || paths.iter().any(|&path| self.stalled_streams.contains(&(path, lane)));
+        if !is_stalled {
+            self.connections[connection].stall_deadline = None;
+        } else if stall_deadline.is_none() {
+            let time = scheduler.now + STALL_TIMEOUT - scheduler.draw_delay(HEARTBEAT_INTERVAL);
+            self.connections[connection].stall_deadline = Some(time);
+            let endpoint = Endpoint { connection, side: 0 };
+            self.schedule_step(scheduler, time, endpoint, StepKind::CheckStall);
+        }
         for side in 0..2 {
             self.transmit_frames(scheduler, Endpoint { connection, side });
         }
@@ -313,24 +361,39 @@ impl<E: From<NetworkStep>> Network<E> {
             if stream.is_transmit_scheduled
                 || !stream.can_transmit()
                 || !self.topology.is_reachable(path)
+                || self.topology.interfaces[path[0]].is_paused
                 || self.stalled_streams.contains(&(path, lane))
             {
                 return;
             }
             let busy_until = stream.busy_until.max(scheduler.now);
             if busy_until > scheduler.now + TRANSMIT_LOOKAHEAD {
-                stream.is_transmit_scheduled = true;
-                self.schedule_step(scheduler, busy_until, endpoint, StepKind::Transmit);
+                return self.schedule_transmit(scheduler, busy_until, endpoint);
             } else if let Some(frame) = stream.take_transmitted_frame() {
                 let delay = self.topology.draw_one_way_delay(scheduler, path);
-                let arrival = stream.last_arrival.max(busy_until + delay);
+                let arrival =
+                    stream.last_arrival.max(busy_until.max(stream.retransmitted_at) + delay);
                 stream.last_arrival = arrival;
                 self.schedule_step(scheduler, arrival, endpoint, StepKind::Arrive(frame));
             } else {
-                let byte_count = stream.take_segment(self.topology.plan.network.segment_bytes);
-                stream.busy_until = self.topology.reserve_path(scheduler.now, path, byte_count);
+                let max_bytes = match stream.window.get_free_bytes(scheduler.now) {
+                    Ok(free_bytes) => free_bytes.min(self.topology.plan.network.segment_bytes),
+                    Err(time) => return self.schedule_transmit(scheduler, time, endpoint),
+                };
+                let byte_count = stream.take_segment(max_bytes);
+                stream.record_segment(self.topology.send_segment(scheduler, path, byte_count));
             }
         }
+    }
+
+    fn schedule_transmit(
+        &mut self,
+        scheduler: &mut Scheduler<E>,
+        time: Duration,
+        endpoint: Endpoint,
+    ) {
+        self.connections[endpoint.connection].streams[endpoint.side].is_transmit_scheduled = true;
+        self.schedule_step(scheduler, time, endpoint, StepKind::Transmit);
     }
 
     fn read_frames(&mut self, scheduler: &mut Scheduler<E>, endpoint: Endpoint) {

@@ -12,6 +12,8 @@ use std::{
 use quorumsync_transport::LaneLimits;
 use quorumsync_types::{Envelope, Lease};
 
+use super::tcp::{CongestionWindow, Segment, TcpPlan};
+
 /// What the receiver's kernel holds before the sender has to stop.
 const SOCKET_BUFFER_BYTES: usize = 256 << 10;
 
@@ -25,6 +27,9 @@ pub(super) struct Stream {
     transmitted_bytes: usize,
     /// When the newest segment will have left the sender.
     pub busy_until: Duration,
+    pub window: CongestionWindow,
+    /// When the newest retransmission of a lost packet will have left the sender.
+    pub retransmitted_at: Duration,
     pub last_arrival: Duration,
     pub is_transmit_scheduled: bool,
     pub is_read_scheduled: bool,
@@ -35,7 +40,7 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn new(limits: LaneLimits) -> Self {
+    pub fn new(limits: LaneLimits, tcp: TcpPlan) -> Self {
         Self {
             limits,
             send_queue: VecDeque::new(),
@@ -43,6 +48,8 @@ impl Stream {
             untransmitted_bytes: 0,
             transmitted_bytes: 0,
             busy_until: Duration::ZERO,
+            window: CongestionWindow::new(tcp),
+            retransmitted_at: Duration::ZERO,
             last_arrival: Duration::ZERO,
             is_transmit_scheduled: false,
             is_read_scheduled: false,
@@ -53,8 +60,8 @@ impl Stream {
     }
 
     /// Discards every frame. Leases outlive the connection.
-    pub fn discard_frames(&mut self) {
-        *self = Self { leased_cost: self.leased_cost.clone(), ..Self::new(self.limits) };
+    pub fn discard_frames(&mut self, tcp: TcpPlan) {
+        *self = Self { leased_cost: self.leased_cost.clone(), ..Self::new(self.limits, tcp) };
     }
 
     /// Drops `frame` if the send queue is full.
@@ -76,6 +83,13 @@ impl Stream {
         self.untransmitted_bytes -= byte_count;
         self.transmitted_bytes += byte_count;
         byte_count
+    }
+
+    pub fn record_segment(&mut self, segment: Segment) {
+        let delay = segment.compute_retransmit_delay(self.untransmitted_bytes);
+        self.retransmitted_at = self.retransmitted_at.max(segment.sent_at + delay);
+        self.busy_until = segment.sent_at;
+        self.window.add_segment(segment);
     }
 
     /// Dequeues the first frame if all of it is transmitted, and releases its sender's lease.

@@ -5,12 +5,11 @@ use std::time::Duration;
 use quorumsync_types::NodeId;
 use rand::RngExt;
 
+use super::tcp::{PACKET_PAYLOAD_BYTES, Segment};
 use crate::{
-    HostIndex, NetworkConditions, Plan, Role,
-    scheduler::{Bandwidth, Scheduler},
+    HostIndex, NetworkConditions, NetworkPlan, Plan, Role, resources::Bandwidth,
+    scheduler::Scheduler,
 };
-
-const RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Topology {
     pub plan: Plan,
@@ -26,6 +25,8 @@ pub(crate) struct Topology {
 /// One host's attachment to the network.
 pub(crate) struct Interface {
     pub is_listening: bool,
+    /// The kernel of a paused process receives, but the process sends nothing.
+    pub is_paused: bool,
     pub partition_side: bool,
     pub twin_side: bool,
     pub uplink: Bandwidth,
@@ -42,6 +43,7 @@ impl Topology {
             hosts_by_node.entry(host.node).or_default().push(index);
             interfaces.push(Interface {
                 is_listening: false,
+                is_paused: false,
                 partition_side: false,
                 twin_side: false,
                 uplink: Bandwidth::new(host.link_bytes_per_second),
@@ -87,9 +89,35 @@ impl Topology {
             && ![hosts, [hosts[1], hosts[0]]].iter().any(|link| self.cut_links.contains(link))
     }
 
+    pub fn is_any_paused(&self, hosts: [HostIndex; 2]) -> bool {
+        hosts.iter().any(|&host| self.interfaces[host].is_paused)
+    }
+
+    /// Starts the transfer of `byte_count` bytes of payload from the first host to the second.
+    pub fn send_segment<E>(
+        &mut self,
+        scheduler: &mut Scheduler<E>,
+        path: [HostIndex; 2],
+        byte_count: usize,
+    ) -> Segment {
+        let NetworkPlan { tcp, zone_loss_probability, .. } = self.plan.network;
+        let mut loss = self.conditions.loss_probability;
+        if self.crosses_zones(path) {
+            loss += (1.0 - loss) * zone_loss_probability;
+        }
+        let packet_count = byte_count.div_ceil(PACKET_PAYLOAD_BYTES) as i32;
+        Segment {
+            byte_count,
+            sent_at: self.reserve_path(scheduler.now, path, tcp.add_headers(byte_count)),
+            round_trip: 2 * (self.get_base_delay(path) + self.conditions.extra_delay),
+            has_lost_packet: loss > 0.0
+                && !scheduler.rng.random_bool((1.0 - loss).powi(packet_count)),
+        }
+    }
+
     /// Charges a segment to every link on its path, and returns when the slowest has carried it.
     /// A connection has one segment in transfer at a time, so busy ones share a link equally.
-    pub fn reserve_path(
+    fn reserve_path(
         &mut self,
         now: Duration,
         [sender, receiver]: [HostIndex; 2],
@@ -110,13 +138,17 @@ impl Topology {
         scheduler: &mut Scheduler<E>,
         hosts: [HostIndex; 2],
     ) -> Duration {
-        let [first, second] = hosts.map(|host| self.plan.hosts[host].zone);
+        let base = self.get_base_delay(hosts);
+        let jitter = scheduler.draw_delay(base / 8 + self.conditions.max_jitter);
+        base + self.conditions.extra_delay + jitter
+    }
+
+    fn crosses_zones(&self, [first, second]: [HostIndex; 2]) -> bool {
+        self.plan.hosts[first].zone != self.plan.hosts[second].zone
+    }
+
+    fn get_base_delay(&self, hosts: [HostIndex; 2]) -> Duration {
         let network = &self.plan.network;
-        let base = if first == second { network.local_delay } else { network.zone_delay };
-        let mut delay = base + self.conditions.extra_delay;
-        if scheduler.rng.random_bool(self.conditions.retransmit_probability) {
-            delay += RETRANSMIT_TIMEOUT;
-        }
-        delay + scheduler.draw_delay(base / 8 + self.conditions.max_jitter)
+        if self.crosses_zones(hosts) { network.zone_delay } else { network.local_delay }
     }
 }

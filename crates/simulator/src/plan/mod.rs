@@ -3,13 +3,18 @@
 mod random;
 mod rollbacks;
 
-use std::{ops::Range, time::Duration};
+use std::{
+    num::NonZeroU64,
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
-use quorumsync_node::StorageSettings;
+use quorumsync_node::{StorageSettings, sync::SyncSettings};
 use quorumsync_storage::{Corruption, Fault};
 use quorumsync_types::{Lane, NodeId, Parameters};
 
 pub use self::rollbacks::draw_partial_restore;
+use crate::TcpPlan;
 
 /// The accounts that Byzantine nodes may pay from. They are the last in genesis.
 pub const ADVERSARY_ACCOUNTS: Range<u64> = 12..16;
@@ -26,8 +31,9 @@ pub struct Plan {
     pub checked_parameters: Option<Parameters>,
     pub hosts: Vec<HostPlan>,
     pub network: NetworkPlan,
+    pub driver: DriverPlan,
     pub load: LoadPlan,
-    /// Actions with the same time run in this order. Every host starts at time 0.
+    /// Actions with the same time run in this order.
     pub faults: Vec<(Duration, FaultAction)>,
     /// The most authorities that may have lost disk contents without being ready again. A fault that
     /// would exceed it only kills its process.
@@ -45,8 +51,52 @@ pub struct HostPlan {
     /// In each direction.
     pub link_bytes_per_second: u64,
     pub disk_bytes_per_second: u64,
-    /// The most that one disk operation waits, apart from its transfer time.
-    pub max_disk_latency: Duration,
+    /// What a job that reads, and a durable write, take apart from their transfer time.
+    pub read_latency: RangeInclusive<Duration>,
+    pub write_latency: RangeInclusive<Duration>,
+    /// It may be a fraction. With `None`, computation takes no time. Consensus never takes any.
+    pub cpu_cores: Option<f64>,
+    /// The budget for replies to data requests.
+    pub served_bytes_per_second: Option<NonZeroU64>,
+}
+
+impl HostPlan {
+    /// Returns an honest host with the default settings, an SSD and no CPU model.
+    pub fn new(node: NodeId, zone: usize, link_bytes_per_second: u64) -> Self {
+        Self {
+            node,
+            role: Role::Honest,
+            zone,
+            storage: StorageSettings::default(),
+            link_bytes_per_second,
+            disk_bytes_per_second: 500_000_000,
+            read_latency: Duration::ZERO..=Duration::ZERO,
+            write_latency: Duration::ZERO..=Duration::from_millis(10),
+            cpu_cores: None,
+            served_bytes_per_second: SyncSettings::default().get_served_bytes_per_second(node),
+        }
+    }
+}
+
+/// The timing of every node's tasks.
+#[derive(Clone, Copy, Debug)]
+pub struct DriverPlan {
+    /// The most that work waits for a thread, or a result for the task that asked for it.
+    pub max_thread_latency: Duration,
+    /// It must not be zero, or a deadline that is always due would stop time.
+    pub timer_resolution: Duration,
+    /// A sync machine advances at most this often. A longer interval simulates faster.
+    pub min_advance_interval: Duration,
+}
+
+impl Default for DriverPlan {
+    fn default() -> Self {
+        Self {
+            max_thread_latency: Duration::from_millis(1),
+            timer_resolution: Duration::from_millis(1),
+            min_advance_interval: Duration::ZERO,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +121,9 @@ pub struct NetworkPlan {
     pub zone_bytes_per_second: u64,
     /// Connections share a link in units of this size. A larger one takes fewer events.
     pub segment_bytes: usize,
+    /// Per packet between zones.
+    pub zone_loss_probability: f64,
+    pub tcp: TcpPlan,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -90,8 +143,8 @@ pub struct LoadPlan {
 pub struct NetworkConditions {
     pub extra_delay: Duration,
     pub max_jitter: Duration,
-    /// Per frame: a lost packet, which delays its connection by a retransmission timeout.
-    pub retransmit_probability: f64,
+    /// Per packet. TCP repairs the loss.
+    pub loss_probability: f64,
     /// Per frame: a silent loss, as on a full send queue.
     pub drop_probability: f64,
 }
@@ -114,7 +167,7 @@ pub enum FaultAction {
 /// An action that replaces or corrupts the disk first kills the process.
 #[derive(Clone, Copy, Debug)]
 pub enum HostAction {
-    /// Starts the process unless it runs.
+    /// Starts the process unless it runs. With a CPU model, the start-up takes time.
     Start,
     Kill,
     /// Tears unsynced writes, and leaves the peers' connections open.
@@ -158,6 +211,14 @@ pub enum HostAction {
     LimitUplink {
         bytes_per_second: u64,
     },
+    /// In both directions.
+    SetLinkRate {
+        bytes_per_second: u64,
+    },
+    SetDiskRate {
+        bytes_per_second: u64,
+    },
+    SetCpuCores(f64),
 }
 
 impl Plan {

@@ -16,10 +16,11 @@ use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use super::{
-    FaultAction, HostAction, HostIndex, HostPlan, LoadPlan, NetworkConditions, NetworkPlan, Plan,
-    Role,
+    DriverPlan, FaultAction, HostAction, HostIndex, HostPlan, LoadPlan, NetworkConditions,
+    NetworkPlan, Plan, Role,
     rollbacks::{add_rollbacks, draw_partial_restore},
 };
+use crate::TcpPlan;
 
 const BYTES_PER_MBIT: u64 = 125_000;
 /// The share of plans that are six times as long, and the share with five times the mirrors.
@@ -107,18 +108,20 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
     let nodes = authorities.chain((0..mirror_count).map(|id| MirrorId(id).into()));
     // An authority sends everything to every other one, so its link scales with the committee.
     let min_link_rate = u64::from(authority_count) * 3 * BYTES_PER_MBIT;
-    let draw_host = |node| HostPlan {
-        node,
-        role: Role::Honest,
+    let draw_host = |node| {
         // Small runs make a short history span several index runs and snapshots.
-        storage: StorageSettings {
-            index_run_kib: choose_value(rng, &[64, 256, 1 << 10, 128 << 10]),
-            ..StorageSettings::default()
-        },
-        zone: rng.random_range(0..zone_count),
-        link_bytes_per_second: min_link_rate * choose_value(rng, &[1, 10, 100]),
-        disk_bytes_per_second: choose_value(rng, &[10, 100, 1_000]) << 20,
-        max_disk_latency: Duration::from_millis(choose_value(rng, &[1, 1, 5, 10, 50])),
+        let index_run_kib = choose_value(rng, &[64, 256, 1 << 10, 128 << 10]);
+        let zone = rng.random_range(0..zone_count);
+        let link_rate = min_link_rate * choose_value(rng, &[1, 10, 100]);
+        let disk_bytes_per_second = choose_value(rng, &[10, 100, 1_000]) << 20;
+        let latency = Duration::ZERO..=Duration::from_millis(choose_value(rng, &[1, 1, 5, 10, 50]));
+        HostPlan {
+            storage: StorageSettings { index_run_kib, ..StorageSettings::default() },
+            disk_bytes_per_second,
+            read_latency: latency.clone(),
+            write_latency: latency,
+            ..HostPlan::new(node, zone, link_rate)
+        }
     };
     Plan {
         seed,
@@ -133,7 +136,10 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
             zone_delay: Duration::from_millis(rng.random_range(5..80)),
             zone_bytes_per_second: min_link_rate * choose_value(rng, &[10, 100]),
             segment_bytes: 16 << 10,
+            zone_loss_probability: 0.0,
+            tcp: TcpPlan::LINUX,
         },
+        driver: DriverPlan::default(),
         load: LoadPlan {
             interval: Duration::from_millis(choose_value(rng, &[100, 250, 1_000])),
             max_batch_updates: choose_value(rng, &[1, 4, 8]),
@@ -317,7 +323,7 @@ impl FaultGenerator {
                 ..NetworkConditions::default()
             }),
             FaultKind::LossyNetwork => degrade_network(NetworkConditions {
-                retransmit_probability: self.rng.random_range(0.0..0.2),
+                loss_probability: self.rng.random_range(0.0..0.2),
                 drop_probability: choose_value(&mut self.rng, &[0.01, 0.1, 0.3]),
                 ..NetworkConditions::default()
             }),

@@ -139,7 +139,7 @@ impl AuthorityTask {
         let events = self.consensus.take_events()?;
         if !events.is_empty() {
             let has_fsync = events.iter().any(is_vote);
-            let time = if has_fsync { environment.reserve_disk(0) } else { now.monotonic };
+            let time = if has_fsync { environment.reserve_write(0) } else { now.monotonic };
             self.consensus_output_time = self.consensus_output_time.max(time);
             let input = Input::Authority(AuthorityInput::Consensus(events));
             environment.schedule_input(self.consensus_output_time, input);
@@ -154,13 +154,13 @@ impl AuthorityTask {
         action: Action,
     ) -> Result<(), NodeError> {
         let now = environment.now;
-        let mut command_sync = |command| sync.handle_command(now, command);
+        let mut command_sync = |command| sync.queue_command(command);
         match action {
             Action::Send(peer, message) => environment.send_message(vec![peer], message),
             Action::Broadcast(message) => environment.send_message(self.peers.clone(), message),
             Action::Consensus(command) => self.consensus.handle_command(now.monotonic, command)?,
             Action::Execute(Job::Write(batch)) => {
-                let time = environment.reserve_disk(encoded_len(&batch.records));
+                let time = environment.reserve_write(encoded_len(&batch.records));
                 let input = AuthorityInput::Execute(Job::Write(batch));
                 environment.schedule_input(time, Input::Authority(input));
             }

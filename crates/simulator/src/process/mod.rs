@@ -1,7 +1,8 @@
 //! One run of a node: the product's machines and executors, driven by scheduled inputs.
 
 mod authority;
-pub(crate) mod sync;
+mod store;
+mod sync;
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,45 +10,43 @@ use bytes::Bytes;
 use quorumsync_node::{NodeError, route_event};
 use quorumsync_storage::{DataDirectory, MemoryFileSystem};
 use quorumsync_types::{
-    Lease, Message, NetworkEvent, NodeId, Now, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
-    testing::TestLedger,
+    Envelope, Incident, Lease, Message, NetworkEvent, NodeId, Now, VerifiedChunk, VerifiedEvidence,
+    VerifiedWindow, testing::TestLedger,
 };
 
-use self::{
-    authority::{AuthorityInput, AuthorityTask},
-    sync::{SyncInput, SyncTask},
-};
+use self::authority::{AuthorityInput, AuthorityTask};
+pub(crate) use self::sync::SyncInput;
+pub use self::{store::RealStore, sync::SyncTask};
 use crate::{
-    HostPlan, Plan,
-    scheduler::{Bandwidth, Event, ProcessId, Scheduler},
+    HostPlan, Plan, Workload, cpu_costs,
+    resources::Resources,
+    scheduler::{Event, ProcessId, Scheduler},
 };
-
-/// The most that work waits for a thread, or a result for the task that asked for it.
-const MAX_THREAD_LATENCY: Duration = Duration::from_millis(1);
 
 pub(crate) enum Input {
     Network(NetworkEvent),
     /// Some deadline may have passed.
     Timer,
     Submission(Vec<Bytes>),
-    /// A `current` read arrives at a mirror.
-    CurrentRead,
     Sync(SyncInput),
     Authority(AuthorityInput),
 }
 
-/// What a process does that the network or the checker has to know.
-pub(crate) enum Effect {
+/// What a process does that the network or the workload has to know.
+pub enum Effect {
     Send {
         recipients: Vec<NodeId>,
         message: Message,
         lease: Lease,
+        /// Whether `message` answers a data request, and so counts against the serving budget.
+        is_reply: bool,
     },
     SetAddress(NodeId, String),
     Disconnect(NodeId),
     /// An authority has built these checkpoints and holds their certificate.
     Certify(VerifiedWindow, Vec<VerifiedChunk>),
     SaveEvidence(VerifiedEvidence),
+    SaveIncidents(Vec<Incident>),
 }
 
 /// What a process can use while it handles one input.
@@ -55,63 +54,77 @@ pub(crate) struct Environment<'a> {
     pub id: ProcessId,
     pub now: Now,
     pub plan: &'a Plan,
+    pub workload: &'a dyn Workload,
     pub scheduler: &'a mut Scheduler<Event>,
-    pub disk_bandwidth: &'a mut Bandwidth,
+    pub resources: &'a mut Resources,
     pub effects: Vec<Effect>,
 }
 
 impl Environment<'_> {
-    pub fn get_host_plan(&self) -> &HostPlan {
+    fn get_host_plan(&self) -> &HostPlan {
         &self.plan.hosts[self.id.host]
     }
 
     fn send_message(&mut self, recipients: Vec<NodeId>, message: Message) {
-        self.effects.push(Effect::Send { recipients, message, lease: Lease::default() });
+        let lease = Lease::default();
+        self.effects.push(Effect::Send { recipients, message, lease, is_reply: false });
     }
 
-    /// Returns when a disk operation on `byte_count` bytes ends if it starts now.
-    pub fn reserve_disk(&mut self, byte_count: usize) -> Duration {
-        let latency = self.scheduler.draw_delay(self.get_host_plan().max_disk_latency);
-        self.disk_bandwidth.reserve_transfer(self.now.monotonic, byte_count) + latency
+    /// Returns when `byte_count` bytes are durable if their write starts now.
+    fn reserve_write(&mut self, byte_count: usize) -> Duration {
+        let latency = self.scheduler.draw_latency(self.get_host_plan().write_latency.clone());
+        self.resources.disk.reserve_transfer(self.now.monotonic, byte_count) + latency
     }
 
-    pub fn schedule_input(&mut self, time: Duration, input: Input) {
+    fn schedule_input(&mut self, time: Duration, input: Input) {
         self.scheduler.schedule_at(time, Event::Input(self.id, input));
+    }
+
+    fn draw_thread_latency(&mut self) -> Duration {
+        self.scheduler.draw_latency(Duration::ZERO..=self.plan.driver.max_thread_latency)
     }
 
     /// Schedules `input` as if another thread passed it, so that such inputs may be reordered.
     fn pass_between_threads(&mut self, input: Input) {
-        let latency = self.scheduler.draw_delay(MAX_THREAD_LATENCY);
+        let latency = self.draw_thread_latency();
         self.schedule_input(self.now.monotonic + latency, input);
     }
 }
 
-pub(crate) struct Process {
+pub struct Process {
     pub sync: SyncTask,
-    pub authority: Option<AuthorityTask>,
+    /// `None` on a mirror and on a scripted authority.
+    pub(crate) authority: Option<AuthorityTask>,
 }
 
 impl Process {
-    pub fn start(
+    pub(crate) fn start(
         environment: &mut Environment,
         ledger: &TestLedger,
         disk: &MemoryFileSystem,
     ) -> Result<Self, NodeError> {
-        let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.committee.ledger_id())?;
+        let (workload, now) = (environment.workload, environment.now.monotonic);
         let identity = Arc::new(ledger.derive_identity(environment.get_host_plan().node));
-        let sync = SyncTask::start(environment, ledger, &directory, identity.clone())?;
-        let authority = identity.node_id().is_authority().then(|| {
-            AuthorityTask::start(environment, ledger, &directory, identity, sync.store.clone())
+        if let Some(store) = workload.open_size_only_store(now, environment.id.host, &identity) {
+            let sync = SyncTask::with_size_only_store(environment, ledger, store, identity);
+            return Ok(Self { sync, authority: None });
+        }
+        let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.committee.ledger_id())?;
+        let sync = SyncTask::open_real_store(environment, ledger, &directory, identity.clone())?;
+        let runs_consensus =
+            identity.node_id().is_authority() && workload.get_scripted_height(now).is_none();
+        let authority = runs_consensus.then(|| {
+            let store = sync.get_real_store().reader.clone();
+            AuthorityTask::start(environment, ledger, &directory, identity, store)
         });
         Ok(Self { sync, authority: authority.transpose()? })
     }
 
-    pub fn handle_input(
+    pub(crate) fn handle_input(
         &mut self,
         environment: &mut Environment,
         input: Input,
     ) -> Result<(), NodeError> {
-        let now = environment.now;
         let (sync_input, authority_input) = match input {
             Input::Network(event) => {
                 let routed = route_event(event);
@@ -119,26 +132,42 @@ impl Process {
             }
             Input::Timer => (None, None),
             Input::Submission(bodies) => (None, Some(AuthorityInput::Submission(bodies))),
-            Input::CurrentRead => (Some(SyncInput::CurrentRead), None),
             Input::Sync(input) => (Some(input), None),
             Input::Authority(input) => (None, Some(input)),
         };
         if let Some(input) = sync_input {
             self.sync.handle_input(environment, input)?;
         }
+        self.sync.run_machine(environment)?;
         if let Some(authority) = &mut self.authority {
             if let Some(input) = authority_input {
                 authority.handle_input(environment, input)?;
             }
-            authority.observe_stored_through(now, self.sync.machine.get_stored_through());
+            let stored_through = self.sync.machine.get_stored_through();
+            authority.observe_stored_through(environment.now, stored_through);
             authority.advance_machines(environment, &mut self.sync)?;
+            self.sync.run_machine(environment)?;
+        } else if let Some(AuthorityInput::Network(event)) = authority_input {
+            answer_probe(environment, &event);
         }
-        self.sync.advance_machine(environment);
         Ok(())
     }
 
-    pub fn get_deadline(&self) -> Duration {
+    pub(crate) fn get_deadline(&self) -> Duration {
         let authority = self.authority.as_ref().map_or(Duration::MAX, AuthorityTask::get_deadline);
-        self.sync.machine.get_deadline().min(authority)
+        self.sync.get_deadline().min(authority)
+    }
+}
+
+/// Does what a scripted authority does in place of the authority task.
+fn answer_probe(environment: &mut Environment, event: &NetworkEvent) {
+    let now = environment.now.monotonic;
+    if let &NetworkEvent::Received(Envelope { sender, message: Message::Probe { nonce }, .. }) =
+        event
+        && environment.get_host_plan().node.is_authority()
+        && let Some(height) = environment.workload.get_scripted_height(now)
+    {
+        environment.resources.reserve_cpu(now, cpu_costs::estimate_event(event));
+        environment.send_message(vec![sender], Message::ProbeReply { nonce, height });
     }
 }

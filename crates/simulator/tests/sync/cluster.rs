@@ -71,6 +71,7 @@ impl Cluster {
             ids.clone().map(|id| (id, Replica::new(&chain.ledger, id, rng.random()))).collect();
         let mut plan = Plan::generate_fault_free(seed, authority_count, mirror_count);
         plan.network.local_delay = Duration::ZERO;
+        plan.network.tcp = quorumsync_simulator::TcpPlan::UNLIMITED;
         plan.hosts.iter_mut().for_each(|host| host.zone = 0);
         let mut scheduler = Scheduler::new(seed);
         scheduler.now = SECOND;
@@ -339,7 +340,8 @@ impl Cluster {
             let id = *self.replicas.keys().nth(host).unwrap();
             return self.deliver_input(id, Input::Network(event));
         }
-        let event = self.scheduler.pop_event().expect("the timeout is still scheduled");
+        let event =
+            self.scheduler.pop_event(Duration::MAX).expect("the timeout is still scheduled");
         self.now = self.scheduler.now;
         match event {
             Event::NetworkStep(step) => self.network.run_step(&mut self.scheduler, step),

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use clap::value_parser;
-use quorumsync_simulator::{HERD_WARM_UP, HerdHost, HerdPlan, HostPlan, NetworkPlan, Role};
+use quorumsync_simulator::{
+    HERD_WARM_UP, HerdHost, HerdPlan, HostPlan, NetworkPlan, Role, TcpPlan,
+};
 use quorumsync_types::{AuthorityIndex, MAX_AUTHORITIES, MirrorId, NodeId};
 use serde::Serialize;
 
@@ -13,30 +15,62 @@ use crate::scenario::{BYTES_PER_MBIT, Behavior, BehaviorWindow};
 /// The zone that holds half of the mirrors.
 const HERD_ZONE: usize = 2;
 const WAVE_COUNT: u32 = 6;
+/// A node answers `behind` after this long.
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct HerdSize {
-    #[arg(long, default_value_t = 40, value_parser = value_parser!(u16).range(4..=MAX_AUTHORITIES as i64))]
+    #[arg(long, default_value_t = HerdSize::DEFAULT.authorities, value_parser = value_parser!(u16).range(4..=MAX_AUTHORITIES as i64))]
     pub authorities: u16,
-    #[arg(long, default_value_t = 600, value_parser = value_parser!(u32).range(8..=100_000))]
+    #[arg(long, default_value_t = HerdSize::DEFAULT.mirrors, value_parser = value_parser!(u32).range(8..=100_000))]
     pub mirrors: u32,
     /// Of 512 bytes each.
-    #[arg(long, default_value_t = 20_000, value_parser = value_parser!(u32).range(100..))]
+    #[arg(long, default_value_t = HerdSize::DEFAULT.updates_per_s, value_parser = value_parser!(u32).range(100..))]
     pub updates_per_s: u32,
     /// Of each node, in each direction.
-    #[arg(long, default_value_t = 1000)]
+    #[arg(long, default_value_t = HerdSize::DEFAULT.link_mbit_s)]
     pub link_mbit_s: u32,
     /// What one whole zone can send to another, in node links.
-    #[arg(long, default_value_t = 10, value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = HerdSize::DEFAULT.zone_link_multiple, value_parser = value_parser!(u16).range(1..))]
     pub zone_link_multiple: u16,
-    #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(10..=86_400))]
+    #[arg(long, default_value_t = HerdSize::DEFAULT.outage_s, value_parser = value_parser!(u64).range(10..=86_400))]
     pub outage_s: u64,
     /// Chunks larger than the product's 256 KiB simulate faster, and trade worse.
-    #[arg(long, default_value_t = 256, value_parser = value_parser!(u16).range(16..=4096))]
+    #[arg(long, default_value_t = HerdSize::DEFAULT.chunk_kib, value_parser = value_parser!(u16).range(16..=4096))]
     pub chunk_kib: u16,
+    /// Between zones.
+    #[arg(long, default_value_t = HerdSize::DEFAULT.round_trip_ms, value_parser = value_parser!(u64).range(1..=10_000))]
+    pub round_trip_ms: u64,
+    /// Of the packets between zones.
+    #[arg(long, default_value_t = HerdSize::DEFAULT.loss_percent)]
+    pub loss_percent: f64,
+    /// Of each node. It may be a fraction.
+    #[arg(long, default_value_t = HerdSize::DEFAULT.cores)]
+    pub cores: f64,
+    #[arg(long, default_value_t = HerdSize::DEFAULT.accounts, value_parser = value_parser!(u64).range(16..=1_000_000_000))]
+    pub accounts: u64,
+    /// The `current` reads of each mirror.
+    #[arg(long, default_value_t = HerdSize::DEFAULT.reads_per_s, value_parser = value_parser!(u8).range(1..=20))]
+    pub reads_per_s: u8,
 }
 
 impl HerdSize {
+    /// The main job.
+    pub const DEFAULT: Self = Self {
+        authorities: 40,
+        mirrors: 600,
+        updates_per_s: 20_000,
+        link_mbit_s: 1000,
+        zone_link_multiple: 10,
+        outage_s: 600,
+        chunk_kib: 256,
+        round_trip_ms: 50,
+        loss_percent: 0.0,
+        cores: 3.0,
+        accounts: 10_000_000,
+        reads_per_s: 2,
+    };
+
     pub(super) fn get_link_bytes_per_second(&self) -> u64 {
         u64::from(self.link_mbit_s) * BYTES_PER_MBIT as u64
     }
@@ -66,6 +100,10 @@ pub enum HerdCase {
     Drip,
     /// A fifth of the mirrors flood requests.
     Flood,
+    /// A fifth of the mirrors in the other zones drip and flood requests.
+    HostileSurvivors,
+    /// The zone's mirrors are new, and start from a snapshot. Each holds 8 bytes per account meanwhile.
+    Snapshot,
     /// A third of the mirrors have half the link rate, and a third twice the rate.
     MixedLinks,
     /// A third of the mirrors of every zone lose power midway.
@@ -85,7 +123,11 @@ pub enum HerdCase {
 impl HerdCase {
     /// The multiple of the floor that the time to current, less two seconds, should not exceed.
     pub fn get_target_ratio(self) -> f64 {
-        if self == Self::Flood { 1.5 } else { 1.25 }
+        match self {
+            Self::Flood | Self::HostileSurvivors => 1.5,
+            Self::Snapshot => 1.15,
+            _ => 1.25,
+        }
     }
 
     pub(super) fn create_plan(self, size: &HerdSize, seed: u64) -> HerdPlan {
@@ -95,19 +137,22 @@ impl HerdCase {
         HerdPlan {
             seed,
             hosts: authorities.chain(mirrors).collect(),
-            network: NetworkPlan {
-                local_delay: Duration::from_micros(500),
-                zone_delay: Duration::from_millis(25),
-                zone_bytes_per_second: u64::from(size.zone_link_multiple)
-                    * size.get_link_bytes_per_second(),
-                // About five milliseconds of a link, and at most one message.
-                segment_bytes: (size.get_link_bytes_per_second() as usize / 190).max(1500),
-            },
+            network: create_network(
+                size.get_link_bytes_per_second(),
+                size.zone_link_multiple,
+                Duration::from_millis(size.round_trip_ms),
+                size.loss_percent / 100.0,
+            ),
             live_bytes_per_second: size.get_live_bytes_per_second(),
+            bursts: Vec::new(),
+            account_count: size.accounts,
             max_chunk_bytes: usize::from(size.chunk_kib) << 10,
             outage: Duration::from_secs(size.outage_s),
             time_limit: 4 * compute_floor(size) + Duration::from_secs(20),
             faults: Vec::new(),
+            overload_end: None,
+            reads_per_second: size.reads_per_s.into(),
+            read_timeout: READ_TIMEOUT,
         }
     }
 
@@ -121,6 +166,7 @@ impl HerdCase {
                 vec![choose_forgery(index.0.into())]
             }
             (Self::Flood, NodeId::Mirror(_)) => vec![FloodRequests],
+            (Self::HostileSurvivors, NodeId::Mirror(_)) => vec![Drip, FloodRequests],
             (Self::SilentSources, _) => vec![Silent],
             (Self::DrippingSources, _) | (_, NodeId::Mirror(_)) => vec![Drip],
             _ => vec![Drip, WrongBytes],
@@ -148,7 +194,7 @@ impl HerdCase {
         let link_rate = size.get_link_bytes_per_second() - size.get_live_bytes_per_second();
         let zone = usize::from(index) % (HERD_ZONE + 1);
         HerdHost {
-            plan: create_host(AuthorityIndex(index).into(), is_faulty, zone, link_rate),
+            plan: create_host(size, AuthorityIndex(index).into(), is_faulty, zone, link_rate),
             returns_at: None,
             loses_power_at: (is_faulty && self == Self::HonestSources).then_some(Duration::ZERO),
         }
@@ -158,8 +204,9 @@ impl HerdCase {
         let herd_size = size.mirrors / 2;
         let zone =
             if index < herd_size { HERD_ZONE } else { usize::from(index < herd_size * 3 / 2) };
-        let is_faulty =
-            matches!(self, Self::WrongData | Self::Drip | Self::Flood) && index % 5 == 4;
+        let has_attackers = matches!(self, Self::WrongData | Self::Drip | Self::Flood)
+            || (self == Self::HostileSurvivors && zone != HERD_ZONE);
+        let is_faulty = has_attackers && index % 5 == 4;
         let link_rate = match self {
             Self::MixedLinks => (size.get_link_bytes_per_second() / 2) << (index % 3),
             _ => size.get_link_bytes_per_second(),
@@ -172,8 +219,10 @@ impl HerdCase {
             Self::Staggered => Some(spread * index / herd_size),
             _ => Some(Duration::ZERO),
         };
+        let mut plan = create_host(size, MirrorId(index).into(), is_faulty, zone, link_rate);
+        plan.storage.start_from_snapshot = self == Self::Snapshot && returns_at.is_some();
         HerdHost {
-            plan: create_host(MirrorId(index).into(), is_faulty, zone, link_rate),
+            plan,
             returns_at,
             loses_power_at: (self == Self::SourcesDie && index % 3 == 2)
                 .then(|| compute_floor(size) / 2),
@@ -181,20 +230,41 @@ impl HerdCase {
     }
 }
 
+/// Returns the least time in which a link can carry the backlog beside the live rate.
 fn compute_floor(size: &HerdSize) -> Duration {
     let (link_rate, live_rate) =
         (size.get_link_bytes_per_second(), size.get_live_bytes_per_second());
-    super::figures::compute_floor(Duration::from_secs(size.outage_s), link_rate, live_rate)
+    Duration::from_secs(size.outage_s).mul_f64(live_rate as f64 / (link_rate - live_rate) as f64)
 }
 
-fn create_host(node: NodeId, is_faulty: bool, zone: usize, link_bytes_per_second: u64) -> HostPlan {
+fn create_host(
+    size: &HerdSize,
+    node: NodeId,
+    is_faulty: bool,
+    zone: usize,
+    link_rate: u64,
+) -> HostPlan {
     HostPlan {
-        node,
         role: if is_faulty { Role::Byzantine } else { Role::Honest },
-        zone,
-        storage: Default::default(),
-        link_bytes_per_second,
-        disk_bytes_per_second: 500_000_000,
-        max_disk_latency: Duration::from_millis(10),
+        cpu_cores: Some(size.cores),
+        ..HostPlan::new(node, zone, link_rate)
+    }
+}
+
+/// Returns zones whose nodes have `link_rate` bytes per second. The other arguments apply between zones.
+pub(crate) fn create_network(
+    link_rate: u64,
+    zone_link_multiple: u16,
+    round_trip: Duration,
+    loss_probability: f64,
+) -> NetworkPlan {
+    NetworkPlan {
+        local_delay: Duration::from_micros(500),
+        zone_delay: round_trip / 2,
+        zone_bytes_per_second: u64::from(zone_link_multiple) * link_rate,
+        // About five milliseconds of a link, and at least one packet.
+        segment_bytes: (link_rate as usize / 190).max(1500),
+        zone_loss_probability: loss_probability,
+        tcp: TcpPlan::LINUX,
     }
 }

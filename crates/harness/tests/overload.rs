@@ -1,0 +1,209 @@
+//! Honest clusters during and after an overload, on virtual time.
+
+use std::time::Duration;
+
+use quorumsync_harness::bench::herd::{HerdCase, HerdFigures, HerdSize, simulate_herd};
+use quorumsync_harness::scenario::BYTES_PER_MBIT;
+use quorumsync_harness::sweep::{Overload, OverloadCase, simulate_honest_plan};
+use quorumsync_simulator::{FaultAction, HostAction, TcpPlan};
+use rayon::prelude::*;
+
+/// Handshakes, discovery, manifests and TCP's slow start, which no floor counts.
+const SET_UP_ROUND_TRIP_COUNT: f64 = 20.0;
+
+/// One mirror in a zone of its own, whose peers and authorities all share another.
+const REMOTE_MIRROR: OverloadCase = OverloadCase {
+    mirror_count: 33,
+    affected_count: 1,
+    zone_count: 1,
+    is_remote: true,
+    live_mbit_s: 8.0,
+    link_mbit_s: 100.0,
+    ..OverloadCase::DEFAULT
+};
+
+#[track_caller]
+fn assert_targets(case: OverloadCase) -> HerdFigures {
+    let figures = case.simulate();
+    let missed_targets = case.list_missed_targets(&figures);
+    assert!(missed_targets.is_empty(), "{missed_targets:?}\n{case:?}\n{figures:?}");
+    figures
+}
+
+/// Returns the time to current, which on a long path includes the set-up.
+#[track_caller]
+fn assert_time_on_long_path(case: OverloadCase) -> f64 {
+    let figures = case.simulate();
+    let allowance_s = 3.0 + SET_UP_ROUND_TRIP_COUNT * case.get_round_trip().as_secs_f64();
+    assert!(figures.meets_time_target(1.5, allowance_s), "{case:?}\n{figures:?}");
+    assert_eq!(figures.honest_penalty_count, 0, "{case:?}\n{figures:?}");
+    figures.time_to_current_max_s.unwrap()
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn all_mirrors_recover_from_a_pause_on_thin_links() {
+    assert_targets(OverloadCase {
+        live_mbit_s: 150.0 * 4096.0 / BYTES_PER_MBIT,
+        link_mbit_s: 16.0,
+        authority_link_mbit_s: 15.0,
+        overload: Overload::Pause,
+        duration_s: 5,
+        ..OverloadCase::DEFAULT
+    });
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn all_mirrors_recover_from_an_outage_on_thin_links() {
+    let size = HerdSize {
+        authorities: 4,
+        mirrors: 24,
+        link_mbit_s: 40,
+        updates_per_s: 2000,
+        outage_s: 10,
+        ..HerdSize::DEFAULT
+    };
+    let figures = simulate_herd(HerdCase::All, &size, 1);
+    assert!(figures.meets_time_target(1.5, 3.0), "{figures:?}");
+    assert!(figures.duplicate_byte_share.unwrap() < 0.05, "{figures:?}");
+    assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu() {
+    for updates_per_s in [39_000.0, 27_000.0] {
+        let figures = assert_targets(OverloadCase {
+            authority_count: 10,
+            mirror_count: 40,
+            zone_count: 2,
+            // A relay is then at its limit from about 27,000 updates/s on.
+            cpu_cores: 0.08,
+            overload: Overload::Burst { stall_s: 8, live_multiple: updates_per_s / 20_000.0 },
+            duration_s: 12,
+            ..OverloadCase::DEFAULT
+        });
+        assert!(figures.cross_zone_byte_share.unwrap() < 0.1, "{figures:?}");
+    }
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn slow_disk_of_a_mirror_does_not_shift_its_downloads_to_the_authorities() {
+    let case = OverloadCase {
+        mirror_count: 33,
+        affected_count: 1,
+        zone_count: 1,
+        ..OverloadCase::DEFAULT
+    };
+    let mut plan = case.create_plan();
+    let mirror = &mut plan.hosts[usize::from(case.authority_count)].plan;
+    mirror.disk_bytes_per_second = plan.live_bytes_per_second * 11 / 10;
+    // The catch-up needs 100 s, and is still running at the time limit.
+    let figures = simulate_honest_plan(&plan);
+    assert!(figures.authority_byte_share.unwrap() < 0.03, "{figures:?}");
+    assert!(figures.duplicate_byte_share.unwrap() < 0.05, "{figures:?}");
+    assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn catch_up_time_has_no_discontinuity_in_the_round_trip() {
+    // The floor is 10 s.
+    let [shorter_s, longer_s] = [700, 760].map(|round_trip_ms| {
+        assert_time_on_long_path(OverloadCase { round_trip_ms, duration_s: 115, ..REMOTE_MIRROR })
+    });
+    assert!(longer_s < 1.25 * shorter_s, "{shorter_s} s at 700 ms, {longer_s} s at 760 ms");
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn mirror_that_pauses_during_a_catch_up_blames_no_peer() {
+    let case = OverloadCase { is_remote: false, duration_s: 115, ..REMOTE_MIRROR };
+    let mut plan = case.create_plan();
+    let baseline = simulate_honest_plan(&plan);
+    plan.faults = Vec::from([(3, true), (6, false)].map(|(time_s, is_paused)| {
+        let action = HostAction::SetPaused(is_paused);
+        (Duration::from_secs(time_s), FaultAction::Host(case.authority_count.into(), action))
+    }));
+    let figures = simulate_honest_plan(&plan);
+    assert!(case.list_missed_targets(&figures).is_empty(), "{figures:?}");
+    // The replies wait in the mirror's own sockets, so none is overdue.
+    assert!(figures.retry_count <= baseline.retry_count + 4, "{figures:?}\n{baseline:?}");
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn start_from_a_snapshot_takes_few_round_trips() {
+    for round_trip_ms in [100, 300, 500, 600] {
+        assert_time_on_long_path(OverloadCase {
+            round_trip_ms,
+            // A snapshot has 16 MB, and is replaced every 54 s.
+            account_count: 2_000_000,
+            live_mbit_s: 20.0,
+            link_mbit_s: 1000.0,
+            mirror_count: 9,
+            overload: Overload::StartFromSnapshot,
+            duration_s: 110,
+            ..REMOTE_MIRROR
+        });
+    }
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn snapshot_spreads_through_a_herd_of_empty_mirrors() {
+    let size = HerdSize {
+        authorities: 7,
+        mirrors: 40,
+        link_mbit_s: 100,
+        updates_per_s: 2000,
+        accounts: 4_000_000,
+        outage_s: 280,
+        ..HerdSize::DEFAULT
+    };
+    let figures = simulate_herd(HerdCase::Snapshot, &size, 1);
+    assert!(figures.meets_time_target(1.15, 3.0), "{figures:?}");
+}
+
+/// Requires 80% of what one connection carries, from one source and from several.
+fn assert_tcp_share(round_trip_ms: u64, loss_probability: f64) {
+    for (authority_count, mirror_count) in [(1, 1), (4, 5)] {
+        let case = OverloadCase { round_trip_ms, loss_probability, ..REMOTE_MIRROR };
+        let tcp_rate = TcpPlan::LINUX.estimate_rate(case.get_round_trip(), loss_probability);
+        let tcp_mbit_s = tcp_rate / BYTES_PER_MBIT;
+        let case = OverloadCase {
+            authority_count,
+            mirror_count,
+            live_mbit_s: tcp_mbit_s / 4.0,
+            duration_s: 600,
+            ..case
+        };
+        let figures = case.simulate();
+        let time_s = figures.time_to_current_max_s.unwrap();
+        let mbit_s = case.live_mbit_s * (1.0 + case.duration_s as f64 / time_s);
+        assert!(time_s.is_finite(), "{case:?}\n{figures:?}");
+        assert!(
+            mbit_s >= 0.8 * tcp_mbit_s,
+            "{mbit_s} of {tcp_mbit_s} Mbit/s\n{case:?}\n{figures:?}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn mirror_on_a_path_of_one_second_reaches_most_of_the_rate_of_tcp() {
+    assert_tcp_share(1000, 0.0);
+}
+
+#[test]
+fn mirror_with_one_percent_loss_reaches_most_of_the_rate_of_tcp() {
+    assert_tcp_share(50, 0.01);
+}
+
+#[test]
+#[ignore = "the sync policy misses this target"]
+fn fixed_seeds_of_the_sweep_meet_every_target() {
+    (0..24).into_par_iter().for_each(|seed| _ = assert_targets(OverloadCase::generate(seed)));
+}
