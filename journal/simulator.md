@@ -78,3 +78,57 @@ Without the fence, 9 of 200 seeds then fail (`planted-bugs/no-fence.patch`).
 - The number of faults grows with the cluster. Five runs at 40 authorities had 9,398 power losses and 99
   checkpoints, so we capped it at 18, believing that the cluster was always down. The counter had included
   hosts that were off already. The cap is gone: 16 runs have 3,509 power losses and 401 checkpoints.
+
+## One simulator
+
+There were three event loops and three simulated sync drivers. The herd's, on which the sync policy was tuned, charged
+no CPU time, fabricated probe replies, subtracted 2 s for a start-up that it did not model, and could not pause or slow
+a node. Now `Simulation` is the only loop, and a `Workload` selects the checkpoints, the store and the attackers.
+
+| choice | reason |
+|---|---|
+| Ideal settings are parameters (`TcpPlan::UNLIMITED`, no `cpu_cores`), not second models | The sync and failover tests assert times that assume ideal links. They kept their assertions. |
+| Reno, with acknowledgements applied lazily | It adds no event unless the window is full. BBR, which the measured hosts use, suffers less from loss, so this is the pessimistic case. |
+| Writes reserve CPU and disk in slices of 20 ms | A whole batch, reserved on a slowed disk, would outlast the slowdown. |
+| Duplicates and retries are counted on the wire | The figures must not depend on the counters of the policy under test. |
+| The sync tests' faults are an attack of the harness's `Adversary`, with fixed parameters | The behaviors of like name draw random delays and add false offers, and these tests assert exact counts. A few alterations so exist twice. |
+
+CPU costs are from prototypes on an AMD EPYC, per 512-byte update: 220 ns for TLS, 160 for a chunk's hash, 958 for an
+update's own digest, 410 to store, 600 for the state root, and 40 us per signature. Start-up is the measured restart of
+0.55 s at 10 million accounts. The costs per message, handshake and advance are estimates.
+
+Wrong guess: an audit asks one peer. It asks two, and the second reply showed as 2 to 3% of duplicates at 8 Mbit/s.
+
+Before this change, with a dead-connection timeout of up to 12 s and no TCP model, seeds 0 to 9,999 at 4 to 7
+authorities and seeds 0 to 99 at 40 passed, at about 0.21 and 5 CPU-seconds each in a release build.
+
+### Calibration
+
+The sync policy of version 0.1.0, **simulated** with `bench herd --chunk-kib 1280` and seed 1, against one run each on
+separate machines. No parameter was fitted. Chunks are five times their real size.
+
+| returning mirrors | further arguments | real: fastest, median, slowest | simulated | error of the median |
+|---|---|---|---|---|
+| 100 of 200 | `--cases zone --mirrors 200` | 61, 63, 73.3 s | 59.5, 59.8, 62.2 s | -5% |
+
+The slowest mirror is **not** predicted: all simulated hosts are equal, and the real stragglers lost CPU time to their
+hosts. The simulated median mirror downloads 30, 634, 819 and 829 Mbit/s in its first four seconds, so it starts about
+a second earlier than the real one of the largest run (0, 207, 660 and 861).
+
+### How the policy of version 0.1.0 fails under overload
+
+These are the tests of `crates/harness/tests/overload.rs`, all **simulated**.
+
+| condition | result |
+|---|---|
+| 24 mirrors on 16 Mbit/s pause for 5 s | Never current again, as on real processes; 28% duplicates, 26% of the bytes from authorities. |
+| 24 mirrors on 40 Mbit/s return after 10 s | Never current: no mirror has a feed, all stay about 10 checkpoints behind; 24% duplicates. |
+| 8 s without updates, then 39,000/s, on 0.08 cores | No mirror stays current, most lose their feeds; 18% duplicates, 14% from other zones, 71 penalties. |
+| a disk at 1.1 x the live rate | 45% of the bytes come from authorities. |
+| a floor of 10 s at a round trip of 700 ms | Not current after 300 s. With TCP and handshakes the collapse starts below the 760 ms of scripted peers. |
+| the mirror pauses for 3 s during a catch-up | 45 withdrawn or repeated requests instead of 6. No incident shows the blame. |
+| a 16 MB snapshot at 100 ms | 12 s; real processes took 8 s. The test stops there, before the longer paths. |
+| 20 empty mirrors, a 32 MB snapshot | 24 s, for a floor of 4.4 s; 41% from authorities. |
+| one source on a path of 1 s | Not current after 1,290 s, for a floor of 200 s. |
+| 1% loss at 50 ms | Passes. |
+| sweep, seeds 0 to 23 | 20 fail, most of them by penalties or duplicates. |

@@ -9,8 +9,7 @@ use std::{
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use quorumsync_simulator::{
-    ADVERSARY_ACCOUNTS, HostPlan, Interceptor, InterceptorContext, Plan, Report, Role, Statistics,
-    run_simulation,
+    HostPlan, Interceptor, InterceptorContext, Plan, Report, Role, Statistics, run_simulation,
 };
 use quorumsync_types::{MAX_AUTHORITIES, NodeId};
 use rand::prelude::*;
@@ -19,7 +18,7 @@ use strum::VariantArray;
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    byzantine::{Adversary, AdversaryConfig},
+    byzantine::Adversary,
     random::create_rng,
     report::Verdict,
     scenario::{Behavior, BehaviorWindow},
@@ -123,19 +122,10 @@ pub(crate) fn create_adversary<'a>(
     windows: Vec<BehaviorWindow>,
     context: InterceptorContext,
 ) -> Box<dyn Interceptor> {
-    let InterceptorContext { node, ledger, now, seed, .. } = context;
+    let node = context.node;
     tracing::info!("{node} has {windows:?}");
     let colluders = hosts.filter(|host| host.role != Role::Honest && host.node != node);
-    let mut adversary = Adversary::new(AdversaryConfig {
-        node,
-        ledger: ledger.clone(),
-        windows,
-        colluders: colluders.map(|host| host.node).collect(),
-        flood_accounts: ADVERSARY_ACCOUNTS,
-        seed,
-    });
-    adversary.set_scenario_time(now, now.monotonic.as_secs_f64());
-    Box::new(adversary)
+    Box::new(Adversary::for_simulation(context, windows, colluders.map(|host| host.node).collect()))
 }
 
 /// In half of the plans all Byzantine nodes act alike. No behavior ends, not even after healing.

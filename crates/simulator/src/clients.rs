@@ -17,7 +17,7 @@ use crate::{
     host::to_unix_ms,
     latencies::LatencyRecorder,
     process::{Input, SyncInput},
-    scheduler::{Event, Scheduler},
+    scheduler::Scheduler,
 };
 
 const REGISTRAR: AccountId = AccountId(0);
@@ -75,7 +75,7 @@ impl Clients {
     /// Returns this tick's requests.
     pub fn run_tick(
         &mut self,
-        scheduler: &mut Scheduler<Event>,
+        scheduler: &mut Scheduler,
         history: &History,
     ) -> Vec<(HostIndex, Input)> {
         let (now, rng) = (scheduler.now, &mut scheduler.rng);

@@ -183,8 +183,13 @@ impl<W: Workload> Simulation<W> {
         let seed = self.scheduler.rng.random();
         let context = InterceptorContext { host: index, node, ledger: &ledger, now, seed };
         self.hosts[index].interceptor = self.workload.create_interceptor(context);
-        self.network.attach_host(&mut self.scheduler, index);
+        self.attach_host(index);
         self.deliver_input(index, Input::Timer)
+    }
+
+    /// Makes a host reachable, with or without a process.
+    pub fn attach_host(&mut self, index: HostIndex) {
+        self.network.attach_host(&mut self.scheduler, index);
     }
 
     /// Ends a process whose disk failed, with or without a power loss, and restarts it later.

@@ -14,11 +14,11 @@ use crate::{
 
 pub struct Host {
     pub process: Option<Process>,
-    pub interceptor: Option<Box<dyn Interceptor>>,
+    pub(crate) interceptor: Option<Box<dyn Interceptor>>,
     pub disk: MemoryFileSystem,
     /// Whether an injected I/O error may stop the process.
-    pub expects_io_error: bool,
-    pub clock_offset_ms: i64,
+    pub(crate) expects_io_error: bool,
+    pub(crate) clock_offset_ms: i64,
     /// The running or the latest process.
     pub(crate) process_id: ProcessId,
     /// While the process is paused, the inputs that wait for it.

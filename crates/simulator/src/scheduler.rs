@@ -15,12 +15,6 @@ pub(crate) enum Event {
     Fault(FaultAction),
 }
 
-impl From<NetworkStep> for Event {
-    fn from(step: NetworkStep) -> Self {
-        Self::Network(step)
-    }
-}
-
 /// One run of a node's program on a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ProcessId {
@@ -28,18 +22,18 @@ pub(crate) struct ProcessId {
     pub start_count: u32,
 }
 
-/// A queue of future events of type `E`.
-pub struct Scheduler<E> {
+/// A queue of future events.
+pub(crate) struct Scheduler {
     pub now: Duration,
     pub rng: ChaCha8Rng,
     /// Keyed by time in nanoseconds and then by order of scheduling.
-    events: BTreeMap<(u64, u64), Box<E>>,
+    events: BTreeMap<(u64, u64), Box<Event>>,
     scheduled_count: u64,
-    lease_sender: mpsc::Sender<E>,
-    released_leases: mpsc::Receiver<E>,
+    lease_sender: mpsc::Sender<Event>,
+    released_leases: mpsc::Receiver<Event>,
 }
 
-impl<E> Scheduler<E> {
+impl Scheduler {
     pub fn new(seed: u64) -> Self {
         let (lease_sender, released_leases) = mpsc::channel();
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -49,13 +43,9 @@ impl<E> Scheduler<E> {
         Self { now: Duration::ZERO, rng, events, scheduled_count: 0, lease_sender, released_leases }
     }
 
-    pub fn schedule_at(&mut self, time: Duration, event: E) {
+    pub fn schedule_at(&mut self, time: Duration, event: Event) {
         self.scheduled_count += 1;
         self.events.insert((to_nanoseconds(time), self.scheduled_count), Box::new(event));
-    }
-
-    pub fn schedule_after(&mut self, delay: Duration, event: E) {
-        self.schedule_at(self.now + delay, event);
     }
 
     /// Returns a uniformly random duration below `limit`.
@@ -69,16 +59,13 @@ impl<E> Scheduler<E> {
     }
 
     /// Returns a lease that schedules `event` when it is dropped.
-    pub fn create_lease(&self, event: E) -> Lease
-    where
-        E: Send + Sync + 'static,
-    {
+    pub fn create_lease(&self, event: Event) -> Lease {
         Lease::new(LeaseGuard { event: Some(event), sender: self.lease_sender.clone() })
     }
 
     /// Advances time to the next event, or to `limit` if that is earlier. No two events see the same
     /// time, as on a real clock.
-    pub fn pop_event(&mut self, limit: Duration) -> Option<E> {
+    pub fn pop_event(&mut self, limit: Duration) -> Option<Event> {
         while let Ok(event) = self.released_leases.try_recv() {
             self.schedule_at(self.now, event);
         }
@@ -96,12 +83,12 @@ fn to_nanoseconds(time: Duration) -> u64 {
     time.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
-struct LeaseGuard<E> {
-    event: Option<E>,
-    sender: mpsc::Sender<E>,
+struct LeaseGuard {
+    event: Option<Event>,
+    sender: mpsc::Sender<Event>,
 }
 
-impl<E> Drop for LeaseGuard<E> {
+impl Drop for LeaseGuard {
     fn drop(&mut self) {
         if let Some(event) = self.event.take() {
             // The channel is closed once the simulation has ended.

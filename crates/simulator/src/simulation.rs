@@ -27,8 +27,8 @@ pub struct Simulation<W> {
     pub ledger: TestLedger,
     pub workload: W,
     pub hosts: Vec<Host>,
-    pub(crate) scheduler: Scheduler<Event>,
-    pub(crate) network: Network<Event>,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) network: Network,
     pub(crate) statistics: Statistics,
     pub(crate) trace: DefaultHasher,
 }

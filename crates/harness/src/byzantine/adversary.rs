@@ -6,17 +6,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumsync_simulator::{Interceptor, InterceptorOutput};
+use quorumsync_simulator::{
+    ADVERSARY_ACCOUNTS, Interceptor, InterceptorContext, InterceptorOutput,
+};
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{AuthorityMessage, Cut, Lease, Message, NetworkEvent, NodeId, Now, Update};
 use rand::prelude::*;
 
 use super::ActionCounts;
 use super::attack::{Attack, FalseReply, Outgoing};
-use super::attacks::create_attacks;
+use super::attacks::{create_attacks, fixed::FaultSwitch};
 use super::context::Context;
 use super::turn::is_turn_next;
-use crate::scenario::BehaviorWindow;
+use crate::scenario::{Behavior, BehaviorWindow};
 
 const INJECTION_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -70,6 +72,36 @@ impl Adversary {
             next_sequence: 0,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Returns an adversary in a simulation, whose windows count from the beginning of that.
+    pub fn for_simulation(
+        context: InterceptorContext,
+        windows: Vec<BehaviorWindow>,
+        colluders: Vec<NodeId>,
+    ) -> Self {
+        let InterceptorContext { node, ledger, now, seed, .. } = context;
+        let (ledger, flood_accounts) = (ledger.clone(), ADVERSARY_ACCOUNTS);
+        let mut adversary =
+            Self::new(AdversaryConfig { node, ledger, windows, colluders, flood_accounts, seed });
+        adversary.set_scenario_time(now, now.monotonic.as_secs_f64());
+        adversary
+    }
+
+    /// Returns an adversary that only applies the fault that `switch` selects.
+    pub fn with_fixed_fault(context: InterceptorContext, switch: FaultSwitch) -> Self {
+        // The behavior only labels action counts, of which a fixed fault has none.
+        let window = BehaviorWindow {
+            behavior: Behavior::Silent,
+            from_s: 0.0,
+            until_s: f64::INFINITY,
+            await_turn: false,
+            share: 1.0,
+            rate_multiple: 1.0,
+        };
+        let mut adversary = Self::for_simulation(context, Vec::new(), Vec::new());
+        adversary.attacks.push((window, Box::new(switch)));
+        adversary
     }
 
     /// States that `now` is `time_s` on the time axis of the behaviors' windows.

@@ -14,6 +14,7 @@ mod turn;
 
 pub use adversary::{Adversary, AdversaryConfig};
 pub use attack::FalseReply;
+pub use attacks::fixed::{Fault, FaultSwitch};
 pub use counts::{ActionCounts, ActionKind};
 pub use plan::{ByzantinePlan, read_json, write_json};
 pub use process::{ByzantineNodeArguments, run_byzantine_node};

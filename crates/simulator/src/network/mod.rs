@@ -4,7 +4,7 @@ mod stream;
 mod tcp;
 mod topology;
 
-use std::{collections::VecDeque, marker::PhantomData, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use foldhash::{HashMap, HashSet};
 use quorumsync_transport::{HANDSHAKE_TIMEOUT, HEARTBEAT_INTERVAL, LaneLimits, STALL_TIMEOUT};
@@ -13,7 +13,10 @@ use rand::RngExt;
 
 pub use self::tcp::TcpPlan;
 use self::{stream::Stream, topology::Topology};
-use crate::{HostIndex, NetworkConditions, Plan, scheduler::Scheduler};
+use crate::{
+    HostIndex, NetworkConditions, Plan,
+    scheduler::{Event, Scheduler},
+};
 
 /// One-way delays of the TCP and TLS handshakes and the hello.
 const HANDSHAKE_DELAY_COUNT: u32 = 5;
@@ -26,7 +29,7 @@ const TRANSMIT_LOOKAHEAD: Duration = Duration::from_millis(1);
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A scheduled step of a connection. It is void once that connection has closed.
-pub struct NetworkStep {
+pub(crate) struct NetworkStep {
     endpoint: Endpoint,
     generation: u32,
     kind: StepKind,
@@ -64,9 +67,9 @@ enum ConnectionState {
     Open,
 }
 
-/// Schedules its steps as events of type `E`, which the event loop passes to [`Self::run_step`].
+/// Schedules its steps as events, which the event loop passes to [`Self::run_step`].
 /// The hash tables are never iterated, so their order has no effect.
-pub struct Network<E> {
+pub(crate) struct Network {
     topology: Topology,
     connections: Vec<Connection>,
     connection_indexes: HashMap<([HostIndex; 2], Lane), usize>,
@@ -74,10 +77,9 @@ pub struct Network<E> {
     known_mirrors: Vec<HashSet<NodeId>>,
     stalled_streams: HashSet<([HostIndex; 2], Lane)>,
     deliveries: VecDeque<(HostIndex, NetworkEvent)>,
-    event_type: PhantomData<E>,
 }
 
-impl<E: From<NetworkStep>> Network<E> {
+impl Network {
     pub fn new(plan: &Plan) -> Self {
         Self {
             topology: Topology::new(plan),
@@ -86,7 +88,6 @@ impl<E: From<NetworkStep>> Network<E> {
             known_mirrors: vec![HashSet::default(); plan.hosts.len()],
             stalled_streams: HashSet::default(),
             deliveries: VecDeque::new(),
-            event_type: PhantomData,
         }
     }
 
@@ -105,7 +106,7 @@ impl<E: From<NetworkStep>> Network<E> {
 
     pub fn send_frame(
         &mut self,
-        scheduler: &mut Scheduler<E>,
+        scheduler: &mut Scheduler,
         host: HostIndex,
         recipient: NodeId,
         frame: Envelope,
@@ -130,7 +131,7 @@ impl<E: From<NetworkStep>> Network<E> {
         }
     }
 
-    pub fn disconnect_peer(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex, peer: NodeId) {
+    pub fn disconnect_peer(&mut self, scheduler: &mut Scheduler, host: HostIndex, peer: NodeId) {
         for lane in Lane::ALL {
             if let Some(endpoint) = self.find_endpoint(host, peer, lane) {
                 self.close_connection(scheduler, endpoint.connection);
@@ -138,7 +139,7 @@ impl<E: From<NetworkStep>> Network<E> {
         }
     }
 
-    pub fn reset_connections(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex) {
+    pub fn reset_connections(&mut self, scheduler: &mut Scheduler, host: HostIndex) {
         for index in 0..self.connections.len() {
             if self.connections[index].hosts.contains(&host) {
                 self.close_connection(scheduler, index);
@@ -147,37 +148,37 @@ impl<E: From<NetworkStep>> Network<E> {
     }
 
     /// Prepares for a new process, which resets the connections that a power loss left open.
-    pub fn attach_host(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex) {
+    pub fn attach_host(&mut self, scheduler: &mut Scheduler, host: HostIndex) {
         self.reset_connections(scheduler, host);
         self.known_mirrors[host].clear();
         let interface = &mut self.topology.interfaces[host];
         (interface.is_listening, interface.is_paused) = (true, false);
     }
 
-    pub fn set_paused(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex, is_paused: bool) {
+    pub fn set_paused(&mut self, scheduler: &mut Scheduler, host: HostIndex, is_paused: bool) {
         self.topology.interfaces[host].is_paused = is_paused;
         self.apply_reachability(scheduler, |hosts| hosts.contains(&host));
     }
 
     /// Silences `host` without telling its peers.
-    pub fn detach_host(&mut self, scheduler: &mut Scheduler<E>, host: HostIndex) {
+    pub fn detach_host(&mut self, scheduler: &mut Scheduler, host: HostIndex) {
         self.topology.interfaces[host].is_listening = false;
         self.apply_reachability(scheduler, |hosts| hosts.contains(&host));
     }
 
-    pub fn set_partition(&mut self, scheduler: &mut Scheduler<E>, hosts: &[HostIndex]) {
+    pub fn set_partition(&mut self, scheduler: &mut Scheduler, hosts: &[HostIndex]) {
         for (host, interface) in self.topology.interfaces.iter_mut().enumerate() {
             interface.partition_side = hosts.contains(&host);
         }
         self.apply_reachability(scheduler, |_| true);
     }
 
-    pub fn cut_links(&mut self, scheduler: &mut Scheduler<E>, links: Vec<[HostIndex; 2]>) {
+    pub fn cut_links(&mut self, scheduler: &mut Scheduler, links: Vec<[HostIndex; 2]>) {
         self.topology.cut_links = links.into_iter().collect();
         self.apply_reachability(scheduler, |_| true);
     }
 
-    pub fn route_twins(&mut self, scheduler: &mut Scheduler<E>, hosts: &[HostIndex]) {
+    pub fn route_twins(&mut self, scheduler: &mut Scheduler, hosts: &[HostIndex]) {
         for (host, interface) in self.topology.interfaces.iter_mut().enumerate() {
             interface.twin_side = hosts.contains(&host);
         }
@@ -186,7 +187,7 @@ impl<E: From<NetworkStep>> Network<E> {
 
     pub fn stall_streams(
         &mut self,
-        scheduler: &mut Scheduler<E>,
+        scheduler: &mut Scheduler,
         streams: Vec<([HostIndex; 2], Lane)>,
     ) {
         self.stalled_streams = streams.into_iter().collect();
@@ -208,7 +209,7 @@ impl<E: From<NetworkStep>> Network<E> {
         self.topology.interfaces[host].uplink.bytes_per_second = bytes_per_second;
     }
 
-    pub fn run_step(&mut self, scheduler: &mut Scheduler<E>, step: NetworkStep) {
+    pub fn run_step(&mut self, scheduler: &mut Scheduler, step: NetworkStep) {
         let NetworkStep { endpoint, generation, kind } = step;
         let connection = &mut self.connections[endpoint.connection];
         if generation != connection.generation {
@@ -258,7 +259,7 @@ impl<E: From<NetworkStep>> Network<E> {
     /// Stalls, resumes or closes the open connections whose hosts `is_affected` selects.
     fn apply_reachability(
         &mut self,
-        scheduler: &mut Scheduler<E>,
+        scheduler: &mut Scheduler,
         is_affected: impl Fn([HostIndex; 2]) -> bool,
     ) {
         for connection in 0..self.connections.len() {
@@ -274,7 +275,7 @@ impl<E: From<NetworkStep>> Network<E> {
         }
     }
 
-    fn start_dial(&mut self, scheduler: &mut Scheduler<E>, connection: usize, backoff: Duration) {
+    fn start_dial(&mut self, scheduler: &mut Scheduler, connection: usize, backoff: Duration) {
         self.connections[connection].state = ConnectionState::Dialing;
         let delay = self.topology.draw_one_way_delay(scheduler, self.connections[connection].hosts);
         let time = scheduler.now + backoff + delay * HANDSHAKE_DELAY_COUNT;
@@ -283,12 +284,7 @@ impl<E: From<NetworkStep>> Network<E> {
     }
 
     /// The kernel of a paused process accepts a connection, whose handshake then waits.
-    fn finish_dial(
-        &mut self,
-        scheduler: &mut Scheduler<E>,
-        endpoint: Endpoint,
-        deadline: Duration,
-    ) {
+    fn finish_dial(&mut self, scheduler: &mut Scheduler, endpoint: Endpoint, deadline: Duration) {
         let hosts = self.connections[endpoint.connection].hosts;
         let is_paused = self.topology.is_any_paused(hosts);
         if !self.topology.is_reachable(hosts) || (is_paused && deadline <= scheduler.now) {
@@ -301,14 +297,14 @@ impl<E: From<NetworkStep>> Network<E> {
         }
     }
 
-    fn open_connection(&mut self, scheduler: &mut Scheduler<E>, connection: usize) {
+    fn open_connection(&mut self, scheduler: &mut Scheduler, connection: usize) {
         self.connections[connection].state = ConnectionState::Open;
         self.notify_hosts(connection, |peer, lane| NetworkEvent::Connected { peer, lane });
         self.resume_streams(scheduler, connection);
     }
 
     /// Loses every queued frame and every frame in flight. Authorities dial each other again.
-    fn close_connection(&mut self, scheduler: &mut Scheduler<E>, index: usize) {
+    fn close_connection(&mut self, scheduler: &mut Scheduler, index: usize) {
         if self.connections[index].state == ConnectionState::Open {
             self.notify_hosts(index, |peer, lane| NetworkEvent::Disconnected { peer, lane });
         }
@@ -334,7 +330,7 @@ impl<E: From<NetworkStep>> Network<E> {
     }
 
     /// Transmits what can pass, and starts or cancels the stall timeout.
-    fn resume_streams(&mut self, scheduler: &mut Scheduler<E>, connection: usize) {
+    fn resume_streams(&mut self, scheduler: &mut Scheduler, connection: usize) {
         let Connection { hosts, lane, stall_deadline, .. } = self.connections[connection];
         let paths = [hosts, [hosts[1], hosts[0]]];
         let is_stalled = !self.topology.is_reachable(hosts)
@@ -353,7 +349,7 @@ impl<E: From<NetworkStep>> Network<E> {
         }
     }
 
-    fn transmit_frames(&mut self, scheduler: &mut Scheduler<E>, endpoint: Endpoint) {
+    fn transmit_frames(&mut self, scheduler: &mut Scheduler, endpoint: Endpoint) {
         let Connection { hosts, lane, .. } = self.connections[endpoint.connection];
         let path = [hosts[endpoint.side], hosts[1 - endpoint.side]];
         loop {
@@ -386,17 +382,12 @@ impl<E: From<NetworkStep>> Network<E> {
         }
     }
 
-    fn schedule_transmit(
-        &mut self,
-        scheduler: &mut Scheduler<E>,
-        time: Duration,
-        endpoint: Endpoint,
-    ) {
+    fn schedule_transmit(&mut self, scheduler: &mut Scheduler, time: Duration, endpoint: Endpoint) {
         self.connections[endpoint.connection].streams[endpoint.side].is_transmit_scheduled = true;
         self.schedule_step(scheduler, time, endpoint, StepKind::Transmit);
     }
 
-    fn read_frames(&mut self, scheduler: &mut Scheduler<E>, endpoint: Endpoint) {
+    fn read_frames(&mut self, scheduler: &mut Scheduler, endpoint: Endpoint) {
         let connection = &mut self.connections[endpoint.connection];
         let receiver = connection.hosts[1 - endpoint.side];
         let stream = &mut connection.streams[endpoint.side];
@@ -415,12 +406,12 @@ impl<E: From<NetworkStep>> Network<E> {
 
     fn schedule_step(
         &self,
-        scheduler: &mut Scheduler<E>,
+        scheduler: &mut Scheduler,
         time: Duration,
         endpoint: Endpoint,
         kind: StepKind,
     ) {
         let generation = self.connections[endpoint.connection].generation;
-        scheduler.schedule_at(time, NetworkStep { endpoint, generation, kind }.into());
+        scheduler.schedule_at(time, Event::Network(NetworkStep { endpoint, generation, kind }));
     }
 }

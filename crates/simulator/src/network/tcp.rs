@@ -120,3 +120,41 @@ impl CongestionWindow {
         self.size = self.size.min(self.max_size);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn long_transfer_has_the_estimated_rate() {
+        let (round_trip, duration) = (Duration::from_millis(100), Duration::from_secs(2000));
+        for loss_probability in [0.0, 0.001, 0.01_f64] {
+            let mut rng = ChaCha8Rng::seed_from_u64(1);
+            let mut window = CongestionWindow::new(TcpPlan::LINUX);
+            let (mut sent_at, mut sent_bytes) = (Duration::ZERO, 0);
+            while sent_at < duration {
+                match window.get_free_bytes(sent_at) {
+                    Ok(byte_count) => {
+                        let packet_count = (byte_count / PACKET_PAYLOAD_BYTES) as i32;
+                        let has_lost_packet =
+                            !rng.random_bool((1.0 - loss_probability).powi(packet_count));
+                        window.add_segment(Segment {
+                            byte_count,
+                            sent_at,
+                            round_trip,
+                            has_lost_packet,
+                        });
+                        sent_bytes += byte_count;
+                    }
+                    Err(time) => sent_at = time,
+                }
+            }
+            let expected = TcpPlan::LINUX.estimate_rate(round_trip, loss_probability);
+            let ratio = sent_bytes as f64 / duration.as_secs_f64() / expected;
+            assert!((0.8..1.2).contains(&ratio), "loss {loss_probability}: ratio {ratio}");
+        }
+    }
+}

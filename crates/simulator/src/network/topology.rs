@@ -94,9 +94,9 @@ impl Topology {
     }
 
     /// Starts the transfer of `byte_count` bytes of payload from the first host to the second.
-    pub fn send_segment<E>(
+    pub fn send_segment(
         &mut self,
-        scheduler: &mut Scheduler<E>,
+        scheduler: &mut Scheduler,
         path: [HostIndex; 2],
         byte_count: usize,
     ) -> Segment {
@@ -133,11 +133,7 @@ impl Topology {
         end
     }
 
-    pub fn draw_one_way_delay<E>(
-        &self,
-        scheduler: &mut Scheduler<E>,
-        hosts: [HostIndex; 2],
-    ) -> Duration {
+    pub fn draw_one_way_delay(&self, scheduler: &mut Scheduler, hosts: [HostIndex; 2]) -> Duration {
         let base = self.get_base_delay(hosts);
         let jitter = scheduler.draw_delay(base / 8 + self.conditions.max_jitter);
         base + self.conditions.extra_delay + jitter

@@ -55,7 +55,7 @@ pub(crate) struct Environment<'a> {
     pub now: Now,
     pub plan: &'a Plan,
     pub workload: &'a dyn Workload,
-    pub scheduler: &'a mut Scheduler<Event>,
+    pub scheduler: &'a mut Scheduler,
     pub resources: &'a mut Resources,
     pub effects: Vec<Effect>,
 }

@@ -16,7 +16,7 @@ pub(crate) enum Store {
 pub struct RealStore {
     pub reader: StoreReader,
     pub evidence: EvidenceStore,
-    pub(super) executor: SyncExecutor,
+    pub executor: SyncExecutor,
 }
 
 impl Store {

@@ -1,6 +1,6 @@
 //! Mirrors on empty, old, damaged and full disks.
 
-use quorumsync_storage::{Corruption, Fault, MemoryFileSystem};
+use quorumsync_storage::{Corruption, MemoryFileSystem};
 use quorumsync_types::{BehindCause, CheckpointNumber, NodeId};
 
 use crate::{SECOND, authority, cluster::Cluster, mirror};
@@ -9,7 +9,7 @@ const MIRROR: NodeId = mirror(0);
 
 /// Checks that every manifest and chunk of the chain can be read from the store of `id`.
 pub fn assert_store_intact(cluster: &Cluster, id: NodeId) {
-    let store = &cluster.get_process(id).store;
+    let store = cluster.get_process(id).store;
     for number in 1..=cluster.chain.get_header().number.0 {
         let manifest = store.read_manifest(CheckpointNumber(number)).unwrap().unwrap();
         for (position, _) in manifest.positions() {
@@ -63,15 +63,16 @@ fn power_loss_at_any_write_of_a_catch_up_is_recovered() {
         cluster.start_node(authority(0));
         cluster.get_replica(MIRROR).disk = MemoryFileSystem::new(mutation_count);
         cluster.start_node(MIRROR);
-        cluster.get_replica(MIRROR).disk.fail_after(mutation_count, Fault::Crash);
+        cluster.schedule_crash(MIRROR, mutation_count);
         let mut stored_through = CheckpointNumber::GENESIS;
         let crash = cluster.run_until(SECOND, |cluster| {
-            let process = cluster.replicas[&MIRROR].process.as_ref();
+            let process = cluster.find_process(MIRROR);
             process.inspect(|process| stored_through = process.store.get_stored_through()).is_none()
         });
         if crash.is_none() {
             return assert!(mutation_count > 10, "the catch-up made {mutation_count} writes");
         }
+        cluster.stop_node(MIRROR);
         cluster.start_node(MIRROR);
         assert!(cluster.get_status(MIRROR).stored_through >= stored_through);
         cluster.wait_until_current(MIRROR, 2 * SECOND);

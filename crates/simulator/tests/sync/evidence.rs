@@ -5,7 +5,7 @@ use quorumsync_types::{
     UpdateDigest, UpdatesReply,
 };
 
-use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+use crate::{Fault, SECOND, authority, cluster::Cluster, mirror};
 
 /// Lists the offender and the kind of each proof that `id` has saved.
 fn list_proofs(cluster: &Cluster, id: NodeId) -> Vec<(NodeId, &'static str)> {

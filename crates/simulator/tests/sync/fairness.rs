@@ -6,7 +6,7 @@ use quorumsync_types::{
     CheckpointNumber, ChunkPosition, DataRequest, Message, NodeId, SyncMessage,
 };
 
-use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+use crate::{Fault, SECOND, authority, cluster::Cluster, mirror};
 
 const SERVER: NodeId = authority(0);
 const HONEST: NodeId = mirror(0);

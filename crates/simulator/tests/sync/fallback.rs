@@ -5,9 +5,8 @@ use std::time::Duration;
 use quorumsync_types::NodeId;
 
 use crate::{
-    authority,
+    Fault, authority,
     cluster::{CHECKPOINT_INTERVAL, Cluster},
-    faults::Fault,
     live::run_inexact_feed,
     mirror,
 };

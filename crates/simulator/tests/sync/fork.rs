@@ -6,7 +6,11 @@ use quorumsync_types::{
     CheckpointNumber, CheckpointProof, ForkProof, IncidentKind, Message, SyncMessage,
 };
 
-use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror, replica::Process};
+use crate::{
+    Fault, SECOND, authority,
+    cluster::{Cluster, Process},
+    mirror,
+};
 
 /// Certifies one window per entry of `window_lengths`. Chains with equal seeds share their keys.
 fn create_branch(window_lengths: &[usize], updates_per_checkpoint: usize) -> Cluster {
@@ -22,8 +26,8 @@ fn create_branch(window_lengths: &[usize], updates_per_checkpoint: usize) -> Clu
 fn move_mirror_disk(mut source: Cluster, destination: &mut Cluster) {
     source.stop_node(mirror(0));
     destination.stop_node(mirror(0));
-    let replica = destination.get_replica(mirror(0));
-    (replica.disk, replica.highest_watermark) = (source.get_replica(mirror(0)).disk.clone(), None);
+    destination.get_replica(mirror(0)).disk = source.get_replica(mirror(0)).disk.clone();
+    destination.get_observations(mirror(0)).highest_watermark = None;
     destination.start_node(mirror(0));
 }
 
@@ -142,9 +146,9 @@ fn repair_takes_no_manifest_from_another_branch() {
 
 fn restart_mirror_from_snapshot(cluster: &mut Cluster) {
     cluster.stop_node(mirror(0));
-    let replica = cluster.get_replica(mirror(0));
-    (replica.disk, replica.highest_watermark) = (MemoryFileSystem::new(1), None);
-    replica.starts_from_snapshot = true;
+    cluster.get_replica(mirror(0)).disk = MemoryFileSystem::new(1);
+    cluster.get_observations(mirror(0)).highest_watermark = None;
+    cluster.get_replica(mirror(0)).starts_from_snapshot = true;
     cluster.start_node(mirror(0));
 }
 

@@ -3,7 +3,7 @@
 use quorumsync_types::{BehindCause, CheckpointNumber, Message, NodeId};
 use rand::RngExt;
 
-use crate::{MILLISECOND, SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+use crate::{Fault, MILLISECOND, SECOND, authority, cluster::Cluster, mirror};
 
 const MIRROR: NodeId = mirror(0);
 

@@ -2,9 +2,7 @@
 
 use quorumsync_types::{IncidentKind, NodeId};
 
-use crate::{
-    MILLISECOND, SECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, faults::Fault, mirror,
-};
+use crate::{Fault, MILLISECOND, SECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, mirror};
 
 const MIRROR: NodeId = mirror(0);
 

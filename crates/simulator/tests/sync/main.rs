@@ -9,7 +9,6 @@ mod disks;
 mod evidence;
 mod fairness;
 mod fallback;
-mod faults;
 mod feed_children;
 mod fork;
 mod freshness;
@@ -20,9 +19,11 @@ mod range;
 mod replica;
 mod resumption;
 mod retention;
+mod workload;
 
 use std::time::Duration;
 
+use quorumsync_harness::byzantine::Fault;
 use quorumsync_types::{AuthorityIndex, MirrorId, NodeId};
 
 const fn authority(index: u16) -> NodeId {

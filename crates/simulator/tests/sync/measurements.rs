@@ -4,9 +4,8 @@
 use std::time::Duration;
 
 use crate::{
-    MILLISECOND, SECOND, authority,
+    Fault, MILLISECOND, SECOND, authority,
     cluster::{CHECKPOINT_INTERVAL, Cluster},
-    faults::Fault,
     mirror,
 };
 

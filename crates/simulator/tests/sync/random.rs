@@ -6,8 +6,7 @@ use quorumsync_types::NodeId;
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
-    MILLISECOND, SECOND, authority, cluster::Cluster, disks::assert_store_intact, faults::Fault,
-    mirror,
+    Fault, MILLISECOND, SECOND, authority, cluster::Cluster, disks::assert_store_intact, mirror,
 };
 
 const HONEST: [NodeId; 4] = [mirror(0), mirror(1), mirror(2), mirror(3)];
@@ -80,7 +79,7 @@ fn restore_node(cluster: &mut Cluster, id: NodeId) {
     let replica = cluster.get_replica(id);
     replica.partition_side = 0;
     replica.disk.set_disk_full(false);
-    if replica.process.is_none() {
+    if cluster.find_process(id).is_none() {
         cluster.start_node(id);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumsync_types::{IncidentKind, NodeId};
 
-use crate::{MILLISECOND, SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+use crate::{Fault, MILLISECOND, SECOND, authority, cluster::Cluster, mirror};
 
 const LAGGING: NodeId = mirror(0);
 

@@ -2,7 +2,7 @@
 
 use quorumsync_types::{Message, NodeId, SyncMessage};
 
-use crate::{MILLISECOND, SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+use crate::{Fault, MILLISECOND, SECOND, authority, cluster::Cluster, mirror};
 
 const MIRROR: NodeId = mirror(0);
 
@@ -61,7 +61,7 @@ fn frame_is_replayed_once_per_peer_and_to_two_peers_at_most() {
             cluster.send_message(mirror(id), root, Message::Sync(request));
             cluster.run_for(20 * MILLISECOND);
         }
-        assert_eq!(cluster.get_replica(root).sent_frame_count, expected_count, "mirror {id}");
+        assert_eq!(cluster.get_observations(root).sent_frame_count, expected_count, "mirror {id}");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use quorumsync_types::{BehindCause, CheckpointNumber, IncidentKind, NodeId};
 
-use crate::{SECOND, authority, cluster::Cluster, faults::Fault, mirror};
+use crate::{Fault, SECOND, authority, cluster::Cluster, mirror};
 
 const NEW: NodeId = mirror(0);
 

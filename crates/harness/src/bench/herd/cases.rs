@@ -102,6 +102,8 @@ pub enum HerdCase {
     Flood,
     /// A fifth of the mirrors in the other zones drip and flood requests.
     HostileSurvivors,
+    /// A fifth of each zone's mirrors stay up, pose as lagging, upload just enough and take feed slots.
+    Adaptive,
     /// The zone's mirrors are new, and start from a snapshot. Each holds 8 bytes per account meanwhile.
     Snapshot,
     /// A third of the mirrors have half the link rate, and a third twice the rate.
@@ -125,6 +127,7 @@ impl HerdCase {
     pub fn get_target_ratio(self) -> f64 {
         match self {
             Self::Flood | Self::HostileSurvivors => 1.5,
+            Self::Adaptive => 1.45,
             Self::Snapshot => 1.15,
             _ => 1.25,
         }
@@ -157,7 +160,10 @@ impl HerdCase {
     }
 
     pub(super) fn list_behavior_windows(self, node: NodeId) -> Vec<BehaviorWindow> {
-        use Behavior::{Drip, FloodRequests, Silent, UnsignedGarbage, WrongBytes};
+        use Behavior::{
+            Drip, FloodRequests, PoseAsLagging, Silent, TakeFeedSlots, UnsignedGarbage,
+            UploadMinimum, WrongBytes,
+        };
         let choose_forgery =
             |index: u32| if index.is_multiple_of(2) { WrongBytes } else { UnsignedGarbage };
         let behaviors = match (self, node) {
@@ -167,6 +173,9 @@ impl HerdCase {
             }
             (Self::Flood, NodeId::Mirror(_)) => vec![FloodRequests],
             (Self::HostileSurvivors, NodeId::Mirror(_)) => vec![Drip, FloodRequests],
+            (Self::Adaptive, NodeId::Mirror(_)) => {
+                vec![TakeFeedSlots, PoseAsLagging, UploadMinimum]
+            }
             (Self::SilentSources, _) => vec![Silent],
             (Self::DrippingSources, _) | (_, NodeId::Mirror(_)) => vec![Drip],
             _ => vec![Drip, WrongBytes],
@@ -174,7 +183,11 @@ impl HerdCase {
         let create_window = |behavior| BehaviorWindow {
             behavior,
             // Earlier wrong data would get its node banned before the mirrors return.
-            from_s: if behavior == Drip { 0.0 } else { HERD_WARM_UP.as_secs_f64() },
+            from_s: if matches!(behavior, Drip | TakeFeedSlots) {
+                0.0
+            } else {
+                HERD_WARM_UP.as_secs_f64()
+            },
             until_s: f64::INFINITY,
             await_turn: false,
             share: 1.0,
@@ -204,8 +217,9 @@ impl HerdCase {
         let herd_size = size.mirrors / 2;
         let zone =
             if index < herd_size { HERD_ZONE } else { usize::from(index < herd_size * 3 / 2) };
-        let has_attackers = matches!(self, Self::WrongData | Self::Drip | Self::Flood)
-            || (self == Self::HostileSurvivors && zone != HERD_ZONE);
+        let has_attackers =
+            matches!(self, Self::WrongData | Self::Drip | Self::Flood | Self::Adaptive)
+                || (self == Self::HostileSurvivors && zone != HERD_ZONE);
         let is_faulty = has_attackers && index % 5 == 4;
         let link_rate = match self {
             Self::MixedLinks => (size.get_link_bytes_per_second() / 2) << (index % 3),
@@ -214,6 +228,7 @@ impl HerdCase {
         let spread = Duration::from_secs(size.outage_s) / 20;
         let returns_at = match self {
             Self::All => Some(Duration::ZERO),
+            Self::Adaptive if is_faulty => None,
             _ if zone != HERD_ZONE || (self == Self::Single && index > 0) => None,
             Self::Waves => Some(spread * (index % WAVE_COUNT) / (WAVE_COUNT - 1)),
             Self::Staggered => Some(spread * index / herd_size),

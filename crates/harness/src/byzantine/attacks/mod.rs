@@ -6,6 +6,7 @@ mod delays;
 mod equivocation;
 mod false_heights;
 mod false_offers;
+pub(super) mod fixed;
 mod forgery;
 mod invalid_certificates;
 mod invalid_proposals;

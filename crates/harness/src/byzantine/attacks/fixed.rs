@@ -1,12 +1,42 @@
-//! Ways in which a replica alters what it sends.
+//! Alterations with fixed parameters and no randomness, for tests that assert exact counts and times.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use quorumsync_types::{
     CheckpointNumber, ChunkDigest, DataClaim, DataRequest, Identity, Message, PollReply,
     SignedClaim, SyncMessage, Update, UpdateDigest, testing::TestLedger,
 };
+
+use crate::byzantine::attack::{Attack, Outgoing};
+use crate::byzantine::context::Context;
+
+/// Selects the fault that an adversary applies from now on. Clones share it.
+#[derive(Clone, Default)]
+pub struct FaultSwitch(Arc<Mutex<Option<Fault>>>);
+
+impl FaultSwitch {
+    pub fn set_fault(&self, fault: Option<Fault>) {
+        *self.0.lock().expect("no holder of the lock panics") = fault;
+    }
+}
+
+impl Attack for FaultSwitch {
+    fn filter_outbound(
+        &mut self,
+        context: &mut Context,
+        mut outgoing: Outgoing,
+    ) -> Option<Outgoing> {
+        if let Some(fault) = *self.0.lock().expect("no holder of the lock panics") {
+            outgoing.delay +=
+                fault.alter_message(&mut outgoing.message, &context.identity, &context.ledger)?;
+        }
+        Some(outgoing)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -47,7 +77,7 @@ pub enum Fault {
 
 impl Fault {
     /// Returns the message's additional delay, or `None` to drop it.
-    pub fn alter_message(
+    fn alter_message(
         self,
         message: &mut Message,
         identity: &Identity,
