@@ -110,6 +110,7 @@ separate machines. No parameter was fitted. Chunks are five times their real siz
 | returning mirrors | further arguments | real: fastest, median, slowest | simulated | error of the median |
 |---|---|---|---|---|
 | 100 of 200 | `--cases zone --mirrors 200` | 61, 63, 73.3 s | 59.5, 59.8, 62.2 s | -5% |
+| the same after 727 s, while 20 survivors drip and flood | `--cases hostile-survivors --mirrors 200 --outage-s 727` | unknown, 77, 102.1 s | 73.0, 73.3, 75.5 s | -5% |
 
 The slowest mirror is **not** predicted: all simulated hosts are equal, and the real stragglers lost CPU time to their
 hosts. The simulated median mirror downloads 30, 634, 819 and 829 Mbit/s in its first four seconds, so it starts about
@@ -117,7 +118,7 @@ a second earlier than the real one of the largest run (0, 207, 660 and 861).
 
 ### How the policy of version 0.1.0 fails under overload
 
-These are the tests of `crates/harness/tests/overload.rs`, all **simulated**.
+These are the tests of `crates/harness/tests/overload.rs` and one benchmark case, all **simulated**.
 
 | condition | result |
 |---|---|
@@ -131,4 +132,5 @@ These are the tests of `crates/harness/tests/overload.rs`, all **simulated**.
 | 20 empty mirrors, a 32 MB snapshot | 24 s, for a floor of 4.4 s; 41% from authorities. |
 | one source on a path of 1 s | Not current after 1,290 s, for a floor of 200 s. |
 | 1% loss at 50 ms | Passes. |
+| a fifth of 30 mirrors adapt (`bench herd --cases adaptive`, 4 authorities, 100 Mbit/s) | Not current at the end, for a floor of 8.9 s; survivors answer 10% of their reads. |
 | sweep, seeds 0 to 23 | 20 fail, most of them by penalties or duplicates. |
