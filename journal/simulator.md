@@ -109,12 +109,13 @@ separate machines. No parameter was fitted. Chunks are five times their real siz
 
 | returning mirrors | further arguments | real: fastest, median, slowest | simulated | error of the median |
 |---|---|---|---|---|
+| 300 of 600 | `--cases zone` | 61, 64, 85.3 s | 58.9, 59.3, 61.7 s | -7% |
 | 100 of 200 | `--cases zone --mirrors 200` | 61, 63, 73.3 s | 59.5, 59.8, 62.2 s | -5% |
 | the same after 727 s, while 20 survivors drip and flood | `--cases hostile-survivors --mirrors 200 --outage-s 727` | unknown, 77, 102.1 s | 73.0, 73.3, 75.5 s | -5% |
 
 The slowest mirror is **not** predicted: all simulated hosts are equal, and the real stragglers lost CPU time to their
-hosts. The simulated median mirror downloads 30, 634, 819 and 829 Mbit/s in its first four seconds, so it starts about
-a second earlier than the real one of the largest run (0, 207, 660 and 861).
+hosts. The simulated median mirror of the largest run downloads 0, 511, 491 and 880 Mbit/s in its first four seconds
+(real: 0, 207, 660 and 861), and then about 950 (real: 920).
 
 ### How the policy of version 0.1.0 fails under overload
 
