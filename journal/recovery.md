@@ -57,9 +57,30 @@ authorities started at view 0 of epoch 0, far below their stores, and the ledger
 With the first two fixes removed, 2 and 10 of the 16 seeds of their tests halt. The first plans for these tests passed
 without the fixes: the first needed long links and no epoch change, and the second a peer whose data arrives late.
 
-One loss has no fix. If a quorum signs a checkpoint and loses its disks before any node stores it, `unfence` replaces it.
-Plans that wiped disks at arbitrary instants failed for this reason, and at first looked like new forks. The simulator now
-counts that case, and it excuses nothing else.
+One loss has no fix. If a quorum signs a checkpoint and no remaining disk stores it, `unfence` replaces it.
+
+## Testing `unfence`
+
+**The first plan for a wiped quorum was wrong.** It wiped three authorities under load and unfenced all four, without
+the runbook's import of the mirror's store. Its failures were all taken for unstored checkpoints, which fits seed 5 only.
+On seed 2 it replaces checkpoint 6, which a running node had stored: the fork that the runbook warns of. Its replacement
+added the import, but also 2 s without checkpoints before the wipe, which avoided the hard cases. The original timing now
+runs with the import: 15 of 16 seeds resume, and seed 5 loses a checkpoint that only wiped disks stored. Seed 2 without
+the import is a control that must fork.
+
+**The first exemptions were too wide.**
+
+| exemption | what it hid | now |
+|---|---|---|
+| Any `VoteConsistency` violation | All 96 runs had one, and only the first is kept, so no vote was checked. | Only an unfenced authority may contradict votes from before `unfence`, or vote to finalize a certified cut again until it is ready. Any other vote at or below a stored checkpoint fails. |
+| Any `Durability` or `Freshness` violation, if a signed checkpoint was on no running node at `unfence` | A plan that forks on purpose passed on seed 3: an excused stale answer ended the run before the fork. | Only checkpoints signed before `unfence` and above every store that was not wiped. The run continues after a stale answer. That plan is a control. |
+| 8 of 16 seeds in each test | At most 1 was used. | 1 in two tests, 0 in the other five. |
+
+Two stricter rules failed against documented behavior:
+- Counting the stores of wiped disks rejects seed 5 above, where no copy of checkpoint 7 remains.
+- Holding an unfenced authority with an intact disk to its earlier votes rejects seeds 1, 2 and 7 of that plan. It votes to
+  finalize a view that it had voted to skip before `unfence`. The likely cause, not traced, is the rule that discards a
+  journal without its cuts. So unfencing an intact authority is not harmless.
 
 ## Signed or stored
 

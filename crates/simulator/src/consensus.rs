@@ -119,10 +119,6 @@ impl Workload for ConsensusWorkload<'_> {
         None
     }
 
-    fn get_signed_through(&self, _: Duration) -> Option<CheckpointNumber> {
-        Some(self.checker.get_certified_through())
-    }
-
     fn create_interceptor(&self, context: InterceptorContext) -> Option<Box<dyn Interceptor>> {
         (self.plan.hosts[context.host].role == Role::Byzantine)
             .then(|| (self.create_interceptor)(context))
@@ -136,6 +132,12 @@ impl Workload for ConsensusWorkload<'_> {
 
     fn observe_data_loss(&mut self, host: HostIndex, is_detectable: bool) {
         self.checker.allow_data_loss(host, is_detectable);
+    }
+
+    fn observe_unfence(&mut self, host: HostIndex) {
+        if self.plan.allows_unfence_losses {
+            self.checker.allow_unfence_losses(host);
+        }
     }
 
     fn observe_start(&mut self, host: HostIndex) {

@@ -99,12 +99,7 @@ impl<W: Workload> Simulation<W> {
                     .expect("only an authority has a fence");
                 unfence(&directory.expect("the host is stopped"), authority)
                     .expect("the disk has no fault");
-                let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
-                let stores = processes.map(|process| &process.sync.get_real_store().reader);
-                let height = stores.map(|store| store.get_stored_through()).max();
-                if height < self.workload.get_signed_through(self.scheduler.now) {
-                    self.statistics.add_count("unfences_with_unstored_checkpoints", 1);
-                }
+                self.workload.observe_unfence(index);
             }
             HostAction::BackUpDisk => host.backup = Some(host.disk.create_backup()),
             HostAction::RestoreDisk => {

@@ -25,6 +25,9 @@ pub enum Property {
     Fairness,
     /// An honest authority never contradicts its own vote.
     VoteConsistency,
+    /// A checkpoint that a quorum signed before `unfence`, and that no remaining disk stored, is kept.
+    /// The product does not promise this.
+    UnstoredCheckpoint,
     /// A node stops only on an injected disk error, never panics, and sends no oversized message.
     Robustness,
 }

@@ -15,11 +15,6 @@ pub trait Workload {
     /// authorities run consensus. A scripted authority gets its checkpoints as commands.
     fn get_scripted_height(&self, now: Duration) -> Option<CheckpointNumber>;
 
-    /// Returns the newest checkpoint that a quorum has signed.
-    fn get_signed_through(&self, now: Duration) -> Option<CheckpointNumber> {
-        self.get_scripted_height(now)
-    }
-
     /// Is called at each start of a process. Returns `None` for an honest one.
     fn create_interceptor(&self, context: InterceptorContext) -> Option<Box<dyn Interceptor>>;
 
@@ -44,6 +39,8 @@ pub trait Workload {
     }
 
     fn observe_data_loss(&mut self, _host: HostIndex, _is_detectable: bool) {}
+
+    fn observe_unfence(&mut self, _host: HostIndex) {}
 
     fn observe_start(&mut self, _host: HostIndex) {}
 

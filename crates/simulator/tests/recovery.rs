@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use quorumsync_simulator::{
     FaultAction,
     HostAction::{self, *},
-    Plan, Property, Report, Role, draw_partial_restore, run_simulation,
+    Plan, Property, Report, Role, Violation, draw_partial_restore, run_simulation,
 };
 use quorumsync_types::Lane;
 use rand::{RngExt, SeedableRng};
@@ -138,23 +138,25 @@ fn restarts_need_no_operator_while_f_authorities_are_silent() {
 }
 
 /// Runs four authorities and a mirror under the faults that `add_faults` adds from the given time on.
-/// Unfenced authorities may repeat votes, but the ledger must resume and break no promise. The one
-/// exception is a checkpoint that a quorum signed and no node stored, which `unfence` may replace.
-fn assert_ledger_resumes(add_faults: impl Fn(&mut Plan, u64)) {
-    let mut replaced_count = 0;
+fn run_unfencing(seed: u64, add_faults: impl Fn(&mut Plan, u64)) -> Option<Violation> {
+    let mut plan = Plan { allows_unfence_losses: true, ..Plan::generate_fault_free(seed, 4, 1) };
+    add_faults(&mut plan, compute_fault_time_ms(seed));
+    run_plan(&plan).violation
+}
+
+/// Requires the ledger to resume without a violation. At most `max_lost_count` seeds may lose a
+/// checkpoint that a quorum signed and no remaining disk stored.
+fn assert_ledger_resumes(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u64)) {
+    let mut lost_seeds = Vec::new();
     for seed in 0..SEED_COUNT {
-        let mut plan = Plan::generate_fault_free(seed, 4, 1);
-        add_faults(&mut plan, compute_fault_time_ms(seed));
-        let Report { violation, statistics, .. } = run_plan(&plan);
-        let Some(violation) = violation else { continue };
-        let has_unstored = statistics.0.contains_key("unfences_with_unstored_checkpoints");
-        match violation.property {
-            Property::VoteConsistency => {}
-            Property::Durability | Property::Freshness if has_unstored => replaced_count += 1,
-            _ => panic!("seed {seed}: {violation}"),
-        }
+        let Some(violation) = run_unfencing(seed, &add_faults) else { continue };
+        assert_eq!(violation.property, Property::UnstoredCheckpoint, "seed {seed}: {violation}");
+        lost_seeds.push(seed);
     }
-    assert!(replaced_count <= SEED_COUNT / 2, "{replaced_count} runs ended before they resumed");
+    assert!(
+        lost_seeds.len() <= max_lost_count,
+        "seeds {lost_seeds:?} lost an unstored checkpoint; the limit is {max_lost_count}"
+    );
 }
 
 /// Follows the runbook: starts all, waits for equal stores, then unfences `unfenced_hosts`.
@@ -165,7 +167,7 @@ fn add_unfencing(plan: &mut Plan, time_ms: u64, unfenced_hosts: Range<usize>) {
 
 #[test]
 fn ledger_resumes_after_every_signing_state_is_deleted() {
-    assert_ledger_resumes(|plan, time_ms| {
+    assert_ledger_resumes(0, |plan, time_ms| {
         if plan.seed % 4 < 2 {
             // The penalty of this leader ends epoch 0.
             add_actions(plan, 1_500, 0..1, &[Kill]);
@@ -177,7 +179,7 @@ fn ledger_resumes_after_every_signing_state_is_deleted() {
 
 #[test]
 fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
-    assert_ledger_resumes(|plan, time_ms| {
+    assert_ledger_resumes(1, |plan, time_ms| {
         // Long links make a notarized cut wait for its checkpoint, and fast disks keep epoch 0.
         plan.network.zone_delay = Duration::from_millis(50);
         for (zone, host) in plan.hosts.iter_mut().enumerate() {
@@ -191,7 +193,7 @@ fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
 
 #[test]
 fn ledger_resumes_from_stores_alone() {
-    assert_ledger_resumes(|plan, time_ms| {
+    assert_ledger_resumes(0, |plan, time_ms| {
         let deletions = ["signing/", "pending/", "retained/", "consensus/"].map(DeleteFiles);
         add_actions(plan, time_ms, 0..4, &deletions);
         add_unfencing(plan, time_ms, 0..4);
@@ -212,7 +214,7 @@ fn add_loss_of_quorum(plan: &mut Plan, time_ms: u64) -> u64 {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
-    assert_ledger_resumes(|plan, time_ms| {
+    assert_ledger_resumes(0, |plan, time_ms| {
         let time_ms = add_loss_of_quorum(plan, time_ms);
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
@@ -221,16 +223,50 @@ fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
 
 #[test]
 fn unfencing_below_the_height_of_a_mirror_forks_the_ledger() {
-    let mut plan = Plan::generate_fault_free(0, 4, 1);
-    let time_ms = add_loss_of_quorum(&mut plan, 2_000);
-    add_unfencing(&mut plan, time_ms, 1..4);
-    let violation = run_plan(&plan).violation.expect("the run must fail");
+    // On seed 3, a quorum has also signed a checkpoint that no node stored.
+    for (seed, unfenced_hosts) in [(0, 1..4), (3, 0..4)] {
+        let violation = run_unfencing(seed, |plan, time_ms| {
+            let time_ms = add_loss_of_quorum(plan, time_ms);
+            add_unfencing(plan, time_ms, unfenced_hosts.clone());
+        });
+        let violation = violation.expect("the run must fail");
+        assert_eq!(violation.property, Property::Durability, "seed {seed}: {violation}");
+        // The exemption for unfenced authorities must not cover votes below a stored checkpoint.
+        assert!(violation.detail.contains("VoteConsistency"), "seed {seed}: {violation}");
+    }
+}
+
+/// Wipes all authorities but the first while they certify checkpoints. Returns the time of the loss.
+fn add_loss_of_quorum_under_load(plan: &mut Plan) -> u64 {
+    let time_ms = 2_000 + plan.seed * 53 % 3_000;
+    add_fault(plan, time_ms - 600, FaultAction::CutLinks(vec![[0, 1], [0, 2]]));
+    add_actions(plan, time_ms, 1..4, &[WipeDisk]);
+    add_fault(plan, time_ms, FaultAction::CutLinks(Vec::new()));
+    time_ms
+}
+
+#[test]
+fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load() {
+    assert_ledger_resumes(1, |plan, _| {
+        let time_ms = add_loss_of_quorum_under_load(plan) + 2_000;
+        add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
+        add_unfencing(plan, time_ms, 0..4);
+    });
+}
+
+#[test]
+fn unfencing_without_an_import_replaces_a_stored_checkpoint() {
+    let violation = run_unfencing(2, |plan, _| {
+        let time_ms = add_loss_of_quorum_under_load(plan);
+        add_unfencing(plan, time_ms, 0..4);
+    });
+    let violation = violation.expect("the run must fail");
     assert_eq!(violation.property, Property::Durability, "{violation}");
 }
 
 #[test]
 fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
-    assert_ledger_resumes(|plan, time_ms| {
+    assert_ledger_resumes(0, |plan, time_ms| {
         add_actions(plan, time_ms, 1..4, &[BackUpDisk]);
         add_actions(plan, 15_000, 1..4, &[RestoreDisk]);
         // They hear of the newer checkpoints at once, and can fetch them only later.
@@ -244,7 +280,7 @@ fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
 
 #[test]
 fn unfencing_twice_resumes_the_ledger_when_f_authorities_never_return() {
-    assert_ledger_resumes(|plan, time_ms| {
+    assert_ledger_resumes(0, |plan, time_ms| {
         add_actions(plan, 1_500, 1..2, &[Kill]);
         add_actions(plan, time_ms + 3_000, 0..1, &[Kill]);
         add_actions(plan, time_ms + 3_000, 2..4, &[DeleteFiles("signing/")]);

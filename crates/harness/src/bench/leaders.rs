@@ -175,6 +175,7 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
         },
         faults: Vec::new(),
         max_recovering_count: None,
+        allows_unfence_losses: false,
         heal_time: Duration::from_secs(ATTACK_START_S + u64::from(arguments.duration_s)),
     }
 }

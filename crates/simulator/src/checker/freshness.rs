@@ -42,6 +42,11 @@ impl FreshnessChecker {
         }
     }
 
+    pub fn forget_checkpoints_above(&mut self, last_kept: CheckpointNumber) {
+        self.honest_signers.retain(|&number, _| number <= last_kept);
+        self.certifications.retain(|&(_, number)| number <= last_kept);
+    }
+
     pub fn get_certified_through(&self) -> CheckpointNumber {
         self.certifications.last().map(|&(_, number)| number).unwrap_or_default()
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Manifest, Parameters, Round, UpdateId, VerifiedChunk,
-    VerifiedWindow, testing::TestLedger,
+    CheckpointHeader, CheckpointNumber, CutDigest, Manifest, Parameters, Round, UpdateId,
+    VerifiedChunk, VerifiedWindow, testing::TestLedger,
 };
 
 use super::{fairness::FairnessChecker, validity::ValidityChecker};
-use crate::{Violation, report::ensure};
+use crate::{Property, Violation, report::ensure};
 
 pub(crate) struct Checkpoint {
     pub header: CheckpointHeader,
@@ -55,6 +55,20 @@ impl History {
         self.get_newest_checkpoint().header
     }
 
+    pub fn is_certified_cut(&self, round: Round, digest: CutDigest) -> bool {
+        let mut checkpoints = self.checkpoints.iter();
+        checkpoints.any(|known| (known.round, known.header.cut_digest) == (round, digest))
+    }
+
+    /// Returns the lowest number at which `window` differs from this history.
+    pub fn find_first_conflict(&self, window: &VerifiedWindow) -> Option<CheckpointNumber> {
+        let mut headers = window.manifests().iter().map(|manifest| manifest.header);
+        let conflict = headers.find(|header| {
+            self.get_checkpoint(header.number).is_some_and(|known| known.header != *header)
+        });
+        conflict.map(|header| header.number)
+    }
+
     pub fn is_saved(&self, id: UpdateId) -> bool {
         self.validity.is_saved(id)
     }
@@ -73,17 +87,13 @@ impl History {
             signer_count >= self.quorum,
             "checkpoint {last} has only {signer_count} signers"
         );
+        if let Some(number) = self.find_first_conflict(window) {
+            let detail = format!("two different checkpoints {number} are certified");
+            return Err(Violation { property: Property::Durability, detail });
+        }
         for manifest in window.manifests() {
-            let number = manifest.header.number;
-            match self.get_checkpoint(number) {
-                Some(known) => {
-                    ensure!(
-                        Durability,
-                        known.header == manifest.header,
-                        "two different checkpoints {number} are certified"
-                    );
-                }
-                None => self.append_checkpoint(manifest, chunks)?,
+            if self.get_checkpoint(manifest.header.number).is_none() {
+                self.append_checkpoint(manifest, chunks)?;
             }
         }
         Ok(())

@@ -20,7 +20,7 @@ use quorumsync_types::{
 };
 
 use self::{freshness::FreshnessChecker, replica::ReplicaChecker, votes::VoteChecker};
-use crate::{HostIndex, Plan, Role, Violation, report::ensure};
+use crate::{HostIndex, Plan, Property, Role, Violation, report::ensure};
 
 pub(crate) struct Checker {
     pub history: History,
@@ -30,13 +30,19 @@ pub(crate) struct Checker {
     faulty_nodes: BTreeSet<NodeId>,
     /// The honest authorities that ever lost disk contents.
     pub rolled_back_hosts: BTreeSet<HostIndex>,
+    /// The newest checkpoint that a quorum had signed at the last `unfence`.
+    signed_before_unfence: CheckpointNumber,
     /// The first one. The run continues, to show whether a promise breaks too.
     vote_violation: Option<Violation>,
+    /// The first answer that missed an unstored checkpoint. The run continues and must converge.
+    unstored_violation: Option<Violation>,
 }
 
 struct HonestHost {
     node: NodeId,
     replica: ReplicaChecker,
+    /// The highest checkpoint that this host has stored since its disk was last wiped.
+    max_stored_through: CheckpointNumber,
     last_notarize_time: Duration,
     votes: VoteChecker,
 }
@@ -52,6 +58,7 @@ impl Checker {
         let create_host = |node| HonestHost {
             node,
             replica: ReplicaChecker::default(),
+            max_stored_through: CheckpointNumber::GENESIS,
             last_notarize_time: Duration::ZERO,
             votes: VoteChecker::default(),
         };
@@ -66,7 +73,9 @@ impl Checker {
                 .collect(),
             faulty_nodes,
             rolled_back_hosts: BTreeSet::new(),
+            signed_before_unfence: CheckpointNumber::GENESIS,
             vote_violation: None,
+            unstored_violation: None,
         }
     }
 
@@ -83,10 +92,32 @@ impl Checker {
     pub fn allow_data_loss(&mut self, index: HostIndex, is_detectable: bool) {
         let Some(host) = &mut self.hosts[index] else { return };
         host.replica.allow_data_loss();
+        // Only a wipe is always detectable, and only a wipe is certain to remove the store.
+        if is_detectable {
+            host.max_stored_through = CheckpointNumber::GENESIS;
+        }
         if host.node.is_authority() {
             host.votes.record_data_loss(is_detectable);
             self.rolled_back_hosts.insert(index);
         }
+    }
+
+    pub fn allow_unfence_losses(&mut self, index: HostIndex) {
+        self.signed_before_unfence = self.get_certified_through();
+        let max_stored_through = self.find_max_stored_through();
+        if let Some(host) = &mut self.hosts[index] {
+            host.votes.record_unfence(max_stored_through);
+        }
+    }
+
+    /// Includes the disks of stopped hosts.
+    fn find_max_stored_through(&self) -> CheckpointNumber {
+        self.hosts.iter().flatten().map(|host| host.max_stored_through).max().unwrap_or_default()
+    }
+
+    /// Whether a quorum signed checkpoint `number` before `unfence`, and no remaining disk stored it.
+    fn is_unstored(&self, number: CheckpointNumber) -> bool {
+        self.find_max_stored_through() < number && number <= self.signed_before_unfence
     }
 
     /// Iterates over the honest authorities that lost disk contents and are not ready again.
@@ -98,24 +129,29 @@ impl Checker {
     }
 
     pub fn observe_start(&mut self, host: HostIndex) {
+        let stored = self.history.get_checkpoint(self.find_max_stored_through());
         if let Some(host) = &mut self.hosts[host] {
-            host.votes.record_start(self.history.get_newest_checkpoint());
+            let floor = stored.filter(|_| host.votes.is_unfenced);
+            host.votes.record_start(floor.unwrap_or(self.history.get_newest_checkpoint()));
         }
     }
 
     pub fn observe_readiness(&mut self, host: HostIndex) {
         if let Some(host) = &mut self.hosts[host] {
-            host.votes.is_recovering = false;
+            (host.votes.is_recovering, host.votes.is_unfenced) = (false, false);
         }
     }
 
     /// Combines the violation that ended the run, if any, with an earlier inconsistent vote.
     pub fn conclude_run(self, last_violation: Option<Violation>) -> Option<Violation> {
         match (last_violation, self.vote_violation) {
+            (Some(Violation { property: Property::UnstoredCheckpoint, .. }), Some(earlier)) => {
+                Some(earlier)
+            }
             (Some(Violation { property, detail }), Some(earlier)) => {
                 Some(Violation { property, detail: format!("{detail}; earlier, {earlier}") })
             }
-            (last, earlier) => last.or(earlier),
+            (last, earlier) => last.or(earlier).or(self.unstored_violation),
         }
     }
 
@@ -126,7 +162,14 @@ impl Checker {
         chunks: &[VerifiedChunk],
     ) -> Result<(), Violation> {
         self.freshness.record_certified(now, window.last_number());
-        self.history.add_window(window, chunks)
+        self.history.add_window(window, chunks).map_err(|violation| {
+            match (violation.property, self.history.find_first_conflict(window)) {
+                (Property::Durability, Some(number)) if self.is_unstored(number) => {
+                    Violation { property: Property::UnstoredCheckpoint, ..violation }
+                }
+                _ => violation,
+            }
+        })
     }
 
     pub fn observe_message(&mut self, now: Duration, sender: HostIndex, message: &Message) {
@@ -139,6 +182,13 @@ impl Checker {
                 let Some(vote) = decode_vote(message) else { return };
                 if let VoteBody::Notarize(_) = vote {
                     *last_notarize_time = now;
+                }
+                // An unfenced authority votes to finalize the cut of its newest checkpoint again.
+                if let VoteBody::Finalize(proposal) = vote
+                    && votes.is_unfenced
+                    && self.history.is_certified_cut(proposal.round, proposal.digest)
+                {
+                    return;
                 }
                 votes.check_consensus_vote(*node, vote)
             }
@@ -163,20 +213,27 @@ impl Checker {
         machine: &SyncMachine,
         store: &StoreReader,
     ) -> Result<(), Violation> {
-        let Some(HonestHost { node, replica, .. }) = &mut self.hosts[host] else { return Ok(()) };
+        let Some(HonestHost { node, replica, max_stored_through, .. }) = &mut self.hosts[host]
+        else {
+            return Ok(());
+        };
         replica.check_store(*node, store, &self.history)?;
-        if !node.is_authority() {
-            self.freshness.check_mirror(
-                *node,
-                machine.get_fresh_time(),
-                store.get_stored_through(),
-            )?;
-            replica.check_watermark(
-                *node,
-                machine.get_watermark().map(|_| store.get_stored_through()),
-            )?;
+        let stored_through = store.get_stored_through();
+        *max_stored_through = stored_through.max(*max_stored_through);
+        if node.is_authority() {
+            return Ok(());
         }
-        Ok(())
+        let watermark = machine.get_watermark().map(|_| stored_through);
+        let watermark_result = replica.check_watermark(*node, watermark);
+        match self.freshness.check_mirror(*node, machine.get_fresh_time(), stored_through) {
+            Err(Violation { detail, .. }) if self.is_unstored(stored_through.next()) => {
+                let property = Property::UnstoredCheckpoint;
+                self.unstored_violation.get_or_insert(Violation { property, detail });
+                self.freshness.forget_checkpoints_above(stored_through);
+                watermark_result
+            }
+            result => result.and(watermark_result),
+        }
     }
 
     pub fn observe_evidence(&self, evidence: &VerifiedEvidence) -> Result<(), Violation> {

@@ -24,6 +24,8 @@ pub(super) struct VoteChecker {
     start_floor: (CheckpointNumber, Round),
     /// From a loss of disk contents until the authority is ready.
     pub is_recovering: bool,
+    /// From `unfence` until the authority is ready.
+    pub is_unfenced: bool,
 }
 
 impl VoteChecker {
@@ -35,6 +37,17 @@ impl VoteChecker {
         self.is_recovering = true;
         self.consensus_votes.clear();
         self.fenced_through = self.newest_round.filter(|_| is_detectable);
+    }
+
+    /// Forgets earlier consensus votes, since an unfenced authority may discard even an intact
+    /// journal. After a data loss, also forgets the signatures above `max_stored_through`.
+    pub fn record_unfence(&mut self, max_stored_through: CheckpointNumber) {
+        self.is_unfenced = true;
+        self.fenced_through = None;
+        self.consensus_votes.clear();
+        if self.is_recovering {
+            self.checkpoint_votes.retain(|&number, _| number <= max_stored_through);
+        }
     }
 
     pub fn check_probe_reply(

@@ -73,6 +73,7 @@ fn create_plan(herd: &HerdPlan) -> Plan {
         load: LoadPlan::default(),
         faults,
         max_recovering_count: None,
+        allows_unfence_losses: false,
         heal_time: HERD_WARM_UP,
     }
 }

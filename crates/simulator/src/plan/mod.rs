@@ -38,6 +38,9 @@ pub struct Plan {
     /// The most authorities that may have lost disk contents without being ready again. A fault that
     /// would exceed it only kills its process.
     pub max_recovering_count: Option<usize>,
+    /// Whether the checks allow for the documented effects of `unfence`: the unfenced authority may
+    /// contradict lost votes, and [`crate::Property::UnstoredCheckpoint`] is reported separately.
+    pub allows_unfence_losses: bool,
     /// From this time on, the honest hosts that run must converge.
     pub heal_time: Duration,
 }
