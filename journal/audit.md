@@ -28,7 +28,7 @@ the signatures, and admission on all cores. Execution and the duplicate filter's
 
 600,000 updates and 10 million accounts, development profile, one run each on 8 cores that were shared
 with builds, so CPU time is the more reliable column. The CSV outputs were identical. The changes were
-measured together, before admission became parallel. [Performance](../docs/performance.md) has the figures
+measured together, before admission became parallel. [past-runs.md](past-runs.md#reads-and-commands) has the figures
 at 12 million.
 
 | command | before | after |
@@ -60,4 +60,4 @@ reads decoded IDs and signers instead of the chunks, and prefetches the keys.
 
 With both changes, 6 million updates took 5.2 and 4.8 s and 120 CPU-seconds, which is 0.83 instead of
 2.1 µs per update. At 20 CPU-µs per update, 32 cores need at least 7.5 s for 12 million.
-[Performance](../docs/performance.md) has the runs at that size.
+[past-runs.md](past-runs.md#reads-and-commands) has the runs at that size.

@@ -140,7 +140,7 @@ a connection closes after 256 GiB instead of updating its key.
 
 The median of three alternating runs rose from the baseline's 787,000 to 1,388,000 updates/s, which is 1.3
 times libtorrent's best run. **The target of 2 times is missed**: it allows the replica 463 ns per update, and
-its best run took 550. [docs/performance.md](../docs/performance.md) has all figures.
+its best run took 550. [past-runs.md](past-runs.md#catch-up) has all figures.
 
 ## Third pass: profiles on the idle machine
 

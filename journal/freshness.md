@@ -143,7 +143,7 @@ to a chunk's bytes, without which the simulator's large updates would bypass the
 - Returning to the parent when its offer arrives, instead of D, was as good after kills (364 against 406 ms), but worse after the
   roots' power loss (737 against 420) and below slow relays (1,357 against 1,144). Dropped.
 - Waiting 450 ms for the parent instead of 150, with D: 611 against 406 ms after kills. Dropped.
-- D exempts the children of roots, which are too few to pile up. The rows above lack that exemption; docs/performance.md has it.
+- D exempts the children of roots, which are too few to pile up. The rows above lack that exemption; [past-runs.md](past-runs.md#freshness-and-throughput) has it.
 
 **Real processes,** scaled down: 7 authorities and 8 mirrors on eight shared cores, 4,400 updates/s of 4 KiB (144 Mbit/s), optimized
 development builds, alternating. Two authorities share the mirrors' zone, and so are the roots. The longest time `behind` in ms:

@@ -67,7 +67,7 @@ stretched the timeouts. Herds of 50 and 60 did not relapse.
 - With pacing (step 12) and a 150 s outage, the same 640 processes took 22.8 s against a target of 19.1, and
   survivors stayed current. Processes started in 1.2 s, downlinks were 98% full after 6 s, and they carried 9%
   more than the update bytes.
-- The run in `docs/performance.md` took 71.8 s. So pacing protected the survivors and gained no time. We had
+- The run in [past-runs.md](past-runs.md#herds) took 71.8 s. So pacing protected the survivors and gained no time. We had
   blamed the herd's CPUs, but more cores on its machines did not help.
 - In that run a lone mirror, 3 million updates behind, took 23.7 s with one pause of 2.0 s. It had most of its
   machine's 750 Mbit/s, so this says little about the bound for one link.
