@@ -40,31 +40,46 @@ fn assert_time_on_long_path(case: OverloadCase) -> f64 {
     figures.time_to_current_max_s.unwrap()
 }
 
+const THIN_LINK_PAUSE: OverloadCase = OverloadCase {
+    live_mbit_s: 150.0 * 4096.0 / BYTES_PER_MBIT,
+    link_mbit_s: 16.0,
+    authority_link_mbit_s: 15.0,
+    overload: Overload::Pause,
+    duration_s: 5,
+    ..OverloadCase::DEFAULT
+};
+
+const THIN_LINK_OUTAGE: HerdSize = HerdSize {
+    authorities: 4,
+    mirrors: 24,
+    link_mbit_s: 40,
+    updates_per_s: 2000,
+    outage_s: 10,
+    ..HerdSize::DEFAULT
+};
+
+#[test]
+fn lag_of_all_mirrors_on_thin_links_ends_without_penalties() {
+    for figures in [THIN_LINK_PAUSE.simulate(), simulate_herd(HerdCase::All, &THIN_LINK_OUTAGE, 1)]
+    {
+        assert_eq!(
+            (figures.behind_at_end_count, figures.honest_penalty_count),
+            (0, 0),
+            "{figures:?}"
+        );
+    }
+}
+
 #[test]
 #[ignore = "the sync policy misses this target"]
 fn all_mirrors_recover_from_a_pause_on_thin_links() {
-    assert_targets(OverloadCase {
-        live_mbit_s: 150.0 * 4096.0 / BYTES_PER_MBIT,
-        link_mbit_s: 16.0,
-        authority_link_mbit_s: 15.0,
-        overload: Overload::Pause,
-        duration_s: 5,
-        ..OverloadCase::DEFAULT
-    });
+    assert_targets(THIN_LINK_PAUSE);
 }
 
 #[test]
 #[ignore = "the sync policy misses this target"]
 fn all_mirrors_recover_from_an_outage_on_thin_links() {
-    let size = HerdSize {
-        authorities: 4,
-        mirrors: 24,
-        link_mbit_s: 40,
-        updates_per_s: 2000,
-        outage_s: 10,
-        ..HerdSize::DEFAULT
-    };
-    let figures = simulate_herd(HerdCase::All, &size, 1);
+    let figures = simulate_herd(HerdCase::All, &THIN_LINK_OUTAGE, 1);
     assert!(figures.meets_time_target(1.5, 3.0), "{figures:?}");
     assert!(figures.duplicate_byte_share.unwrap() < 0.05, "{figures:?}");
     assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
@@ -89,7 +104,6 @@ fn burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu() {
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
 fn slow_disk_of_a_mirror_does_not_shift_its_downloads_to_the_authorities() {
     let case = OverloadCase {
         mirror_count: 33,
@@ -118,7 +132,6 @@ fn catch_up_time_has_no_discontinuity_in_the_round_trip() {
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
 fn mirror_that_pauses_during_a_catch_up_blames_no_peer() {
     let case = OverloadCase { is_remote: false, duration_s: 115, ..REMOTE_MIRROR };
     let mut plan = case.create_plan();
@@ -192,7 +205,6 @@ fn assert_tcp_share(round_trip_ms: u64, loss_probability: f64) {
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
 fn mirror_on_a_path_of_one_second_reaches_most_of_the_rate_of_tcp() {
     assert_tcp_share(1000, 0.0);
 }

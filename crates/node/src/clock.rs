@@ -8,11 +8,16 @@ use rustix::time::{ClockId, clock_gettime};
 /// Reads both clocks. The monotonic one counts suspension, so a mirror that wakes from it does not
 /// mistake an old probe for a recent one.
 pub fn read_clock() -> Now {
-    let boot_time = clock_gettime(ClockId::Boottime);
-    Now {
-        monotonic: Duration::new(boot_time.tv_sec as u64, boot_time.tv_nsec as u32),
-        unix_ms: read_unix_ms(),
-    }
+    Now { monotonic: read_duration(ClockId::Boottime), unix_ms: read_unix_ms() }
+}
+
+pub fn read_thread_cpu_time() -> Duration {
+    read_duration(ClockId::ThreadCPUTime)
+}
+
+fn read_duration(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Returns by how much the two clocks disagree on the time from `start` to `end`.

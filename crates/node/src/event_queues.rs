@@ -11,10 +11,10 @@ use crate::task::MAX_EVENT_BATCH;
 const PROBE_QUEUE: usize = Lane::ALL.len();
 const QUEUE_COUNT: usize = PROBE_QUEUE + 1;
 
-pub(crate) struct EventSender(Vec<UnboundedSender<NetworkEvent>>);
-pub(crate) struct EventReceiver(Vec<UnboundedReceiver<NetworkEvent>>);
+pub struct EventSender(Vec<UnboundedSender<NetworkEvent>>);
+pub struct EventReceiver(Vec<UnboundedReceiver<NetworkEvent>>);
 
-pub(crate) fn create_event_queues() -> (EventSender, EventReceiver) {
+pub fn create_event_queues() -> (EventSender, EventReceiver) {
     let (senders, receivers) = (0..QUEUE_COUNT).map(|_| unbounded_channel()).unzip();
     (EventSender(senders), EventReceiver(receivers))
 }
@@ -23,7 +23,10 @@ impl EventSender {
     /// Drops `event` if the task has stopped, or if this role lacks it.
     pub fn send_event(&self, event: NetworkEvent) {
         let index = match &event {
-            NetworkEvent::Received(Envelope { message: Message::Probe { .. }, .. }) => PROBE_QUEUE,
+            NetworkEvent::Received(Envelope {
+                message: Message::Probe { .. } | Message::ProbeReply { .. },
+                ..
+            }) => PROBE_QUEUE,
             NetworkEvent::Received(envelope) => envelope.message.lane() as usize,
             NetworkEvent::Connected { lane, .. } | NetworkEvent::Disconnected { lane, .. } => {
                 *lane as usize

@@ -11,7 +11,7 @@ use quorumsync_transport::{Transport, TransportConfig};
 use quorumsync_types::{Committee, Credential, Genesis, Identity, InvalidData};
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::{mpsc::unbounded_channel, watch},
+    sync::watch,
 };
 
 use crate::{
@@ -119,7 +119,7 @@ impl Node {
         }
         let evidence = EvidenceStore::open(&directory, &committee)?;
 
-        let (sync_sender, sync_events) = unbounded_channel();
+        let (sync_sender, sync_events) = create_event_queues();
         let (authority_sender, authority_events) = create_event_queues();
         let inbound = middleware
             .wrap_inbound(Arc::new(EventRouter { sync: sync_sender, authority: authority_sender }));

@@ -2,7 +2,6 @@
 
 use quorumsync_transport::Inbound;
 use quorumsync_types::{Message, NetworkEvent};
-use tokio::sync::mpsc::UnboundedSender;
 
 use crate::event_queues::EventSender;
 
@@ -34,7 +33,7 @@ pub fn route_event(event: NetworkEvent) -> RoutedEvent {
 
 /// Passes events to the tasks. Leases bound the channels.
 pub(crate) struct EventRouter {
-    pub sync: UnboundedSender<NetworkEvent>,
+    pub sync: EventSender,
     pub authority: EventSender,
 }
 
@@ -42,8 +41,7 @@ impl Inbound for EventRouter {
     fn deliver(&self, event: NetworkEvent) {
         let routed = route_event(event);
         if let Some(event) = routed.sync {
-            // The channel is closed once the task has stopped.
-            let _ = self.sync.send(event);
+            self.sync.send_event(event);
         }
         if let Some(event) = routed.authority {
             self.authority.send_event(event);

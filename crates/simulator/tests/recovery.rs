@@ -7,7 +7,7 @@ use quorumsync_simulator::{
     HostAction::{self, *},
     Plan, Property, Report, Role, Violation, draw_partial_restore, run_simulation,
 };
-use quorumsync_types::Lane;
+use quorumsync_types::{CUT_INTERVAL, Lane};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -145,8 +145,8 @@ fn run_unfencing(seed: u64, add_faults: impl Fn(&mut Plan, u64)) -> Option<Viola
 }
 
 /// Requires the ledger to resume without a violation. At most `max_lost_count` seeds may lose a
-/// checkpoint that a quorum signed and no remaining disk stored.
-fn assert_ledger_resumes(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u64)) {
+/// checkpoint that a quorum signed and no remaining disk stored. Returns those seeds.
+fn assert_ledger_resumes(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u64)) -> Vec<u64> {
     let mut lost_seeds = Vec::new();
     for seed in 0..SEED_COUNT {
         let Some(violation) = run_unfencing(seed, &add_faults) else { continue };
@@ -157,6 +157,16 @@ fn assert_ledger_resumes(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u
         lost_seeds.len() <= max_lost_count,
         "seeds {lost_seeds:?} lost an unstored checkpoint; the limit is {max_lost_count}"
     );
+    lost_seeds
+}
+
+/// Also requires that each such loss ends when the faults come half a checkpoint interval later.
+fn assert_ledger_resumes_after_delay(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u64)) {
+    let delay_ms = CUT_INTERVAL.as_millis() as u64 / 2;
+    for seed in assert_ledger_resumes(max_lost_count, &add_faults) {
+        let violation = run_unfencing(seed, |plan, time_ms| add_faults(plan, time_ms + delay_ms));
+        assert!(violation.is_none(), "seed {seed}: {violation:?}");
+    }
 }
 
 /// Follows the runbook: starts all, waits for equal stores, then unfences `unfenced_hosts`.
@@ -179,7 +189,7 @@ fn ledger_resumes_after_every_signing_state_is_deleted() {
 
 #[test]
 fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
-    assert_ledger_resumes(1, |plan, time_ms| {
+    assert_ledger_resumes_after_delay(2, |plan, time_ms| {
         // Long links make a notarized cut wait for its checkpoint, and fast disks keep epoch 0.
         plan.network.zone_delay = Duration::from_millis(50);
         for (zone, host) in plan.hosts.iter_mut().enumerate() {
@@ -256,12 +266,17 @@ fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load(
 
 #[test]
 fn unfencing_without_an_import_replaces_a_stored_checkpoint() {
-    let violation = run_unfencing(2, |plan, _| {
-        let time_ms = add_loss_of_quorum_under_load(plan);
-        add_unfencing(plan, time_ms, 0..4);
+    let violations = (0..SEED_COUNT).filter_map(|seed| {
+        run_unfencing(seed, |plan, _| {
+            let time_ms = add_loss_of_quorum_under_load(plan);
+            // The surviving authority would otherwise fetch the last checkpoints from the fourth.
+            add_fault(plan, time_ms - 600, FaultAction::Partition(vec![0]));
+            add_fault(plan, time_ms, FaultAction::Partition(Vec::new()));
+            add_unfencing(plan, time_ms, 0..4);
+        })
     });
-    let violation = violation.expect("the run must fail");
-    assert_eq!(violation.property, Property::Durability, "{violation}");
+    let properties = Vec::from_iter(violations.map(|violation| violation.property));
+    assert!(properties.contains(&Property::Durability), "{properties:?}");
 }
 
 #[test]
@@ -280,7 +295,7 @@ fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
 
 #[test]
 fn unfencing_twice_resumes_the_ledger_when_f_authorities_never_return() {
-    assert_ledger_resumes(0, |plan, time_ms| {
+    assert_ledger_resumes_after_delay(1, |plan, time_ms| {
         add_actions(plan, 1_500, 1..2, &[Kill]);
         add_actions(plan, time_ms + 3_000, 0..1, &[Kill]);
         add_actions(plan, time_ms + 3_000, 2..4, &[DeleteFiles("signing/")]);

@@ -51,7 +51,7 @@ impl Tile {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ChunkSet {
     /// Sorted by origin. None is empty.
     tiles: Vec<Tile>,
@@ -76,6 +76,14 @@ impl ChunkSet {
         }
     }
 
+    pub fn remove_checkpoint(&mut self, number: CheckpointNumber) {
+        self.tiles.retain_mut(|tile| {
+            tile.bits &=
+                !tile.compute_mask_through(number) | tile.compute_mask_through(number.previous());
+            tile.bits != 0
+        });
+    }
+
     pub fn contains(&self, position: ChunkPosition) -> bool {
         let tile = Tile::from_position(position);
         self.find_tile(tile).is_ok_and(|index| self.tiles[index].bits & tile.bits != 0)
@@ -88,6 +96,10 @@ impl ChunkSet {
         self.tiles.drain(..obsolete.count().max(self.tiles.len().saturating_sub(max_tile_count)));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.tiles.is_empty()
+    }
+
     pub fn view_all(&self) -> ChunkView<impl Tiles> {
         ChunkView(self.tiles.iter().copied())
     }
@@ -96,16 +108,35 @@ impl ChunkSet {
     pub fn view_intersection<'a>(
         &'a self,
         other: &'a Self,
-        (after, through): (CheckpointNumber, CheckpointNumber),
+        range: (CheckpointNumber, CheckpointNumber),
     ) -> ChunkView<impl Tiles + 'a> {
-        let mut others = other.tiles.iter().peekable();
-        let intersect_tile = move |&tile: &Tile| {
-            while others.next_if(|other| other.origin < tile.origin).is_some() {}
-            let listed = others.next_if(|other| other.origin == tile.origin);
-            let range = tile.compute_mask_through(through) & !tile.compute_mask_through(after);
-            Tile { bits: tile.bits & (range | listed.map_or(0, |other| other.bits)), ..tile }
-        };
+        let mut compute_mask = other.create_masker(range);
+        let intersect_tile =
+            move |&tile: &Tile| Tile { bits: tile.bits & compute_mask(tile), ..tile };
         ChunkView(self.tiles.iter().map(intersect_tile).filter(|tile| tile.bits != 0))
+    }
+
+    /// Removes the positions that [`Self::view_intersection`] would show.
+    pub fn subtract(&mut self, other: &Self, range: (CheckpointNumber, CheckpointNumber)) {
+        let mut compute_mask = other.create_masker(range);
+        self.tiles.retain_mut(|tile| {
+            tile.bits &= !compute_mask(*tile);
+            tile.bits != 0
+        });
+    }
+
+    /// Returns a function from ascending tiles to their bits in this set or in the range.
+    fn create_masker(
+        &self,
+        (after, through): (CheckpointNumber, CheckpointNumber),
+    ) -> impl FnMut(Tile) -> u64 + Clone {
+        let mut tiles = self.tiles.iter().peekable();
+        move |tile| {
+            while tiles.next_if(|own| own.origin < tile.origin).is_some() {}
+            let listed = tiles.next_if(|own| own.origin == tile.origin);
+            let range = tile.compute_mask_through(through) & !tile.compute_mask_through(after);
+            range | listed.map_or(0, |own| own.bits)
+        }
     }
 
     fn find_tile(&self, tile: Tile) -> Result<usize, usize> {
@@ -183,6 +214,10 @@ mod tests {
                 assert_eq!(actual, expected);
                 assert_eq!(view.count_positions(), expected.len());
                 assert_eq!(view.find_oldest(), expected.first().copied());
+                let mut rest = set.clone();
+                rest.subtract(other, (after, through));
+                let is_kept = |position: &ChunkPosition| rest.contains(*position);
+                assert!(model.iter().all(|item| is_kept(item) != expected.contains(item)));
             }
         }
     }

@@ -9,6 +9,7 @@ use quorumsync_types::{Committee, Contact, Identity, MirrorId, Parameters};
 pub struct SyncConfig {
     pub committee: Arc<Committee>,
     pub parameters: Parameters,
+    pub genesis_account_count: u64,
     /// Also decides the role.
     pub identity: Arc<Identity>,
     pub contact: Contact,

@@ -14,40 +14,19 @@ use quorumsync_types::{
     DataRequest, Evidence, Incident, IncidentKind, NodeId, SyncMessage, VerifiedEvidence,
 };
 use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Job,
-    context::{Context, Timer},
+    events::{Event, Events},
+    state::State,
+    tuning::TUNING,
 };
 
 /// The most offenders in a poll reply. A longer list is sampled.
 const MAX_LISTED_OFFENDERS: usize = 1024;
-/// The most outstanding requests to one peer.
-const MAX_REQUESTS_PER_PEER: usize = 4;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// After an invalid proof, its sender's unsolicited proofs are dropped unverified for this long.
-const INVALID_PROOF_BACK_OFF: Duration = Duration::from_secs(60);
-const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Records that await the disk.
-#[derive(Debug, Default)]
-pub(crate) struct UnsavedRecords {
-    /// At most one per offender and kind.
-    evidence: Vec<VerifiedEvidence>,
-    incidents: BTreeMap<(NodeId, IncidentKind), Incident>,
-}
-
-impl UnsavedRecords {
-    pub fn add_evidence(&mut self, evidence: VerifiedEvidence) {
-        self.evidence.push(evidence);
-    }
-
-    pub fn add_incident(&mut self, incident: Incident) {
-        self.incidents.insert((incident.peer, incident.kind), incident);
-    }
-}
-
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct EvidenceExchange {
     /// Offenders whose proof is on disk, and so can be served.
     saved_offenders: BTreeSet<NodeId>,
@@ -55,25 +34,42 @@ pub(crate) struct EvidenceExchange {
     requests: BTreeMap<(NodeId, NodeId), Duration>,
     /// At most one entry per certified identity, since any node may send proofs.
     back_off_until: BTreeMap<NodeId, Duration>,
-    retry_save_at: Duration,
-    incident_timer: Timer,
+    /// Evidence that a full disk has refused; at most one per offender and kind.
+    unsaved_evidence: Vec<VerifiedEvidence>,
+    unsaved_incidents: BTreeMap<(NodeId, IncidentKind), Incident>,
     is_saving_incidents: bool,
+    has_saved_in_tick: bool,
+    rng: ChaCha8Rng,
 }
 
 impl EvidenceExchange {
-    pub fn handle_saved(
-        &mut self,
-        context: &mut Context,
-        result: Result<NodeId, VerifiedEvidence>,
-    ) {
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        let (saved_offenders, requests, back_off_until, unsaved_evidence, unsaved_incidents) =
+            Default::default();
+        Self {
+            saved_offenders,
+            requests,
+            back_off_until,
+            unsaved_evidence,
+            unsaved_incidents,
+            is_saving_incidents: false,
+            has_saved_in_tick: false,
+            rng,
+        }
+    }
+
+    /// Saves the first incident of a tick at once, and the others at the next tick.
+    pub fn add_incident(&mut self, events: &mut Events, incident: Incident) {
+        self.unsaved_incidents.insert((incident.peer, incident.kind), incident);
+        if !mem::replace(&mut self.has_saved_in_tick, true) {
+            self.save_incidents(events);
+        }
+    }
+
+    pub fn handle_saved(&mut self, result: Result<NodeId, VerifiedEvidence>) {
         match result {
-            Ok(offender) => {
-                self.saved_offenders.insert(offender);
-            }
-            Err(evidence) => {
-                context.unsaved.add_evidence(evidence);
-                self.retry_save_at = context.clock.now + SAVE_INTERVAL;
-            }
+            Ok(offender) => self.saved_offenders.extend([offender]),
+            Err(evidence) => self.unsaved_evidence.push(evidence),
         }
     }
 
@@ -81,23 +77,29 @@ impl EvidenceExchange {
         self.is_saving_incidents = false;
     }
 
-    pub fn sample_offenders(&self, context: &mut Context) -> Vec<NodeId> {
-        self.saved_offenders.iter().copied().sample(&mut context.rng, MAX_LISTED_OFFENDERS)
+    pub fn sample_offenders(&mut self) -> Vec<NodeId> {
+        self.saved_offenders.iter().copied().sample(&mut self.rng, MAX_LISTED_OFFENDERS)
     }
 
     /// Asks `peer` for proofs against those of its `offenders` that are not banned here.
-    pub fn request_proofs(&mut self, context: &mut Context, peer: NodeId, offenders: &[NodeId]) {
+    pub fn request_proofs(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        offenders: &[NodeId],
+    ) {
         let mut request_count = self.requests.keys().filter(|key| key.0 == peer).count();
         for &offender in offenders.iter().take(MAX_LISTED_OFFENDERS) {
-            let is_useful = request_count < MAX_REQUESTS_PER_PEER
-                && !context.peers.is_banned(offender)
-                && context.peers.is_usable(peer, context.clock.now)
+            let is_useful = request_count < TUNING.max_running_reads / 2
+                && !state.peers.is_banned(offender)
+                && !state.peers.is_faulty(peer, state.now())
                 && !self.requests.contains_key(&(peer, offender));
             if is_useful {
                 request_count += 1;
-                self.requests.insert((peer, offender), context.clock.now + REQUEST_TIMEOUT);
+                self.requests.insert((peer, offender), state.now() + TUNING.request_expiry);
                 let request = DataRequest::Evidence { offender };
-                context.send_message(peer, SyncMessage::Request(request));
+                events.send_message(peer, SyncMessage::Request(request));
             }
         }
     }
@@ -109,58 +111,59 @@ impl EvidenceExchange {
 
     /// Picks an offender whose proof `peer` lacks and cannot pull from this node.
     pub fn choose_proof_to_push(
-        &self,
-        context: &mut Context,
+        &mut self,
+        state: &State,
         peer: NodeId,
         listed: &[NodeId],
     ) -> Option<NodeId> {
         let needs_push = peer.is_authority()
-            && !context.is_authority()
-            && !context.peers.is_banned(peer)
+            && !state.is_authority()
+            && !state.peers.is_banned(peer)
             && listed.len() < MAX_LISTED_OFFENDERS;
         let unlisted = self.saved_offenders.iter().filter(|offender| !listed.contains(offender));
-        needs_push.then(|| unlisted.choose(&mut context.rng).copied())?
+        needs_push.then(|| unlisted.choose(&mut self.rng).copied())?
     }
 
     /// Returns `false` if `evidence` was dropped unverified: it was not requested, and either its
     /// offender is banned, or `peer` is banned or has recently sent an invalid proof.
     pub fn handle_proof(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         peer: NodeId,
         evidence: Evidence,
     ) -> bool {
-        let (offender, now) = (evidence.offender(), context.clock.now);
-        let accepts_unsolicited = !context.peers.is_banned(offender)
-            && !context.peers.is_banned(peer)
+        let (offender, now) = (evidence.offender(), state.now());
+        let accepts_unsolicited = !state.peers.is_banned(offender)
+            && !state.peers.is_banned(peer)
             && self.back_off_until.get(&peer).is_none_or(|&time| time <= now);
         if !self.cancel_request(peer, offender) && !accepts_unsolicited {
             return false;
         }
-        match evidence.verify(&context.config.committee) {
-            Ok(evidence) => context.record_evidence(evidence),
+        match evidence.verify(&state.config.committee) {
+            Ok(evidence) => events.emit(Event::Evidence(evidence)),
             Err(error) => {
-                self.back_off_until.insert(peer, now + INVALID_PROOF_BACK_OFF);
-                context.penalize_peer(peer, IncidentKind::InvalidMessage, error);
+                self.back_off_until.insert(peer, now + TUNING.long_period);
+                events.report_incident(peer, IncidentKind::InvalidMessage, error);
             }
         }
         true
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        self.requests.retain(|_, deadline| *deadline > context.clock.now);
-        if context.clock.is_due(self.retry_save_at) {
-            for evidence in mem::take(&mut context.unsaved.evidence) {
-                context.start_job(Job::SaveEvidence(evidence));
-            }
+    pub fn handle_tick(&mut self, events: &mut Events, now: Duration) {
+        self.requests.retain(|_, deadline| *deadline > now);
+        for evidence in mem::take(&mut self.unsaved_evidence) {
+            events.start_job(Job::SaveEvidence(evidence));
         }
-        if !context.unsaved.incidents.is_empty()
-            && !self.is_saving_incidents
-            && self.incident_timer.try_fire(&mut context.clock, SAVE_INTERVAL)
+        self.has_saved_in_tick = !self.unsaved_incidents.is_empty();
+        self.save_incidents(events);
+    }
+
+    fn save_incidents(&mut self, events: &mut Events) {
+        if !self.unsaved_incidents.is_empty() && !mem::replace(&mut self.is_saving_incidents, true)
         {
-            self.is_saving_incidents = true;
-            let incidents = mem::take(&mut context.unsaved.incidents).into_values().collect();
-            context.start_job(Job::SaveIncidents(incidents));
+            let incidents = mem::take(&mut self.unsaved_incidents).into_values().collect();
+            events.start_job(Job::SaveIncidents(incidents));
         }
     }
 }

@@ -20,15 +20,10 @@ use quorumsync_types::{
 
 use crate::{
     Comparison, Job,
-    context::{Context, Timer},
+    events::{Event, Events},
+    state::State,
+    tuning::TUNING,
 };
-
-/// The pace at which a halted replica sends its proofs and certificates.
-const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
-/// The least time between two checks of one kind for one peer.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// The same after a check found an invalid signature.
-const INVALID_PROOF_BACK_OFF: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum CheckKind {
@@ -51,7 +46,6 @@ pub(crate) struct ForkMonitor {
     /// The nodes that have polled since the last announcement.
     pollers: BTreeSet<NodeId>,
     recipients: Vec<NodeId>,
-    announce_timer: Timer,
     /// `Duration::MAX` while a job runs. At most three entries per certified identity.
     next_check_times: BTreeMap<(NodeId, CheckKind), Duration>,
 }
@@ -62,11 +56,11 @@ impl ForkMonitor {
     }
 
     /// Halts the replica. The caller has verified `record`.
-    pub fn record_fork(&mut self, context: &mut Context, record: ForkRecord) {
-        if let Some(proof) = record.proof.as_deref().filter(|proof| self.is_new(context, proof)) {
+    pub fn record_fork(&mut self, state: &State, events: &mut Events, record: ForkRecord) {
+        if let Some(proof) = record.proof.as_deref().filter(|proof| self.is_new(state, proof)) {
             for evidence in proof.list_evidence() {
-                if let Ok(evidence) = evidence.verify(&context.config.committee) {
-                    context.record_evidence(evidence);
+                if let Ok(evidence) = evidence.verify(&state.config.committee) {
+                    events.emit(Event::Evidence(evidence));
                 }
             }
             self.proofs.push_front(proof.clone());
@@ -76,14 +70,19 @@ impl ForkMonitor {
             tracing::error!(checkpoint = %record.number, has_proof, "the ledger has forked; halting");
             self.record = Some(record);
             self.needs_save = true;
-            self.save_record(context);
+            self.save_record(events);
         }
     }
 
     /// Halts the replica, whose chain the verified `checkpoint` contradicts.
-    pub fn record_conflict(&mut self, context: &mut Context, checkpoint: CheckpointProof) {
+    pub fn record_conflict(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        checkpoint: CheckpointProof,
+    ) {
         let number = checkpoint.get_header().number;
-        self.record_fork(context, ForkRecord { number, proof: None });
+        self.record_fork(state, events, ForkRecord { number, proof: None });
         self.conflicting_checkpoint = Some(checkpoint);
     }
 
@@ -93,73 +92,89 @@ impl ForkMonitor {
         }
     }
 
-    pub fn handle_head(&mut self, context: &mut Context, peer: NodeId, head: CheckpointVote) {
-        let stored = context.progress.stored;
+    pub fn handle_head(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        head: CheckpointVote,
+    ) {
+        let stored = state.progress.stored;
         if head.number <= stored.number
             && stored.find_digest(head.number) != Some(head.digest)
-            && self.try_start_check(context, peer, CheckKind::Head)
+            && self.try_start_check(state, peer, CheckKind::Head)
         {
-            context.start_job(Job::Compare(Comparison::Head(peer, head)));
+            events.start_job(Job::Compare(Comparison::Head(peer, head)));
         }
     }
 
     /// Returns `false` if `checkpoint` was dropped.
     pub fn handle_checkpoint(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         peer: NodeId,
         checkpoint: Box<CheckpointProof>,
     ) -> bool {
-        let is_started = self.try_start_check(context, peer, CheckKind::Checkpoint);
+        let is_started = self.try_start_check(state, peer, CheckKind::Checkpoint);
         if is_started {
-            context.start_job(Job::Compare(Comparison::Checkpoint(peer, checkpoint)));
+            events.start_job(Job::Compare(Comparison::Checkpoint(peer, checkpoint)));
         }
         is_started
     }
 
-    pub fn handle_proof(&mut self, context: &mut Context, peer: NodeId, proof: Box<ForkProof>) {
-        if !self.try_start_check(context, peer, CheckKind::ForkProof) {
+    pub fn handle_proof(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        proof: Box<ForkProof>,
+    ) {
+        if !self.try_start_check(state, peer, CheckKind::ForkProof) {
             return;
         }
         let mut error = None;
-        if self.is_new(context, &proof) {
-            match proof.verify(&context.config.committee) {
-                Ok(number) => self.record_fork(context, ForkRecord { number, proof: Some(proof) }),
+        if self.is_new(state, &proof) {
+            match proof.verify(&state.config.committee) {
+                Ok(number) => {
+                    self.record_fork(state, events, ForkRecord { number, proof: Some(proof) })
+                }
                 Err(cause) => error = Some(cause),
             }
         }
-        self.finish_check(context, peer, CheckKind::ForkProof, error);
+        self.finish_check(state, events, peer, CheckKind::ForkProof, error);
     }
 
     /// Takes the result of [`Job::Compare`].
     pub fn handle_compared(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         comparison: Comparison,
         result: Result<Option<Box<CheckpointProof>>, InvalidData>,
     ) {
         let (local, error) = result.map_or_else(|error| (None, Some(error)), |local| (local, None));
         match comparison {
             Comparison::Head(peer, _) => {
-                self.finish_check(context, peer, CheckKind::Head, error);
+                self.finish_check(state, events, peer, CheckKind::Head, error);
                 if let Some(local) = local {
-                    context.send_message(peer, SyncMessage::Checkpoint(local));
+                    events.send_message(peer, SyncMessage::Checkpoint(local));
                 }
             }
             Comparison::Checkpoint(peer, remote) => {
-                self.finish_check(context, peer, CheckKind::Checkpoint, error);
+                self.finish_check(state, events, peer, CheckKind::Checkpoint, error);
                 if let Some(local) = local {
                     let number = local.get_header().number.min(remote.get_header().number);
                     let proof = Some(Box::new(ForkProof([*local, *remote])));
-                    self.record_fork(context, ForkRecord { number, proof });
+                    self.record_fork(state, events, ForkRecord { number, proof });
                 }
             }
             Comparison::Announcement(_) => {
-                self.finish_check(context, context.node_id(), CheckKind::Head, error);
+                self.finish_check(state, events, state.node_id(), CheckKind::Head, error);
                 if let Some(mut local) = local {
                     local.ancestors.clear();
                     let message = SyncMessage::Checkpoint(local);
-                    context.multicast_message(self.recipients.clone(), message);
+                    events.multicast_message(self.recipients.clone(), message);
                 }
             }
         }
@@ -167,65 +182,65 @@ impl ForkMonitor {
 
     pub fn handle_conflict(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         peer: NodeId,
         checkpoint: CheckpointProof,
     ) {
-        self.finish_check(context, peer, CheckKind::Checkpoint, None);
-        self.record_conflict(context, checkpoint);
+        self.finish_check(state, events, peer, CheckKind::Checkpoint, None);
+        self.record_conflict(state, events, checkpoint);
     }
 
     /// After a full disk, the next announcement repeats the save.
-    pub fn handle_saved(&mut self, context: &mut Context, is_saved: bool) {
+    pub fn handle_saved(&mut self, events: &mut Events, is_saved: bool) {
         self.is_saving = false;
         if is_saved {
-            self.save_record(context);
+            self.save_record(events);
         } else {
             self.needs_save = true;
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        if self.record.is_none()
-            || !self.announce_timer.try_fire(&mut context.clock, ANNOUNCE_INTERVAL)
-        {
+    /// A halted replica sends its proofs and certificates at each call.
+    pub fn announce_fork(&mut self, state: &State, events: &mut Events) {
+        if self.record.is_none() {
             return;
         }
-        self.save_record(context);
-        self.pollers.extend(context.peers.iter().map(|peer| peer.id));
+        self.save_record(events);
+        self.pollers.extend(state.peers.iter().map(|peer| peer.id));
         self.recipients = Vec::from_iter(mem::take(&mut self.pollers));
         if let Some(proof) = self.proofs.front().cloned().map(Box::new) {
             self.proofs.rotate_left(1);
-            context.multicast_message(self.recipients.clone(), SyncMessage::Fork(proof));
+            events.multicast_message(self.recipients.clone(), SyncMessage::Fork(proof));
         } else if let Some(checkpoint) = self.conflicting_checkpoint.clone().map(Box::new) {
             // If this store has no certificate for its side, a peer on the same branch has.
-            self.handle_checkpoint(context, context.node_id(), checkpoint.clone());
-            context.multicast_message(self.recipients.clone(), SyncMessage::Checkpoint(checkpoint));
+            self.handle_checkpoint(state, events, state.node_id(), checkpoint.clone());
+            events.multicast_message(self.recipients.clone(), SyncMessage::Checkpoint(checkpoint));
         }
-        if self.try_start_check(context, context.node_id(), CheckKind::Head) {
+        if self.try_start_check(state, state.node_id(), CheckKind::Head) {
             self.announced_number = Some(self.announced_number.previous())
-                .filter(|&number| number > context.progress.pruned_through)
-                .unwrap_or(context.progress.stored.number);
-            context.start_job(Job::Compare(Comparison::Announcement(self.announced_number)));
+                .filter(|&number| number > state.progress.pruned_through)
+                .unwrap_or(state.progress.stored.number);
+            events.start_job(Job::Compare(Comparison::Announcement(self.announced_number)));
         }
     }
 
-    fn save_record(&mut self, context: &mut Context) {
+    fn save_record(&mut self, events: &mut Events) {
         if let Some(record) = self.record.as_ref().filter(|_| self.needs_save && !self.is_saving) {
-            context.start_job(Job::SaveFork(record.clone()));
+            events.start_job(Job::SaveFork(record.clone()));
             (self.needs_save, self.is_saving) = (false, true);
         }
     }
 
     /// Tells whether `proof` is the first, or accuses an authority that no earlier one does.
-    fn is_new(&self, context: &Context, proof: &ForkProof) -> bool {
+    fn is_new(&self, state: &State, proof: &ForkProof) -> bool {
         self.proofs.is_empty()
-            || proof.list_evidence().any(|evidence| !context.peers.is_proven(&evidence))
+            || proof.list_evidence().any(|evidence| !state.peers.is_proven(&evidence))
     }
 
-    fn try_start_check(&mut self, context: &Context, peer: NodeId, kind: CheckKind) -> bool {
+    fn try_start_check(&mut self, state: &State, peer: NodeId, kind: CheckKind) -> bool {
         let next_time = self.next_check_times.entry((peer, kind)).or_default();
-        let is_due = *next_time <= context.clock.now;
+        let is_due = *next_time <= state.now();
         if is_due {
             *next_time = Duration::MAX;
         }
@@ -234,15 +249,16 @@ impl ForkMonitor {
 
     fn finish_check(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         peer: NodeId,
         kind: CheckKind,
         error: Option<InvalidData>,
     ) {
-        let delay = if error.is_some() { INVALID_PROOF_BACK_OFF } else { CHECK_INTERVAL };
-        self.next_check_times.insert((peer, kind), context.clock.now + delay);
+        let delay = if error.is_some() { TUNING.long_period } else { 2 * TUNING.tick };
+        self.next_check_times.insert((peer, kind), state.now() + delay);
         if let Some(error) = error {
-            context.penalize_peer(peer, IncidentKind::InvalidMessage, error);
+            events.report_incident(peer, IncidentKind::InvalidMessage, error);
         }
     }
 }

@@ -11,22 +11,15 @@ use quorumsync_types::{
     ProbeLatencies, Samples, TokenBucket,
 };
 use rand::Rng;
+use rand_chacha::ChaCha8Rng;
 
-use crate::{Action, context::Context};
+use crate::{
+    Action,
+    events::{Event, Events},
+    state::State,
+    tuning::TUNING,
+};
 
-/// Up to this rate and burst, a read gets a probe at once.
-const UNPACED_READS_PER_SECOND: u64 = 20;
-const UNPACED_READ_BURST: u64 = 5;
-/// Reads that arrive together share a probe even then.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
-/// More frequent reads share probes at this pace.
-const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// The pace while a needed probe stays unsatisfied, since it or its replies may have been lost.
-const RETRY_INTERVAL: Duration = Duration::from_millis(300);
-/// The pace without reads, which keeps the status accurate.
-const IDLE_INTERVAL: Duration = Duration::from_secs(2);
-/// A probe that stays unsatisfied for this long makes the status `behind`.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the remembered probes, and so each authority's pending replies. The oldest are dropped.
 const MAX_PROBES: usize = 256;
 
@@ -70,8 +63,10 @@ impl AuthorityReplies {
     }
 }
 
+/// All of its times are monotonic, so that a pause ages a probe.
 #[derive(Debug)]
 pub(crate) struct Freshness {
+    rng: ChaCha8Rng,
     probes: VecDeque<Probe>,
     responders: Vec<AuthorityReplies>,
     /// A read waits for a probe that is sent after this time.
@@ -93,14 +88,15 @@ pub(crate) struct Freshness {
 }
 
 impl Freshness {
-    pub fn new(authority_count: usize) -> Self {
+    pub fn new(authority_count: usize, rng: ChaCha8Rng) -> Self {
         Self {
+            rng,
             probes: VecDeque::new(),
             responders: vec![AuthorityReplies::default(); authority_count],
             requested_after: None,
             waiting_since: None,
-            unpaced_reads: TokenBucket::new(UNPACED_READS_PER_SECOND, UNPACED_READ_BURST),
-            read_interval: SHARED_PROBE_INTERVAL,
+            unpaced_reads: TokenBucket::new(1000 / TUNING.probe_interval.as_millis() as u64, 5),
+            read_interval: TUNING.probe_interval,
             answered_at: None,
             fresh_probe: None,
             has_new_replies: false,
@@ -127,8 +123,8 @@ impl Freshness {
         if self.probes.back().is_some_and(|probe| probe.sent_at <= after) {
             self.waiting_since.get_or_insert(now);
             let is_unpaced = self.unpaced_reads.try_charge(now, 1);
-            self.read_interval =
-                if is_unpaced { MIN_PROBE_INTERVAL } else { SHARED_PROBE_INTERVAL };
+            // Reads that arrive together share a probe even within the burst.
+            self.read_interval = TUNING.probe_interval / if is_unpaced { 5 } else { 1 };
         }
     }
 
@@ -158,23 +154,24 @@ impl Freshness {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        if self.has_new_replies || self.evaluated_through != context.progress.stored.number {
-            self.evaluate_replies(context);
+    /// Returns when the next probe is due.
+    pub fn advance(&mut self, state: &State, events: &mut Events) -> Duration {
+        if self.has_new_replies || self.evaluated_through != state.progress.stored.number {
+            self.evaluate_replies(state, events);
         }
-        // The second check registers the deadline of the next probe.
-        while self.is_probe_due(context) {
-            self.send_probe(context);
+        if self.get_probe_time(state) <= state.clock.reading.monotonic {
+            self.send_probe(state, events);
         }
+        self.get_probe_time(state)
     }
 
     /// Explains why reads fail, or returns `None` if probes are being satisfied in time.
-    pub fn find_behind_cause(&self, context: &Context) -> Option<BehindCause> {
+    pub fn find_behind_cause(&self, now: Duration) -> Option<BehindCause> {
         let overdue_probe = self
             .probes
             .iter()
             .map(|probe| probe.sent_at)
-            .rfind(|&sent_at| context.clock.measure_since(sent_at) >= PROBE_TIMEOUT);
+            .rfind(|&sent_at| sent_at + TUNING.probe_timeout <= now);
         let is_timely = |probe: Option<Duration>| probe.is_some() && probe >= overdue_probe;
         if is_timely(self.fresh_at()) {
             None
@@ -185,13 +182,13 @@ impl Freshness {
         }
     }
 
-    fn evaluate_replies(&mut self, context: &mut Context) {
-        let stored_through = context.progress.stored.number;
+    fn evaluate_replies(&mut self, state: &State, events: &mut Events) {
+        let stored_through = state.progress.stored.number;
         (self.has_new_replies, self.evaluated_through) = (false, stored_through);
         for responder in &mut self.responders {
             responder.release_replies(stored_through);
         }
-        let committee = &context.config.committee;
+        let committee = &state.config.committee;
         let answered_at =
             self.select_highest(committee.quorum(), |responder| responder.answered_probe);
         let fresh_probe =
@@ -205,13 +202,13 @@ impl Freshness {
             let pending =
                 self.probes.iter().rev().take_while(|probe| Some(probe.sent_at) > previous);
             for probe in pending.filter(|probe| Some(probe.sent_at) <= newest) {
-                samples.add_sample(context.clock.measure_since(probe.sent_at));
+                samples.add_sample(state.clock.reading.monotonic - probe.sent_at);
             }
         }
         (self.answered_at, self.fresh_probe) = (answered_at, fresh_probe);
         // At least one honest authority reported this height or a greater one.
         let height = self.select_highest(committee.max_faulty() + 1, |responder| responder.height);
-        context.progress.raise_target(height, context.clock.now);
+        events.emit(Event::Target(height));
     }
 
     /// Returns the greatest value that `count` responders reach.
@@ -224,32 +221,34 @@ impl Freshness {
         *values.select_nth_unstable(self.responders.len() - count).1
     }
 
-    fn is_probe_due(&self, context: &mut Context) -> bool {
-        let Some(&Probe { sent_at, .. }) = self.probes.back() else { return true };
-        let interval = if self.requested_after >= Some(sent_at) && !context.progress.is_lagging() {
+    fn get_probe_time(&self, state: &State) -> Duration {
+        let Some(&Probe { sent_at, .. }) = self.probes.back() else { return Duration::ZERO };
+        let interval = if self.requested_after >= Some(sent_at) && !state.progress.is_lagging() {
             self.read_interval
         } else if self.requested_after >= self.fresh_at() {
-            RETRY_INTERVAL
+            // A needed probe or its replies may have been lost.
+            TUNING.probe_timeout / 3
         } else if self.fresh_at() < Some(sent_at) {
-            PROBE_TIMEOUT
+            TUNING.probe_timeout
         } else {
-            IDLE_INTERVAL
+            // Without reads, probes only keep the status accurate.
+            2 * TUNING.probe_timeout
         };
-        context.clock.is_due(sent_at + interval)
+        sent_at + interval
     }
 
-    fn send_probe(&mut self, context: &mut Context) {
+    fn send_probe(&mut self, state: &State, events: &mut Events) {
         if self.probes.len() == MAX_PROBES {
             self.probes.pop_front();
         }
         if let Some(time) = self.waiting_since.take() {
-            self.pacing_times.add_sample(context.clock.measure_since(time));
+            self.pacing_times.add_sample(state.clock.reading.monotonic - time);
         }
-        let nonce = context.rng.next_u64();
-        let (sent_at, sent_at_unix_ms) = (context.clock.now, context.clock.unix_ms);
+        let nonce = self.rng.next_u64();
+        let Now { monotonic: sent_at, unix_ms: sent_at_unix_ms } = state.clock.reading;
         self.probes.push_back(Probe { sent_at, sent_at_unix_ms, nonce });
-        let authorities = context.config.committee.indexes().map(NodeId::from).collect();
-        context.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
-        context.counters.probes_sent += 1;
+        let authorities = state.config.committee.indexes().map(NodeId::from).collect();
+        events.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
+        events.counters.probes_sent += 1;
     }
 }

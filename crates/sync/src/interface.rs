@@ -49,7 +49,7 @@ pub struct ReplyTicket {
     pub peer: NodeId,
     pub(crate) lane: Lane,
     pub(crate) cost: u64,
-    /// Whether the reply counts against the congestion window.
+    /// Whether the reply counts against the upload window.
     pub(crate) is_paced: bool,
 }
 
@@ -154,6 +154,8 @@ pub struct StoreReport {
     pub is_commit_due: bool,
     pub has_more_maintenance: bool,
     pub damaged_item_count: usize,
+    /// The CPU time of the batch, if the driver measures it. It only names the bottleneck.
+    pub cpu_time: Duration,
 }
 
 /// The oldest part of the store's damage.

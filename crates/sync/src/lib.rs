@@ -6,34 +6,39 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `live` | prefetches updates through a relay tree, and corrects the guess with an IBLT |
-//! | `range` | downloads manifests and chunks from many peers at once |
+//! | `peers` | chooses and polls peers |
+//! | `fetch` | downloads manifests, chunks and snapshots through one request table |
+//! | `serve` | answers other replicas through one upload scheduler |
+//! | `live` | prefetches updates through a relay tree, and corrects them with an IBLT |
 //! | `freshness` | establishes that no later checkpoint was certified |
-//! | `fork` | halts the replica when it meets a second certified chain |
-//! | `peers` | chooses, polls and ranks peers |
-//! | `serving` | answers other replicas in fair order |
-//! | `evidence`, `audit`, `repair` | prove offences, look for them, and replace damaged data |
+//! | `evidence`, `fork` | prove offences, and halt on a second certified chain |
+//!
+//! These parts share no mutable state. Each reads the `State` and emits `Events`, which the machine
+//! applies. All of their settings are in `Tuning`, and all of their deadlines in `Timers`.
 //!
 //! Only verified windows and chunks reach the store. Everything else that a peer says affects just
 //! the choice of whom to ask.
 
-mod audit;
-mod bootstrap;
 mod chunk_set;
+mod clock;
 mod config;
-mod context;
+mod estimator;
+mod events;
 mod evidence;
+mod fetch;
 mod fork;
 mod freshness;
 mod interface;
 mod live;
 mod machine;
+mod meter;
 mod peers;
 mod progress;
-mod range;
-mod repair;
-mod serving;
+mod serve;
+mod state;
 mod store_queue;
+mod timers;
+mod tuning;
 mod verification;
 
 pub use config::SyncConfig;

@@ -3,26 +3,13 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use quorumsync_types::{
-    BLOCK_SIZE, CheckpointHeader, Snapshot, VerifiedChunk, VerifiedWindow, encoded_len,
+    BLOCK_SIZE, Bottleneck, CheckpointHeader, Snapshot, VerifiedChunk, VerifiedWindow, encoded_len,
 };
 
-use crate::{Job, StoreBatch, StoreReport, StoreWrites, context::Context};
-
-/// No chunk is requested while this many bytes await the disk, so a slow disk bounds memory.
-const MAX_QUEUED_BYTES: usize = 48 << 20;
-/// Bounds the time until written chunks are announced to followers.
-const MAX_BATCH_CHUNKS: usize = 64;
-/// The longest time for which written data stays uncommitted.
-const COMMIT_INTERVAL: Duration = Duration::from_millis(500);
-/// Once this many bytes are uncommitted, the store will soon commit for a snapshot. Waiting
-/// [`BULK_COMMIT_DELAY`] longer for that saves a state root.
-const BULK_COMMIT_BYTES: usize = 256 << 20;
-const BULK_COMMIT_DELAY: Duration = Duration::from_millis(350);
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-/// Maintenance runs up to this much early to follow a commit, when no checkpoint has to wait for it.
-const MAINTENANCE_SLACK: Duration = Duration::from_millis(350);
-/// The delay after a batch that the store could not complete.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+use crate::{
+    Job, StoreBatch, StoreReport, StoreWrites, events::Events, state::State,
+    timers::find_next_deadline, tuning::TUNING,
+};
 
 #[derive(Debug, Default)]
 pub(crate) struct StoreQueue {
@@ -30,7 +17,9 @@ pub(crate) struct StoreQueue {
     windows: Vec<VerifiedWindow>,
     chunks: VecDeque<VerifiedChunk>,
     queued_bytes: usize,
-    is_job_running: bool,
+    job_started_at: Option<Duration>,
+    /// Whether the last batch spent most of its time on the CPU.
+    is_cpu_bound: bool,
     is_disk_full: bool,
     /// See [`StoreReport::write_ahead_limit`]; `None` until it is known.
     pub write_ahead_limit: Option<u64>,
@@ -42,7 +31,18 @@ pub(crate) struct StoreQueue {
 
 impl StoreQueue {
     pub fn is_full(&self) -> bool {
-        self.queued_bytes >= MAX_QUEUED_BYTES
+        self.queued_bytes >= TUNING.max_store_queue_bytes
+    }
+
+    /// Returns the used share of the queue, from 0 to 1.
+    pub fn measure_occupancy(&self) -> f64 {
+        (self.queued_bytes as f64 / TUNING.max_store_queue_bytes as f64).min(1.0)
+    }
+
+    /// Returns the resource that holds the store back, if it has fallen behind the download.
+    pub fn find_bottleneck(&self) -> Option<Bottleneck> {
+        let resource = if self.is_cpu_bound { Bottleneck::Cpu } else { Bottleneck::Disk };
+        (self.is_disk_full || self.measure_occupancy() > 0.5).then_some(resource)
     }
 
     pub fn is_disk_full(&self) -> bool {
@@ -58,8 +58,10 @@ impl StoreQueue {
         self.write_ahead_limit.is_none_or(|limit| byte_count <= limit)
     }
 
-    pub fn push_snapshot(&mut self, snapshot: Snapshot) {
-        self.snapshot = Some(Box::new(snapshot));
+    /// Drops the queued history, which `snapshot` makes needless.
+    pub fn push_snapshot(&mut self, snapshot: Box<Snapshot>) {
+        (self.windows, self.chunks, self.queued_bytes) = Default::default();
+        self.snapshot = Some(snapshot);
     }
 
     pub fn push_window(&mut self, window: VerifiedWindow) {
@@ -73,24 +75,27 @@ impl StoreQueue {
     }
 
     /// Takes back the writes that `report` rejects. Call it before recording the new progress.
-    pub fn handle_report(&mut self, context: &Context, report: &mut StoreReport) {
-        let now = context.clock.now;
+    pub fn handle_report(&mut self, state: &State, report: &mut StoreReport) {
+        let now = state.now();
         let StoreWrites { snapshot, windows, chunks } = mem::take(&mut report.rejected);
         self.snapshot = self.snapshot.take().or(snapshot);
         if report.is_disk_full && !self.is_disk_full {
             tracing::error!("the disk is full; sync resumes when there is space");
         }
         if report.is_disk_full || !windows.is_empty() {
-            self.retry_at = now + RETRY_INTERVAL;
+            self.retry_at = now + TUNING.commit_interval;
         }
         self.queued_bytes += count_window_bytes(&windows);
         self.windows.splice(..0, windows);
         chunks.into_iter().for_each(|chunk| self.push_chunk(chunk));
-        (self.is_job_running, self.is_disk_full) = (false, report.is_disk_full);
+        self.is_cpu_bound =
+            self.job_started_at.take().is_some_and(|time| now - time < 2 * report.cpu_time);
+        self.is_disk_full = report.is_disk_full;
         self.write_ahead_limit = Some(report.write_ahead_limit);
-        let has_advanced = report.stored.number > context.progress.stored.number;
+        let has_advanced = report.stored.number > state.progress.stored.number;
+        // Maintenance runs a little early to follow a commit, when no checkpoint has to wait for it.
         if report.has_more_maintenance
-            || (has_advanced && self.maintenance_at <= now + MAINTENANCE_SLACK)
+            || (has_advanced && self.maintenance_at <= now + TUNING.maintenance_interval / 3)
         {
             self.maintenance_at = now;
         }
@@ -101,37 +106,42 @@ impl StoreQueue {
         if report.is_commit_due {
             (self.commit_at, self.uncommitted_bytes) = (Some(now), 0);
         } else if report.has_uncommitted {
-            self.commit_at.get_or_insert(now + COMMIT_INTERVAL);
+            self.commit_at.get_or_insert(now + TUNING.commit_interval);
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        let clock = &mut context.clock;
-        if self.is_job_running || !clock.is_due(self.retry_at) {
-            return;
+    /// Starts the next batch, or returns when one is due.
+    pub fn advance(&mut self, events: &mut Events, now: Duration) -> Option<Duration> {
+        if self.job_started_at.is_some() || now < self.retry_at {
+            return find_next_deadline(now, [Some(self.retry_at)]);
         }
-        let delay = BULK_COMMIT_DELAY * u32::from(self.uncommitted_bytes >= BULK_COMMIT_BYTES);
-        let force_commit = self.commit_at.is_some_and(|time| clock.is_due(time + delay));
-        let run_maintenance = clock.is_due(self.maintenance_at);
+        // Waiting for the store's own commit saves a state root.
+        let is_bulk = self.uncommitted_bytes >= TUNING.bulk_commit_bytes;
+        let commit_at =
+            self.commit_at.map(|time| time + TUNING.commit_interval * 7 / 10 * is_bulk.into());
+        let force_commit = commit_at.is_some_and(|time| time <= now);
+        let run_maintenance = self.maintenance_at <= now;
         if run_maintenance {
-            self.maintenance_at = clock.schedule_after(MAINTENANCE_INTERVAL);
+            self.maintenance_at = now + TUNING.maintenance_interval;
         }
         let is_empty = self.snapshot.is_none() && self.windows.is_empty() && self.chunks.is_empty();
         if is_empty && !force_commit && !run_maintenance {
-            return;
+            return find_next_deadline(now, [commit_at, Some(self.maintenance_at)]);
         }
-        let chunks: Vec<_> = self.chunks.drain(..self.chunks.len().min(MAX_BATCH_CHUNKS)).collect();
+        let chunks: Vec<_> =
+            self.chunks.drain(..self.chunks.len().min(TUNING.max_batch_chunks)).collect();
         let chunk_bytes: usize = chunks.iter().map(|chunk| chunk.bytes().len()).sum();
         self.uncommitted_bytes += chunk_bytes;
         self.queued_bytes -= chunk_bytes;
         self.queued_bytes -= count_window_bytes(&self.windows);
-        self.is_job_running = true;
+        self.job_started_at = Some(now);
         let writes = StoreWrites {
             snapshot: self.snapshot.take(),
             windows: mem::take(&mut self.windows),
             chunks,
         };
-        context.start_job(Job::Store(StoreBatch { writes, force_commit, run_maintenance }));
+        events.start_job(Job::Store(StoreBatch { writes, force_commit, run_maintenance }));
+        None
     }
 }
 

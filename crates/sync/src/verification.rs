@@ -32,6 +32,10 @@ impl CertifiedCheckpoint {
             .map(|manifest_index| Self { window: window.clone(), manifest_index })
     }
 
+    pub fn window(&self) -> &VerifiedWindow {
+        &self.window
+    }
+
     pub fn manifest(&self) -> &Manifest {
         &self.window.manifests()[self.manifest_index]
     }
@@ -56,6 +60,11 @@ impl ExpectedChunk {
 
     pub fn position(&self) -> ChunkPosition {
         ChunkPosition { checkpoint: self.checkpoint.manifest().header.number, index: self.index }
+    }
+
+    /// Returns which part of its checkpoint this chunk is.
+    pub(crate) fn compute_share(&self) -> f64 {
+        1.0 / self.checkpoint.manifest().chunks.len() as f64
     }
 
     pub(crate) fn descriptor(&self) -> &ChunkDescriptor {

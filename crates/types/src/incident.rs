@@ -27,7 +27,7 @@ pub enum IncidentKind {
     InvalidMessage,
     PoorFeed,
     BadSketch,
-    /// No reply, or a refusal, for data that the peer advertised.
+    /// A refusal of data that the peer advertised.
     Refusal,
     ConflictingVotes,
 }

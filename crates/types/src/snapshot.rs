@@ -3,10 +3,11 @@
 //! A balance part is a subtree of the balance column's BLAKE3 tree. A key part is a segment of the
 //! keys' hash chain, preceded by the digest that it extends, so key parts verify from last to first.
 
-use std::{fmt, ops::Range};
+use std::{collections::BTreeMap, fmt, ops::Range};
 
 use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use crate::{
     CheckpointHeader, CheckpointProof, Committee, Digest, Domain, InvalidData, MAX_CHUNK_BYTES,
@@ -17,7 +18,7 @@ const PART_BYTES: usize = MAX_CHUNK_BYTES;
 const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
 
 /// Names up to 256 KiB of one column by its index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum SnapshotPart {
     Balances(u32),
     OpenedKeys(u32),
@@ -82,21 +83,23 @@ fn merge_halves(hashes: &[ChainingValue]) -> Option<[ChainingValue; 2]> {
     (hashes.len() > 1).then(|| [left, right].map(merge_subtree))
 }
 
-/// Collects the parts of one snapshot.
+/// Verifies and holds the parts of one snapshot.
 #[derive(Debug)]
 pub struct SnapshotAssembler {
-    snapshot: Snapshot,
-    balance_parts: Vec<ChainingValue>,
-    /// The keys that are still missing, and the digest of the chain through them.
-    missing_key_count: usize,
+    checkpoint: CheckpointProof,
+    header: CheckpointHeader,
+    balance_hashes: Vec<ChainingValue>,
+    parts: BTreeMap<SnapshotPart, Bytes>,
+    key_column_length: usize,
+    /// The key parts that are still missing, and the digest of the chain through them.
+    missing_key_part_count: u32,
     keys_digest: Digest,
 }
 
 /// The state at a certified checkpoint. Only a [`SnapshotAssembler`] creates one.
 pub struct Snapshot {
-    header: CheckpointHeader,
+    checkpoint: CheckpointProof,
     balances: Vec<u64>,
-    /// From the last to the first.
     opened_keys: Vec<PublicKey>,
 }
 
@@ -109,77 +112,105 @@ impl SnapshotAssembler {
     ) -> Result<Self, InvalidData> {
         let header = offer.checkpoint.verify(committee)?;
         offer.digests.check_state_root(&header)?;
+        let key_column_length =
+            (header.account_count - genesis_account_count) as usize * size_of::<PublicKey>();
         Ok(Self {
-            snapshot: Snapshot { header, balances: Vec::new(), opened_keys: Vec::new() },
-            balance_parts: offer.digests.balance_parts,
-            missing_key_count: (header.account_count - genesis_account_count) as usize,
+            checkpoint: offer.checkpoint,
+            header,
+            balance_hashes: offer.digests.balance_parts,
+            parts: BTreeMap::new(),
+            key_column_length,
+            missing_key_part_count: key_column_length.div_ceil(PART_BYTES) as u32,
             keys_digest: offer.digests.keys_digest,
         })
     }
 
     pub fn header(&self) -> &CheckpointHeader {
-        &self.snapshot.header
+        &self.header
     }
 
-    /// Returns the part that [`Self::add_part`] expects, or `None` if the snapshot is complete.
-    pub fn get_next_part(&self) -> Option<SnapshotPart> {
-        self.find_next_part().map(|(part, _)| part)
+    pub fn checkpoint(&self) -> &CheckpointProof {
+        &self.checkpoint
     }
 
-    fn find_next_part(&self) -> Option<(SnapshotPart, Range<usize>)> {
-        let key_bytes = self.missing_key_count * size_of::<PublicKey>();
-        let (part, column_length) = if key_bytes > 0 {
-            (SnapshotPart::OpenedKeys(((key_bytes - 1) / PART_BYTES) as u32), key_bytes)
-        } else {
-            let index = size_of_val(&self.snapshot.balances[..]).div_ceil(PART_BYTES);
-            (
-                SnapshotPart::Balances(index as u32),
-                self.header().account_count as usize * size_of::<u64>(),
-            )
-        };
-        Some((part, part.get_range(column_length)?))
+    /// Lists all parts, in an order in which each can be verified.
+    pub fn list_parts(&self) -> impl Iterator<Item = SnapshotPart> + use<> {
+        let key_parts = (0..self.key_column_length.div_ceil(PART_BYTES) as u32).rev();
+        let balance_parts = (0..self.balance_hashes.len() as u32).map(SnapshotPart::Balances);
+        key_parts.map(SnapshotPart::OpenedKeys).chain(balance_parts)
     }
 
-    /// Fails, and changes nothing, unless `bytes` are the next part.
-    pub fn add_part(&mut self, bytes: &[u8]) -> Result<(), InvalidData> {
-        let number = self.header().number;
-        let require = |matches| require_match(matches, "snapshot part", number);
-        match self.find_next_part() {
-            None => require(false)?,
-            Some((SnapshotPart::Balances(index), range)) => {
-                require(bytes.len() == range.len())?;
-                require(
-                    hash_balance_part(self.header(), range.start, bytes)
-                        == self.balance_parts[index as usize],
-                )?;
-                self.snapshot
-                    .balances
-                    .extend(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
-            }
-            Some((SnapshotPart::OpenedKeys(_), range)) => {
-                require(bytes.len() == size_of::<Digest>() + range.len())?;
-                let (previous, keys) = bytes.split_at(size_of::<Digest>());
-                let (previous, keys) =
-                    (*bytemuck::from_bytes(previous), bytemuck::cast_slice(keys));
-                require(keys.chunks(1).fold(previous, extend_keys_digest) == self.keys_digest)?;
-                self.snapshot.opened_keys.extend(keys.iter().rev());
-                self.missing_key_count -= keys.len();
-                self.keys_digest = previous;
+    /// Tells whether the digest of `part` is known. That of a key part comes with the next one.
+    pub fn can_verify(&self, part: SnapshotPart) -> bool {
+        match part {
+            SnapshotPart::Balances(index) => (index as usize) < self.balance_hashes.len(),
+            SnapshotPart::OpenedKeys(index) => {
+                Some(index) == self.missing_key_part_count.checked_sub(1)
             }
         }
+    }
+
+    /// Fails, and changes nothing, unless `part` can be verified and `bytes` are its content.
+    pub fn add_part(&mut self, part: SnapshotPart, bytes: Bytes) -> Result<(), InvalidData> {
+        let require = |matches| require_match(matches, "snapshot part", self.header.number);
+        require(self.can_verify(part))?;
+        let get_range = |column_length| part.get_range(column_length).unwrap_or_default();
+        match part {
+            SnapshotPart::Balances(index) => {
+                let range = get_range(self.header.account_count as usize * size_of::<u64>());
+                require(bytes.len() == range.len())?;
+                let hash = hash_balance_part(&self.header, range.start, &bytes);
+                require(hash == self.balance_hashes[index as usize])?;
+            }
+            SnapshotPart::OpenedKeys(index) => {
+                let range = get_range(self.key_column_length);
+                require(bytes.len() == size_of::<Digest>() + range.len())?;
+                let (previous, keys) = split_key_part(&bytes);
+                require(keys.chunks(1).fold(previous, extend_keys_digest) == self.keys_digest)?;
+                (self.missing_key_part_count, self.keys_digest) = (index, previous);
+            }
+        }
+        self.parts.insert(part, bytes);
         Ok(())
     }
 
-    /// Panics if a part is missing.
-    pub fn into_snapshot(self) -> Snapshot {
-        assert_eq!(self.get_next_part(), None, "the snapshot is incomplete");
-        self.snapshot
+    pub fn get_part(&self, part: SnapshotPart) -> Option<&Bytes> {
+        self.parts.get(&part)
     }
+
+    /// Returns `None` while a part is missing.
+    pub fn to_snapshot(&self) -> Option<Snapshot> {
+        if self.parts.len() < self.list_parts().count() {
+            return None;
+        }
+        let balances = Vec::with_capacity(self.header.account_count as usize);
+        let mut snapshot =
+            Snapshot { checkpoint: self.checkpoint.clone(), balances, opened_keys: Vec::new() };
+        for (part, bytes) in &self.parts {
+            match part {
+                SnapshotPart::Balances(_) => snapshot
+                    .balances
+                    .extend(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes)),
+                SnapshotPart::OpenedKeys(_) => snapshot.opened_keys.extend(split_key_part(bytes).1),
+            }
+        }
+        Some(snapshot)
+    }
+}
+
+/// Returns the digest that a key part extends, and its keys.
+fn split_key_part(bytes: &[u8]) -> (Digest, &[PublicKey]) {
+    let (previous, keys) = bytes.split_at(size_of::<Digest>());
+    (*bytemuck::from_bytes(previous), bytemuck::cast_slice(keys))
 }
 
 impl Snapshot {
     pub fn header(&self) -> &CheckpointHeader {
-        &self.header
+        self.checkpoint.get_header()
+    }
+
+    pub fn checkpoint(&self) -> &CheckpointProof {
+        &self.checkpoint
     }
 
     pub fn balances(&self) -> &[u64] {
@@ -187,12 +218,12 @@ impl Snapshot {
     }
 
     pub fn to_opened_keys(&self) -> Vec<PublicKey> {
-        self.opened_keys.iter().rev().copied().collect()
+        self.opened_keys.clone()
     }
 }
 
 impl fmt::Debug for Snapshot {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Snapshot(of checkpoint {})", self.header.number)
+        write!(formatter, "Snapshot(of checkpoint {})", self.header().number)
     }
 }

@@ -156,5 +156,6 @@ fn describe_state(status: &StatusReply) -> String {
         }
     });
     let ready_state = status.is_ready().then(|| ready_state.to_owned());
-    ready_state.into_iter().chain(problems).collect::<Vec<_>>().join("; ")
+    let bottleneck = status.sync.bottleneck.map(|resource| format!("limited by {resource}"));
+    ready_state.into_iter().chain(problems).chain(bottleneck).collect::<Vec<_>>().join("; ")
 }

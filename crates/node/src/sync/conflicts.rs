@@ -61,7 +61,7 @@ pub(super) fn find_conflict_in_window(
 ///
 /// The held header of the same number decides. If that is damaged or missing, its child or its
 /// parent does.
-fn find_conflicting_header(
+pub(super) fn find_conflicting_header(
     store: &StoreReader,
     remote: &CheckpointHeader,
 ) -> Result<Option<CheckpointNumber>, StorageError> {

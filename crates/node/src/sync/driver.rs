@@ -1,11 +1,11 @@
 //! Runs the sync machine on tokio. It makes no decisions.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use quorumsync_storage::{FlushTarget, StorageError, StoreFlusher, StoreWriter};
 use quorumsync_sync::{Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine};
 use quorumsync_transport::Outbound;
-use quorumsync_types::{Contact, DataRequest, Lease, NetworkEvent};
+use quorumsync_types::{Contact, DataRequest, Lease};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::JoinSet,
@@ -13,8 +13,8 @@ use tokio::{
 
 use super::{SyncExecutor, SyncHandle, skip_recoverable};
 use crate::{
-    NodeContext, NodeError,
-    clock::{read_clock, sleep_until},
+    EventReceiver, NodeContext, NodeError,
+    clock::{read_clock, read_thread_cpu_time, sleep_until},
     task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
 };
 
@@ -25,7 +25,7 @@ const CHUNK_READS_PER_TASK: usize = 4;
 pub fn start(
     context: &NodeContext,
     writer: StoreWriter,
-    events: UnboundedReceiver<NetworkEvent>,
+    events: EventReceiver,
 ) -> (SyncHandle, impl Future<Output = Result<(), NodeError>> + use<>) {
     let flusher = writer.get_flusher();
     let (store, evidence) = (context.store.clone(), context.evidence.clone());
@@ -37,7 +37,9 @@ pub fn start(
         read_clock(),
     );
     if context.settings.storage.start_from_snapshot {
-        machine.start_from_snapshot();
+        let retention_s = context.settings.storage.retention_s;
+        let retention = retention_s.map(|seconds| Duration::from_secs(seconds.get().into()));
+        machine.start_from_snapshot(retention);
     }
     let (command_sender, commands) = unbounded_channel();
     let (ticket_sender, sent_tickets) = unbounded_channel();
@@ -64,6 +66,7 @@ fn create_config(context: &NodeContext) -> SyncConfig {
     SyncConfig {
         committee: context.committee.clone(),
         parameters: context.genesis.parameters.clone(),
+        genesis_account_count: context.genesis.account_count,
         identity: context.identity.clone(),
         contact: Contact {
             address: settings.get_advertised_address(),
@@ -88,7 +91,7 @@ struct Driver {
     flusher: StoreFlusher,
     outbound: Arc<dyn Outbound>,
     handle: SyncHandle,
-    events: UnboundedReceiver<NetworkEvent>,
+    events: EventReceiver,
     commands: UnboundedReceiver<(Command, Lease)>,
     ticket_sender: UnboundedSender<ReplyTicket>,
     sent_tickets: UnboundedReceiver<ReplyTicket>,
@@ -106,7 +109,7 @@ impl Driver {
             self.advance_machine();
             let machine = &mut self.machine;
             tokio::select! {
-                1.. = self.events.recv_many(&mut events, MAX_EVENT_BATCH) => {
+                () = self.events.receive_batch(&mut events) => {
                     let now = read_clock();
                     events.drain(..).for_each(|event| machine.handle_event(now, event));
                     self.start_flushes();
@@ -163,8 +166,9 @@ impl Driver {
 
     fn start_jobs(&mut self, jobs: Vec<Job>) {
         let executor = self.executor.clone();
-        self.jobs
-            .spawn_blocking(move || jobs.into_iter().map(|job| executor.execute(job)).collect());
+        self.jobs.spawn_blocking(move || {
+            jobs.into_iter().map(|job| execute_job(&executor, job)).collect()
+        });
     }
 
     /// The end of a flush starts no other, so one that fails on a full disk is not retried in a loop.
@@ -195,6 +199,16 @@ impl Driver {
             Action::Execute(job) => self.start_jobs(vec![job]),
         }
     }
+}
+
+/// Adds the CPU time to the report of a store job.
+fn execute_job(executor: &SyncExecutor, job: Job) -> Result<Completion, StorageError> {
+    let start = matches!(job, Job::Store(_)).then(read_thread_cpu_time);
+    let mut completion = executor.execute(job)?;
+    if let (Completion::Stored(report), Some(start)) = (&mut completion, start) {
+        report.cpu_time = read_thread_cpu_time() - start;
+    }
+    Ok(completion)
 }
 
 /// Returns a ticket to the driver when the transport is done with its reply.

@@ -3,7 +3,10 @@
 use quorumsync_storage::{MaintenanceStatus, StorageError, StoreReader, StoreWriter};
 use quorumsync_sync::{ExpectedChunk, StoreBatch, StoreReport, StoreWrites};
 
-use super::{conflicts::find_conflict_in_window, skip_recoverable};
+use super::{
+    conflicts::{find_conflict_in_window, find_conflicting_header},
+    skip_recoverable,
+};
 
 /// Writes `batch`, and commits if the batch or the store asks for it. Only fatal errors are
 /// returned.
@@ -14,14 +17,17 @@ pub(super) fn write_batch(
 ) -> Result<StoreReport, StorageError> {
     let mut attempt = WriteAttempt::default();
     let (mut rejected, mut positions) = (StoreWrites::default(), Vec::new());
-    if let Some(snapshot) = batch.writes.snapshot
-        && !attempt.check_result(writer.install_snapshot(&snapshot))?
-    {
-        rejected.snapshot = Some(snapshot);
-    }
     let mut conflicting_checkpoint = None;
+    if let Some(snapshot) = batch.writes.snapshot {
+        if find_conflicting_header(store, snapshot.header())?.is_some() {
+            conflicting_checkpoint = Some(snapshot.checkpoint().clone());
+        } else if !attempt.check_result(writer.install_snapshot(&snapshot))? {
+            rejected.snapshot = Some(snapshot);
+        }
+    }
     for window in batch.writes.windows {
-        conflicting_checkpoint = find_conflict_in_window(store, &window)?;
+        conflicting_checkpoint =
+            conflicting_checkpoint.or(find_conflict_in_window(store, &window)?);
         if conflicting_checkpoint.is_some() {
             break;
         }
@@ -60,6 +66,7 @@ pub(super) fn write_batch(
         is_commit_due: writer.is_commit_due(),
         has_more_maintenance,
         damaged_item_count: store.list_damage().len(),
+        cpu_time: Default::default(),
     })
 }
 

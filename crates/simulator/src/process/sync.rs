@@ -89,7 +89,9 @@ impl SyncTask {
         stored: CheckpointHeader,
     ) -> Self {
         if environment.get_host_plan().storage.start_from_snapshot {
-            machine.start_from_snapshot();
+            let retention_s = environment.get_host_plan().storage.retention_s;
+            let retention = retention_s.map(|seconds| Duration::from_secs(seconds.get().into()));
+            machine.start_from_snapshot(retention);
         }
         let (inbox, busy_until, next_advance_time) = Default::default();
         Self { machine, store, stored, inbox, busy_until, next_advance_time, has_new_input: true }
@@ -315,6 +317,7 @@ fn create_config(
     SyncConfig {
         committee: ledger.committee.clone(),
         parameters: ledger.genesis.parameters.clone(),
+        genesis_account_count: ledger.genesis.account_count,
         identity,
         contact: Contact { address: host.node.to_string(), zone: format!("zone-{}", host.zone) },
         static_peers: Vec::new(),

@@ -6,7 +6,7 @@ use quorumsync_types::{
     CheckpointNumber, ChunkPosition, DataRequest, Message, NodeId, SyncMessage,
 };
 
-use crate::{Fault, SECOND, authority, cluster::Cluster, mirror};
+use crate::{Fault, SECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, mirror};
 
 const SERVER: NodeId = authority(0);
 const HONEST: NodeId = mirror(0);
@@ -155,12 +155,13 @@ fn request_windows(seed: u64, firsts: &[u64]) -> Cluster {
 
 /// A flooder's second reply waits for an acknowledgement, which an impersonated node never sends.
 fn is_paced(cluster: &mut Cluster) -> bool {
-    let served_bytes = [(); 2].map(|()| {
-        send_flood(cluster, 1, create_chunk_request());
-        cluster.run_for(SECOND);
-        cluster.get_counters(SERVER).bytes_served
-    });
-    served_bytes[0] == served_bytes[1]
+    let initial_bytes = cluster.get_counters(SERVER).bytes_served;
+    send_flood(cluster, 2, create_chunk_request());
+    cluster.run_for(SECOND);
+    let reply_count =
+        (cluster.get_counters(SERVER).bytes_served - initial_bytes) / (10 * UPDATE_BYTES as u64);
+    assert!(reply_count > 0);
+    reply_count == 1
 }
 
 #[test]

@@ -303,17 +303,19 @@ fn late_feed_completes_a_checkpoint_that_no_peer_serves() {
 }
 
 #[test]
-fn only_the_loss_of_a_large_checkpoint_makes_a_child_ask_authorities_at_once() {
-    for (batch_count, expected) in [(2, false), (20, true)] {
+fn lost_checkpoint_of_any_size_comes_from_mirrors_before_the_next_is_due() {
+    for batch_count in [2, 20] {
         let mut cluster = Cluster::start_with_feed(2, 3);
         let relay = cluster.find_busiest_root_relay();
         let is_child = |&id: &NodeId| cluster.get_status(id).feed_parent == Some(relay);
         let child = (0..3).map(mirror).find(is_child).unwrap();
         cluster.set_fault([relay], Fault::DropFeed);
         cluster.run_streamed_checkpoint(batch_count, 500);
-        cluster.wait_until_current(child, SECOND);
+        cluster.wait_until_current(child, SECOND / 4);
         let counters = cluster.get_counters(child);
-        let has_asked = counters.update_bytes_from_authorities > counters.update_bytes_by_audit;
-        assert_eq!(has_asked, expected, "{counters:?}");
+        assert!(
+            counters.update_bytes_from_authorities <= counters.update_bytes_by_audit,
+            "{counters:?}"
+        );
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{IncidentKind, NodeId};
+use quorumsync_types::{Bottleneck, IncidentKind, NodeId};
 
 use crate::{Fault, MILLISECOND, SECOND, authority, cluster::Cluster, mirror};
 
@@ -161,6 +161,28 @@ fn slow_disk_bounds_the_downloaded_bytes() {
     cluster.run_for(20 * SECOND);
     let downloaded = cluster.get_counters(LAGGING).update_bytes;
     assert!((32 << 20..100 << 20).contains(&downloaded), "{downloaded} of 154 MB were downloaded");
+}
+
+#[test]
+fn status_names_the_bottleneck() {
+    for expected in [Bottleneck::Link, Bottleneck::Peers, Bottleneck::Disk] {
+        let mut cluster = Cluster::start(6, 7, 1);
+        cluster.stop_node(LAGGING);
+        (0..4).for_each(|_| cluster.create_history(10, 5000));
+        match expected {
+            Bottleneck::Link => {
+                cluster.get_replica(LAGGING).downlink_bytes_per_second = Some(1_000_000)
+            }
+            Bottleneck::Peers => (1..7).for_each(|index| cluster.stop_node(authority(index))),
+            _ => cluster.get_replica(LAGGING).disk_bytes_per_second = 1_000_000,
+        }
+        if expected == Bottleneck::Peers {
+            cluster.get_replica(authority(0)).uplink_bytes_per_second = 1_000_000;
+        }
+        cluster.start_node(LAGGING);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.get_status(LAGGING).bottleneck, Some(expected));
+    }
 }
 
 #[test]

@@ -66,20 +66,22 @@ fn frame_is_replayed_once_per_peer_and_to_two_peers_at_most() {
 }
 
 #[test]
-fn reconciliation_timeout_is_an_incident_only_after_the_warm_up_of_the_parent() {
+fn parent_that_ignores_pulls_is_no_offender_but_is_soon_no_longer_asked() {
     let mut cluster = Cluster::start_with_feed(6, 1);
     cluster.stop_node(cluster.get_status(MIRROR).feed_parent.unwrap());
     cluster.run_for(200 * MILLISECOND);
     let parent = cluster.get_status(MIRROR).feed_parent.unwrap();
     cluster.set_fault([parent], Fault::DropPayloadReplies);
-    for (fallback_count, expected) in [(1, false), (2, true)] {
+    for _ in 0..6 {
         let [timely, lost] = [500, 10].map(|count| cluster.chain.create_batch(count));
         cluster.publish_batch(&timely);
         cluster.certify_group(vec![timely, lost]);
-        let has_timed_out =
-            |cluster: &Cluster| cluster.get_counters(MIRROR).fallbacks_to_chunks == fallback_count;
-        cluster.run_until(SECOND, has_timed_out).unwrap();
-        assert_eq!(cluster.get_counters(MIRROR).incidents > 0, expected);
+        cluster.wait_until_current(MIRROR, SECOND);
+        let counters = cluster.get_counters(MIRROR);
+        assert!(
+            (1..=2).contains(&counters.fallbacks_to_chunks) && counters.incidents == 0,
+            "{counters:?}"
+        );
         cluster.run_load(4, 10);
     }
 }

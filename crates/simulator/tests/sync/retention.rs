@@ -2,7 +2,7 @@
 
 use quorumsync_types::{BehindCause, CheckpointNumber, IncidentKind, NodeId};
 
-use crate::{Fault, SECOND, authority, cluster::Cluster, mirror};
+use crate::{Fault, SECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, mirror};
 
 const NEW: NodeId = mirror(0);
 
@@ -49,7 +49,13 @@ fn a_mirror_reports_that_no_reachable_peer_has_the_range() {
 
 #[test]
 fn a_new_mirror_starts_from_a_snapshot_despite_faulty_sources() {
-    for fault in [Fault::Silent, Fault::Drip(30 * SECOND), Fault::WrongSnapshot] {
+    for fault in [
+        Fault::Silent,
+        Fault::Drip(30 * SECOND),
+        Fault::WrongSnapshot,
+        Fault::RefuseSnapshotParts,
+        Fault::FalseHeight(u64::MAX),
+    ] {
         let mut cluster = create_pruned_cluster(3);
         cluster.set_fault([mirror(1), mirror(2), authority(0)], fault);
         cluster.stop_node(NEW);
@@ -63,8 +69,60 @@ fn a_new_mirror_starts_from_a_snapshot_despite_faulty_sources() {
             "{fault:?}"
         );
         cluster.run_for(2 * SECOND);
-        let was_caught = cluster.has_incident(NEW, mirror(1), IncidentKind::UnsignedGarbage);
-        assert_eq!(was_caught, matches!(fault, Fault::WrongSnapshot));
+        for id in cluster
+            .replicas
+            .keys()
+            .copied()
+            .filter(|id| cluster.replicas[id].fault != Some(Fault::WrongSnapshot))
+        {
+            assert!(
+                !cluster.has_incident(NEW, id, IncidentKind::UnsignedGarbage),
+                "{fault:?}: {id}"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_source_of_a_wrong_snapshot_part_is_caught() {
+    let mut cluster = create_pruned_cluster(3);
+    let sources = [mirror(1), mirror(2), authority(0)];
+    cluster.set_fault((1..4).map(authority), Fault::Drip(30 * SECOND));
+    cluster.set_fault(sources, Fault::WrongSnapshot);
+    cluster.stop_node(NEW);
+    cluster.get_replica(NEW).partition_side = 0;
+    cluster.get_replica(NEW).starts_from_snapshot = true;
+    cluster.start_node(NEW);
+    assert_eq!(cluster.read_current(NEW, 5 * SECOND), None);
+    assert_eq!(cluster.get_status(NEW).stored_through, CheckpointNumber::GENESIS);
+    for id in sources {
+        assert!(cluster.has_incident(NEW, id, IncidentKind::UnsignedGarbage), "{id}");
+    }
+    cluster.get_replica(authority(3)).fault = None;
+    cluster.wait_until_current(NEW, 30 * SECOND);
+}
+
+#[test]
+fn only_a_mirror_with_both_settings_skips_an_outage_longer_than_its_retention() {
+    // The outage lasts 200 s.
+    let cases = [
+        (true, Some(60_000), true),
+        (true, Some(300_000), false),
+        (true, None, false),
+        (false, Some(60_000), false),
+    ];
+    for (starts_from_snapshot, retention_ms, expected) in cases {
+        let mut cluster = Cluster::start(7, 4, 1);
+        cluster.run_load(20, 4);
+        cluster.stop_node(NEW);
+        cluster.run_load(800, 4);
+        let replica = cluster.get_replica(NEW);
+        (replica.starts_from_snapshot, replica.retention_ms) = (starts_from_snapshot, retention_ms);
+        cluster.start_node(NEW);
+        cluster.wait_until_current(NEW, 30 * SECOND);
+        assert_eq!(cluster.get_process(NEW).store.get_stored_header(), cluster.chain.get_header());
+        let has_skipped = cluster.get_counters(NEW).update_bytes < 800 * 4 * UPDATE_BYTES as u64;
+        assert_eq!(has_skipped, expected, "{starts_from_snapshot}, {retention_ms:?}");
     }
 }
 

@@ -34,20 +34,21 @@ pub fn download_snapshot(source: &Node<'_>) -> Snapshot {
     let mut assembler = verify_offer(offer.clone()).unwrap();
     offer.digests.balance_parts[0][0] ^= 1;
     assert!(verify_offer(offer).is_err());
-    while let Some(part) = assembler.get_next_part() {
+    for part in assembler.list_parts() {
+        assert!(assembler.to_snapshot().is_none());
         let bytes =
             source.reader.read_snapshot_part(assembler.header().number, part).unwrap().unwrap();
         for index in [0, bytes.len() - 1] {
             let mut altered = bytes.clone();
             altered[index] ^= 1;
             assert!(
-                assembler.add_part(&altered).is_err()
-                    && assembler.add_part(&bytes[..index]).is_err()
+                assembler.add_part(part, altered.into()).is_err()
+                    && assembler.add_part(part, bytes[..index].to_vec().into()).is_err()
             );
         }
-        assembler.add_part(&bytes).unwrap();
+        assembler.add_part(part, bytes.into()).unwrap();
     }
-    assembler.into_snapshot()
+    assembler.to_snapshot().unwrap()
 }
 
 #[test]

@@ -10,17 +10,11 @@ use quorumsync_types::{
 
 use super::{FeedPool, UpdateSet, derive_sketch_key, update_set::HashedUpdate};
 use crate::{
-    context::Context,
+    events::Events,
+    state::State,
+    tuning::TUNING,
     verification::{CertifiedCheckpoint, WrongData, verify_updates_reply},
 };
-
-const BASE_TIMEOUT: Duration = Duration::from_millis(300);
-/// Extends the timeout by the time that the expected replies take at 16 Mbit/s.
-const TIMEOUT_NANOS_PER_BYTE: u64 = 500;
-/// What 1 Gbit/s carries during a second exchange inside a zone.
-const MIN_SECOND_SUMMARY_SAVING: usize = 1 << 20;
-/// What an authority serves in about 80 ms under its default limit.
-const MIN_LARGE_GAP_BYTES: usize = 1 << 20;
 
 /// A peer's description of a checkpoint's set. It is only a hint: the certified root decides.
 #[derive(Clone, Copy, Debug)]
@@ -123,7 +117,7 @@ impl Attempt {
         let manifest = self.checkpoint.manifest();
         let certified_count = manifest.header.update_count as usize;
         estimate_pull_bytes(manifest, certified_count.saturating_sub(self.guess.update_count()))
-            > MIN_LARGE_GAP_BYTES.max(manifest.count_chunk_bytes() / 8)
+            > (TUNING.large_transfer_bytes as usize).max(manifest.count_chunk_bytes() / 8)
     }
 
     pub fn has_pulls(&self) -> bool {
@@ -151,10 +145,10 @@ impl Attempt {
             && cell_count < CellCount::MAX
             && self.estimated_difference_count > cell_count.get()
             && SummaryKind::DigestList.estimate_saved_bytes(manifest, missing_count)
-                >= MIN_SECOND_SUMMARY_SAVING
+                >= TUNING.large_transfer_bytes as usize
     }
 
-    pub fn request_summary(&mut self, context: &mut Context, peer: NodeId) {
+    pub fn request_summary(&mut self, state: &State, events: &mut Events, peer: NodeId) {
         let manifest = self.checkpoint.manifest();
         let checkpoint = manifest.header.number;
         let request = match self.summary_kind {
@@ -163,8 +157,8 @@ impl Attempt {
             }
             SummaryKind::DigestList => DataRequest::DigestList { checkpoint },
         };
-        context.send_message(peer, SyncMessage::Request(request));
-        self.set_deadline(context, peer, self.summary_kind.count_bytes(manifest));
+        events.send_message(peer, SyncMessage::Request(request));
+        self.set_deadline(state, peer, self.summary_kind.count_bytes(manifest));
     }
 
     /// Sets the extra updates aside, and takes the missing ones from `pool` where it can. Returns
@@ -189,14 +183,14 @@ impl Attempt {
         self.correction
     }
 
-    pub fn request_updates(&mut self, context: &mut Context, peer: NodeId) {
+    pub fn request_updates(&mut self, state: &State, events: &mut Events, peer: NodeId) {
         let manifest = self.checkpoint.manifest();
         for digests in self.pulls.iter().cloned() {
             let request = DataRequest::Updates { checkpoint: manifest.header.number, digests };
-            context.send_message(peer, SyncMessage::Request(request));
+            events.send_message(peer, SyncMessage::Request(request));
         }
         let byte_count = estimate_pull_bytes(manifest, self.pulls.iter().map(Vec::len).sum());
-        self.set_deadline(context, peer, byte_count);
+        self.set_deadline(state, peer, byte_count);
     }
 
     /// Adds the reply to one of the pulls, which the server may answer in any order.
@@ -235,28 +229,29 @@ impl Attempt {
         }
     }
 
-    fn set_deadline(&mut self, context: &mut Context, peer: NodeId, byte_count: usize) {
-        self.final_deadline = context.clock.now + compute_timeout(byte_count);
-        self.await_next_reply(context, peer);
+    fn set_deadline(&mut self, state: &State, peer: NodeId, byte_count: usize) {
+        self.final_deadline = state.now() + compute_timeout(state, peer, byte_count);
+        self.await_next_reply(state, peer);
     }
 
     /// Silence is noticed within the time for one pull, however many are outstanding.
-    pub fn await_next_reply(&mut self, context: &mut Context, peer: NodeId) {
-        let mut timeout = self.final_deadline.saturating_sub(context.clock.now);
+    pub fn await_next_reply(&mut self, state: &State, peer: NodeId) {
+        let mut timeout = self.final_deadline.saturating_sub(state.now());
         if self.has_pulls() {
             let manifest = self.checkpoint.manifest();
             let byte_count = estimate_pull_bytes(manifest, compute_pull_length(manifest));
-            timeout = timeout.min(compute_timeout(byte_count));
+            timeout = timeout.min(compute_timeout(state, peer, byte_count));
         }
-        self.request = Some((peer, context.clock.schedule_after(timeout)));
+        self.request = Some((peer, state.now() + timeout));
     }
 
     /// Tells whether a reply that arrives now has nearly missed its deadline.
     pub fn is_reply_slow(&self, now: Duration) -> bool {
-        now + BASE_TIMEOUT / 3 > self.final_deadline
+        now + TUNING.timeout_margin * 2 / 3 > self.final_deadline
     }
 }
 
-fn compute_timeout(byte_count: usize) -> Duration {
-    BASE_TIMEOUT + Duration::from_nanos(byte_count as u64 * TIMEOUT_NANOS_PER_BYTE)
+fn compute_timeout(state: &State, peer: NodeId, byte_count: usize) -> Duration {
+    let transfer_time = Duration::from_secs_f64(byte_count as f64 / TUNING.min_reconciliation_rate);
+    2 * (state.peers.estimate_reply_time(peer) + TUNING.timeout_margin) + transfer_time
 }

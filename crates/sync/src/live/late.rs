@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use quorumsync_types::{CheckpointHeader, VerifiedChunk};
 
 use super::{FeedPool, UpdateSet};
-use crate::{context::Context, progress::is_recent, verification::CertifiedCheckpoint};
+use crate::{progress::Mode, state::State, verification::CertifiedCheckpoint};
 
 /// The unstored checkpoints whose guess was short, each with that guess. The feed races the other
 /// paths for them: a feed that was only delayed delivers their bytes in any case.
@@ -15,13 +15,13 @@ pub(crate) struct IncompleteGuesses(VecDeque<(CertifiedCheckpoint, UpdateSet)>);
 impl IncompleteGuesses {
     pub fn record_guess(
         &mut self,
-        context: &Context,
+        state: &State,
         checkpoint: &CertifiedCheckpoint,
         guess: &UpdateSet,
     ) {
         let header = &checkpoint.manifest().header;
         if guess.update_count() < header.update_count as usize
-            && is_recent(header.number, context.progress.target())
+            && state.progress.mode != Mode::CatchingUp
         {
             self.0.push_back((checkpoint.clone(), guess.clone()));
         }
@@ -30,10 +30,10 @@ impl IncompleteGuesses {
     /// Returns a checkpoint for which `pool` now has the rest.
     pub fn poll_complete(
         &mut self,
-        context: &Context,
+        state: &State,
         pool: &mut FeedPool,
     ) -> Option<(Vec<VerifiedChunk>, CheckpointHeader)> {
-        let stored_through = context.progress.stored.number;
+        let stored_through = state.progress.stored.number;
         self.0.retain(|(checkpoint, _)| checkpoint.manifest().header.number > stored_through);
         let index = self.0.iter().position(|(checkpoint, guess)| {
             let manifest = checkpoint.manifest();
@@ -44,7 +44,7 @@ impl IncompleteGuesses {
         pool.extend_guess(guess, &checkpoint.manifest().cut);
         // A replay may repeat batches that the guess already held.
         if guess.update_count() < checkpoint.manifest().header.update_count as usize {
-            return self.poll_complete(context, pool);
+            return self.poll_complete(state, pool);
         }
         let (checkpoint, guess) = self.0.remove(index)?;
         let manifest = checkpoint.manifest();

@@ -2,6 +2,7 @@
 //! corrects the resulting guess. It is only a prefetch; whatever fails is left to the range path.
 
 mod attempt;
+mod congestion;
 mod late;
 mod pool;
 mod reconciler;
@@ -11,6 +12,7 @@ mod subscription;
 mod update_set;
 
 pub(crate) use attempt::Summary;
+pub(crate) use congestion::{FeedCongestion, LateFeedDecision};
 pub(crate) use late::IncompleteGuesses;
 pub(crate) use pool::FeedPool;
 use quorumsync_types::NodeId;
@@ -18,9 +20,6 @@ pub(crate) use reconciler::{Reconciler, Resolution};
 pub(crate) use relay::FeedRelay;
 pub(crate) use subscription::Subscription;
 pub use update_set::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
-
-/// The most relay hops between a root authority and a mirror.
-const MAX_FEED_DEPTH: usize = 5;
 
 /// Tells whether the relays of `path` have a working feed from an authority.
 fn has_root(path: &[NodeId]) -> bool {

@@ -5,17 +5,10 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{CommitmentDigest, Cut, FeedBatch, UpdateDigest};
+use quorumsync_types::{CUT_INTERVAL, CommitmentDigest, Cut, FeedBatch, UpdateDigest};
 
 use super::{UpdateSet, update_set::HashedUpdate};
-use crate::SyncConfig;
-
-/// About five seconds of the design load, and two seconds of the fastest load that has been tried.
-const CAPACITY_LIMITS: (u64, u64) = (64 << 20, 256 << 20);
-/// Outlasts a run of failed leaders.
-const RETENTION: Duration = Duration::from_secs(20);
-/// The bookkeeping that each batch and each update counts toward the limit.
-const ENTRY_OVERHEAD_BYTES: usize = 128;
+use crate::{SyncConfig, tuning::TUNING};
 
 #[derive(Debug)]
 struct PooledBatch {
@@ -24,10 +17,10 @@ struct PooledBatch {
     received_at: Duration,
 }
 
-/// Returns the bytes that the pool holds: two of the largest cuts, within [`CAPACITY_LIMITS`].
+/// Returns the bytes that the pool holds: two of the largest cuts, within limits.
 pub(super) fn compute_pool_capacity(config: &SyncConfig) -> usize {
     let cut_bytes = config.parameters.stream_byte_rate * config.committee.size() as u64;
-    (2 * cut_bytes).clamp(CAPACITY_LIMITS.0, CAPACITY_LIMITS.1) as usize
+    (2 * cut_bytes).clamp(*TUNING.pool_bytes.start(), *TUNING.pool_bytes.end()) as usize
 }
 
 #[derive(Debug, Default)]
@@ -50,7 +43,7 @@ impl FeedPool {
         }
         let updates: Vec<_> =
             batch.updates.iter().map(|update| (update.compute_digest(), update.clone())).collect();
-        let byte_count = batch.count_bytes() + (updates.len() + 1) * ENTRY_OVERHEAD_BYTES;
+        let byte_count = batch.count_bytes() + (updates.len() + 1) * size_of::<HashedUpdate>();
         self.byte_count += byte_count;
         self.batches
             .insert(batch.commitment, PooledBatch { updates, byte_count, received_at: now });
@@ -70,7 +63,7 @@ impl FeedPool {
         guess.add_updates(cut.entries.iter().flat_map(|entry| self.take_batch(entry.digest)));
     }
 
-    pub(super) fn count_updates(&self, cut: &Cut) -> usize {
+    pub fn count_updates(&self, cut: &Cut) -> usize {
         let batches = cut.entries.iter().filter_map(|entry| self.batches.get(&entry.digest));
         batches.map(|batch| batch.updates.len()).sum()
     }
@@ -93,8 +86,9 @@ impl FeedPool {
     }
 
     fn evict_batches(&mut self, now: Duration) {
+        let retention = CUT_INTERVAL * TUNING.feed_horizon as u32;
         while let Some(&(received_at, commitment)) = self.arrival_order.first()
-            && (self.byte_count > self.capacity || received_at + RETENTION <= now)
+            && (self.byte_count > self.capacity || received_at + retention <= now)
         {
             self.take_batch(commitment);
         }

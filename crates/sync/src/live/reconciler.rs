@@ -23,15 +23,14 @@ use super::{
     attempt::{Attempt, SummaryKind},
 };
 use crate::{
-    context::{Context, DeliveryPath},
+    events::{DeliveryPath, Event, Events},
     peers::Peer,
     progress::is_recent,
-    range::AUTHORITY_DELAY,
+    state::State,
+    timers::find_next_deadline,
+    tuning::TUNING,
     verification::CertifiedCheckpoint,
 };
-
-/// Bounds the escalation of the sketch size after failures.
-const MAX_HIDDEN_DIFFERENCES: usize = 10_000;
 
 /// How the live path ended for one checkpoint.
 #[derive(Debug)]
@@ -49,12 +48,11 @@ pub(crate) struct Reconciler {
     /// differences from earlier checkpoints.
     hidden_difference_count: usize,
     /// The checkpoints for which the parent's feed proved useless only in reconciliation.
-    poor_guesses: VecDeque<CheckpointNumber>,
+    failed_guesses: VecDeque<CheckpointNumber>,
     feed_parent: Option<NodeId>,
     /// Whether the last guess from `feed_parent` failed. Until one succeeds, no other peer is asked.
     is_feed_suspect: bool,
-    /// Whether a request to `feed_parent` timed out during its warm-up.
-    has_warm_up_timeout: bool,
+    timed_out_at: Duration,
 }
 
 impl Reconciler {
@@ -62,8 +60,8 @@ impl Reconciler {
         self.resolutions.pop_front()
     }
 
-    pub fn poll_poor_guess(&mut self) -> Option<CheckpointNumber> {
-        self.poor_guesses.pop_front()
+    pub fn poll_failed_guess(&mut self) -> Option<CheckpointNumber> {
+        self.failed_guesses.pop_front()
     }
 
     pub fn has_attempts(&self) -> bool {
@@ -78,7 +76,8 @@ impl Reconciler {
     /// Starts on a non-empty checkpoint. One [`Resolution`] follows, unless it is cancelled.
     pub fn start_attempt(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         checkpoint: CertifiedCheckpoint,
         guess: UpdateSet,
     ) {
@@ -86,13 +85,13 @@ impl Reconciler {
         if guess.update_count() == manifest.header.update_count as usize
             && let Ok(chunks) = guess.pack_payload(manifest)
         {
-            context.counters.checkpoints_from_feed += 1;
+            events.counters.checkpoints_from_feed += 1;
             self.is_feed_suspect = false;
             let header = Box::new(manifest.header);
             self.resolutions.push_back(Resolution::Complete(chunks, header, guess));
         } else if let Some(kind) = self.choose_summary(manifest, guess.update_count()) {
             let number = manifest.header.number;
-            self.attempts.insert(number, Attempt::new(checkpoint, guess, kind, context.clock.now));
+            self.attempts.insert(number, Attempt::new(checkpoint, guess, kind, state.now()));
         } else {
             self.resolutions.push_back(Resolution::NeedsChunks(checkpoint));
         }
@@ -103,42 +102,33 @@ impl Reconciler {
     /// behind would only fail against other peers too.
     pub fn advance(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         feed_parent: Option<NodeId>,
-        warm_up_through: Option<CheckpointNumber>,
     ) -> bool {
-        self.has_warm_up_timeout &= self.feed_parent == feed_parent;
+        let now = state.now();
         let discards_guesses = mem::replace(&mut self.feed_parent, feed_parent) != feed_parent
             && mem::take(&mut self.is_feed_suspect);
         let expired = self.attempts.extract_if(.., |&number, attempt| match attempt.request {
-            Some((_, deadline)) => context.clock.is_due(deadline),
-            None if self.is_feed_suspect => {
-                context.clock.is_due(attempt.started_at + AUTHORITY_DELAY)
-            }
-            None => discards_guesses || !is_recent(number, context.progress.target()),
+            Some((_, deadline)) => deadline <= now,
+            None if self.is_feed_suspect => attempt.started_at + TUNING.timeout_margin <= now,
+            None => discards_guesses || !is_recent(number, state.progress.target),
         });
         for (number, attempt) in expired.collect::<Vec<_>>() {
-            if attempt.request.is_some_and(|(peer, _)| Some(peer) == feed_parent)
-                && Some(number) <= warm_up_through
+            // Replies may all be queued behind one replay, so timeouts in a row count as one.
+            if let Some((peer, _)) = attempt.request
+                && attempt.started_at >= self.timed_out_at
             {
-                // The replies may be queued behind a replay. Together they count as one failure, which
-                // is tolerated once, so that a parent cannot stall for free in each new subscription.
-                if !mem::replace(&mut self.has_warm_up_timeout, true)
-                    && let Some(parent) = feed_parent.and_then(|id| context.peers.get_mut(id))
-                {
-                    parent.record_failure(context.clock.now);
-                }
-            } else if let Some((peer, _)) = attempt.request {
-                let detail = format_args!("no reconciliation reply for checkpoint {number}");
-                context.penalize_peer(peer, IncidentKind::Refusal, detail);
+                self.timed_out_at = now;
+                events.emit(Event::Timeout(peer));
             }
-            self.poor_guesses.extend(self.is_feed_suspect.then_some(number));
-            self.abandon_attempt(context, attempt);
+            self.failed_guesses.extend(self.is_feed_suspect.then_some(number));
+            self.abandon_attempt(events, attempt);
         }
         let oversized = self.attempts.extract_if(.., |&checkpoint, attempt| {
             if attempt.request.is_none()
                 && let Some(peer) = choose_peer(
-                    context,
+                    state,
                     checkpoint,
                     attempt.started_at,
                     feed_parent,
@@ -151,7 +141,7 @@ impl Reconciler {
                 if !attempt.is_with_parent && !is_root_child && attempt.has_large_gap() {
                     return true;
                 }
-                attempt.request_summary(context, peer);
+                attempt.request_summary(state, events, peer);
             }
             false
         });
@@ -160,59 +150,70 @@ impl Reconciler {
         discards_guesses
     }
 
+    pub fn find_deadline(&self, now: Duration) -> Option<Duration> {
+        let deadlines = self.attempts.values().map(|attempt| {
+            Some(
+                attempt
+                    .request
+                    .map_or(attempt.started_at + TUNING.timeout_margin, |(_, time)| time),
+            )
+        });
+        find_next_deadline(now, deadlines)
+    }
+
     /// Asks the feed parent, which can reconcile `checkpoint` although it has not stored it yet.
     pub fn accept_offer(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         parent: NodeId,
         checkpoint: CheckpointNumber,
     ) {
-        if (self.is_feed_suspect || is_preferred_parent(context, parent))
+        if (self.is_feed_suspect || is_preferred_parent(state, parent))
             && let Some(attempt) = self.attempts.get_mut(&checkpoint)
             && attempt.request.is_none()
         {
             attempt.is_with_parent = true;
-            attempt.request_summary(context, parent);
+            attempt.request_summary(state, events, parent);
         }
     }
 
     /// Returns whether a reply for `checkpoint` was expected from `peer`.
     pub fn handle_summary(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         pool: &mut FeedPool,
         peer: NodeId,
         checkpoint: CheckpointNumber,
         summary: Summary,
     ) -> bool {
         let Some(mut attempt) = self.take_attempt(peer, checkpoint) else { return false };
-        if attempt.is_reply_slow(context.clock.now)
-            && let Some(peer) = context.peers.get_mut(peer)
-        {
-            peer.record_failure(context.clock.now);
+        if attempt.is_reply_slow(state.now()) {
+            events.emit(Event::Timeout(peer));
         }
         let sketch_count = u64::from(matches!(summary, Summary::Sketch(_)));
         if let Some(correction) = attempt.apply_summary(summary, pool) {
-            context.counters.sketches_decoded += sketch_count;
+            events.counters.sketches_decoded += sketch_count;
             self.hidden_difference_count =
                 self.hidden_difference_count.max(4 * correction.extra_count);
-            attempt.request_updates(context, peer);
-            self.continue_attempt(context, peer, attempt);
+            attempt.request_updates(state, events, peer);
+            self.continue_attempt(state, events, peer, attempt);
         } else {
-            context.counters.sketches_failed += sketch_count;
+            events.counters.sketches_failed += sketch_count;
             if let SummaryKind::Sketch(cell_count) = attempt.summary_kind {
-                context.counters.largest_sketches_failed += u64::from(cell_count == CellCount::MAX);
+                events.counters.largest_sketches_failed += u64::from(cell_count == CellCount::MAX);
                 self.hidden_difference_count = (2 * cell_count.get())
                     .max(4 * attempt.estimate_replaced_count())
-                    .min(MAX_HIDDEN_DIFFERENCES);
+                    .min(CellCount::MAX.get() * 5 / 8);
             }
             if attempt.is_list_worthwhile() {
                 attempt.summary_kind = SummaryKind::DigestList;
-                attempt.request_summary(context, peer);
+                attempt.request_summary(state, events, peer);
                 self.attempts.insert(checkpoint, attempt);
             } else {
                 let detail = format_args!("the summary of checkpoint {checkpoint} does not decode");
-                self.fail_attempt(context, peer, attempt, detail);
+                self.fail_attempt(events, peer, attempt, detail);
             }
         }
         true
@@ -221,20 +222,21 @@ impl Reconciler {
     /// Returns whether a reply for this checkpoint was expected from `peer`.
     pub fn handle_updates(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         peer: NodeId,
         reply: UpdatesReply,
     ) -> bool {
         let checkpoint = reply.checkpoint;
         let Some(mut attempt) = self.take_attempt(peer, checkpoint) else { return false };
         let byte_count = reply.bodies.iter().map(|body| body.len()).sum();
-        context.count_update_bytes(peer, DeliveryPath::Digest, byte_count);
-        match attempt.add_updates(reply, &context.config.committee) {
-            Ok(()) => self.continue_attempt(context, peer, attempt),
+        events.emit(Event::Received { id: peer, path: DeliveryPath::Digest, byte_count });
+        match attempt.add_updates(reply, &state.config.committee) {
+            Ok(()) => self.continue_attempt(state, events, peer, attempt),
             Err(fault) => {
                 let subject = format_args!("updates of checkpoint {checkpoint}");
-                context.reject_data(peer, fault, subject);
-                self.abandon_attempt(context, attempt);
+                events.reject_data(peer, fault, subject);
+                self.abandon_attempt(events, attempt);
             }
         }
         true
@@ -243,12 +245,12 @@ impl Reconciler {
     /// Returns whether a request for `checkpoint` to `peer` was outstanding.
     pub fn cancel_request(
         &mut self,
-        context: &mut Context,
+        events: &mut Events,
         peer: NodeId,
         checkpoint: CheckpointNumber,
     ) -> bool {
         let attempt = self.take_attempt(peer, checkpoint);
-        attempt.map(|attempt| self.abandon_attempt(context, attempt)).is_some()
+        attempt.map(|attempt| self.abandon_attempt(events, attempt)).is_some()
     }
 
     fn take_attempt(&mut self, peer: NodeId, checkpoint: CheckpointNumber) -> Option<Attempt> {
@@ -257,17 +259,23 @@ impl Reconciler {
     }
 
     /// Checks the corrected guess against the certified root once no pull is outstanding.
-    fn continue_attempt(&mut self, context: &mut Context, peer: NodeId, mut attempt: Attempt) {
+    fn continue_attempt(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        mut attempt: Attempt,
+    ) {
         let header = attempt.checkpoint.manifest().header;
         if attempt.has_pulls() {
-            attempt.await_next_reply(context, peer);
+            attempt.await_next_reply(state, peer);
             self.attempts.insert(header.number, attempt);
             return;
         }
         match attempt.pack_payload() {
             Ok(chunks) => {
                 let (counters, correction) =
-                    (&mut context.counters, attempt.correction.unwrap_or_default());
+                    (&mut events.counters, attempt.correction.unwrap_or_default());
                 counters.checkpoints_from_sketch += 1;
                 counters.updates_missing_from_guess += correction.missing_count as u64;
                 counters.updates_recovered_by_sketch += correction.pulled_count as u64;
@@ -275,37 +283,38 @@ impl Reconciler {
                 let replaced_count = correction.extra_count.min(correction.pulled_count);
                 self.is_feed_suspect =
                     self.feed_parent.is_some() && replaced_count > header.update_count as usize / 4;
-                self.poor_guesses.extend(self.is_feed_suspect.then_some(header.number));
+                self.failed_guesses.extend(self.is_feed_suspect.then_some(header.number));
                 self.resolutions.push_back(Resolution::Complete(
                     chunks,
                     Box::new(header),
                     attempt.guess,
                 ));
             }
-            Err(error) => self.fail_attempt(context, peer, attempt, error),
+            Err(error) => self.fail_attempt(events, peer, attempt, error),
         }
     }
 
     /// Abandons an attempt in which the summary of `peer` did not correct the guess.
     fn fail_attempt(
         &mut self,
-        context: &mut Context,
+        events: &mut Events,
         peer: NodeId,
         attempt: Attempt,
         detail: impl ToString,
     ) {
+        events.report_incident(peer, IncidentKind::BadSketch, detail);
         if attempt.is_with_parent {
-            context.report_peer(peer, IncidentKind::BadSketch, detail);
-            self.poor_guesses.push_back(attempt.checkpoint.manifest().header.number);
+            self.failed_guesses.push_back(attempt.checkpoint.manifest().header.number);
         } else {
-            context.penalize_peer(peer, IncidentKind::BadSketch, detail);
+            // The cause may be this replica's own guess, so the peer only loses rank.
+            events.emit(Event::Timeout(peer));
         }
         self.is_feed_suspect = self.feed_parent.is_some();
-        self.abandon_attempt(context, attempt);
+        self.abandon_attempt(events, attempt);
     }
 
-    fn abandon_attempt(&mut self, context: &mut Context, attempt: Attempt) {
-        context.counters.fallbacks_to_chunks += u64::from(attempt.request.is_some());
+    fn abandon_attempt(&mut self, events: &mut Events, attempt: Attempt) {
+        events.counters.fallbacks_to_chunks += u64::from(attempt.request.is_some());
         self.resolutions.push_back(Resolution::NeedsChunks(attempt.checkpoint));
     }
 
@@ -328,39 +337,37 @@ impl Reconciler {
     }
 }
 
-/// Tells whether the feed parent is asked in preference to all other peers.
-fn is_preferred_parent(context: &Context, parent: NodeId) -> bool {
-    let now = context.clock.now;
-    !context.progress.is_starved
-        && context
-            .peers
-            .get(parent)
-            .is_some_and(|peer| peer.is_usable(now) && peer.is_reliable(now))
+/// One timeout, which an honest peer has now and then, does not shift load to others.
+fn is_reliable(peer: &Peer, now: Duration) -> bool {
+    peer.is_usable(now) && peer.count_failures(now) < 2
 }
 
-/// Picks a peer that has stored `checkpoint`: the feed parent, else a mirror, else an authority.
+/// Tells whether the feed parent is asked in preference to all other peers.
+fn is_preferred_parent(state: &State, parent: NodeId) -> bool {
+    state.peers.get(parent).is_some_and(|peer| is_reliable(peer, state.now()))
+}
+
+/// Picks a peer that has stored `checkpoint`: the feed parent, else a mirror in the zone, else any.
 fn choose_peer(
-    context: &mut Context,
+    state: &State,
     checkpoint: CheckpointNumber,
     waiting_since: Duration,
     feed_parent: Option<NodeId>,
     is_feed_suspect: bool,
 ) -> Option<NodeId> {
-    let now = context.clock.now;
-    let has_checkpoint = |peer: &Peer| peer.stored_through >= checkpoint;
-    let parent = feed_parent.and_then(|id| context.peers.get(id));
-    if is_feed_suspect {
-        return feed_parent.filter(|_| parent.is_some_and(has_checkpoint));
-    }
-    if context.progress.is_starved {
-        return context.choose_source(false, has_checkpoint);
-    }
-    if parent.is_some_and(|peer| has_checkpoint(peer) && is_preferred_parent(context, peer.id)) {
-        return feed_parent;
-    }
-    let allows_any = context.clock.is_due(waiting_since + AUTHORITY_DELAY);
-    context.choose_source(false, |peer| {
-        let is_preferred = Some(peer.id) == feed_parent || peer.is_local_mirror();
-        has_checkpoint(peer) && (allows_any || (is_preferred && peer.is_reliable(now)))
-    })
+    let now = state.now();
+    let allows_any = waiting_since + TUNING.timeout_margin <= now;
+    let candidates = state.list_usable_peers().filter(|peer| {
+        let is_parent = Some(peer.id) == feed_parent;
+        let is_preferred = (is_parent || peer.is_zone_mirror()) && is_reliable(peer, now);
+        peer.stored_through >= checkpoint
+            && if is_feed_suspect { is_parent } else { allows_any || is_preferred }
+    });
+    let peer = candidates.min_by_key(|peer| {
+        let is_parent = Some(peer.id) == feed_parent && is_reliable(peer, now);
+        // All Byzantine authorities may be in this zone, so only mirrors are preferred for being near.
+        let rank = peer.count_failures(now) + u32::from(peer.id.is_authority());
+        (!is_parent, rank, peer.id.is_authority(), !peer.is_zone_mirror(), peer.tiebreaker)
+    });
+    peer.map(|peer| peer.id)
 }

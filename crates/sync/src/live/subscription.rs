@@ -1,51 +1,33 @@
-//! The receiving side of the feed: choosing a parent, and replacing a poor one.
+//! The receiving side of the feed: choosing a parent, and replacing one whose feed fails.
+//!
+//! Only invalid frames count against a parent. One that is slow or silent just loses rank.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
     CheckpointNumber, CommitmentDigest, FeedFrame, IncidentKind, Manifest, NodeId, Signed,
     SyncMessage, encoded_len,
 };
-use rand::{Rng, RngExt};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 
-use super::{MAX_FEED_DEPTH, has_root, pool::compute_pool_capacity};
+use super::{has_root, pool::compute_pool_capacity};
 use crate::{
-    context::{Context, Timer},
-    peers::{Peer, poll_peer},
+    events::{Event, Events},
+    peers::Peer,
+    progress::Mode,
+    state::State,
+    timers::find_next_deadline,
+    tuning::TUNING,
 };
 
-const SEARCH_INTERVAL: Duration = Duration::from_millis(50);
-const SUBSCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The longest wait for a parent in the zone before a mirror subscribes to an authority.
-const MAX_ROOT_DELAY: Duration = Duration::from_secs(2);
-/// The same after the loss of a relay. Only its children search, and their subtrees wait for them.
-const MAX_ORPHAN_ROOT_DELAY: Duration = Duration::from_millis(300);
-/// A new parent has not sent the updates of the next few checkpoints, so those are not judged.
-const WARM_UP_CHECKPOINT_COUNT: u64 = 3;
-/// A poor checkpoint adds two to the score and a good one subtracts one.
-const MAX_POOR_SCORE: u32 = 6;
-/// From this score a mirror tells its children that the fault is above it.
-const DETACHED_POOR_SCORE: u32 = 4;
-/// The limit for a parent that has done so, which leaves it time to replace its own parent.
-const MAX_POOR_SCORE_AFTER_ROOT_LOSS: u32 = 16;
-/// A frame counts as at least this many bytes, since its signature check costs as much.
-const MIN_FRAME_COST: usize = 2 << 10;
-/// Per checkpoint, a parent may send this much more than twice the certified bytes.
-const SURPLUS_ALLOWANCE: usize = 64 << 10;
-/// The few relays that hold a larger checkpoint cannot supply a subtree with it as well as feed it.
-const LARGE_CHECKPOINT_BYTES: usize = 4 << 20;
-
-/// A parent whose frames stop for this long is polled, since a host that loses power closes no connection.
-const MAX_FRAME_GAP: Duration = Duration::from_millis(150);
-/// It is replaced unless a reply or a frame arrives within this time.
-const LIVENESS_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// Distinguishes a dead parent from one that has nothing to relay.
+/// Distinguishes a dead parent from one that has nothing to relay. A host that loses power closes no
+/// connection.
 #[derive(Clone, Copy, Debug)]
 enum Liveness {
     Idle,
     Streaming { poll_at: Duration },
-    Polled { deadline: Duration },
+    Polled { polled_at: Duration },
 }
 
 #[derive(Debug)]
@@ -53,340 +35,383 @@ struct Parent {
     id: NodeId,
     /// From the root, or from the ancestor that has lost its feed, to the parent.
     path: Vec<NodeId>,
-    /// Whether `path` has lacked a root since `poor_score` was last zero.
+    /// Whether `path` has lacked a root since `failure_score` was last zero.
     has_reported_root_loss: bool,
+    /// The last checkpoint of the parent's pushes, which follow the frames of their updates.
     pushed_through: CheckpointNumber,
-    /// The first checkpoint of the parent's latest push, which may not have been verified.
-    announced: CheckpointNumber,
-    /// The last checkpoint that is not judged. It is set when the first checkpoint arrives.
+    /// A new parent has not sent the updates of the next few checkpoints, so those are not judged.
     warm_up_through: Option<CheckpointNumber>,
-    poor_score: u32,
-    /// The last checkpoint that has added to `poor_score`.
-    last_poor: CheckpointNumber,
+    /// A checkpoint that the feed failed to supply adds two, and any other subtracts one.
+    failure_score: u32,
+    last_failure: CheckpointNumber,
     /// Received bytes that certified checkpoints do not account for.
     surplus_bytes: usize,
     liveness: Liveness,
+    frame_received_at: Option<Duration>,
 }
 
-#[derive(Debug, Default)]
-enum State {
-    #[default]
+#[derive(Debug)]
+enum Phase {
     Searching,
-    Requested {
-        peer: NodeId,
-        deadline: Duration,
-    },
+    Requested { peer: NodeId, deadline: Duration },
     Attached(Parent),
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Subscription {
-    state: State,
-    search_timer: Timer,
+    rng: ChaCha8Rng,
+    phase: Phase,
+    next_search_at: Duration,
     /// Until then the search considers only mirrors in the zone. `None` until a search starts.
     root_allowed_at: Option<Duration>,
+    /// When each authority's feed last failed.
+    root_failures: BTreeMap<NodeId, Duration>,
     /// The tag of the newest batch, from which the next parent resumes.
     last_commitment: Option<CommitmentDigest>,
 }
 
 impl Subscription {
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        let (next_search_at, root_allowed_at, root_failures, last_commitment) = Default::default();
+        Self {
+            rng,
+            phase: Phase::Searching,
+            next_search_at,
+            root_allowed_at,
+            root_failures,
+            last_commitment,
+        }
+    }
+
     pub fn parent(&self) -> Option<NodeId> {
-        match &self.state {
-            State::Attached(parent) => Some(parent.id),
-            _ => None,
-        }
+        self.get_attached().map(|parent| parent.id)
     }
 
-    /// Returns the relays above this mirror; none while it has no parent or a poor one.
+    /// Returns the relays above this mirror; none while it has no parent or is about to replace it.
     pub fn get_ancestors(&self) -> &[NodeId] {
-        match &self.state {
-            // The children have seen the same path without a root. Repeating that would count against
-            // this mirror, for longer at each level of the tree.
-            State::Attached(parent)
-                if parent.has_reported_root_loss || parent.poor_score < DETACHED_POOR_SCORE =>
-            {
-                &parent.path
-            }
-            _ => &[],
-        }
-    }
-
-    /// Returns the last checkpoint on which the parent is not judged.
-    pub fn get_warm_up_through(&self) -> Option<CheckpointNumber> {
-        let State::Attached(parent) = &self.state else { return None };
-        parent.warm_up_through
+        // After a root loss the children have seen a path without a root. Repeating that would count
+        // against this mirror, for longer at each level of the tree.
+        let is_kept = |parent: &&Parent| {
+            parent.has_reported_root_loss || parent.failure_score + 2 < 2 * TUNING.max_feed_failures
+        };
+        self.get_attached().filter(is_kept).map_or(&[], |parent| &parent.path)
     }
 
     /// Returns the parent, or the peer that was asked to become it.
     pub fn get_upstream_peer(&self) -> Option<NodeId> {
-        match self.state {
-            State::Requested { peer, .. } => Some(peer),
+        match self.phase {
+            Phase::Requested { peer, .. } => Some(peer),
             _ => self.parent(),
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        // While lagging, the feed would only duplicate bytes that the range path fetches.
-        if context.progress.is_lagging() {
-            self.cancel_subscription(context);
-            self.root_allowed_at = None;
-            return;
-        }
-        match self.state {
-            State::Attached(Parent { id, .. }) if context.peers.is_banned(id) => {
-                self.cancel_subscription(context)
-            }
-            State::Requested { peer, deadline } if context.clock.is_due(deadline) => {
-                context.penalize_peer(
-                    peer,
-                    IncidentKind::Refusal,
-                    "no reply to a feed subscription",
-                );
-                self.cancel_subscription(context);
-            }
-            _ => {}
-        }
-        self.check_liveness(context);
-        let root_allowed_at =
-            *self.root_allowed_at.get_or_insert_with(|| draw_root_time(context, MAX_ROOT_DELAY));
-        if matches!(self.state, State::Searching)
-            && self.search_timer.try_fire(&mut context.clock, SEARCH_INTERVAL)
-            && let Some(peer) = choose_parent(context, root_allowed_at)
-        {
-            let deadline = context.clock.schedule_after(SUBSCRIBE_TIMEOUT);
-            self.state = State::Requested { peer, deadline };
-            context.send_message(peer, SyncMessage::Subscribe(self.last_commitment));
-        }
+    /// Returns the last checkpoint that the parent has pushed. It pushes them in order.
+    pub fn get_pushed_through(&self) -> Option<CheckpointNumber> {
+        self.get_attached().map(|parent| parent.pushed_through)
     }
 
-    /// Leaves a silent parent. It only loses rank, since the cause may be a pause of this process.
-    fn check_liveness(&mut self, context: &mut Context) {
-        let State::Attached(parent) = &mut self.state else { return };
-        match parent.liveness {
-            Liveness::Streaming { poll_at } if context.clock.is_due(poll_at) => {
-                poll_peer(context, parent.id);
-                let deadline = context.clock.schedule_after(LIVENESS_TIMEOUT);
-                parent.liveness = Liveness::Polled { deadline };
+    pub fn is_streaming(&self, now: Duration) -> bool {
+        let received_at = self.get_attached().and_then(|parent| parent.frame_received_at);
+        received_at.is_some_and(|time| now < time + TUNING.feed_timeout / 2)
+    }
+
+    /// Returns the next deadline.
+    pub fn advance(&mut self, state: &State, events: &mut Events) -> Option<Duration> {
+        let now = state.now();
+        if state.progress.mode == Mode::CatchingUp {
+            self.cancel_subscription(state, events);
+            self.root_allowed_at = None;
+            return None;
+        }
+        match self.phase {
+            Phase::Attached(Parent { id, .. }) if state.peers.is_banned(id) => {
+                self.cancel_subscription(state, events)
             }
-            Liveness::Polled { deadline } if context.clock.is_due(deadline) => {
-                parent.liveness = Liveness::Idle;
-                if let Some(peer) = context.peers.get_mut(parent.id)
-                    && peer.polled_at.is_some_and(|time| time + LIVENESS_TIMEOUT <= deadline)
-                {
-                    peer.record_failure(context.clock.now);
-                    refresh_feed_offers(context);
-                    self.cancel_subscription(context);
-                }
+            Phase::Requested { peer, deadline } if deadline <= now => {
+                events.emit(Event::Timeout(peer));
+                events.emit(Event::ForgetFeedOffer(peer));
+                self.cancel_subscription(state, events);
             }
             _ => {}
+        }
+        let liveness_deadline = self.check_liveness(state, events);
+        let root_allowed_at = *self
+            .root_allowed_at
+            .get_or_insert_with(|| now + draw_delay(&mut self.rng, TUNING.max_root_delay));
+        if matches!(self.phase, Phase::Searching) && self.next_search_at <= now {
+            self.next_search_at = now + TUNING.frame_delay;
+            if let Some(peer) = self.choose_parent(state, root_allowed_at <= now) {
+                // The live lane may need its handshakes first.
+                let deadline =
+                    now + TUNING.feed_timeout + 4 * state.peers.estimate_reply_time(peer);
+                self.phase = Phase::Requested { peer, deadline };
+                events.send_message(peer, SyncMessage::Subscribe(self.last_commitment));
+            }
+        }
+        match self.phase {
+            Phase::Searching => Some(self.next_search_at),
+            Phase::Requested { deadline, .. } => Some(deadline),
+            Phase::Attached(_) => liveness_deadline,
         }
     }
 
     /// Returns whether `peer` is upstream.
-    pub fn handle_path(&mut self, context: &mut Context, peer: NodeId, path: Vec<NodeId>) -> bool {
+    pub fn handle_path(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        path: Vec<NodeId>,
+    ) -> bool {
         if self.get_upstream_peer() != Some(peer) {
             return false;
         }
         let is_acceptable = (has_root(&path) || self.parent().is_some())
             && path.last() == Some(&peer)
-            && path.len() <= MAX_FEED_DEPTH
-            && !path.contains(&context.node_id());
+            && path.len() <= TUNING.max_feed_depth
+            && !path.contains(&state.node_id());
         if !is_acceptable {
-            if let Some(peer) = context.peers.get_mut(peer) {
-                peer.feed_depth = None;
-            }
-            self.cancel_subscription(context);
-        } else if let State::Attached(parent) = &mut self.state {
+            events.emit(Event::ForgetFeedOffer(peer));
+            self.cancel_subscription(state, events);
+        } else if let Phase::Attached(parent) = &mut self.phase {
             parent.has_reported_root_loss |= !has_root(&path);
             parent.path = path;
         } else {
-            self.state = State::Attached(Parent {
+            self.phase = Phase::Attached(Parent {
                 id: peer,
                 path,
                 has_reported_root_loss: false,
                 pushed_through: CheckpointNumber::GENESIS,
-                announced: CheckpointNumber::GENESIS,
                 warm_up_through: None,
-                poor_score: 0,
-                last_poor: CheckpointNumber::GENESIS,
+                failure_score: 0,
+                last_failure: CheckpointNumber::GENESIS,
                 surplus_bytes: 0,
                 liveness: Liveness::Idle,
+                frame_received_at: None,
             });
         }
         true
     }
 
     /// Checks a frame from the parent, and replaces the parent if it fails.
-    pub fn accept_frame(&mut self, context: &mut Context, frame: &Signed<FeedFrame>) -> bool {
-        let State::Attached(parent) = &mut self.state else { return false };
-        parent.surplus_bytes += encoded_len(frame).max(MIN_FRAME_COST);
-        if parent.surplus_bytes > compute_pool_capacity(&context.config) {
-            self.replace_parent(context, IncidentKind::PoorFeed, "the feed overflows the pool");
-        } else if let Err(error) = frame.verify(&context.config.committee) {
-            self.replace_parent(
-                context,
-                IncidentKind::UnsignedGarbage,
-                format!("feed frame: {error}"),
-            );
+    pub fn accept_frame(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        frame: &Signed<FeedFrame>,
+    ) -> bool {
+        let (now, Phase::Attached(parent)) = (state.now(), &mut self.phase) else { return false };
+        // The signature check of a small frame costs as much as this many bytes.
+        parent.surplus_bytes += encoded_len(frame).max(TUNING.min_cost_bytes as usize / 8);
+        if parent.surplus_bytes > compute_pool_capacity(&state.config) {
+            self.replace_parent(state, events);
+        } else if let Err(error) = frame.verify(&state.config.committee) {
+            let detail = format_args!("feed frame: {error}");
+            events.report_incident(parent.id, IncidentKind::UnsignedGarbage, detail);
+            self.replace_parent(state, events);
         } else if let Some(batch) = frame.body.batches.last() {
             self.last_commitment = Some(batch.commitment);
-            parent.liveness = Liveness::Streaming { poll_at: context.clock.now + MAX_FRAME_GAP };
+            parent.liveness = Liveness::Streaming { poll_at: now + TUNING.timeout_margin };
+            parent.frame_received_at = Some(now);
         }
         self.parent().is_some()
     }
 
-    /// Notes that the parent pushed a window that starts at `first`.
-    pub fn record_announcement(&mut self, first: CheckpointNumber) {
-        if let State::Attached(parent) = &mut self.state {
-            parent.announced = first;
-        }
-    }
-
-    /// Tells whether the parent may still push checkpoint `number`. It pushes them in order.
-    pub fn expects_push(&self, number: CheckpointNumber) -> bool {
-        matches!(&self.state, State::Attached(parent) if parent.announced < number)
-    }
-
-    /// Notes that the parent was the first to deliver the manifests through `number`.
+    /// Notes that the parent has pushed the manifests through `number`.
     pub fn record_push(&mut self, number: CheckpointNumber) {
-        if let State::Attached(parent) = &mut self.state {
-            parent.pushed_through = number;
+        if let Phase::Attached(parent) = &mut self.phase {
+            parent.pushed_through = parent.pushed_through.max(number);
         }
     }
 
-    /// Scores the parent on one checkpoint, for which the feed supplied `guess_count` updates.
+    /// Scores the parent on one checkpoint, for which the feed supplied `guess_count` updates. While
+    /// this replica's link is busy, a late or short feed is no sign of a slow parent.
     pub fn score_checkpoint(
         &mut self,
-        context: &mut Context,
-        manifest: &Manifest,
-        guess_count: usize,
+        state: &State,
+        events: &mut Events,
+        (manifest, guess_count): (&Manifest, usize),
+        is_link_busy: bool,
     ) {
-        let State::Attached(parent) = &mut self.state else { return };
-        let allowance = 2 * manifest.count_chunk_bytes() + SURPLUS_ALLOWANCE;
-        parent.surplus_bytes = parent.surplus_bytes.saturating_sub(allowance);
+        let Phase::Attached(parent) = &mut self.phase else { return };
+        let header = &manifest.header;
+        let allowance = 2 * manifest.count_chunk_bytes() + 4 * TUNING.min_cost_bytes as usize;
         let warm_up_through =
-            CheckpointNumber(context.progress.target().0 + WARM_UP_CHECKPOINT_COUNT);
-        if manifest.header.number <= *parent.warm_up_through.get_or_insert(warm_up_through) {
+            CheckpointNumber(state.progress.target.0 + u64::from(TUNING.max_feed_failures));
+        let is_warm = header.number > *parent.warm_up_through.get_or_insert(warm_up_through);
+        parent.surplus_bytes = parent.surplus_bytes.saturating_sub(allowance);
+        // The frames of later checkpoints are no surplus.
+        let lag = state.progress.target.0.saturating_sub(header.number.0) as usize;
+        if !is_warm {
             return;
         }
-        let certified_count = manifest.header.update_count as usize;
-        let is_short = guess_count < certified_count * 3 / 4;
-        if is_short && manifest.count_chunk_bytes() > LARGE_CHECKPOINT_BYTES {
-            context.progress.record_feed_loss(context.clock.now);
+        if parent.surplus_bytes
+            > (8 + lag) * allowance.max(state.progress.get_ledger_rate() as usize / 2)
+        {
+            self.raise_score(
+                state,
+                events,
+                header.number,
+                2,
+                Some("delivers mostly updates that are not certified"),
+            );
+            return;
         }
-        let fault = if parent.pushed_through < manifest.header.number {
-            "pushes checkpoints late"
-        } else if is_short {
-            "delivers less than three quarters of the certified updates"
-        } else if parent.surplus_bytes > 8 * allowance {
-            "delivers mostly updates that are not certified"
-        } else if !has_root(&parent.path) {
+        if is_link_busy {
+            return;
+        }
+        if parent.pushed_through < header.number
+            || guess_count < header.update_count as usize * 3 / 4
             // No mirror below such a path accepts children.
-            "reports no root"
+            || !has_root(&parent.path)
+        {
+            self.raise_score(state, events, header.number, 2, None);
         } else {
-            parent.poor_score = parent.poor_score.saturating_sub(1);
-            parent.has_reported_root_loss &= parent.poor_score > 0;
-            return;
-        };
-        self.raise_poor_score(context, manifest.header.number, 2, fault);
+            parent.failure_score = parent.failure_score.saturating_sub(1);
+            parent.has_reported_root_loss &= parent.failure_score > 0;
+        }
     }
 
     /// Revises the score of checkpoint `number`, whose guess had enough updates but proved useless.
-    pub fn record_poor_guess(&mut self, context: &mut Context, number: CheckpointNumber) {
-        let State::Attached(parent) = &self.state else { return };
-        if parent.warm_up_through.is_some_and(|last| number > last.max(parent.last_poor)) {
-            // The checkpoint has subtracted one.
-            self.raise_poor_score(context, number, 3, "delivers wrong updates or wrong sketches");
-        }
-    }
-
-    fn raise_poor_score(
+    pub fn record_failed_guess(
         &mut self,
-        context: &mut Context,
+        state: &State,
+        events: &mut Events,
         number: CheckpointNumber,
-        increment: u32,
-        fault: &str,
     ) {
-        let State::Attached(parent) = &mut self.state else { return };
-        parent.poor_score += increment;
-        parent.last_poor = number;
-        let max_score = if parent.has_reported_root_loss {
-            MAX_POOR_SCORE_AFTER_ROOT_LOSS
-        } else {
-            MAX_POOR_SCORE
-        };
-        if parent.poor_score >= max_score {
-            self.replace_parent(context, IncidentKind::PoorFeed, fault);
+        let Some(parent) = self.get_attached() else { return };
+        if parent.warm_up_through.is_some_and(|last| number > last.max(parent.last_failure)) {
+            // The checkpoint has subtracted one.
+            self.raise_score(
+                state,
+                events,
+                number,
+                3,
+                Some("delivers wrong updates or wrong sketches"),
+            );
         }
     }
 
     /// Resumes the search if `peer` is upstream. One that replaces an authority needs no delay,
     /// since it does not add to the feeds that authorities serve.
-    pub fn remove_upstream_peer(&mut self, context: &mut Context, peer: NodeId) {
+    pub fn remove_upstream_peer(&mut self, state: &State, events: &mut Events, peer: NodeId) {
         if self.get_upstream_peer() != Some(peer) {
             return;
         }
-        if let State::Attached(parent) = &self.state {
+        if let Phase::Attached(parent) = std::mem::replace(&mut self.phase, Phase::Searching) {
+            tracing::debug!(parent = %peer, score = parent.failure_score, "leaving the feed parent");
             // Deeper peers may be descendants, whose offers this loss has made void.
-            context.peers.forget_feed_offers(parent.path.len() + 1);
-        }
-        match self.parent() {
-            Some(NodeId::Authority(_)) => self.root_allowed_at = Some(context.clock.now),
-            Some(NodeId::Mirror(_)) => {
-                self.root_allowed_at = Some(draw_root_time(context, MAX_ORPHAN_ROOT_DELAY))
+            let is_deeper = |other: &&Peer| {
+                other.feed_depth.is_some_and(|depth| usize::from(depth) > parent.path.len())
+            };
+            for other in state.peers.iter().filter(is_deeper) {
+                events.emit(Event::ForgetFeedOffer(other.id));
             }
-            None => {}
+            // Only the lost relay's children search, and their subtrees wait for them.
+            let max_delay = 2 * TUNING.timeout_margin;
+            let delay = if peer.is_authority() {
+                Duration::ZERO
+            } else {
+                draw_delay(&mut self.rng, max_delay)
+            };
+            self.root_allowed_at = Some(state.now() + delay);
         }
-        self.state = State::Searching;
-        context.clock.schedule_after(SEARCH_INTERVAL);
     }
 
-    fn replace_parent(&mut self, context: &mut Context, kind: IncidentKind, detail: impl ToString) {
-        if let State::Attached(parent) = &self.state {
-            context.counters.feed_parents_replaced += 1;
-            context.penalize_peer(parent.id, kind, detail);
+    pub fn replace_parent(&mut self, state: &State, events: &mut Events) {
+        if let Some(id) = self.parent() {
+            events.counters.feed_parents_replaced += 1;
+            events.emit(Event::Timeout(id));
+            self.root_failures.extend(id.is_authority().then_some((id, state.now())));
         }
-        self.cancel_subscription(context);
+        self.cancel_subscription(state, events);
     }
 
-    pub fn cancel_subscription(&mut self, context: &mut Context) {
+    pub fn cancel_subscription(&mut self, state: &State, events: &mut Events) {
         if let Some(peer) = self.get_upstream_peer() {
-            context.send_message(peer, SyncMessage::Unsubscribe);
-            self.remove_upstream_peer(context, peer);
+            events.send_message(peer, SyncMessage::Unsubscribe);
+            self.remove_upstream_peer(state, events, peer);
         }
     }
-}
 
-/// Forgets all feed offers, and polls the peers that made them. Those may have failed together with the
-/// parent, and a subscription to each would then take [`SUBSCRIBE_TIMEOUT`].
-fn refresh_feed_offers(context: &mut Context) {
-    for id in context.peers.forget_feed_offers(0) {
-        poll_peer(context, id);
+    fn get_attached(&self) -> Option<&Parent> {
+        match &self.phase {
+            Phase::Attached(parent) => Some(parent),
+            _ => None,
+        }
+    }
+
+    /// Polls a parent whose frames have stopped, and leaves it if it does not answer in time. Returns the
+    /// next deadline.
+    fn check_liveness(&mut self, state: &State, events: &mut Events) -> Option<Duration> {
+        let (now, Phase::Attached(parent)) = (state.now(), &mut self.phase) else { return None };
+        if let Liveness::Streaming { poll_at } = parent.liveness {
+            if now < poll_at {
+                return Some(poll_at);
+            }
+            events.emit(Event::Poll { id: parent.id, follow: true });
+            parent.liveness = Liveness::Polled { polled_at: now };
+        }
+        let Liveness::Polled { polled_at } = parent.liveness else { return None };
+        let deadline = polled_at + TUNING.tick + 2 * state.peers.estimate_reply_time(parent.id);
+        if state.peers.get(parent.id).is_some_and(|peer| peer.reported_at > Some(polled_at)) {
+            parent.liveness = Liveness::Idle;
+        } else if deadline <= now {
+            events.emit(Event::Timeout(parent.id));
+            // Other candidates may have failed together with the parent, so they must renew their offers.
+            for peer in state.peers.iter().filter(|peer| peer.feed_depth.is_some()) {
+                events.emit(Event::ForgetFeedOffer(peer.id));
+                events.emit(Event::Poll { id: peer.id, follow: peer.is_followed });
+            }
+            self.cancel_subscription(state, events);
+            self.next_search_at = now + Duration::from_micros(1);
+        }
+        find_next_deadline(now, [Some(deadline)])
+    }
+
+    /// A parent that has reported a root loss gets time to replace its own parent.
+    fn raise_score(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        number: CheckpointNumber,
+        increment: u32,
+        fault: Option<&str>,
+    ) {
+        let Phase::Attached(parent) = &mut self.phase else { return };
+        parent.failure_score += increment;
+        parent.last_failure = number;
+        let limit = 2 * TUNING.max_feed_failures;
+        if parent.failure_score >= if parent.has_reported_root_loss { limit * 8 / 3 } else { limit }
+        {
+            if let Some(fault) = fault {
+                events.report_incident(parent.id, IncidentKind::PoorFeed, fault);
+            }
+            self.replace_parent(state, events);
+        }
+    }
+
+    /// Prefers the shallowest mirror in the zone, then an authority there, then any other peer. After
+    /// an authority's feed has failed all are equal, because the Byzantine ones may all be in this zone.
+    fn choose_parent(&mut self, state: &State, allows_any: bool) -> Option<NodeId> {
+        let now = state.now();
+        let prefers_zone =
+            self.root_failures.values().all(|&time| time + TUNING.long_period <= now);
+        let candidates = state.list_usable_peers().filter(|peer| {
+            peer.feed_depth.is_some()
+                && (allows_any || peer.is_zone_mirror() && peer.count_failures(now) < 2)
+        });
+        let parent = candidates.min_by_key(|peer| {
+            let distance =
+                (!peer.is_zone_mirror(), prefers_zone && !peer.is_in_zone, peer.feed_depth);
+            (peer.count_failures(now), distance, self.rng.random::<u32>())
+        });
+        parent.map(|peer| peer.id)
     }
 }
 
-/// The delay is the greatest of several draws, so few mirrors of a zone draw a short one. Those
-/// subscribe to authorities, and the rest find them before their own delays end.
-fn draw_root_time(context: &mut Context, max_delay: Duration) -> Duration {
-    let draws = (0..4).map(|_| context.rng.random_range(Duration::ZERO..max_delay));
-    context.clock.now + draws.max().unwrap_or_default()
-}
-
-/// Prefers the shallowest mirror in the zone, then an authority there, then any other peer. After
-/// an authority's poor feed all are equal, because the Byzantine ones may all be in this zone.
-fn choose_parent(context: &mut Context, root_allowed_at: Duration) -> Option<NodeId> {
-    let now = context.clock.now;
-    let prefers_zone =
-        !context.peers.iter().any(|peer| peer.id.is_authority() && peer.had_poor_feed(now));
-    let allows_any = root_allowed_at <= now;
-    let is_eligible = |peer: &&Peer| {
-        peer.feed_depth.is_some()
-            && (allows_any || (peer.is_local_mirror() && peer.is_reliable(now)))
-    };
-    let candidates = context.peers.list_usable(now).filter(is_eligible);
-    let parent = candidates.min_by_key(|peer| {
-        let distance = (!peer.is_local_mirror(), prefers_zone && !peer.is_in_zone, peer.feed_depth);
-        (peer.count_failures(now), distance, context.rng.next_u32())
-    });
-    parent.map(|peer| peer.id)
+/// Returns the greatest of several draws, so few mirrors of a zone draw a short delay. Those subscribe
+/// to authorities, and the rest find them before their own delays end.
+fn draw_delay(rng: &mut ChaCha8Rng, max_delay: Duration) -> Duration {
+    (0..4).map(|_| rng.random_range(Duration::ZERO..max_delay)).max().unwrap_or_default()
 }

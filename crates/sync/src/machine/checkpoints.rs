@@ -1,4 +1,4 @@
-//! A checkpoint's way to the store: its manifest is verified, it enters the reorder window, the
+//! A checkpoint's way to the store: its manifest is verified, it is admitted to the reorder window, the
 //! live or the range path supplies its chunks, and the store reports it durable.
 
 use std::time::Duration;
@@ -8,220 +8,269 @@ use quorumsync_types::{CheckpointHeader, CheckpointProof, VerifiedChunk, Verifie
 use super::SyncMachine;
 use crate::{
     Job, Payload, StoreReport,
-    live::{FeedPool, Resolution},
-    range::{REORDER_WINDOW_BYTES, REORDER_WINDOW_CHUNKS},
-    store_queue::StoreQueue,
+    fetch::{Item, WindowDemand},
+    live::{FeedPool, LateFeedDecision, Resolution},
+    progress::is_recent,
+    timers::Timer,
+    tuning::TUNING,
     verification::CertifiedCheckpoint,
 };
-
-/// No further manifests are requested while this many are in memory.
-const MAX_PENDING_CHECKPOINTS: u64 = 2048;
-/// How long a feed parent's push may trail another peer's advertisement.
-const PUSH_DELAY: Duration = Duration::from_millis(150);
-/// The same for an authority's own builder.
-const BUILD_DELAY: Duration = Duration::from_millis(500);
 
 impl SyncMachine {
     /// Tells whether more manifests fit in memory and on disk.
     pub(super) fn has_manifest_capacity(&self) -> bool {
-        let progress = &self.context.progress;
-        self.bootstrap.is_none()
-            && progress.count_pending_checkpoints() < MAX_PENDING_CHECKPOINTS
-            && progress.count_pending_bytes() < 2 * REORDER_WINDOW_BYTES
+        let progress = &self.state.progress;
+        !self.is_awaiting_snapshot()
+            && progress.count_pending_checkpoints() < TUNING.reorder_window_length as u64 / 2
+            && progress.count_pending_bytes() < 2 * TUNING.reorder_window_bytes
             && self.store_queue.has_space_through(&progress.verified, &progress.stored)
     }
 
     /// Returns `false`, and drops `window`, unless it extends the verified manifests.
     pub(super) fn extend_manifests(&mut self, window: &VerifiedWindow) -> bool {
-        let context = &mut self.context;
-        let next = context.progress.verified.number.next();
-        if self.bootstrap.is_some()
+        let (now, verified) = (self.state.now(), self.state.progress.verified);
+        let next = verified.number.next();
+        if self.is_awaiting_snapshot()
             || self.fork.get_forked_at().is_some()
             || !(window.first_number()..=window.last_number()).contains(&next)
         {
             return false;
         }
-        let parent_digest = context.progress.verified.compute_digest();
+        let parent_digest = verified.compute_digest();
         if !window.manifests().iter().any(|child| child.header.parent_digest == parent_digest) {
             let checkpoint = CheckpointProof::build(next, window.manifests(), window.certificate());
-            self.fork.record_conflict(context, checkpoint);
+            self.fork.record_conflict(&self.state, &mut self.events, checkpoint);
             return false;
         }
-        context.progress.record_verified(window.certificate().header, context.clock.now);
-        self.windows.withdraw_obsolete_requests(context);
+        self.state.progress.record_verified(window.certificate().header);
+        self.fetcher.withdraw_verified_windows(&self.state, &mut self.events);
         let checkpoints = CertifiedCheckpoint::list_in_window(window);
-        self.backlog
-            .extend(checkpoints.filter(|checkpoint| checkpoint.manifest().header.number >= next));
-        self.relay.push_window(context, window);
+        let checkpoints =
+            checkpoints.filter(|checkpoint| checkpoint.manifest().header.number >= next);
+        self.backlog.extend(checkpoints.map(|checkpoint| (checkpoint, now)));
         self.store_queue.push_window(window.clone());
         true
     }
 
     pub(super) fn store_checkpoint(&mut self, window: VerifiedWindow, chunks: Vec<VerifiedChunk>) {
-        self.context.progress.raise_target(window.last_number(), self.context.clock.now);
+        self.state.progress.raise_target(window.last_number());
         if self.store_queue.is_full() || self.fork.get_forked_at().is_some() {
             return;
         }
-        if self.has_manifest_capacity()
-            && self.extend_manifests(&window)
+        let is_extended = self.has_manifest_capacity() && self.extend_manifests(&window);
+        self.admit_checkpoints();
+        if is_extended
             && self.relay.child_count() > 0
             && let [manifest] = window.manifests()
             && chunks.len() == manifest.chunks.len().max(1)
         {
-            self.context.start_job(Job::CacheUpdates(
-                Box::new(manifest.header),
-                Payload::Chunks(chunks.clone()),
-            ));
+            let payload = Payload::Chunks(chunks.clone());
+            self.events.start_job(Job::CacheUpdates(Box::new(manifest.header), payload));
         }
-        self.admit_checkpoints();
+        let chunks = self.take_missing_chunks(chunks);
+        self.accept_chunks(chunks, window.manifests().len() as f64);
+    }
+
+    /// Queues chunks that were missing, and that make up `checkpoint_count` checkpoints.
+    pub(super) fn accept_chunks(&mut self, chunks: Vec<VerifiedChunk>, checkpoint_count: f64) {
+        self.record_delivery(
+            chunks.iter().map(|chunk| chunk.bytes().len()).sum(),
+            checkpoint_count,
+        );
         for chunk in chunks {
-            if self.downloader.missing.remove_chunk(chunk.position()) {
-                self.accept_chunk(chunk);
-            }
+            let is_repair = chunk.position().checkpoint <= self.state.progress.stored.number;
+            self.events.counters.chunks_repaired += u64::from(is_repair);
+            self.store_queue.push_chunk(chunk);
         }
     }
 
-    pub(super) fn accept_chunk(&mut self, chunk: VerifiedChunk) {
-        let context = &mut self.context;
-        if chunk.position().checkpoint <= context.progress.stored.number {
-            context.counters.chunks_repaired += 1;
-        }
-        self.store_queue.push_chunk(chunk);
-    }
-
-    fn accept_payload(&mut self, chunks: Vec<VerifiedChunk>) {
-        for chunk in chunks {
-            self.context.progress.record_chunk_bytes(chunk.bytes().len());
-            self.accept_chunk(chunk);
-        }
+    pub(super) fn record_delivery(&mut self, byte_count: usize, checkpoint_count: f64) {
+        let now = self.state.now();
+        self.state.progress.record_delivery(byte_count, checkpoint_count, now);
+        self.fetcher.retry_budget.record_useful_bytes(byte_count);
     }
 
     pub(super) fn handle_store_report(&mut self, mut report: StoreReport) {
-        let (context, missing) = (&mut self.context, &mut self.downloader.missing);
-        self.store_queue.handle_report(context, &mut report);
+        self.store_queue.handle_report(&self.state, &mut report);
         if let Some(checkpoint) = report.conflicting_checkpoint.take() {
-            self.fork.record_conflict(context, checkpoint);
+            self.fork.record_conflict(&self.state, &mut self.events, checkpoint);
         }
-        missing.remove_checkpoints(context.progress.stored.number.next()..=report.stored.number);
+        let newly_stored = self.state.progress.stored.number.next()..=report.stored.number;
+        self.fetcher.missing.remove_checkpoints(newly_stored);
         for &position in &report.held_chunks {
-            missing.remove_chunk(position);
+            self.fetcher.remove_chunk(&mut self.events, position);
         }
-        context.progress.record_stored(report.stored, context.clock.now);
+        self.state.progress.record_stored(report.stored);
         self.advertiser.handle_report(&report);
         self.set_pruned_through(report.pruned_through);
         self.repairer.damaged_item_count = report.damaged_item_count;
     }
 
     pub(super) fn advance_downloads(&mut self) {
-        self.bootstrap
-            .take_if(|bootstrap| bootstrap.advance(&mut self.context, &mut self.store_queue));
+        let now = self.state.now();
+        self.advance_snapshot();
+        let is_waiting = !self.backlog.is_empty() && self.subscription.parent().is_some();
+        let has_retry_budget = self.fetcher.retry_budget.is_available(&self.state);
+        self.feed_congestion.observe_link(
+            &self.state,
+            (is_waiting, !self.fetcher.missing.is_empty()),
+            has_retry_budget,
+        );
         self.admit_checkpoints();
-        let feed_parent = self.subscription.parent();
-        let warm_up_through = self.subscription.get_warm_up_through();
-        if self.reconciler.advance(&mut self.context, feed_parent, warm_up_through) {
-            self.pool = FeedPool::new(&self.context.config);
+        self.advance_reconciliation();
+        self.apply_events();
+        let deadline = self.repairer.advance(&mut self.events, &self.fetcher.missing, now);
+        self.timers.set_deadline(Timer::Repair, deadline);
+
+        let windows = [self.find_window_demand(), self.repairer.get_window_demand()];
+        let accepts_chunks = !self.store_queue.is_full() && !self.store_queue.is_disk_full();
+        let deadline = self.fetcher.advance(&self.state, &mut self.events, windows, accepts_chunks);
+        self.timers.set_deadline(Timer::Fetch, deadline);
+
+        let progress = &mut self.state.progress;
+        let lacks_manifests = windows[0].is_some() && progress.verified.number < progress.target;
+        let lacks_chunks = self.reconciler.has_attempts() || !self.fetcher.missing.is_empty();
+        progress.set_awaiting_peers(accepts_chunks && (lacks_manifests || lacks_chunks), now);
+    }
+
+    fn advance_reconciliation(&mut self) {
+        if self.reconciler.advance(&self.state, &mut self.events, self.subscription.parent()) {
+            self.pool = FeedPool::new(&self.state.config);
             self.relay.discard_retained_frames();
         }
-        while let Some(number) = self.reconciler.poll_poor_guess() {
-            self.subscription.record_poor_guess(&mut self.context, number);
+        while let Some(number) = self.reconciler.poll_failed_guess() {
+            self.subscription.record_failed_guess(&self.state, &mut self.events, number);
         }
         while let Some(resolution) = self.reconciler.poll_resolution() {
             match resolution {
                 Resolution::Complete(chunks, header, updates) => {
                     // The children then wait neither for this node's disk nor for hashing.
                     if self.relay.child_count() > 0 {
-                        self.context.start_job(Job::CacheUpdates(header, Payload::Hashed(updates)));
+                        self.events.start_job(Job::CacheUpdates(header, Payload::Hashed(updates)));
                     }
-                    self.accept_payload(chunks);
+                    self.accept_chunks(chunks, 1.0);
                 }
                 Resolution::NeedsChunks(checkpoint) => {
-                    self.context.counters.checkpoints_from_chunks += 1;
+                    self.events.counters.checkpoints_from_chunks += 1;
                     self.add_missing_chunks(checkpoint);
                 }
             }
         }
-        self.accept_late_feed();
-
-        let next = self.context.progress.verified.number.next();
-        let (first, delay) =
-            (self.has_manifest_capacity().then_some(next), self.get_window_delay());
-        let context = &mut self.context;
-        self.windows.advance(context, first, delay);
-        self.downloader.expire_requests(context);
-        if !self.store_queue.is_full() && !self.store_queue.is_disk_full() {
-            self.repairer.advance(context, &self.downloader.missing);
-            self.downloader.send_requests(context, feed_parent);
-        }
-        if !self.downloader.missing.is_empty() {
-            context.progress.lacked_chunks_at = Some(context.clock.now);
-        }
-        let is_waiting = self.windows.is_waiting_for(next)
-            || self.reconciler.has_attempts()
-            || !self.downloader.missing.is_empty();
-        context.progress.set_waiting_for_peers(is_waiting, context.clock.now);
-    }
-
-    fn accept_late_feed(&mut self) {
         while let Some((mut chunks, header)) =
-            self.incomplete.poll_complete(&self.context, &mut self.pool)
+            self.incomplete.poll_complete(&self.state, &mut self.pool)
         {
+            let chunk_count = chunks.len() as f64;
             if self.reconciler.cancel_attempt(header.number) {
-                self.context.counters.checkpoints_from_feed += 1;
+                self.events.counters.checkpoints_from_feed += 1;
             } else {
-                chunks.retain(|chunk| self.downloader.missing.remove_chunk(chunk.position()));
+                chunks = self.take_missing_chunks(chunks);
             }
-            self.accept_payload(chunks);
+            let share = chunks.len() as f64 / chunk_count;
+            self.accept_chunks(chunks, share);
         }
+        self.timers
+            .set_deadline(Timer::Reconciliation, self.reconciler.find_deadline(self.state.now()));
     }
 
-    /// Returns how long to wait for a checkpoint to arrive unasked.
-    fn get_window_delay(&self) -> Duration {
-        if self.context.progress.is_lagging() {
+    fn take_missing_chunks(&mut self, mut chunks: Vec<VerifiedChunk>) -> Vec<VerifiedChunk> {
+        chunks.retain(|chunk| self.fetcher.remove_chunk(&mut self.events, chunk.position()));
+        chunks
+    }
+
+    /// An authority builds each checkpoint itself, and a feed parent pushes it.
+    fn find_window_demand(&self) -> Option<WindowDemand> {
+        let first = self.state.progress.verified.number.next();
+        let delay = if !is_recent(first, self.state.progress.target) {
             Duration::ZERO
-        } else if self.context.is_authority() {
-            BUILD_DELAY
-        } else if self.subscription.expects_push(self.context.progress.verified.number.next()) {
-            PUSH_DELAY
+        } else if self.state.is_authority() && !self.state.progress.is_lagging() {
+            TUNING.feed_timeout / 2
+        } else if self.subscription.get_pushed_through().is_some_and(|number| number < first) {
+            TUNING.timeout_margin
         } else {
             Duration::ZERO
-        }
+        };
+        self.has_manifest_capacity().then_some(WindowDemand { first, delay })
     }
 
     /// Starts on the checkpoints of the backlog that have come within the reorder window.
     fn admit_checkpoints(&mut self) {
-        let stored = self.context.progress.stored;
-        while let Some(checkpoint) = self.backlog.pop_front_if(|checkpoint| {
-            is_in_reorder_window(&checkpoint.manifest().header, &stored, &self.store_queue)
-        }) {
-            let (context, manifest) = (&mut self.context, checkpoint.manifest());
-            let guess = self.pool.take_guess(&manifest.cut, context.clock.now);
-            self.subscription.score_checkpoint(context, manifest, guess.update_count());
-            if context.is_authority() {
+        self.timers.set_deadline(Timer::Admission, None);
+        while let Some((checkpoint, verified_at)) = self.backlog.front().cloned()
+            && self.is_in_reorder_window(&checkpoint.manifest().header)
+            && !self.await_feed(&checkpoint, verified_at)
+        {
+            self.backlog.pop_front();
+            let (state, events, manifest) = (&self.state, &mut self.events, checkpoint.manifest());
+            if manifest.header.number == checkpoint.window().last_number() {
+                self.relay.push_window(state, events, checkpoint.window());
+            }
+            let guess = self.pool.take_guess(&manifest.cut, state.now());
+            let is_link_busy = self.feed_congestion.is_busy(state);
+            self.subscription.score_checkpoint(
+                state,
+                events,
+                (manifest, guess.update_count()),
+                is_link_busy,
+            );
+            if manifest.chunks.is_empty() {
+                self.record_delivery(0, 1.0);
+            } else if state.is_authority() {
                 self.add_missing_chunks(checkpoint);
-            } else if !manifest.chunks.is_empty() {
-                self.incomplete.record_guess(context, &checkpoint, &guess);
-                self.reconciler.start_attempt(context, checkpoint, guess);
+            } else {
+                self.incomplete.record_guess(state, &checkpoint, &guess);
+                self.reconciler.start_attempt(state, events, checkpoint, guess);
             }
         }
     }
 
+    /// Returns whether `checkpoint` has to wait for its feed.
+    fn await_feed(&mut self, checkpoint: &CertifiedCheckpoint, verified_at: Duration) -> bool {
+        let (state, manifest) = (&self.state, checkpoint.manifest());
+        let (number, update_count) =
+            (manifest.header.number, manifest.header.update_count as usize);
+        let missing_count = update_count.saturating_sub(self.pool.count_updates(&manifest.cut));
+        if missing_count == 0
+            || self.subscription.get_pushed_through().is_none_or(|last| last >= number)
+        {
+            return false;
+        }
+        let (is_streaming, budget) =
+            (self.subscription.is_streaming(state.now()), &mut self.fetcher.retry_budget);
+        match self.feed_congestion.decide_on_checkpoint(
+            state,
+            (number, verified_at),
+            is_streaming,
+            budget.is_available(state),
+        ) {
+            LateFeedDecision::Fetch => {}
+            LateFeedDecision::Hedge => budget
+                .charge_bytes((manifest.count_chunk_bytes() * missing_count / update_count) as u64),
+            LateFeedDecision::ReplaceParent => {
+                self.subscription.replace_parent(state, &mut self.events)
+            }
+            LateFeedDecision::WaitUntil(deadline) => {
+                self.timers.set_deadline(Timer::Admission, deadline);
+                return true;
+            }
+        }
+        false
+    }
+
     fn add_missing_chunks(&mut self, checkpoint: CertifiedCheckpoint) {
-        if checkpoint.manifest().header.number > self.context.progress.stored.number {
-            self.downloader.missing.add_chunks(checkpoint.list_chunks(), self.context.clock.now);
+        if checkpoint.manifest().header.number > self.state.progress.stored.number {
+            let items = checkpoint.list_chunks().map(Item::Chunk);
+            self.fetcher.missing.add_items(items, self.state.now());
         }
     }
-}
 
-/// The next checkpoint always qualifies, whatever its size.
-fn is_in_reorder_window(
-    header: &CheckpointHeader,
-    stored: &CheckpointHeader,
-    store_queue: &StoreQueue,
-) -> bool {
-    header.number <= stored.number.next()
-        || (store_queue.has_space_through(header, stored)
-            && header.cumulative_byte_count.saturating_sub(stored.cumulative_byte_count)
-                <= REORDER_WINDOW_BYTES
-            && header.cumulative_chunk_count.saturating_sub(stored.cumulative_chunk_count)
-                <= REORDER_WINDOW_CHUNKS as u64)
+    /// The next checkpoint always qualifies, whatever its size.
+    fn is_in_reorder_window(&self, header: &CheckpointHeader) -> bool {
+        let stored = &self.state.progress.stored;
+        header.number <= stored.number.next()
+            || (self.store_queue.has_space_through(header, stored)
+                && header.cumulative_byte_count - stored.cumulative_byte_count
+                    <= TUNING.reorder_window_bytes
+                && header.cumulative_chunk_count - stored.cumulative_chunk_count
+                    <= TUNING.reorder_window_length as u64)
+    }
 }

@@ -1,120 +1,141 @@
 //! Dispatches network events.
 
+use std::sync::Arc;
+
 use quorumsync_types::{
-    CheckpointNumber, ChunkReply, Contact, DataRequest, Envelope, Evidence, FeedFrame, Holdings,
-    IncidentKind, Lane, ManifestWindow, Message, MirrorId, NodeId, PollReply, Signed, SyncMessage,
+    CheckpointNumber, ChunkReply, DataRequest, Envelope, Evidence, FeedFrame, Holdings,
+    IncidentKind, Lane, ManifestWindow, Message, NodeId, PollReply, Signed, SyncMessage,
     UpdatesReply,
 };
-use std::sync::Arc;
 
 use super::SyncMachine;
 use crate::{
-    Action,
-    context::DeliveryPath,
+    events::{DeliveryPath, Event},
+    fetch::Key,
     live::Summary,
-    peers::{Discovery, Peer, poll_peer},
-    serving::FlowId,
+    peers::{Poller, register_with},
+    serve::FlowId,
 };
 
 impl SyncMachine {
-    pub(super) fn handle_connect(&mut self, peer: NodeId, lane: Lane) {
+    pub(super) fn handle_connect(&mut self, id: NodeId, lane: Lane) {
         if lane == Lane::Control {
-            Discovery::register_with(&mut self.context, peer);
-            poll_peer(&mut self.context, peer);
+            register_with(&self.state, &mut self.events, id);
+            if let Some(peer) = self.state.peers.get_mut(id) {
+                // The handshakes are no part of the round trip.
+                peer.polled_at = None;
+                self.events.emit(Event::Poll { id, follow: peer.is_followed });
+            }
         }
     }
 
-    pub(super) fn handle_disconnect(&mut self, peer: NodeId, lane: Lane) {
-        self.server.cancel_requests(FlowId { peer, lane });
-        match lane {
-            Lane::Control => {
-                self.advertiser.remove_follower(peer);
-                // A request may still wait for a live connection, whose failure causes no event.
-                if self.subscription.parent().is_none() {
-                    self.subscription.remove_upstream_peer(&mut self.context, peer);
-                }
-                if let Some(peer) = self.context.peers.get_mut(peer) {
-                    peer.record_disconnect();
-                }
-                self.downloader.cancel_requests(&mut self.context, peer);
-                // This makes the transport dial again.
-                poll_peer(&mut self.context, peer);
+    pub(super) fn handle_disconnect(&mut self, id: NodeId, lane: Lane) {
+        let (state, events) = (&self.state, &mut self.events);
+        self.uploads.cancel_requests(FlowId { peer: id, lane });
+        // A request may still wait for a live connection, whose failure causes no event.
+        if lane == Lane::Live || lane == Lane::Control && self.subscription.parent().is_none() {
+            self.subscription.remove_upstream_peer(state, events, id);
+        }
+        if lane == Lane::Live {
+            self.relay.remove_child(id);
+        }
+        if lane != Lane::Control {
+            return self.fetcher.cancel_requests(id, &[lane]);
+        }
+        self.fetcher.cancel_requests(id, &Lane::ALL);
+        self.advertiser.remove_follower(id);
+        if let Some(download) = &mut self.snapshot {
+            download.handle_disconnect(id);
+        }
+        if let Some(peer) = self.state.peers.get_mut(id) {
+            peer.record_disconnect();
+            // This makes the transport dial again.
+            if !peer.is_inbound {
+                events.emit(Event::Poll { id, follow: peer.is_followed });
             }
-            Lane::Live => {
-                self.relay.remove_child(peer);
-                self.subscription.remove_upstream_peer(&mut self.context, peer);
-                self.windows.cancel_requests(peer);
-                self.repairer.windows.cancel_requests(peer);
-            }
-            Lane::Bulk => self.downloader.cancel_requests(&mut self.context, peer),
         }
     }
 
     pub(super) fn handle_envelope(&mut self, envelope: Envelope) {
-        let (sender, byte_count) = (envelope.sender, envelope.byte_count);
-        let was_expected = match (self.ingress.admit_message(&self.context.clock, envelope), sender)
-        {
-            (None, _) => return self.context.counters.messages_rate_limited += 1,
-            (Some(Message::Sync(message)), _) => self.handle_message(sender, message),
+        let (now, sender, byte_count) =
+            (self.state.clock.reading.monotonic, envelope.sender, envelope.byte_count);
+        let was_expected = match (self.ingress.admit_message(now, envelope), sender) {
+            (None, _) => return self.events.counters.messages_rate_limited += 1,
+            (Some(Message::Sync(message)), _) => self.handle_message(sender, message, byte_count),
             (Some(Message::ProbeReply { nonce, height }), NodeId::Authority(authority)) => {
+                if let Some(peer) = self.state.peers.get_mut(sender) {
+                    peer.record_signed_height(height);
+                }
                 self.freshness.handle_reply(authority, nonce, height)
             }
             (Some(_), _) => false,
         };
         if !was_expected {
-            self.ingress.charge_unexpected(&self.context.clock, sender, byte_count);
+            self.ingress.charge_unexpected(now, sender, byte_count);
         }
     }
 
     /// Returns `false` for an unsolicited reply and for a dropped request.
-    fn handle_message(&mut self, peer: NodeId, message: SyncMessage) -> bool {
-        let context = &mut self.context;
+    fn handle_message(&mut self, peer: NodeId, message: SyncMessage, byte_count: usize) -> bool {
+        let (state, events) = (&self.state, &mut self.events);
         match message {
             SyncMessage::Register(contact) => {
-                self.directory.register_mirror(peer, contact, context.clock.now)
+                self.directory.register_mirror(peer, contact, state.now())
             }
             SyncMessage::PeersRequest { zone } => {
-                let mirrors = self.directory.sample_mirrors(context, peer, zone.as_deref());
+                let mirrors = self.directory.sample_mirrors(state.now(), peer, zone.as_deref());
                 self.send_control_reply(peer, SyncMessage::Peers(mirrors));
+            }
+            SyncMessage::Peers(mirrors) => {
+                let is_in_use = |id| {
+                    self.subscription.get_upstream_peer() == Some(id) || self.fetcher.is_using(id)
+                };
+                return self.discovery.handle_sample(state, events, (peer, mirrors), is_in_use);
             }
             SyncMessage::Poll { follow } => self.handle_poll(peer, follow),
             SyncMessage::PollReply(reply) => self.handle_poll_reply(peer, reply),
             SyncMessage::Holdings(holdings) => self.handle_holdings(peer, holdings),
-            SyncMessage::Subscribe(last_commitment) => {
-                self.relay.handle_subscribe(context, peer, last_commitment)
-            }
-            SyncMessage::Unsubscribe => self.relay.remove_child(peer),
-            SyncMessage::SketchOffer(number) if self.subscription.parent() == Some(peer) => {
-                self.reconciler.accept_offer(context, peer, number);
-            }
-            SyncMessage::SketchOffer(_) => return false,
 
-            SyncMessage::Request(request) => {
-                // The replies to a flood fill its sender's downlink, which delays the feed.
-                if self.subscription.parent() == Some(peer)
-                    && self.server.is_flooding(peer, context.clock.now)
-                {
-                    self.subscription.cancel_subscription(context);
-                }
-                return self.server.enqueue_request(context, self.relay.children(), peer, request);
-            }
+            SyncMessage::Request(request) => return self.handle_request(peer, request),
             SyncMessage::ChunkRequest(position) => {
-                return self
-                    .handle_message(peer, SyncMessage::Request(DataRequest::Chunk(position)));
+                return self.handle_request(peer, DataRequest::Chunk(position));
             }
             SyncMessage::Withdrawal(request) => {
-                self.server.withdraw_request(context, peer, request)
+                self.uploads.withdraw_request(events, peer, request)
             }
             SyncMessage::AckRequest { lane, nonce } => {
-                context.send_message(peer, SyncMessage::Ack { lane, nonce });
+                events.send_message(peer, SyncMessage::Ack { lane, nonce })
             }
             SyncMessage::Ack { lane, nonce } => {
-                return self.server.handle_ack(FlowId { peer, lane }, nonce, context.clock.now);
+                return self.uploads.handle_ack(state, FlowId { peer, lane }, nonce);
+            }
+
+            SyncMessage::Busy(request) => {
+                return Key::from_request(&request)
+                    .is_some_and(|key| self.fetcher.handle_busy(state, key, peer));
             }
             SyncMessage::Refusal(request) => return self.handle_refusal(peer, request),
-            SyncMessage::Peers(mirrors) => return self.handle_peers(peer, mirrors),
-            SyncMessage::Window(window) => return self.handle_window(peer, *window),
+            SyncMessage::Window(window) => return self.handle_window(peer, *window, byte_count),
             SyncMessage::Chunk(reply) => return self.handle_chunk(peer, *reply),
+            SyncMessage::SnapshotOffer(offer) => {
+                return self.handle_snapshot_offer(peer, Some(*offer));
+            }
+            SyncMessage::SnapshotPart { checkpoint, part, bytes } => {
+                return self.handle_snapshot_part(peer, (checkpoint, part), Some(bytes));
+            }
+
+            SyncMessage::Subscribe(last_commitment) => {
+                self.relay.handle_subscribe(state, events, peer, last_commitment)
+            }
+            SyncMessage::Unsubscribe => self.relay.remove_child(peer),
+            SyncMessage::FeedPath(path) => {
+                return self.subscription.handle_path(state, events, peer, path);
+            }
+            SyncMessage::Feed(frame) => return self.handle_frame(peer, frame),
+            SyncMessage::SketchOffer(number) if self.subscription.parent() == Some(peer) => {
+                self.reconciler.accept_offer(state, events, peer, number);
+            }
+            SyncMessage::SketchOffer(_) => return false,
             SyncMessage::Sketch { checkpoint, cells } => {
                 return self.handle_summary(peer, checkpoint, Summary::Sketch(&cells));
             }
@@ -122,249 +143,204 @@ impl SyncMachine {
                 return self.handle_summary(peer, checkpoint, Summary::DigestList(&digests));
             }
             SyncMessage::Updates(reply) => return self.handle_updates(peer, *reply),
+
             SyncMessage::Evidence(evidence) => {
-                return self.evidence.handle_proof(context, peer, *evidence);
+                return self.evidence.handle_proof(state, events, peer, *evidence);
             }
             SyncMessage::Checkpoint(checkpoint) => {
-                return self.fork.handle_checkpoint(context, peer, checkpoint);
+                return self.fork.handle_checkpoint(state, events, peer, checkpoint);
             }
-            SyncMessage::Fork(proof) => self.fork.handle_proof(context, peer, proof),
-            SyncMessage::SnapshotOffer(offer) => {
-                let Some(bootstrap) = &mut self.bootstrap else { return false };
-                if let Some(proof) = bootstrap.find_conflict(&offer) {
-                    self.fork.handle_proof(context, peer, Box::new(proof));
-                    return bootstrap.handle_offer(context, peer, None);
-                }
-                return bootstrap.handle_offer(context, peer, Some(*offer));
-            }
-            SyncMessage::SnapshotPart { checkpoint, part, bytes } => {
-                let Some(bootstrap) = &mut self.bootstrap else { return false };
-                return bootstrap.handle_part(context, peer, (checkpoint, part), Some(&bytes));
-            }
-            SyncMessage::FeedPath(path) => {
-                return self.subscription.handle_path(context, peer, path);
-            }
-            SyncMessage::Feed(frame) => return self.handle_frame(peer, frame),
+            SyncMessage::Fork(proof) => self.fork.handle_proof(state, events, peer, proof),
         }
         true
     }
 
     fn send_control_reply(&mut self, peer: NodeId, reply: SyncMessage) {
-        self.ingress.charge_reply(&self.context.clock, peer, &reply);
-        self.context.send_message(peer, reply);
+        self.ingress.charge_reply(self.state.clock.reading.monotonic, peer, &reply);
+        self.events.send_message(peer, reply);
     }
 
     fn handle_poll(&mut self, peer: NodeId, follow: bool) {
-        let context = &mut self.context;
-        self.directory.refresh_entry(peer, context.clock.now);
+        let state = &self.state;
+        self.directory.refresh_entry(peer, state.now());
         self.fork.handle_poll(peer);
         let reply = PollReply {
-            zone: context.config.contact.zone.clone(),
+            zone: state.config.contact.zone.clone(),
             holdings: self.advertiser.handle_poll(
-                context,
+                state,
                 peer,
                 follow,
                 self.relay.get_offered_depth(),
             ),
-            offenders: self.evidence.sample_offenders(context),
-            head: Some(context.progress.stored.to_vote()),
+            offenders: self.evidence.sample_offenders(),
+            head: Some(state.progress.stored.to_vote()),
         };
         self.send_control_reply(peer, SyncMessage::PollReply(reply));
     }
 
     fn handle_poll_reply(&mut self, id: NodeId, reply: PollReply) {
-        let context = &mut self.context;
-        if let Some(peer) = context.peers.get_mut(id) {
-            peer.is_in_zone = reply.zone == context.config.contact.zone;
-            self.evidence.request_proofs(context, id, &reply.offenders);
-            if let Some(offender) =
-                self.evidence.choose_proof_to_push(context, id, &reply.offenders)
-            {
-                let request = DataRequest::Evidence { offender };
-                self.server.enqueue_request(context, self.relay.children(), id, request);
-            }
-            if let Some(head) = reply.head {
-                self.fork.handle_head(context, id, head);
-            }
-            self.handle_holdings(id, reply.holdings);
+        let now = self.state.now();
+        let Some(peer) = self.state.peers.get_mut(id) else { return };
+        peer.is_in_zone = reply.zone == self.state.config.contact.zone;
+        self.state.peers.record_poll_reply(id, now);
+        self.handle_holdings(id, reply.holdings);
+        let (state, events) = (&self.state, &mut self.events);
+        Poller::handle_reply(state, events, id);
+        self.evidence.request_proofs(state, events, id, &reply.offenders);
+        if let Some(offender) = self.evidence.choose_proof_to_push(state, id, &reply.offenders) {
+            self.uploads.enqueue_request(
+                state,
+                events,
+                (id, false),
+                DataRequest::Evidence { offender },
+            );
+        }
+        if let Some(head) = reply.head {
+            self.fork.handle_head(state, events, id, head);
         }
     }
 
     fn handle_holdings(&mut self, id: NodeId, holdings: Holdings) {
-        let context = &mut self.context;
-        let Some(peer) = context.peers.get_mut(id) else {
-            return context.send_message(id, SyncMessage::Poll { follow: false });
-        };
-        peer.record_holdings(holdings, context.progress.stored.number);
-    }
-
-    fn handle_peers(&mut self, authority: NodeId, mirrors: Vec<(MirrorId, Contact)>) -> bool {
-        let context = &mut self.context;
-        let is_in_use =
-            |id| self.subscription.get_upstream_peer() == Some(id) || self.downloader.is_using(id);
-        let Some(removed) = self.discovery.handle_reply(context, authority, mirrors, is_in_use)
-        else {
-            return false;
-        };
-        self.release_peers(removed);
-        true
-    }
-
-    pub(super) fn review_inbound_peers(&mut self) {
-        let is_in_use =
-            |id| self.subscription.get_upstream_peer() == Some(id) || self.downloader.is_using(id);
-        let followers = self.advertiser.followers();
-        let removed =
-            self.inbound.advance(&mut self.context, &self.directory, followers, is_in_use);
-        self.release_peers(removed);
-    }
-
-    fn release_peers(&mut self, removed: Vec<Peer>) {
-        let context = &mut self.context;
-        for peer in removed {
-            self.downloader.remove_source(context, peer.id);
-            if !self.advertiser.is_client(peer.id, context.clock.now) {
-                context.actions.push_back(Action::Disconnect(peer.id));
-            }
+        let (now, stored_through) = (self.state.now(), self.state.progress.stored.number);
+        match self.state.peers.get_mut(id) {
+            Some(peer) => peer.record_holdings(holdings, stored_through, now),
+            None => self.events.send_message(id, SyncMessage::Poll { follow: false }),
         }
     }
 
+    fn handle_request(&mut self, peer: NodeId, request: DataRequest) -> bool {
+        let (state, events) = (&self.state, &mut self.events);
+        // The replies to a flood fill its sender's downlink, which delays the feed.
+        if self.subscription.parent() == Some(peer) && self.uploads.is_flooding(peer, state.now()) {
+            self.subscription.replace_parent(state, events);
+        }
+        let is_feed_child = self.relay.children().contains(&peer);
+        self.uploads.enqueue_request(state, events, (peer, is_feed_child), request)
+    }
+
     fn handle_refusal(&mut self, peer: NodeId, request: DataRequest) -> bool {
-        let context = &mut self.context;
-        let (was_outstanding, subject) = match request {
-            DataRequest::Window { first, .. } if self.windows.is_withdrawn(peer) => {
-                return self.windows.cancel_request(peer, first);
-            }
-            DataRequest::Chunk(position) if self.downloader.is_withdrawn(peer, position) => {
-                self.downloader.confirm_withdrawal(context, peer, position);
-                return true;
-            }
-            DataRequest::Window { first, .. } => (
-                self.windows.cancel_request(peer, first)
-                    || self.repairer.windows.cancel_request(peer, first),
-                format!("the window from checkpoint {first}"),
-            ),
-            // An audit ignores what the authority advertises, so it may refuse.
-            DataRequest::Chunk(position) if self.auditor.take_request(peer, position).is_some() => {
-                return true;
+        let (state, events) = (&self.state, &mut self.events);
+        let was_outstanding = match request {
+            DataRequest::Window { first, .. } => {
+                return self.fetcher.handle_refusal(state, events, Key::Window(first), peer);
             }
             DataRequest::Chunk(position) => {
-                (self.downloader.cancel_request(context, peer, position), position.to_string())
+                return self.fetcher.handle_refusal(state, events, Key::Chunk(position), peer);
+            }
+            DataRequest::SnapshotOffer => return self.handle_snapshot_offer(peer, None),
+            DataRequest::SnapshotPart { checkpoint, part } => {
+                return self.handle_snapshot_part(peer, (checkpoint, part), None);
             }
             DataRequest::Sketch { checkpoint, .. }
             | DataRequest::DigestList { checkpoint }
-            | DataRequest::Updates { checkpoint, .. } => (
-                self.reconciler.cancel_request(context, peer, checkpoint),
-                format!("reconciliation of checkpoint {checkpoint}"),
-            ),
-            // Nobody advertises snapshots, so these refusals are no fault.
-            DataRequest::SnapshotOffer => {
-                let Some(bootstrap) = &mut self.bootstrap else { return false };
-                return bootstrap.handle_offer(context, peer, None);
+            | DataRequest::Updates { checkpoint, .. } => {
+                self.reconciler.cancel_request(events, peer, checkpoint)
             }
-            DataRequest::SnapshotPart { checkpoint, part } => {
-                let Some(bootstrap) = &mut self.bootstrap else { return false };
-                return bootstrap.handle_part(context, peer, (checkpoint, part), None);
-            }
-            DataRequest::Evidence { offender } => (
-                self.evidence.cancel_request(peer, offender),
-                format!("evidence against {offender}"),
-            ),
+            DataRequest::Evidence { offender } => self.evidence.cancel_request(peer, offender),
         };
+        // The server may just have moved on meanwhile.
         if was_outstanding {
-            context.penalize_peer(peer, IncidentKind::Refusal, format_args!("refused {subject}"));
+            events.emit(Event::Timeout(peer));
         }
         was_outstanding
     }
 
-    fn handle_window(&mut self, peer: NodeId, window: ManifestWindow) -> bool {
+    fn handle_window(&mut self, peer: NodeId, window: ManifestWindow, byte_count: usize) -> bool {
         let Some(first) = window.manifests.first().map(|manifest| manifest.header.number) else {
             return false;
         };
-        let (last, length) = (window.certificate.header.number, window.manifests.len());
-        let is_repair = self.repairer.windows.has_request(peer, first);
-        let is_requested = is_repair || self.windows.has_request(peer, first);
+        let last = window.certificate.header.number;
+        let is_requested = self.fetcher.has_request(Key::Window(first), peer);
         let is_from_parent = self.subscription.parent() == Some(peer);
-        let is_new = (first..=last).contains(&self.context.progress.verified.number.next());
-        if is_from_parent && !is_requested {
-            self.subscription.record_announcement(first);
-        }
-        if !(is_requested || is_new && is_from_parent && self.has_manifest_capacity()) {
+        let is_push = is_from_parent && self.subscription.get_pushed_through() < Some(last);
+        if !is_requested && !is_push {
             return false;
         }
-        let context = &mut self.context;
+        let (state, events) = (&self.state, &mut self.events);
         // A reply that is no longer needed is verified too, since it affects the next requests.
-        let window = match window.verify(&context.config.committee) {
+        let window = match window.verify(&state.config.committee) {
             Ok(window) => window,
             Err(error) => {
-                let fetcher =
-                    if is_repair { &mut self.repairer.windows } else { &mut self.windows };
-                fetcher.cancel_request(peer, first);
-                context.penalize_peer(peer, IncidentKind::UnsignedGarbage, error);
+                self.fetcher.cancel_request(Key::Window(first), peer);
+                events.report_incident(peer, IncidentKind::UnsignedGarbage, error);
                 if is_from_parent {
-                    self.subscription.cancel_subscription(context);
+                    self.subscription.cancel_subscription(state, events);
                 }
                 return true;
             }
         };
-        if is_repair {
-            self.repairer.handle_window(context, peer, first, length);
-        } else {
-            let is_needed = first > context.progress.verified.number;
-            self.windows.handle_reply(context, peer, first, length, is_needed);
+        self.fetcher.handle_window(state, events, peer, &window, byte_count);
+        // Unlike a push, a reply may precede the frames of its checkpoints.
+        if !is_requested {
+            self.subscription.record_push(last);
+            self.relay.push_window(state, events, &window);
         }
-        if is_repair || is_new {
-            let is_extended = self.extend_manifests(&window);
-            if !is_extended && self.fork.get_forked_at().is_none() {
-                self.store_queue.push_window(window);
-            } else if is_extended && !is_requested {
-                self.subscription.record_push(last);
-            }
-            self.repairer.first_manifest.take_if(|number| (first..=last).contains(number));
+        let is_current = last >= state.progress.stored.number;
+        let is_repair = is_requested
+            && self
+                .repairer
+                .first_manifest
+                .take_if(|number| (first..=last).contains(number))
+                .is_some();
+        let is_extended =
+            (is_requested || self.has_manifest_capacity()) && self.extend_manifests(&window);
+        if is_repair && !is_extended && self.fork.get_forked_at().is_none() {
+            self.store_queue.push_window(window);
         }
-        true
+        is_requested || is_current
+    }
+
+    fn handle_chunk(&mut self, peer: NodeId, reply: ChunkReply) -> bool {
+        let is_requested = self.fetcher.has_request(Key::Chunk(reply.position), peer);
+        if let Some((chunk, expected)) =
+            self.fetcher.handle_chunk(&self.state, &mut self.events, peer, reply)
+        {
+            self.accept_chunks(vec![chunk], expected.compute_share());
+        }
+        is_requested
     }
 
     fn handle_updates(&mut self, peer: NodeId, reply: UpdatesReply) -> bool {
-        let context = &mut self.context;
+        let (state, events) = (&self.state, &mut self.events);
         let wrong_claim = reply.claim.claim.is_contradictory().then_some(reply.claim);
-        let was_expected = self.reconciler.handle_updates(context, peer, reply);
+        let was_expected = self.reconciler.handle_updates(state, events, peer, reply);
         // Wrong data that arrives after its deadline is still a proof.
         if !was_expected && let Some(claim) = wrong_claim {
-            self.evidence.handle_proof(context, peer, Evidence::WrongUpdates { claim });
+            self.evidence.handle_proof(state, events, peer, Evidence::WrongUpdates { claim });
         }
         was_expected
     }
 
     fn handle_summary(&mut self, peer: NodeId, number: CheckpointNumber, summary: Summary) -> bool {
-        self.reconciler.handle_summary(&mut self.context, &mut self.pool, peer, number, summary)
-    }
-
-    fn handle_chunk(&mut self, peer: NodeId, reply: ChunkReply) -> bool {
-        if !self.downloader.has_request(peer, reply.position) {
-            return self.auditor.handle_reply(&mut self.context, peer, reply);
-        }
-        if let Some(chunk) = self.downloader.handle_reply(&mut self.context, peer, reply) {
-            self.accept_chunk(chunk);
-        }
-        true
+        self.reconciler.handle_summary(
+            &self.state,
+            &mut self.events,
+            &mut self.pool,
+            peer,
+            number,
+            summary,
+        )
     }
 
     fn handle_frame(&mut self, peer: NodeId, frame: Arc<Signed<FeedFrame>>) -> bool {
-        let context = &mut self.context;
+        let (state, events) = (&self.state, &mut self.events);
         if self.subscription.get_upstream_peer() != Some(peer) {
             // The sender missed the end of the subscription.
-            context.send_message(peer, SyncMessage::Unsubscribe);
+            events.send_message(peer, SyncMessage::Unsubscribe);
             return false;
         }
-        if !self.subscription.accept_frame(context, &frame) {
+        if !self.subscription.accept_frame(state, events, &frame) {
             return false;
         }
         for batch in &frame.body.batches {
-            context.count_update_bytes(peer, DeliveryPath::Feed, batch.count_bytes());
-            self.pool.add_batch(batch, context.clock.now);
+            events.emit(Event::Received {
+                id: peer,
+                path: DeliveryPath::Feed,
+                byte_count: batch.count_bytes(),
+            });
+            self.pool.add_batch(batch, state.now());
         }
-        self.relay.forward_frame(context, frame);
+        self.relay.forward_frame(state, events, frame);
         true
     }
 }

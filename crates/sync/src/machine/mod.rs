@@ -1,29 +1,37 @@
-//! The machine's public methods, which route inputs to its parts.
+//! The machine's inputs and outputs, which it routes to and from its parts.
 
 mod checkpoints;
+mod events;
 mod messages;
+mod snapshots;
+mod status;
 
 use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{
-    BehindCause, CheckpointHeader, CheckpointNumber, NetworkEvent, NodeId, Now, SyncMessage,
-    SyncStatus,
+    CheckpointHeader, CheckpointNumber, Message, NetworkEvent, NodeId, Now, SyncMessage,
+    encoded_len,
 };
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
+use self::snapshots::SnapshotPolicy;
 use crate::{
-    Action, Command, Completion, SyncConfig,
-    audit::Auditor,
-    bootstrap::Bootstrap,
-    context::Context,
+    Action, Command, Completion, Job, SyncConfig,
+    clock::Clock,
+    events::{Event, Events},
     evidence::EvidenceExchange,
+    fetch::{Fetcher, Repairer, SnapshotDownload},
     fork::ForkMonitor,
     freshness::Freshness,
-    live::{FeedPool, FeedRelay, IncompleteGuesses, Reconciler, Subscription},
-    peers::{Directory, Discovery, InboundPeers, Poller},
-    range::{Downloader, WindowFetcher},
-    repair::Repairer,
-    serving::{Advertiser, IngressLimiter, Server},
+    live::{FeedCongestion, FeedPool, FeedRelay, IncompleteGuesses, Reconciler, Subscription},
+    peers::{Directory, Discovery, PeerTable, Poller, register_with},
+    progress::{Mode, Progress},
+    serve::{Advertiser, IngressLimiter, UploadScheduler},
+    state::State,
     store_queue::StoreQueue,
+    timers::{Timer, Timers},
+    tuning::TUNING,
     verification::CertifiedCheckpoint,
 };
 
@@ -36,77 +44,80 @@ use crate::{
 /// Hashes and signatures are checked inline: a chunk takes tens of microseconds while it is still
 /// in the cache, which is less than handing it to another thread.
 pub struct SyncMachine {
-    context: Context,
+    state: State,
+    events: Events,
+    timers: Timers,
+    rng: ChaCha8Rng,
     freshness: Freshness,
 
     directory: Directory,
     discovery: Discovery,
-    inbound: InboundPeers,
     poller: Poller,
 
     subscription: Subscription,
     relay: FeedRelay,
     pool: FeedPool,
     reconciler: Reconciler,
-
-    /// While this exists, no manifest is requested or accepted.
-    bootstrap: Option<Bootstrap>,
-    windows: WindowFetcher,
-    /// Verified checkpoints that lie beyond the reorder window, in order.
-    backlog: VecDeque<CertifiedCheckpoint>,
     incomplete: IncompleteGuesses,
-    downloader: Downloader,
+    feed_congestion: FeedCongestion,
+
+    /// Verified checkpoints that await admission, in order, each with the time of its verification.
+    backlog: VecDeque<(CertifiedCheckpoint, Duration)>,
+    fetcher: Fetcher,
+    repairer: Repairer,
+    snapshot_policy: Option<SnapshotPolicy>,
+    snapshot: Option<SnapshotDownload>,
     store_queue: StoreQueue,
 
     ingress: IngressLimiter,
     advertiser: Advertiser,
-    server: Server,
+    uploads: UploadScheduler,
 
     evidence: EvidenceExchange,
     fork: ForkMonitor,
-    auditor: Auditor,
-    repairer: Repairer,
 }
 
 impl SyncMachine {
     /// Starts after `stored`, the store's last complete checkpoint. To restore the bans, pass each
     /// saved proof as [`Command::ReportEvidence`].
     pub fn new(config: SyncConfig, stored: CheckpointHeader, now: Now) -> Self {
-        let mut context = Context::new(config, stored, now);
-        Discovery::add_initial_peers(&mut context);
-        Self {
-            freshness: Freshness::new(context.config.committee.size()),
-            directory: Directory::default(),
-            discovery: Discovery::default(),
-            inbound: InboundPeers::default(),
-            poller: Poller::default(),
-            subscription: Subscription::default(),
+        let mut rng = ChaCha8Rng::from_seed(config.seed);
+        let mut fork_rng = || ChaCha8Rng::from_rng(&mut rng);
+        let mut machine = Self {
+            events: Events::default(),
+            timers: Timers::default(),
+            rng: fork_rng(),
+            freshness: Freshness::new(config.committee.size(), fork_rng()),
+            directory: Directory::new(fork_rng()),
+            discovery: Discovery::new(fork_rng()),
+            poller: Poller::new(fork_rng()),
+            subscription: Subscription::new(fork_rng()),
             relay: FeedRelay::default(),
-            pool: FeedPool::new(&context.config),
+            pool: FeedPool::new(&config),
             reconciler: Reconciler::default(),
-            bootstrap: None,
-            windows: WindowFetcher::default(),
             incomplete: IncompleteGuesses::default(),
+            feed_congestion: FeedCongestion::default(),
             backlog: VecDeque::new(),
-            downloader: Downloader::default(),
+            fetcher: Fetcher::new(fork_rng()),
+            repairer: Repairer::default(),
+            snapshot_policy: None,
+            snapshot: None,
             store_queue: StoreQueue::default(),
             ingress: IngressLimiter::default(),
             advertiser: Advertiser::default(),
-            server: Server::new(&context.config),
-            evidence: EvidenceExchange::default(),
+            uploads: UploadScheduler::new(&config, fork_rng()),
+            evidence: EvidenceExchange::new(fork_rng()),
             fork: ForkMonitor::default(),
-            auditor: Auditor::new(&mut context),
-            repairer: Repairer::default(),
-            context,
-        }
-    }
-
-    /// Makes a mirror whose store is empty start from a peer's snapshot. Call it before any input.
-    pub fn start_from_snapshot(&mut self) {
-        let stored = self.context.progress.stored;
-        if stored.number == CheckpointNumber::GENESIS {
-            self.bootstrap = Some(Bootstrap::new(stored.account_count, self.context.clock.now));
-        }
+            state: State {
+                config,
+                clock: Clock::new(now),
+                peers: PeerTable::default(),
+                progress: Progress::new(stored),
+            },
+        };
+        machine.add_initial_peers();
+        machine.schedule_audit();
+        machine
     }
 
     /// Sets the [`crate::StoreReport::write_ahead_limit`] that holds until the first report.
@@ -116,62 +127,68 @@ impl SyncMachine {
 
     /// Records that the store lacks, and does not need, the checkpoints through `number`.
     pub fn set_pruned_through(&mut self, number: CheckpointNumber) {
-        self.context.progress.pruned_through = number;
-        self.downloader.missing.remove_checkpoints(CheckpointNumber::GENESIS..=number);
+        self.state.progress.pruned_through = number;
+        self.fetcher.missing.remove_checkpoints(CheckpointNumber::GENESIS..=number);
     }
 
     pub fn handle_event(&mut self, now: Now, event: NetworkEvent) {
-        self.context.clock.set_time(now);
+        self.set_time(now);
         match event {
             NetworkEvent::Connected { peer, lane } => self.handle_connect(peer, lane),
             NetworkEvent::Disconnected { peer, lane } => self.handle_disconnect(peer, lane),
             NetworkEvent::Received(envelope) => self.handle_envelope(envelope),
         }
+        self.apply_events();
     }
 
     pub fn handle_command(&mut self, now: Now, command: Command) {
-        let context = &mut self.context;
-        context.clock.set_time(now);
+        self.set_time(now);
+        let (state, events) = (&self.state, &mut self.events);
         match command {
             Command::RequestProbe { after } => self.freshness.request_probe(now.monotonic, after),
             Command::StoreCheckpoint(window, chunks) => self.store_checkpoint(window, chunks),
             Command::ObserveCertificate(certificate) => {
-                context.progress.raise_target(certificate.header.number, now.monotonic);
+                events.emit(Event::Target(certificate.header.number))
             }
-            Command::PublishFeed(batch) => self.relay.publish_batch(context, batch),
-            Command::ReportEvidence(evidence) => context.record_evidence(evidence),
-            Command::ReportIncident(incident) => context.record_incident(incident),
-            Command::ReportFork(record) => self.fork.record_fork(context, record),
+            Command::PublishFeed(batch) => self.relay.publish_batch(state, events, batch),
+            Command::ReportEvidence(evidence) => events.emit(Event::Evidence(evidence)),
+            Command::ReportIncident(incident) => self.record_incident(incident),
+            Command::ReportFork(record) => self.fork.record_fork(state, events, record),
         }
+        self.apply_events();
     }
 
     pub fn handle_completion(&mut self, now: Now, completion: Completion) {
-        let context = &mut self.context;
-        context.clock.set_time(now);
+        self.set_time(now);
+        let (state, events) = (&self.state, &mut self.events);
         match completion {
             Completion::Stored(report) => self.handle_store_report(*report),
             Completion::Served { ticket, reply, byte_count } => {
-                self.server.handle_served(context, ticket, reply, byte_count as u64)
+                self.uploads.handle_served(state, events, (ticket, reply), byte_count as u64);
+                self.state.progress.record_upload(byte_count, self.state.clock.now());
             }
-            Completion::Sent(ticket) => self.server.handle_sent(ticket),
+            Completion::Sent(ticket) => self.uploads.handle_sent(ticket),
             Completion::UpdatesCached(number) => {
-                self.relay.send_to_children(context, SyncMessage::SketchOffer(number));
+                self.relay.send_to_children(events, SyncMessage::SketchOffer(number))
             }
             Completion::DamageListed(damage) => {
-                self.repairer.handle_damage(damage, &mut self.downloader.missing, now.monotonic);
+                self.repairer.handle_damage(damage, &mut self.fetcher.missing, state.now())
             }
-            Completion::ChunkLocated(Some(chunk)) => self.auditor.request_chunk(context, chunk),
+            Completion::ChunkLocated(Some(chunk)) => {
+                self.fetcher.request_audit(state, events, &chunk)
+            }
             Completion::ChunkLocated(None) => {}
-            Completion::EvidenceSaved(result) => self.evidence.handle_saved(context, result),
+            Completion::EvidenceSaved(result) => self.evidence.handle_saved(result),
             Completion::IncidentsSaved => self.evidence.handle_incidents_saved(),
             Completion::Compared(comparison, result) => {
-                self.fork.handle_compared(context, comparison, result)
+                self.fork.handle_compared(state, events, comparison, result)
             }
             Completion::ConflictFound(peer, checkpoint) => {
-                self.fork.handle_conflict(context, peer, *checkpoint)
+                self.fork.handle_conflict(state, events, peer, *checkpoint)
             }
-            Completion::ForkSaved { is_saved } => self.fork.handle_saved(context, is_saved),
+            Completion::ForkSaved { is_saved } => self.fork.handle_saved(events, is_saved),
         }
+        self.apply_events();
     }
 
     /// Runs the timers and makes every decision that the inputs so far allow.
@@ -179,98 +196,157 @@ impl SyncMachine {
     /// `now` must be read before the resulting actions are carried out: it becomes the send time
     /// of a probe, and a later time would make a stale answer look fresh.
     pub fn advance(&mut self, now: Now) {
-        let context = &mut self.context;
-        context.clock.set_time(now);
-        context.clock.deadline = Duration::MAX;
-        context.progress.update_rate(&mut context.clock);
-        let is_halted = self.fork.get_forked_at().is_some();
-        if is_halted {
-            self.relay.set_ancestors(context, None);
-        } else if context.is_authority() {
-            let is_root = !context.progress.is_lagging();
-            self.relay.set_ancestors(context, is_root.then_some(&[]));
+        self.set_time(now);
+        self.run_periodic_tasks();
+        if self.get_forked_at().is_some() {
+            self.relay.set_ancestors(&self.state, &mut self.events, None);
+            for timer in Timer::OF_DOWNLOADS {
+                self.timers.set_deadline(timer, None);
+            }
         } else {
-            self.freshness.advance(context);
-            self.discovery.advance(context);
-            self.subscription.advance(context);
-            let ancestors =
-                (!context.progress.is_lagging()).then(|| self.subscription.get_ancestors());
-            self.relay.set_ancestors(context, ancestors);
-            self.auditor.advance(context);
-            self.review_inbound_peers();
-        }
-        if !is_halted {
+            self.advance_feed();
             self.advance_downloads();
         }
-        self.poller.advance(&mut self.context, self.subscription.parent());
-
-        let live_peers = self.list_live_peers();
-        let context = &mut self.context;
-        self.store_queue.advance(context);
-        self.relay.advance(context);
-        self.advertiser.advance(context, self.relay.get_offered_depth());
-        self.server.advance(context, live_peers);
-        self.fork.advance(context);
-        self.evidence.advance(context);
-        self.ingress.advance(&mut context.clock);
+        self.advance_uploads();
+        let deadline = self.store_queue.advance(&mut self.events, self.state.now());
+        self.timers.set_deadline(Timer::Store, deadline);
+        self.apply_events();
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.context.actions.pop_front()
+        self.events.actions.pop_front()
     }
 
     /// Returns the monotonic time of the next [`Self::advance`] if no input arrives before it.
     pub fn get_deadline(&self) -> Duration {
-        self.context.clock.deadline
+        self.timers.get_next_deadline().saturating_add(self.state.clock.paused_time)
     }
 
-    pub fn get_stored_through(&self) -> CheckpointNumber {
-        self.context.progress.stored.number
+    fn set_time(&mut self, now: Now) {
+        self.state.clock.set_reading(now, self.timers.get_next_deadline());
     }
 
-    /// Returns a monotonic time before which no checkpoint beyond the stored one was certified: the
-    /// send time of the newest satisfied probe. Authorities send no probes.
-    pub fn get_fresh_time(&self) -> Option<Duration> {
-        self.freshness.fresh_at().filter(|_| self.get_forked_at().is_none())
+    fn set_monotonic_deadline(&mut self, timer: Timer, deadline: Option<Duration>) {
+        let paused_time = self.state.clock.paused_time;
+        self.timers.set_deadline(timer, deadline.map(|time| time.saturating_sub(paused_time)));
     }
 
-    /// Returns a checkpoint of which this replica has met two versions. The node must then answer
-    /// no client and cast no vote.
-    pub fn get_forked_at(&self) -> Option<CheckpointNumber> {
-        self.fork.get_forked_at()
-    }
-
-    /// Like [`Self::get_fresh_time`], on both clocks.
-    pub fn get_fresh_reading(&self) -> Option<Now> {
-        self.freshness.get_fresh_reading().filter(|_| self.get_forked_at().is_none())
-    }
-
-    /// A mirror has no watermark until a probe is satisfied, because its disk may be older than a
-    /// watermark that it reported before this start. For that reason an authority never has one.
-    pub fn get_watermark(&self) -> Option<CheckpointNumber> {
-        self.get_fresh_time().map(|_| self.get_stored_through())
-    }
-
-    pub fn get_status(&self) -> SyncStatus {
-        let Context { progress, peers, clock, counters, .. } = &self.context;
-        SyncStatus {
-            watermark: self.get_watermark(),
-            stored_through: progress.stored.number,
-            oldest_checkpoint: progress.pruned_through.to_oldest_held(),
-            target: progress.target(),
-            behind: self.find_behind_cause().filter(|_| self.get_forked_at().is_none()),
-            forked_at: self.get_forked_at(),
-            missing_bytes: progress.estimate_missing_bytes(),
-            bytes_per_second: progress.bytes_per_second,
-            time_left_s: progress.time_left_s.filter(|_| progress.is_lagging()),
-            usable_peer_count: peers.list_usable(clock.now).count() as u64,
-            feed_parent: self.subscription.parent(),
-            feed_child_count: self.relay.child_count() as u64,
-            banned_peers: peers.list_banned(),
-            damaged_item_count: self.repairer.damaged_item_count as u64,
-            probe_latencies: self.freshness.compute_latencies(),
-            counters: *counters,
+    fn add_initial_peers(&mut self) {
+        for (id, address) in self.state.config.static_peers.clone() {
+            self.apply_event(Event::AddPeer { id: id.into(), address, is_inbound: false });
         }
+        let (own_id, now) = (self.state.node_id(), self.state.now());
+        let authorities = self.state.config.committee.indexes().map(NodeId::from);
+        for id in Vec::from_iter(authorities.filter(|&id| id != own_id)) {
+            self.state.peers.add_peer(id, false, self.rng.next_u32(), now);
+            register_with(&self.state, &mut self.events, id);
+            self.apply_event(Event::Poll { id, follow: false });
+        }
+    }
+
+    fn schedule_audit(&mut self) {
+        let delay = TUNING.audit_interval.mul_f64(self.rng.random_range(0.25..1.75));
+        self.timers.set_deadline(Timer::Audit, self.state.now() + delay);
+    }
+
+    fn run_periodic_tasks(&mut self) {
+        let (now, state, events) = (self.state.now(), &self.state, &mut self.events);
+        let is_mirror = !state.is_authority();
+        if self.timers.take_expired(Timer::Tick, now) {
+            self.timers.set_deadline(Timer::Tick, now + TUNING.tick);
+            let Progress { mode, stored, .. } = &state.progress;
+            tracing::trace!(?mode, stored = %stored.number, "{}", self.fetcher.describe_pipelines(state));
+            self.evidence.handle_tick(events, now);
+            self.poller.handle_tick(state, events, self.subscription.parent());
+            if is_mirror {
+                let is_in_use = |id| {
+                    self.subscription.get_upstream_peer() == Some(id) || self.fetcher.is_using(id)
+                };
+                let inbound = (&self.directory, self.advertiser.followers());
+                self.discovery.review_peers(state, events, inbound, is_in_use);
+            }
+        }
+        if self.timers.take_expired(Timer::Discovery, now) && is_mirror {
+            self.timers
+                .set_deadline(Timer::Discovery, now + self.discovery.request_sample(state, events));
+        }
+        if self.timers.take_expired(Timer::Announcement, now) {
+            self.timers.set_deadline(Timer::Announcement, now + 4 * TUNING.tick);
+            self.fork.announce_fork(state, events);
+        }
+        if self.timers.take_expired(Timer::Quota, now) {
+            self.timers.set_deadline(Timer::Quota, now + TUNING.quota_period);
+            self.uploads.start_quota_period();
+        }
+        if self.timers.take_expired(Timer::Audit, now) && is_mirror {
+            let chunk_count = state.progress.stored.cumulative_chunk_count;
+            if chunk_count > 0
+                && !state.progress.is_lagging()
+                && self.fork.get_forked_at().is_none()
+            {
+                events.start_job(Job::LocateChunk {
+                    chunk_index: self.rng.random_range(0..chunk_count),
+                });
+            }
+            self.schedule_audit();
+        }
+        self.apply_events();
+    }
+
+    fn advance_feed(&mut self) {
+        let (mut probe_deadline, mut feed_deadline) = (None, None);
+        if !self.state.is_authority() {
+            probe_deadline = Some(self.freshness.advance(&self.state, &mut self.events));
+            self.apply_events();
+            feed_deadline = self.subscription.advance(&self.state, &mut self.events);
+        }
+        self.set_monotonic_deadline(Timer::Probe, probe_deadline);
+        self.timers.set_deadline(Timer::Subscription, feed_deadline);
+        // An authority publishes only what it builds, so one that lags is no root.
+        let is_relay = match self.state.progress.mode {
+            Mode::Live => true,
+            Mode::Recovering => !self.state.is_authority(),
+            Mode::CatchingUp => false,
+        };
+        let ancestors = is_relay.then(|| self.subscription.get_ancestors());
+        self.relay.set_ancestors(&self.state, &mut self.events, ancestors);
+    }
+
+    fn advance_uploads(&mut self) {
+        let live_peers = self.list_live_peers();
+        let (state, events) = (&self.state, &mut self.events);
+        if self.uploads.take_live_overload() {
+            self.relay.shed_child(events, state.now());
+        }
+        self.timers.set_deadline(Timer::Relay, self.relay.advance(state, events));
+        let deadline = self.advertiser.advance(state, events, self.relay.get_offered_depth());
+        self.timers.set_deadline(Timer::Advertisement, deadline);
+        // A node whose own disk or CPU holds it back uploads less.
+        let window_share = 1.0 - self.store_queue.measure_occupancy();
+        let (requests, mut deadline) =
+            self.uploads.advance(state, events, live_peers, window_share);
+        for (ticket, request) in requests {
+            match self
+                .snapshot
+                .as_mut()
+                .and_then(|download| download.serve_part(&request, state.now()))
+            {
+                Some(reply) => {
+                    let byte_count = encoded_len(&reply) as u64;
+                    self.uploads.handle_served(
+                        state,
+                        events,
+                        (ticket, Message::Sync(reply)),
+                        byte_count,
+                    );
+                    deadline = Some(state.now());
+                }
+                None => events.start_job(Job::Serve(ticket, request)),
+            }
+        }
+        self.timers.set_deadline(Timer::Upload, deadline);
+        let deadline = self.ingress.advance(state.clock.reading.monotonic);
+        self.set_monotonic_deadline(Timer::Ingress, deadline);
     }
 
     /// Lists the peers whose live traffic a congested uplink would delay first. Any f + 1 authorities
@@ -278,42 +354,11 @@ impl SyncMachine {
     fn list_live_peers(&self) -> Vec<NodeId> {
         if self.relay.child_count() > 0 {
             self.relay.children().iter().copied().collect()
-        } else if self.context.is_authority() {
-            let Context { peers, clock, config, .. } = &self.context;
-            let peers = peers.list_usable(clock.now).map(|peer| peer.id);
-            peers.filter(|id| id.is_authority()).take(config.committee.max_faulty() + 1).collect()
+        } else if self.state.is_authority() {
+            let peers = self.state.list_usable_peers().map(|peer| peer.id);
+            peers.take(self.state.config.committee.max_faulty() + 1).collect()
         } else {
-            Vec::from_iter(self.subscription.parent())
-        }
-    }
-
-    /// Tells whether some peers are ahead, and all of those have pruned the next checkpoint.
-    fn is_next_checkpoint_pruned(&self) -> bool {
-        let next = self.context.progress.stored.number.next();
-        let mut peers = self.context.peers.list_usable(self.context.clock.now);
-        peers.clone().any(|peer| peer.pruned_through >= next)
-            && !peers.any(|peer| peer.has_checkpoint(next))
-    }
-
-    fn find_behind_cause(&self) -> Option<BehindCause> {
-        let progress = &self.context.progress;
-        let cause = if self.context.is_authority() {
-            progress.is_lagging().then_some(BehindCause::CatchingUp)
-        } else {
-            self.freshness.find_behind_cause(&self.context)
-        };
-        match cause {
-            _ if self.store_queue.is_disk_full() => Some(BehindCause::DiskFull),
-            Some(BehindCause::CatchingUp) if self.bootstrap.is_some() => {
-                Some(BehindCause::AwaitingSnapshot)
-            }
-            Some(_) if self.is_next_checkpoint_pruned() => Some(BehindCause::PeersPruned),
-            Some(BehindCause::CatchingUp)
-                if progress.is_starved && progress.time_left_s.is_none() =>
-            {
-                Some(BehindCause::NotGaining)
-            }
-            cause => cause,
+            Vec::from_iter(self.subscription.parent().filter(|_| !self.state.progress.is_lagging()))
         }
     }
 }

@@ -4,18 +4,14 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{Contact, MirrorId, NodeId};
 use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 
-use super::MIRROR_PEER_COUNT;
-use crate::context::Context;
-
-/// How many mirrors of a sample come from the requester's zone, if it has that many.
-const ZONE_PEER_COUNT: usize = 24;
-/// A mirror that has not polled for this long is left out of samples.
-const ENTRY_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::tuning::TUNING;
 
 /// Holds at most one entry per certificate that the operator has issued.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Directory {
+    rng: ChaCha8Rng,
     entries: BTreeMap<MirrorId, Entry>,
 }
 
@@ -26,6 +22,10 @@ struct Entry {
 }
 
 impl Directory {
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        Self { rng, entries: BTreeMap::new() }
+    }
+
     pub fn register_mirror(&mut self, peer: NodeId, contact: Contact, now: Duration) {
         if let NodeId::Mirror(id) = peer
             && contact.is_within_limits()
@@ -34,7 +34,8 @@ impl Directory {
         }
     }
 
-    pub fn get_contact(&self, id: MirrorId) -> Option<&Contact> {
+    pub fn get_contact(&self, peer: NodeId) -> Option<&Contact> {
+        let NodeId::Mirror(id) = peer else { return None };
         Some(&self.entries.get(&id)?.contact)
     }
 
@@ -46,26 +47,28 @@ impl Directory {
         }
     }
 
-    /// Returns mirrors other than `requester` in random order: mostly of `zone`, or uniformly.
+    /// Returns mirrors other than `requester` that have polled lately, in random order. Three quarters
+    /// are of `zone`, if it has that many.
     pub fn sample_mirrors(
-        &self,
-        context: &mut Context,
+        &mut self,
+        now: Duration,
         requester: NodeId,
         zone: Option<&str>,
     ) -> Vec<(MirrorId, Contact)> {
         let mut entries: Vec<_> = self
             .entries
             .iter()
-            .filter(|(_, entry)| context.clock.measure_since(entry.seen_at) < ENTRY_TIMEOUT)
+            .filter(|(_, entry)| now < entry.seen_at + TUNING.long_period)
             .filter(|&(&id, _)| NodeId::Mirror(id) != requester)
             .collect();
-        entries.shuffle(&mut context.rng);
+        entries.shuffle(&mut self.rng);
         let (mut sample, others): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|(_, entry)| Some(&*entry.contact.zone) == zone);
-        sample.truncate(ZONE_PEER_COUNT.max(MIRROR_PEER_COUNT.saturating_sub(others.len())));
+        let count = TUNING.mirror_peer_count;
+        sample.truncate(count - others.len().min(count / 4));
         sample.extend(others);
-        sample.truncate(MIRROR_PEER_COUNT);
-        sample.shuffle(&mut context.rng);
+        sample.truncate(count);
+        sample.shuffle(&mut self.rng);
         sample.into_iter().map(|(&id, entry)| (id, entry.contact.clone())).collect()
     }
 }

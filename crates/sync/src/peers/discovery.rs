@@ -1,188 +1,165 @@
 //! How a mirror fills and slowly changes its set of mirror peers.
+//!
+//! It chooses peers from the authorities' random samples, and replaces those that deliver least. So
+//! mirrors that lack the same data end up together. While it lags, the mirrors of its zone that chose
+//! it become peers too, so that chunks flow both ways on each link. Anyone can become such an inbound
+//! peer, so they never displace a chosen one.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use quorumsync_types::{Contact, MirrorId, NodeId, SyncMessage};
-use rand::{Rng, seq::IteratorRandom};
+use rand::seq::{IteratorRandom, SliceRandom};
+use rand_chacha::ChaCha8Rng;
 
-use super::{MIRROR_PEER_COUNT, Peer, poll_peer};
+use super::{Directory, Peer};
 use crate::{
-    Action,
-    context::{Context, Timer},
+    events::{Event, Events},
+    progress::Mode,
+    state::State,
+    tuning::TUNING,
 };
 
-/// The interval between requests starts here and grows by half after each, so a new mirror soon
-/// finds the mirrors that start along with it.
-const MIN_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_INTERVAL: Duration = Duration::from_secs(8);
-const MAX_LAGGING_INTERVAL: Duration = Duration::from_secs(1);
-/// The most peers that one reply adds, so that no single authority chooses them all.
-const MAX_ADDED_PER_REPLY: usize = 12;
-/// The most peers that one reply replaces for being too far ahead or behind.
-const MAX_REGROUPED_PER_REPLY: usize = 3;
-/// How long a mirror must be starved before it resamples its peers. A returning herd is starved
-/// until its connections are open, and resampling then would break up its zone's trade.
-const RESAMPLE_DELAY: Duration = Duration::from_secs(10);
-
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Discovery {
-    timer: Timer,
+    rng: ChaCha8Rng,
+    /// It grows by half with each request, so a new mirror soon finds those that start along with it.
     interval: Duration,
     /// Authorities with an unanswered request.
     asked: BTreeSet<NodeId>,
-    starved_since: Option<Duration>,
+    sample_count: usize,
+}
+
+/// Enters this node in the directory of `peer`, if it is a mirror that chose `peer`.
+pub(crate) fn register_with(state: &State, events: &mut Events, peer: NodeId) {
+    if state.peers.get(peer).is_some_and(|peer| !peer.is_inbound) && !state.is_authority() {
+        events.send_message(peer, SyncMessage::Register(state.config.contact.clone()));
+    }
 }
 
 impl Discovery {
-    /// Adds and polls the other authorities and the static peers.
-    pub fn add_initial_peers(context: &mut Context) {
-        for (id, address) in context.config.static_peers.clone() {
-            add_mirror(context, id, address);
-        }
-        for authority in context.config.committee.indexes().map(NodeId::from) {
-            if authority != context.node_id() {
-                context.peers.add_peer(authority);
-                Self::register_with(context, authority);
-                poll_peer(context, authority);
-            }
-        }
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        let interval = TUNING.discovery_interval / 100;
+        Self { rng, interval, asked: BTreeSet::new(), sample_count: 0 }
     }
 
-    /// Enters this node in the directory of `peer`, if it is a mirror that chose `peer`.
-    pub fn register_with(context: &mut Context, peer: NodeId) {
-        if context.peers.get(peer).is_some_and(|peer| !peer.is_inbound) && !context.is_authority() {
-            context.send_message(peer, SyncMessage::Register(context.config.contact.clone()));
+    /// Asks a random authority for mirrors, and returns the time until the next request.
+    pub fn request_sample(&mut self, state: &State, events: &mut Events) -> Duration {
+        let authorities = state.list_usable_peers().filter(|peer| peer.id.is_authority());
+        if let Some(&Peer { id, .. }) = authorities.choose(&mut self.rng) {
+            self.interval = (self.interval * 3 / 2).min(TUNING.discovery_interval);
+            self.asked.insert(id);
+            register_with(state, events, id);
+            let zone = Some(state.config.contact.zone.clone());
+            events.send_message(id, SyncMessage::PeersRequest { zone });
         }
+        self.interval
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        self.starved_since =
-            context.progress.is_starved.then(|| self.starved_since.unwrap_or(context.clock.now));
-        let limit = if context.progress.is_lagging() { MAX_LAGGING_INTERVAL } else { MAX_INTERVAL };
-        let interval = self.interval.clamp(MIN_INTERVAL, limit);
-        let authorities = context
-            .peers
-            .list_usable(context.clock.now)
-            .map(|peer| peer.id)
-            .filter(|id| id.is_authority());
-        if authorities.clone().next().is_some()
-            && self.timer.try_fire(&mut context.clock, interval)
-            && let Some(authority) = authorities.choose(&mut context.rng)
-        {
-            self.interval = interval * 3 / 2;
-            self.asked.insert(authority);
-            // A starved mirror's zone may be short of data or full of Byzantine peers.
-            let zone = (!self.is_resampling(context)).then(|| context.config.contact.zone.clone());
-            Self::register_with(context, authority);
-            context.send_message(authority, SyncMessage::PeersRequest { zone });
-        }
-    }
-
-    fn is_resampling(&self, context: &Context) -> bool {
-        self.starved_since.is_some_and(|time| time + RESAMPLE_DELAY <= context.clock.now)
-    }
-
-    /// Adds some of `mirrors`, replacing peers for which `is_in_use` is false once the set is full.
-    /// Returns the replaced peers, or `None` if `authority` was not asked.
-    pub fn handle_reply(
+    /// Adds some of `mirrors`, at most a third of all peers so that no authority chooses them all.
+    /// Returns whether `authority` was asked.
+    pub fn handle_sample(
         &mut self,
-        context: &mut Context,
-        authority: NodeId,
-        mirrors: Vec<(MirrorId, Contact)>,
+        state: &State,
+        events: &mut Events,
+        (authority, mirrors): (NodeId, Vec<(MirrorId, Contact)>),
         is_in_use: impl Fn(NodeId) -> bool,
-    ) -> Option<Vec<Peer>> {
-        self.asked.take(&authority)?;
-        let mut rotation_count = if self.is_resampling(context) { MAX_ADDED_PER_REPLY } else { 1 };
-        let (mut added, mut removed) = (Vec::new(), Vec::new());
-        for (id, contact) in mirrors.into_iter().take(MIRROR_PEER_COUNT) {
-            let node = NodeId::Mirror(id);
-            let is_new = node != context.node_id() && context.peers.get(node).is_none();
-            if !is_new
-                || context.peers.is_distrusted(node, context.clock.now)
-                || !contact.is_within_limits()
-            {
+    ) -> bool {
+        if !self.asked.remove(&authority) {
+            return false;
+        }
+        self.sample_count += 1;
+        let (now, peer_count) = (state.now(), TUNING.mirror_peer_count);
+        let mut chosen = Vec::from_iter(list_chosen_peers(state));
+        let mut free_count = peer_count.saturating_sub(chosen.len());
+        // A peer that is not needed for downloads changes rarely, since that costs handshakes.
+        let mut rotation_count = match state.progress.mode {
+            Mode::CatchingUp => peer_count / 8,
+            Mode::Live | Mode::Recovering => self.sample_count.is_multiple_of(4).into(),
+        };
+        chosen.retain(|peer| !is_in_use(peer.id) && peer.added_at + TUNING.short_period <= now);
+        chosen.shuffle(&mut self.rng);
+        chosen.sort_by_cached_key(|peer| {
+            (peer.received_bytes.get_sum(now) as u64, u32::MAX - peer.count_failures(now))
+        });
+        let mut added = BTreeSet::new();
+        for (id, contact) in mirrors.into_iter().take(peer_count) {
+            let id = NodeId::Mirror(id);
+            if !is_candidate(state, id) || !contact.is_within_limits() || added.contains(&id) {
                 continue;
             }
-            if list_mirror_peers(context).count() >= MIRROR_PEER_COUNT {
-                let Some(victim) =
-                    choose_victim(context, |id| is_in_use(id) || added.contains(&id))
-                else {
-                    break;
-                };
-                let is_regrouped =
-                    removed.len() < MAX_REGROUPED_PER_REPLY && is_out_of_range(context, victim);
-                if !is_banned_or_unresponsive(context, victim) && !is_regrouped {
-                    let Some(remaining) = rotation_count.checked_sub(1) else { break };
-                    rotation_count = remaining;
-                }
-                removed.extend(context.peers.remove_peer(victim));
+            let is_in_zone = contact.zone == state.config.contact.zone;
+            if free_count > 0 {
+                free_count -= 1;
+            } else if rotation_count > 0
+                && let Some(index) = find_victim(state, &chosen, is_in_zone)
+            {
+                rotation_count -= 1;
+                events.emit(Event::RemovePeer(chosen.remove(index).id));
+            } else {
+                continue;
             }
-            add_mirror(context, id, contact.address);
-            added.push(node);
-            if added.len() == MAX_ADDED_PER_REPLY {
+            events.emit(Event::AddPeer { id, address: contact.address, is_inbound: false });
+            if added.insert(id) && 3 * added.len() > peer_count {
                 break;
             }
         }
-        removed.extend(remove_banned_or_unresponsive_peers(context));
-        Some(removed)
+        true
+    }
+
+    /// Removes the peers that are of no use, and adds `followers` as inbound peers.
+    pub fn review_peers(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        (directory, followers): (&Directory, &BTreeSet<NodeId>),
+        is_in_use: impl Fn(NodeId) -> bool,
+    ) {
+        let (now, is_lagging) = (state.now(), state.progress.is_lagging());
+        let inbound = state.peers.iter().filter(|peer| peer.is_inbound);
+        // A silent peer may have a wrong address. Removing it lets a later sample supply the right one.
+        for peer in list_chosen_peers(state).chain(inbound.clone()) {
+            let is_needed = !peer.is_inbound
+                || is_in_use(peer.id)
+                || is_lagging && followers.contains(&peer.id);
+            if !is_needed || peer.is_silent(now) || state.peers.is_banned(peer.id) {
+                events.emit(Event::RemovePeer(peer.id));
+            }
+        }
+        if !is_lagging {
+            return;
+        }
+        let candidates = followers.iter().filter_map(|&id| {
+            let contact = directory.get_contact(id)?;
+            (is_candidate(state, id) && contact.zone == state.config.contact.zone)
+                .then_some((id, &contact.address))
+        });
+        let free_count = TUNING.mirror_peer_count.saturating_sub(inbound.count());
+        for (id, address) in candidates.sample(&mut self.rng, free_count) {
+            events.emit(Event::AddPeer { id, address: address.clone(), is_inbound: true });
+        }
     }
 }
 
-pub(super) fn add_mirror(context: &mut Context, id: MirrorId, address: String) {
-    context.peers.add_peer(id.into());
-    context.actions.push_back(Action::SetAddress(id.into(), address));
-    poll_peer(context, id.into());
+/// Returns the index of the first of `replaceable` that keeps the share of other zones at a quarter.
+fn find_victim(state: &State, replaceable: &[&Peer], is_newcomer_in_zone: bool) -> Option<usize> {
+    let remote_count = list_chosen_peers(state).filter(|peer| !peer.is_in_zone).count();
+    let has_excess = |is_in_zone: bool| {
+        let order = (4 * remote_count).cmp(&TUNING.mirror_peer_count);
+        if is_in_zone { order.is_lt() } else { order.is_gt() }
+    };
+    let zone = is_newcomer_in_zone != has_excess(!is_newcomer_in_zone);
+    replaceable.iter().position(|peer| peer.is_in_zone == zone)
+}
+
+fn is_candidate(state: &State, id: NodeId) -> bool {
+    id != state.node_id()
+        && state.peers.get(id).is_none()
+        && !state.peers.is_faulty(id, state.now())
 }
 
 /// Lists the peers that came from an authority's directory.
-fn list_mirror_peers(context: &Context) -> impl Iterator<Item = &Peer> {
-    let static_peers = &context.config.static_peers;
-    context.peers.iter().filter(|peer| match peer.id {
-        NodeId::Mirror(id) => {
-            !peer.is_inbound && static_peers.iter().all(|(static_id, _)| *static_id != id)
-        }
-        NodeId::Authority(_) => false,
-    })
-}
-
-pub(super) fn is_banned_or_unresponsive(context: &Context, id: NodeId) -> bool {
-    context.peers.is_banned(id)
-        || context.peers.get(id).is_some_and(|peer| peer.is_silent(context.clock.now))
-}
-
-/// Replacing such peers groups the mirrors of one wave, or of one link rate.
-fn is_out_of_range(context: &Context, id: NodeId) -> bool {
-    (context.peers.get(id)).is_some_and(|peer| {
-        peer.is_in_zone && context.progress.is_out_of_trade_range(peer.stored_through)
-    })
-}
-
-/// A silent peer may have a wrong address. Removing it lets a later reply supply the right one.
-fn remove_banned_or_unresponsive_peers(context: &mut Context) -> Vec<Peer> {
-    let ids: Vec<_> = list_mirror_peers(context)
-        .map(|peer| peer.id)
-        .filter(|&id| is_banned_or_unresponsive(context, id))
-        .collect();
-    ids.into_iter().filter_map(|id| context.peers.remove_peer(id)).collect()
-}
-
-/// Picks the peer to replace: one that is banned, unresponsive or out of range, or has the most
-/// failures, else any.
-fn choose_victim(context: &mut Context, is_protected: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-    let now = context.clock.now;
-    let candidates: Vec<_> = list_mirror_peers(context)
-        .filter(|peer| !is_protected(peer.id))
-        .map(|peer| {
-            (
-                peer.id,
-                (
-                    is_banned_or_unresponsive(context, peer.id),
-                    is_out_of_range(context, peer.id),
-                    peer.count_failures(now),
-                ),
-            )
-        })
-        .collect();
-    let victim = candidates.into_iter().max_by_key(|&(_, rank)| (rank, context.rng.next_u32()));
-    victim.map(|(id, _)| id)
+fn list_chosen_peers(state: &State) -> impl Iterator<Item = &Peer> {
+    let is_static = |id| state.config.static_peers.iter().any(|peer| NodeId::Mirror(peer.0) == id);
+    (state.peers.iter())
+        .filter(move |peer| !peer.id.is_authority() && !peer.is_inbound && !is_static(peer.id))
 }

@@ -1,4 +1,7 @@
 //! What this replica knows about each peer.
+//!
+//! Fault and speed are separate. Only invalid data starts a back-off or a ban. Timeouts just lower a
+//! peer's rank and weight.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,24 +9,13 @@ use std::{
 };
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, Evidence, Holdings, IncidentKind, NodeId, VerifiedEvidence,
+    CheckpointNumber, ChunkPosition, Evidence, Holdings, NodeId, Samples, VerifiedEvidence,
 };
 
-use crate::{chunk_set::ChunkSet, range::REORDER_WINDOW_CHUNKS};
+use crate::{chunk_set::ChunkSet, meter::Meter, progress::RECENT_CHECKPOINT_COUNT, tuning::TUNING};
 
-/// A peer that leaves a poll unanswered for this long is not asked for data.
-const POLL_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_BACK_OFF: Duration = Duration::from_millis(250);
-/// The limit for faults that an honest peer also shows when it is overloaded or damaged.
-const MAX_BENIGN_BACK_OFF: Duration = Duration::from_secs(4);
-/// For faults that no honest peer shows. Each retry lets the peer waste this replica's link.
-const MIN_HOSTILE_BACK_OFF: Duration = Duration::from_secs(15);
-const MAX_BACK_OFF: Duration = Duration::from_secs(60);
-/// Failures are forgotten after this long without one. Successes do not reset the count, or a peer
-/// could alternate good and bad replies at no cost.
-const FAILURE_RETENTION: Duration = Duration::from_secs(90);
-/// How long a peer that withheld a chunk is served with the lower weight.
-const WITHHOLDING_RETENTION: Duration = Duration::from_secs(20);
+/// The positions of snapshot parts lie beyond this, and no height offers them.
+const MAX_HEIGHT: CheckpointNumber = CheckpointNumber(u64::MAX >> 1);
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -31,10 +23,11 @@ pub(crate) struct Peer {
     pub is_in_zone: bool,
     /// Whether the peer chose this replica, instead of the reverse.
     pub is_inbound: bool,
-    /// The chunk requests to the peer that are past their deadlines.
-    pub overdue_count: u32,
     /// Whether this replica has asked the peer to push its holdings.
     pub is_followed: bool,
+    pub added_at: Duration,
+    /// Random, so that replicas with equal measurements choose different peers.
+    pub tiebreaker: u32,
     pub pruned_through: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
@@ -43,22 +36,54 @@ pub(crate) struct Peer {
     pub extra_chunks: ChunkSet,
     /// This replica's `stored_through` when the peer last reported its holdings.
     pub local_height_at_report: CheckpointNumber,
+    /// The shortest time in which the peer has answered a poll.
+    pub round_trip: Option<Duration>,
     /// The send time of the oldest unanswered poll.
     pub polled_at: Option<Duration>,
-    is_connected: bool,
+    /// When the peer last reported its holdings; `None` while it is disconnected.
+    pub reported_at: Option<Duration>,
+    pub received_bytes: Meter,
+    pub record: PeerRecord,
     is_banned: bool,
-    failure_count: u32,
-    failed_at: Duration,
-    /// Chunks beyond `stored_through` that the peer has requested from this replica.
-    requested_chunks: ChunkSet,
-    poor_feed_until: Duration,
+}
+
+/// What is remembered of a peer after its removal, so that it gains nothing by leaving.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PeerRecord {
+    pub timeouts: Meter,
+    faults: Meter,
     back_off_until: Duration,
-    withholding_until: Duration,
+}
+
+impl PeerRecord {
+    fn new() -> Self {
+        let meter = Meter::new(TUNING.long_period);
+        Self { timeouts: meter, faults: meter, back_off_until: Duration::ZERO }
+    }
+
+    /// Returns the recent timeouts and faults.
+    pub fn count_failures(&self, now: Duration) -> f64 {
+        self.timeouts.get_sum(now) + self.faults.get_sum(now)
+    }
+
+    pub fn is_in_back_off(&self, now: Duration) -> bool {
+        now < self.back_off_until
+    }
 }
 
 impl Peer {
     pub fn is_usable(&self, now: Duration) -> bool {
-        self.is_connected && !self.is_banned && self.back_off_until <= now && !self.is_silent(now)
+        self.reported_at.is_some()
+            && !self.is_banned
+            && !self.record.is_in_back_off(now)
+            && !self.is_silent(now)
+    }
+
+    /// Tells whether the peer has sent no holdings for long after a poll.
+    pub fn is_silent(&self, now: Duration) -> bool {
+        self.polled_at.is_some_and(|polled_at| {
+            polled_at.max(self.reported_at.unwrap_or_default()) + TUNING.request_expiry <= now
+        })
     }
 
     /// Tells whether the peer advertises all chunks of checkpoint `number`.
@@ -66,133 +91,104 @@ impl Peer {
         self.pruned_through < number && number <= self.stored_through
     }
 
+    pub fn has_manifest(&self, number: CheckpointNumber) -> bool {
+        self.pruned_through < number && number <= self.manifests_through
+    }
+
     pub fn has_chunk(&self, position: ChunkPosition) -> bool {
         self.has_checkpoint(position.checkpoint) || self.extra_chunks.contains(position)
     }
 
-    pub fn is_silent(&self, now: Duration) -> bool {
-        self.polled_at.is_some_and(|polled_at| polled_at + POLL_TIMEOUT <= now)
-    }
-
-    /// Tells whether this is a mirror in the same zone: the cheapest kind of source.
-    pub fn is_local_mirror(&self) -> bool {
+    pub fn is_zone_mirror(&self) -> bool {
         self.is_in_zone && !self.id.is_authority()
     }
 
+    /// Rounds the recent failures, for use as a sort key.
     pub fn count_failures(&self, now: Duration) -> u32 {
-        if now < self.failed_at + FAILURE_RETENTION { self.failure_count } else { 0 }
+        self.record.count_failures(now).round() as u32
     }
 
-    /// Tolerates the occasional failure of an honest peer.
-    pub fn is_reliable(&self, now: Duration) -> bool {
-        self.count_failures(now) < 2
-    }
-
-    /// Orders peers from the most to the least preferred source.
-    pub fn compute_rank(&self, now: Duration) -> impl Ord + use<> {
-        // One failure, which an honest mirror has now and then, does not shift load to authorities.
-        let penalty = self.count_failures(now).saturating_add(self.id.is_authority().into());
-        // All Byzantine authorities may be in this zone, so only mirrors are preferred for being near.
-        (penalty, self.id.is_authority(), !self.is_local_mirror())
-    }
-
-    /// Tells whether the peer has recently withheld or falsified a chunk.
-    pub fn is_withholding(&self, now: Duration) -> bool {
-        now < self.withholding_until
-    }
-
-    pub fn had_poor_feed(&self, now: Duration) -> bool {
-        now < self.poor_feed_until
-    }
-
-    /// Returns whether this is the peer's first request for the chunk.
-    pub fn record_request(&mut self, position: ChunkPosition) -> bool {
-        let is_new = !self.requested_chunks.contains(position);
-        self.requested_chunks.trim_tiles(self.stored_through, REORDER_WINDOW_CHUNKS);
-        self.requested_chunks.insert(position);
-        is_new
-    }
-
-    pub fn forget_request(&mut self, position: ChunkPosition) {
-        self.requested_chunks.remove(position);
-    }
-
-    pub fn record_withholding(&mut self, now: Duration) {
-        self.withholding_until = now + WITHHOLDING_RETENTION;
-    }
-
-    pub fn record_failure(&mut self, now: Duration) {
-        (self.failure_count, self.failed_at) = (self.count_failures(now).saturating_add(1), now);
-    }
-
-    pub fn record_holdings(&mut self, holdings: Holdings, local_height: CheckpointNumber) {
-        (self.is_connected, self.polled_at) = (true, None);
+    pub fn record_holdings(
+        &mut self,
+        holdings: Holdings,
+        local_height: CheckpointNumber,
+        now: Duration,
+    ) {
+        self.reported_at = Some(now);
         self.pruned_through = holdings.pruned_through;
-        self.stored_through = holdings.stored_through;
+        self.stored_through = holdings.stored_through.min(MAX_HEIGHT);
         self.manifests_through = holdings.manifests_through;
         self.feed_depth = holdings.feed_depth;
         self.local_height_at_report = local_height;
-        for position in holdings.new_chunks.into_iter().take(REORDER_WINDOW_CHUNKS) {
+        let limit = TUNING.reorder_window_length;
+        for position in holdings.new_chunks.into_iter().take(limit) {
             self.extra_chunks.insert(position);
         }
-        self.extra_chunks.trim_tiles(self.stored_through.max(local_height), REORDER_WINDOW_CHUNKS);
+        self.extra_chunks.trim_tiles(self.stored_through.max(local_height), limit);
+    }
+
+    /// An authority that has signed `height` has stored all but the last few checkpoints before it.
+    pub fn record_signed_height(&mut self, height: CheckpointNumber) {
+        let stored = CheckpointNumber(
+            height.min(MAX_HEIGHT).0.saturating_sub(RECENT_CHECKPOINT_COUNT * 3 / 4),
+        );
+        if !self.is_followed {
+            self.stored_through = self.stored_through.max(stored);
+            self.manifests_through = self.manifests_through.max(stored);
+        }
     }
 
     /// Forgets the peer's holdings, since it may return with another disk.
     pub fn record_disconnect(&mut self) {
-        self.is_connected = false;
-        self.extra_chunks = ChunkSet::default();
+        (self.reported_at, self.extra_chunks) = Default::default();
     }
 }
 
-/// Every other authority, and on a mirror the chosen mirrors.
+/// Every other authority, and on a mirror the chosen and the inbound mirrors.
 #[derive(Debug, Default)]
 pub(crate) struct PeerTable {
     /// Sorted by ID. Every scheduling decision scans it.
     peers: Vec<Peer>,
     /// The kinds of evidence held against each offender, whether or not it is a peer.
     offences: BTreeMap<NodeId, BTreeSet<&'static str>>,
-    /// Until when removed peers count as withholding.
-    withholding_until: BTreeMap<NodeId, Duration>,
+    /// Only peers with failures, which takes a certified identity.
+    removed: BTreeMap<NodeId, PeerRecord>,
+    /// The queueing delays of recent polls, whose median is that of this replica's own link.
+    poll_delays: Samples<7>,
 }
 
 impl PeerTable {
-    pub fn add_peer(&mut self, id: NodeId) {
+    pub fn add_peer(&mut self, id: NodeId, is_inbound: bool, tiebreaker: u32, now: Duration) {
         let Err(index) = self.find_index(id) else { return };
-        let is_banned = self.is_banned(id);
-        self.peers.insert(
-            index,
-            Peer {
-                id,
-                is_in_zone: false,
-                is_inbound: false,
-                overdue_count: 0,
-                is_followed: false,
-                pruned_through: CheckpointNumber::GENESIS,
-                stored_through: CheckpointNumber::GENESIS,
-                manifests_through: CheckpointNumber::GENESIS,
-                feed_depth: None,
-                extra_chunks: ChunkSet::default(),
-                local_height_at_report: CheckpointNumber::GENESIS,
-                polled_at: None,
-                is_connected: false,
-                is_banned,
-                failure_count: 0,
-                failed_at: Duration::ZERO,
-                requested_chunks: ChunkSet::default(),
-                poor_feed_until: Duration::ZERO,
-                back_off_until: Duration::ZERO,
-                withholding_until: Duration::ZERO,
-            },
-        );
+        let peer = Peer {
+            id,
+            is_in_zone: false,
+            is_inbound,
+            is_followed: false,
+            added_at: now,
+            tiebreaker,
+            pruned_through: CheckpointNumber::GENESIS,
+            stored_through: CheckpointNumber::GENESIS,
+            manifests_through: CheckpointNumber::GENESIS,
+            feed_depth: None,
+            extra_chunks: ChunkSet::default(),
+            local_height_at_report: CheckpointNumber::GENESIS,
+            round_trip: None,
+            polled_at: None,
+            reported_at: None,
+            received_bytes: Meter::new(TUNING.short_period),
+            record: self.removed.remove(&id).unwrap_or_else(PeerRecord::new),
+            is_banned: self.is_banned(id),
+        };
+        self.peers.insert(index, peer);
     }
 
-    pub fn remove_peer(&mut self, id: NodeId) -> Option<Peer> {
-        let peer = self.peers.remove(self.find_index(id).ok()?);
-        if !peer.withholding_until.is_zero() {
-            self.withholding_until.insert(id, peer.withholding_until);
+    pub fn remove_peer(&mut self, id: NodeId, now: Duration) {
+        let Ok(index) = self.find_index(id) else { return };
+        let peer = self.peers.remove(index);
+        if peer.count_failures(now) > 0 && peer.round_trip.is_some() {
+            self.removed.insert(id, peer.record);
         }
-        Some(peer)
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Peer> {
@@ -207,44 +203,41 @@ impl PeerTable {
         self.peers.iter()
     }
 
-    pub fn list_usable(&self, now: Duration) -> impl Iterator<Item = &Peer> + Clone {
-        self.iter().filter(move |peer| peer.is_usable(now))
+    /// Returns the record of a present or former peer.
+    pub fn get_record(&self, id: NodeId) -> Option<&PeerRecord> {
+        self.get(id).map(|peer| &peer.record).or_else(|| self.removed.get(&id))
     }
 
-    pub fn is_usable(&self, id: NodeId, now: Duration) -> bool {
-        self.get(id).is_some_and(|peer| peer.is_usable(now))
+    pub fn record_poll_reply(&mut self, id: NodeId, now: Duration) {
+        let Some(peer) = self.get_mut(id) else { return };
+        let Some(latency) = peer.polled_at.take().map(|polled_at| now - polled_at) else { return };
+        let round_trip = peer.round_trip.map_or(latency, |known| known.min(latency));
+        peer.round_trip = Some(round_trip);
+        self.poll_delays.add_sample(latency - round_trip);
     }
 
-    /// Forgets the feed offers of peers at `min_depth` or deeper, and returns those peers.
-    pub fn forget_feed_offers(&mut self, min_depth: usize) -> Vec<NodeId> {
-        Vec::from_iter(self.peers.iter_mut().filter_map(|peer| {
-            peer.feed_depth.take_if(|depth| usize::from(*depth) >= min_depth).map(|_| peer.id)
-        }))
+    /// Returns how long `id` should take to answer a control message now.
+    pub fn estimate_reply_time(&self, id: NodeId) -> Duration {
+        let round_trip = self.get(id).and_then(|peer| peer.round_trip).unwrap_or_default();
+        round_trip + self.estimate_link_delay()
     }
 
-    /// Starts a back-off that doubles with each recent failure. Returns `false`, and does nothing,
-    /// if `id` is not a peer or is already in back-off.
-    pub fn start_back_off(&mut self, id: NodeId, kind: IncidentKind, now: Duration) -> bool {
-        let has_other_source = self.list_usable(now).any(|peer| peer.id != id);
-        let Some(peer) = self.get_mut(id).filter(|peer| peer.back_off_until <= now) else {
+    /// Returns the queueing delay that the paths to most peers share.
+    pub fn estimate_link_delay(&self) -> Duration {
+        self.poll_delays.compute_percentile(50)
+    }
+
+    /// Starts a back-off that grows with each recent fault, and is brief for the only usable peer.
+    /// Returns `false`, and does nothing, if `id` is already in back-off.
+    pub fn start_back_off(&mut self, id: NodeId, now: Duration) -> bool {
+        let has_other_source = self.iter().any(|peer| peer.id != id && peer.is_usable(now));
+        let Some(Peer { record, .. }) = self.get_mut(id) else { return true };
+        if record.is_in_back_off(now) {
             return false;
-        };
-        if kind == IncidentKind::PoorFeed {
-            peer.poor_feed_until = now + FAILURE_RETENTION;
         }
-        let (initial, limit) = match kind {
-            IncidentKind::UnsignedGarbage | IncidentKind::InvalidMessage if has_other_source => {
-                peer.record_withholding(now);
-                (MIN_HOSTILE_BACK_OFF, MAX_BACK_OFF)
-            }
-            // The cause may be this replica's own guess, and the peer may be the only source of
-            // the chunks that are needed now. So the peer only loses rank.
-            IncidentKind::BadSketch => (Duration::ZERO, Duration::ZERO),
-            _ => (MIN_BACK_OFF, MAX_BENIGN_BACK_OFF),
-        };
-        let factor = 2u32.saturating_pow(peer.count_failures(now));
-        peer.back_off_until = now + initial.saturating_mul(factor).min(limit);
-        peer.record_failure(now);
+        record.faults.add_amount(1.0, now);
+        let unit = if has_other_source { TUNING.long_period / 4 } else { TUNING.tick };
+        record.back_off_until = now + unit.mul_f64(record.faults.get_sum(now).powi(2).min(4.0));
         true
     }
 
@@ -265,11 +258,9 @@ impl PeerTable {
         self.offences.contains_key(&id)
     }
 
-    /// Tells whether `id` is banned or withholding, whether or not it is still a peer.
-    pub fn is_distrusted(&self, id: NodeId, now: Duration) -> bool {
-        let was_withholding = || self.withholding_until.get(&id).is_some_and(|&time| now < time);
-        self.is_banned(id)
-            || self.get(id).map_or_else(was_withholding, |peer| peer.is_withholding(now))
+    /// Tells whether `id` is banned or in back-off, whether or not it is still a peer.
+    pub fn is_faulty(&self, id: NodeId, now: Duration) -> bool {
+        self.is_banned(id) || self.get_record(id).is_some_and(|record| record.is_in_back_off(now))
     }
 
     pub fn list_banned(&self) -> Vec<NodeId> {

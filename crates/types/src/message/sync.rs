@@ -74,7 +74,7 @@ pub enum SyncMessage {
         lane: Lane,
         nonce: u64,
     },
-    /// Withdraws a request. If that is still queued, the server answers it with a `Refusal`.
+    /// Withdraws a request. If that is still queued, the server answers it with `Busy`.
     Withdrawal(DataRequest),
     /// A `Request` for a chunk that does not wait behind the sender's own replies, because it uses the
     /// control lane. The bulk lane must be open for the reply.
@@ -82,6 +82,8 @@ pub enum SyncMessage {
     /// A checkpoint for the recipient to compare with its own chain.
     Checkpoint(Box<CheckpointProof>),
     Fork(Box<ForkProof>),
+    /// The server has dropped the request from its queue. It may well have the data.
+    Busy(DataRequest),
 }
 
 impl SyncMessage {
@@ -98,6 +100,7 @@ impl SyncMessage {
             | Self::Checkpoint(_)
             | Self::Fork(_)
             | Self::Withdrawal(_)
+            | Self::Busy(_)
             | Self::Ack { .. } => Lane::Control,
             Self::AckRequest { lane, .. } => *lane,
             Self::Request(request) | Self::Refusal(request) => request.lane(),
@@ -143,7 +146,8 @@ pub struct Holdings {
     pub manifests_through: CheckpointNumber,
     /// The sender's distance from its feed root, if it accepts another feed child.
     pub feed_depth: Option<u8>,
-    /// Chunks beyond `stored_through` that were not yet announced to this follower.
+    /// Chunks beyond `stored_through` that were not yet announced to this follower. A checkpoint
+    /// number with bit 63 set stands for the snapshot of that checkpoint, and the index for a part.
     pub new_chunks: Vec<ChunkPosition>,
 }
 

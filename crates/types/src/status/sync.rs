@@ -30,6 +30,9 @@ pub struct SyncStatus {
     pub bytes_per_second: u64,
     /// The estimated seconds until `target` is stored; absent unless the replica lags and gains.
     pub time_left_s: Option<u64>,
+    /// What limits the download; absent unless the replica lags.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bottleneck: Option<Bottleneck>,
     /// Peers that answer and are neither banned nor in back-off.
     pub usable_peer_count: u64,
     pub feed_parent: Option<NodeId>,
@@ -74,6 +77,29 @@ impl fmt::Display for BehindCause {
             Self::DiskFull => "the disk is full",
             Self::PeersPruned => "every reachable peer has pruned the next checkpoint",
             Self::AwaitingSnapshot => "obtaining a snapshot from peers",
+        })
+    }
+}
+
+/// The resource that limits a lagging replica's download.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Bottleneck {
+    /// More requests would only queue.
+    Link,
+    /// Every peer with missing data is being asked for as much as it delivers.
+    Peers,
+    Disk,
+    Cpu,
+}
+
+impl fmt::Display for Bottleneck {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Link => "link",
+            Self::Peers => "peers",
+            Self::Disk => "disk",
+            Self::Cpu => "CPU",
         })
     }
 }

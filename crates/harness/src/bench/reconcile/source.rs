@@ -9,6 +9,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use quorumsync::testnet::Layout;
 use quorumsync_node::sync::{self, SyncHandle};
+use quorumsync_node::{EventSender, create_event_queues};
 use quorumsync_node::{NodeContext, NodeError, Settings};
 use quorumsync_storage::{
     DataDirectory, DiskFileSystem, EvidenceStore, StoreOptions, StoreReader, open_store,
@@ -18,7 +19,6 @@ use quorumsync_types::{
     AuthorityIndex, CheckpointNumber, DataRequest, Lease, Message, NetworkEvent, NodeId, PollReply,
     SyncMessage, encoded_len,
 };
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
 use super::Method;
@@ -51,7 +51,7 @@ impl Source {
         )?;
         let evidence = EvidenceStore::open(&directory, &committee)?;
 
-        let (event_sender, events) = unbounded_channel();
+        let (event_sender, events) = create_event_queues();
         let filter = Arc::new(Filter {
             method,
             store: store.clone(),
@@ -108,7 +108,7 @@ impl Source {
 struct Filter {
     method: Method,
     store: StoreReader,
-    event_sender: UnboundedSender<NetworkEvent>,
+    event_sender: EventSender,
     transport: OnceLock<Weak<Transport>>,
     hidden_after: Mutex<Option<CheckpointNumber>>,
     byte_count: AtomicUsize,
@@ -134,7 +134,7 @@ impl Inbound for Filter {
             }
         }
         // This fails only after the source has been dropped.
-        let _ = self.event_sender.send(event);
+        self.event_sender.send_event(event);
     }
 }
 

@@ -24,7 +24,7 @@ fn get_requested_chunk(message: &Message) -> Option<ChunkPosition> {
 /// The request that `message` answers without data.
 fn get_declined_request(message: &Message) -> Option<&DataRequest> {
     match message {
-        Message::Sync(SyncMessage::Refusal(request)) => Some(request),
+        Message::Sync(SyncMessage::Refusal(request) | SyncMessage::Busy(request)) => Some(request),
         _ => None,
     }
 }

@@ -1,17 +1,18 @@
 //! What a replica does for other replicas, within limits that are kept per authenticated identity.
 
 mod advertiser;
-mod congestion;
+mod client;
 mod corrections;
 mod ingress;
 mod live_delay;
-mod request_marks;
-mod server;
+mod request_history;
+mod scheduler;
+mod window;
 
 pub(crate) use advertiser::Advertiser;
 pub(crate) use ingress::IngressLimiter;
 use quorumsync_types::{Lane, NodeId};
-pub(crate) use server::Server;
+pub(crate) use scheduler::UploadScheduler;
 
 /// One peer's replies on one lane. Lanes are separate flows, so that chunks never delay the same
 /// peer's manifests.

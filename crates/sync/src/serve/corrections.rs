@@ -32,10 +32,10 @@ impl Corrections {
         else {
             return false;
         };
-        if checkpoint > progress.verified.number || !is_recent(checkpoint, progress.target()) {
+        if checkpoint > progress.verified.number || !is_recent(checkpoint, progress.target) {
             return false;
         }
-        self.0.retain(|&number, _| is_recent(number, progress.target()));
+        self.0.retain(|&number, _| is_recent(number, progress.target));
         let correction = self.0.entry(checkpoint).or_default();
         match request {
             DataRequest::Window { .. } => !mem::replace(&mut correction.has_window, true),

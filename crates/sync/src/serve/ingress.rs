@@ -3,28 +3,15 @@
 //! Replies are limited by the requests that this replica sends, so they cost little here unless
 //! they turn out to be unsolicited.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
     Envelope, Lease, Message, NodeId, PollReply, SyncMessage, TokenBucket, encoded_len,
 };
 
-use crate::context::Clock;
+use crate::tuning::TUNING;
 
-/// A chunk request costs one token, so one peer may request 4 GiB/s.
-const TOKENS_PER_SECOND: u64 = 16_000;
-const BURST_TOKENS: u64 = 4 * TOKENS_PER_SECOND;
-/// The cost of a message that an honest peer sends at most 50 times a second.
-const FREQUENT_MESSAGE_COST: u64 = 40;
-/// The cost of a message that an honest peer sends a few times a second.
-const RARE_MESSAGE_COST: u64 = 200;
-/// Evidence may arrive unsolicited, and checking it can take a certificate's worth of signatures.
-const EVIDENCE_COST: u64 = 2_000;
-const BYTES_PER_TOKEN: usize = 1024;
-/// More than a transport lets one peer have outstanding.
-const MAX_HELD_LEASES: usize = 16_384;
-
-/// Buckets survive reconnects. There is at most one per certified identity.
+/// It runs on the monotonic clock, and buckets survive reconnects. There is at most one per certified identity.
 #[derive(Debug, Default)]
 pub(crate) struct IngressLimiter {
     buckets: BTreeMap<NodeId, TokenBucket>,
@@ -34,50 +21,57 @@ pub(crate) struct IngressLimiter {
 
 impl IngressLimiter {
     /// Charges for the message, and returns it unless its sender is over its rate.
-    pub fn admit_message(&mut self, clock: &Clock, envelope: Envelope) -> Option<Message> {
+    pub fn admit_message(&mut self, now: Duration, envelope: Envelope) -> Option<Message> {
         let Envelope { sender, message, byte_count, lease } = envelope;
         let bucket = self.get_bucket(sender);
-        if bucket.try_charge(clock.now, compute_cost(&message, byte_count)) {
+        if bucket.try_charge(now, compute_cost(&message, byte_count)) {
             return Some(message);
         }
-        bucket.charge(clock.now, 1 + count_byte_tokens(byte_count));
+        bucket.charge(now, 1 + count_byte_tokens(byte_count));
         let leases = self.held_leases.entry(sender).or_default();
-        if leases.len() < MAX_HELD_LEASES {
+        // A transport lets one peer have fewer outstanding.
+        if leases.len() < TUNING.ingress_tokens_per_second as usize {
             leases.push(lease);
         }
         None
     }
 
     /// Charges for an admitted message that was of no use.
-    pub fn charge_unexpected(&mut self, clock: &Clock, sender: NodeId, byte_count: usize) {
+    pub fn charge_unexpected(&mut self, now: Duration, sender: NodeId, byte_count: usize) {
         self.get_bucket(sender)
-            .charge(clock.now, FREQUENT_MESSAGE_COST + count_byte_tokens(byte_count));
+            .charge(now, TUNING.control_message_tokens + count_byte_tokens(byte_count));
     }
 
     /// Charges for a reply that bypasses the server's queues, which caps those at 64 KB/s.
-    pub fn charge_reply(&mut self, clock: &Clock, recipient: NodeId, reply: &SyncMessage) {
-        self.get_bucket(recipient).charge(clock.now, encoded_len(reply) as u64 / 4);
+    pub fn charge_reply(&mut self, now: Duration, recipient: NodeId, reply: &SyncMessage) {
+        self.get_bucket(recipient).charge(now, encoded_len(reply) as u64 / 4);
     }
 
-    pub fn advance(&mut self, clock: &mut Clock) {
-        self.held_leases.retain(|sender, _| !clock.is_due(self.buckets[sender].ready_at()));
+    /// Releases the senders that are out of debt, and returns when the next one is.
+    pub fn advance(&mut self, now: Duration) -> Option<Duration> {
+        self.held_leases.retain(|sender, _| !self.buckets[sender].is_ready(now));
+        self.held_leases.keys().map(|sender| self.buckets[sender].ready_at()).min()
     }
 
     fn get_bucket(&mut self, sender: NodeId) -> &mut TokenBucket {
-        self.buckets
-            .entry(sender)
-            .or_insert_with(|| TokenBucket::new(TOKENS_PER_SECOND, BURST_TOKENS))
+        let rate = TUNING.ingress_tokens_per_second;
+        self.buckets.entry(sender).or_insert_with(|| TokenBucket::new(rate, 4 * rate))
     }
 }
 
+/// A token covers 1 KiB.
 fn count_byte_tokens(byte_count: usize) -> u64 {
-    (byte_count / BYTES_PER_TOKEN) as u64
+    (byte_count / 1024) as u64
 }
 
 fn compute_cost(message: &Message, byte_count: usize) -> u64 {
     let Message::Sync(message) = message else { return 1 };
+    // An honest peer sends a frequent message at most 70 times a second, and a rare one a few times.
+    // Proofs may arrive unsolicited, and checking one can take a certificate's worth of signatures.
+    let [frequent_cost, rare_cost, proof_cost] =
+        [1, 5, 50].map(|factor| factor * TUNING.control_message_tokens);
     let base_cost = match message {
-        SyncMessage::Updates(reply) if reply.claim.claim.is_contradictory() => EVIDENCE_COST,
+        SyncMessage::Updates(reply) if reply.claim.claim.is_contradictory() => proof_cost,
         SyncMessage::Window(_)
         | SyncMessage::Chunk(_)
         | SyncMessage::Sketch { .. }
@@ -86,29 +80,26 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::SnapshotOffer(_)
         | SyncMessage::SnapshotPart { .. }
         | SyncMessage::Refusal(_)
+        | SyncMessage::Busy(_)
         | SyncMessage::Feed(_) => return 1,
         SyncMessage::Request(_)
         | SyncMessage::ChunkRequest(_)
         | SyncMessage::AckRequest { .. }
         | SyncMessage::Ack { .. } => 1,
-        SyncMessage::Evidence(_) | SyncMessage::Checkpoint(_) | SyncMessage::Fork(_) => {
-            EVIDENCE_COST
-        }
+        SyncMessage::Evidence(_) | SyncMessage::Checkpoint(_) | SyncMessage::Fork(_) => proof_cost,
         SyncMessage::PollReply(PollReply { holdings, offenders, .. }) => {
-            FREQUENT_MESSAGE_COST + (holdings.new_chunks.len() + offenders.len()) as u64 / 4
+            frequent_cost + (holdings.new_chunks.len() + offenders.len()) as u64 / 4
         }
-        SyncMessage::Holdings(holdings) => {
-            FREQUENT_MESSAGE_COST + holdings.new_chunks.len() as u64 / 4
-        }
+        SyncMessage::Holdings(holdings) => frequent_cost + holdings.new_chunks.len() as u64 / 4,
         SyncMessage::Poll { .. }
         | SyncMessage::Withdrawal(_)
         | SyncMessage::Unsubscribe
-        | SyncMessage::SketchOffer(_) => FREQUENT_MESSAGE_COST,
+        | SyncMessage::SketchOffer(_) => frequent_cost,
         SyncMessage::Register(_)
         | SyncMessage::PeersRequest { .. }
         | SyncMessage::Peers(_)
         | SyncMessage::Subscribe(_)
-        | SyncMessage::FeedPath(_) => RARE_MESSAGE_COST,
+        | SyncMessage::FeedPath(_) => rare_cost,
     };
     base_cost + count_byte_tokens(byte_count)
 }

@@ -1,0 +1,155 @@
+//! The one hedging rule, and the retry budget that keeps it from adding to an overload.
+
+use std::time::Duration;
+
+use super::{
+    Fetcher, Item, Key,
+    requests::{Phase, Request, RequestId},
+    source::Class,
+};
+use crate::{
+    events::Events, peers::Peer, state::State, timers::find_next_deadline, tuning::TUNING,
+};
+
+/// Limits duplicate downloads to a share of the useful ones, after a burst.
+#[derive(Debug, Default)]
+pub(crate) struct RetryBudget {
+    debt_bytes: f64,
+}
+
+impl RetryBudget {
+    /// The burst is the ledger's growth during one feed timeout, which covers a change of parent.
+    pub fn is_available(&self, state: &State) -> bool {
+        let burst_bytes = state.progress.get_ledger_rate() * TUNING.feed_timeout.as_secs_f64();
+        self.debt_bytes < burst_bytes.max(TUNING.large_transfer_bytes as f64)
+    }
+
+    pub fn charge_bytes(&mut self, byte_count: u64) {
+        self.debt_bytes += byte_count as f64;
+    }
+
+    /// Takes back a charge that has caused no duplicate.
+    pub fn refund_bytes(&mut self, byte_count: u64) {
+        self.debt_bytes = (self.debt_bytes - byte_count as f64).max(0.0);
+    }
+
+    pub fn record_useful_bytes(&mut self, byte_count: usize) {
+        self.refund_bytes((byte_count as f64 * TUNING.retry_share) as u64);
+    }
+}
+
+impl Fetcher {
+    /// Advances each request through its phases, and returns the next time at which one may change.
+    pub(super) fn review_requests(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+    ) -> Option<Duration> {
+        let now = state.now();
+        let unrequested_count = self.missing.unrequested().view_all().count_positions() as u64;
+        let (mut due_ids, mut next_deadline) = (Vec::new(), None);
+        for (id, request) in self.requests.iter() {
+            let deadlines = self.compute_deadlines(state, id, request, unrequested_count);
+            let times = [deadlines.overdue_at, deadlines.hedge_at, Some(deadlines.expires_at)];
+            if times.into_iter().flatten().any(|time| time <= now) {
+                due_ids.push((id, deadlines));
+            }
+            next_deadline = find_next_deadline(now, times.into_iter().chain([next_deadline]));
+        }
+        for (id, deadlines) in due_ids {
+            if deadlines.expires_at <= now {
+                self.requests.record_timeout(events, id, now);
+                self.requests.withdraw_request(events, id);
+                let request = self.requests.abandon_request(id, now);
+                self.release_item(request);
+                continue;
+            }
+            if deadlines.overdue_at.is_some_and(|time| time <= now) {
+                self.mark_overdue(state, events, id);
+            }
+            if deadlines.hedge_at.is_some_and(|time| time <= now) {
+                self.hedge_request(state, events, id);
+            }
+        }
+        next_deadline
+    }
+
+    /// A request is hedged once it has taken longer than another kind of source may. A late chunk
+    /// delays nothing while the link has other work, so it then gets a part of that work's time too.
+    fn compute_deadlines(
+        &self,
+        state: &State,
+        (key, peer): RequestId,
+        request: &Request,
+        unrequested_count: u64,
+    ) -> Deadlines {
+        let [mirror_timeout, authority_timeout] = [false, true]
+            .map(|is_authority| self.requests.compute_timeout(state, &request.item, is_authority));
+        let own_timeout = if peer.is_authority() { authority_timeout } else { mirror_timeout };
+        let hedge_timeout = match peer.is_authority() || state.progress.has_deficit() {
+            true => mirror_timeout.min(authority_timeout),
+            false => mirror_timeout,
+        };
+        let other_bytes = match key {
+            Key::Window(_) => unrequested_count * state.progress.compute_mean_chunk_bytes(),
+            Key::Chunk(_) if state.progress.is_lagging() => {
+                unrequested_count * request.item.estimate_bytes()
+            }
+            _ => 0,
+        };
+        let other_work = self.requests.link().estimate_duration(other_bytes).unwrap_or_default();
+        let budget_factor = if self.retry_budget.is_available(state) { 1 } else { 4 };
+        let start = request.sent_at + 2 * request.path_time;
+        let hedge_at = request.sent_at
+            + request.path_time
+            + hedge_timeout * budget_factor
+            + (other_work / 4).min(TUNING.short_period);
+        Deadlines {
+            overdue_at: (request.phase == Phase::Pending).then_some(start + own_timeout),
+            hedge_at: (request.phase != Phase::Hedged && self.is_needed(&request.item))
+                .then_some(hedge_at),
+            expires_at: start + own_timeout + TUNING.request_expiry,
+        }
+    }
+
+    fn mark_overdue(&mut self, state: &State, events: &mut Events, id: RequestId) {
+        let Some(&Request { sent_at, .. }) = self.requests.get(id) else { return };
+        events.counters.chunk_requests_overdue += u64::from(matches!(id.0, Key::Chunk(_)));
+        self.requests.set_phase(id, Phase::Overdue);
+        self.requests.record_overdue(sent_at, state.now());
+        // A busy mirror then says so, and is not mistaken for one that withholds. A request to an
+        // authority keeps its position in the queue, on which the bound for catching up rests.
+        if !id.1.is_authority() && self.requests.replied_at > sent_at {
+            self.requests.withdraw_request(events, id);
+        }
+    }
+
+    /// Asks the best other source, provided that it should take less time than has been waited.
+    fn hedge_request(&mut self, state: &State, events: &mut Events, id: RequestId) {
+        let (now, Some(request)) = (state.now(), self.requests.get(id)) else { return };
+        let (age, mut item) = (now - request.sent_at, request.item.clone());
+        let is_overdue = request.phase == Phase::Overdue;
+        let is_eligible = |peer: &Peer, latency: Duration| {
+            let is_cheaper = Class::new(peer, &state.progress) < request.class;
+            let is_last_resort = peer.id.is_authority() && !id.1.is_authority();
+            latency < age
+                && (is_overdue || is_cheaper || is_last_resort && state.progress.has_deficit())
+        };
+        let Some(peer) = self.choose_source(state, id.0, is_eligible) else { return };
+        if is_overdue {
+            self.requests.record_timeout(events, id, now);
+        }
+        if let Item::Window(window) = &mut item {
+            window.expected_through = window.expected_through.min(peer.manifests_through);
+        }
+        self.requests.set_phase(id, Phase::Hedged);
+        self.retry_budget.charge_bytes(item.estimate_bytes());
+        self.requests.send_request(state, events, peer, item);
+    }
+}
+
+struct Deadlines {
+    overdue_at: Option<Duration>,
+    hedge_at: Option<Duration>,
+    expires_at: Duration,
+}

@@ -1,0 +1,108 @@
+//! The things that a replica downloads.
+
+use quorumsync_types::{
+    CheckpointNumber, ChunkPosition, DataRequest, Lane, MAX_CHUNK_BYTES, SnapshotPart,
+};
+
+use crate::{ExpectedChunk, peers::Peer};
+
+/// Marks the checkpoint number of a snapshot part's position, and the index of a part with keys.
+const SNAPSHOT_FLAGS: (u64, u32) = (1 << 63, 1 << 31);
+
+/// Identifies an [`Item`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Key {
+    Window(CheckpointNumber),
+    Chunk(ChunkPosition),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Item {
+    Window(WindowRequest),
+    Chunk(ExpectedChunk),
+    /// A chunk that this replica has. To the server it is an ordinary request.
+    Audit(ExpectedChunk),
+    SnapshotPart(CheckpointNumber, SnapshotPart),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WindowRequest {
+    pub first: CheckpointNumber,
+    pub length: u16,
+    /// The last manifest that the reply should include.
+    pub expected_through: CheckpointNumber,
+    pub byte_count: u64,
+}
+
+impl Key {
+    pub fn from_request(request: &DataRequest) -> Option<Self> {
+        match *request {
+            DataRequest::Window { first, .. } => Some(Self::Window(first)),
+            DataRequest::Chunk(position) => Some(Self::Chunk(position)),
+            DataRequest::SnapshotPart { checkpoint, part } => {
+                Some(Self::Chunk(locate_snapshot_part(checkpoint, part)))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn lane(self) -> Lane {
+        match self {
+            Self::Window(_) => Lane::Live,
+            Self::Chunk(_) => Lane::Bulk,
+        }
+    }
+
+    pub fn is_offered_by(self, peer: &Peer) -> bool {
+        match self {
+            Self::Window(first) => peer.has_manifest(first),
+            Self::Chunk(position) => peer.has_chunk(position),
+        }
+    }
+}
+
+impl Item {
+    pub fn to_key(&self) -> Key {
+        match self {
+            Self::Window(window) => Key::Window(window.first),
+            Self::Chunk(chunk) | Self::Audit(chunk) => Key::Chunk(chunk.position()),
+            &Self::SnapshotPart(number, part) => Key::Chunk(locate_snapshot_part(number, part)),
+        }
+    }
+
+    pub fn to_request(&self) -> DataRequest {
+        match *self {
+            Self::Window(WindowRequest { first, length, .. }) => {
+                DataRequest::Window { first, length }
+            }
+            Self::Chunk(ref chunk) | Self::Audit(ref chunk) => DataRequest::Chunk(chunk.position()),
+            Self::SnapshotPart(checkpoint, part) => DataRequest::SnapshotPart { checkpoint, part },
+        }
+    }
+
+    pub fn estimate_bytes(&self) -> u64 {
+        match self {
+            Self::Window(window) => window.byte_count,
+            Self::Chunk(chunk) | Self::Audit(chunk) => chunk.descriptor().byte_count.into(),
+            Self::SnapshotPart(..) => MAX_CHUNK_BYTES as u64,
+        }
+    }
+}
+
+/// Gives a snapshot part a position beyond all chunks, so that it is advertised and picked like one.
+pub(crate) fn locate_snapshot_part(number: CheckpointNumber, part: SnapshotPart) -> ChunkPosition {
+    let index = match part {
+        SnapshotPart::Balances(index) => index,
+        SnapshotPart::OpenedKeys(index) => index | SNAPSHOT_FLAGS.1,
+    };
+    ChunkPosition { checkpoint: CheckpointNumber(number.0 | SNAPSHOT_FLAGS.0), index }
+}
+
+pub(crate) fn is_snapshot_part(position: ChunkPosition) -> bool {
+    position.checkpoint.0 & SNAPSHOT_FLAGS.0 != 0
+}
+
+/// Returns the checkpoint to which the chunk or the snapshot part at `position` belongs.
+pub(super) fn get_checkpoint(position: ChunkPosition) -> CheckpointNumber {
+    CheckpointNumber(position.checkpoint.0 & !SNAPSHOT_FLAGS.0)
+}

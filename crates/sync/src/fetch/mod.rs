@@ -1,0 +1,300 @@
+//! Downloads manifests, chunks and snapshot parts from many peers at once.
+//!
+//! | module | mechanism |
+//! |---|---|
+//! | `requests` | one table of requests, whose pipelines and timeouts derive from measurements |
+//! | `source` | one estimator for each peer, and the classes of peers |
+//! | `picker` | which chunk to request from whom, within a byte budget for each class |
+//! | `hedging` | one rule for requesting an item twice, within a retry budget |
+//!
+//! `windows`, `snapshot` and `repair` only decide what is missing.
+
+mod hedging;
+mod item;
+mod missing;
+mod picker;
+mod repair;
+mod requests;
+mod snapshot;
+mod source;
+#[cfg(test)]
+mod tests;
+mod windows;
+
+use std::time::Duration;
+
+pub(crate) use item::{Item, Key, is_snapshot_part, locate_snapshot_part};
+pub(crate) use missing::MissingChunks;
+use quorumsync_types::{
+    ChunkPosition, ChunkReply, DataRequest, IncidentKind, Lane, NodeId, VerifiedChunk,
+};
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+pub(crate) use repair::Repairer;
+pub(crate) use snapshot::{SnapshotDownload, SnapshotEvent};
+pub(crate) use windows::WindowDemand;
+
+use self::{
+    hedging::RetryBudget,
+    picker::Picker,
+    requests::{Phase, Request, RequestTable},
+    source::Class,
+    windows::{WindowCursor, WindowSize},
+};
+use crate::{
+    ExpectedChunk,
+    events::{DeliveryPath, Event, Events},
+    peers::Peer,
+    state::State,
+    timers::find_next_deadline,
+    tuning::TUNING,
+};
+
+#[derive(Debug)]
+pub(crate) struct Fetcher {
+    pub missing: MissingChunks,
+    pub retry_budget: RetryBudget,
+    requests: RequestTable,
+    picker: Picker,
+    /// For new checkpoints, and for damaged ones.
+    window_cursors: [WindowCursor; 2],
+    window_size: WindowSize,
+}
+
+impl Fetcher {
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        Self {
+            missing: MissingChunks::default(),
+            retry_budget: RetryBudget::default(),
+            requests: RequestTable::default(),
+            picker: Picker::new(rng),
+            window_cursors: Default::default(),
+            window_size: WindowSize::default(),
+        }
+    }
+
+    /// Requests the `windows`, and chunks if the store `accepts_chunks`. Returns the next deadline.
+    pub fn advance(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        windows: [Option<WindowDemand>; 2],
+        accepts_chunks: bool,
+    ) -> Option<Duration> {
+        let action_count = events.actions.len();
+        let review = self.review_requests(state, events);
+        let [new, damaged] =
+            [0, 1].map(|index| self.request_window(state, events, index, windows[index]));
+        let import = accepts_chunks
+            .then(|| {
+                self.picker.send_requests(state, events, &mut self.requests, &mut self.missing)
+            })
+            .flatten();
+        // No new request has a shorter timeout than the margin.
+        let first_timeout =
+            (events.actions.len() > action_count).then(|| state.now() + TUNING.timeout_margin);
+        find_next_deadline(state.now(), [new, damaged, review, import, first_timeout])
+    }
+
+    pub fn has_request(&self, key: Key, peer: NodeId) -> bool {
+        self.requests.get((key, peer)).is_some()
+    }
+
+    /// Unlike [`Self::has_request`], distinguishes requests that share a key.
+    pub fn has_exact_request(&self, request: &DataRequest, peer: NodeId) -> bool {
+        let outstanding = Key::from_request(request).and_then(|key| self.requests.get((key, peer)));
+        outstanding.is_some_and(|outstanding| outstanding.item.to_request() == *request)
+    }
+
+    /// Tells whether `peer` has requests that are not overdue.
+    pub fn is_using(&self, peer: NodeId) -> bool {
+        self.requests.get_source(peer, Lane::Bulk).estimator.get_in_flight_bytes() > 0
+    }
+
+    /// Summarizes the requests for a log.
+    pub fn describe_pipelines(&self, state: &State) -> String {
+        let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Authority];
+        let peer_counts = classes.map(|class| {
+            state
+                .list_usable_peers()
+                .filter(|peer| Class::new(peer, &state.progress) == class)
+                .count()
+        });
+        format!(
+            "limit {} KiB; pending {:?} KiB from {peer_counts:?} peers; {} overdue; {} unrequested",
+            self.requests.compute_link_limit() >> 10,
+            classes.map(|class| self.requests.get_class_bytes(class) >> 10),
+            self.requests.iter().filter(|(_, request)| request.phase != Phase::Pending).count(),
+            self.missing.unrequested().view_all().count_positions(),
+        )
+    }
+
+    pub fn is_link_limited(&self) -> bool {
+        self.picker.is_link_limited
+    }
+
+    /// A current mirror needs no chunks, so it asks an authority and a mirror for one anyway, to find a
+    /// faulty server early.
+    pub fn request_audit(&mut self, state: &State, events: &mut Events, chunk: &ExpectedChunk) {
+        let key = Key::Chunk(chunk.position());
+        for is_authority in [true, false] {
+            let peers = state.list_usable_peers().filter(|peer| {
+                let is_auditable = match is_authority {
+                    true => peer.id.is_authority(),
+                    false => peer.is_zone_mirror() && key.is_offered_by(peer),
+                };
+                is_auditable && self.requests.get((key, peer.id)).is_none()
+            });
+            if let Some(peer) = peers.choose(&mut self.picker.rng) {
+                self.requests.send_request(state, events, peer, Item::Audit(chunk.clone()));
+            }
+        }
+    }
+
+    /// Returns the chunk with its description if it is right and was missing. The caller has checked
+    /// that it was requested.
+    pub fn handle_chunk(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        reply: ChunkReply,
+    ) -> Option<(VerifiedChunk, ExpectedChunk)> {
+        let (position, byte_count) = (reply.position, reply.bytes.len());
+        let (expected, path) = match &self.requests.get((Key::Chunk(position), peer))?.item {
+            Item::Chunk(expected) => (expected.clone(), DeliveryPath::Range),
+            Item::Audit(expected) => (expected.clone(), DeliveryPath::Audit),
+            Item::Window(_) | Item::SnapshotPart(..) => return None,
+        };
+        events.emit(Event::Received { id: peer, path, byte_count });
+        match expected.verify_reply(reply, &state.config.committee) {
+            Ok(chunk) => {
+                events.counters.audits_passed += u64::from(matches!(path, DeliveryPath::Audit));
+                self.complete_chunk(state, events, peer, position).then_some((chunk, expected))
+            }
+            Err(fault) => {
+                events.reject_data(peer, fault, position);
+                self.cancel_request(Key::Chunk(position), peer);
+                None
+            }
+        }
+    }
+
+    /// Closes the request that `peer` has answered, and returns whether the chunk was missing.
+    pub fn complete_chunk(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        position: ChunkPosition,
+    ) -> bool {
+        let is_useful = self.missing.contains(position);
+        self.requests.complete_request(state, (Key::Chunk(position), peer), is_useful);
+        self.remove_chunk(events, position)
+    }
+
+    /// Withdraws the requests for a chunk that has arrived, and returns whether it was missing.
+    pub fn remove_chunk(&mut self, events: &mut Events, position: ChunkPosition) -> bool {
+        let (key, was_missing) = (Key::Chunk(position), self.missing.remove_chunk(position));
+        for peer in Vec::from_iter(self.requests.list_peers(key).filter(|_| was_missing)) {
+            self.requests.withdraw_request(events, (key, peer));
+        }
+        was_missing
+    }
+
+    /// Handles `Busy`, and returns whether the request was outstanding.
+    pub fn handle_busy(&mut self, state: &State, key: Key, peer: NodeId) -> bool {
+        let request = self.requests.abandon_request((key, peer), state.now());
+        self.release_item(request)
+    }
+
+    /// Returns whether the request was outstanding.
+    pub fn handle_refusal(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        key: Key,
+        peer: NodeId,
+    ) -> bool {
+        let Some(request) = self.requests.get((key, peer)) else { return false };
+        // An audit ignores what the authority advertises, and servers delete old snapshots.
+        let is_audit = matches!(request.item, Item::Audit(_));
+        if matches!(request.item, Item::Window(_) | Item::Chunk(_)) {
+            let detail = format_args!("refused {:?}", request.item.to_request());
+            events.report_incident(peer, IncidentKind::Refusal, detail);
+        }
+        if !is_audit {
+            self.requests.record_timeout(events, (key, peer), state.now());
+            self.requests.get_source_mut((key, peer)).record_refusal(state.now());
+        }
+        self.cancel_request(key, peer)
+    }
+
+    /// Returns whether the request was outstanding.
+    pub fn cancel_request(&mut self, key: Key, peer: NodeId) -> bool {
+        let request = self.requests.close_request((key, peer));
+        self.release_item(request)
+    }
+
+    /// Cancels the requests to `peer` whose replies were to arrive on one of `lanes`.
+    pub fn cancel_requests(&mut self, peer: NodeId, lanes: &[Lane]) {
+        let lost =
+            self.requests.iter().filter(|(id, _)| id.1 == peer && lanes.contains(&id.0.lane()));
+        for key in Vec::from_iter(lost.map(|(id, _)| id.0)) {
+            self.cancel_request(key, peer);
+        }
+        for &lane in lanes {
+            self.requests.close_lane(peer, lane);
+        }
+    }
+
+    pub fn remove_source(&mut self, peer: NodeId) {
+        self.cancel_requests(peer, &Lane::ALL);
+        self.requests.remove_sources(peer);
+    }
+
+    /// Lets the item of a failed request be requested again. Returns whether there is a `request`.
+    fn release_item(&mut self, request: Option<Request>) -> bool {
+        let Some(Request { item, phase, .. }) = request else { return false };
+        if phase == Phase::Hedged {
+            self.retry_budget.refund_bytes(item.estimate_bytes());
+        }
+        let key = item.to_key();
+        if let Key::Chunk(position) = key
+            && !self.requests.is_requested(key)
+        {
+            self.missing.mark_unrequested(position);
+        }
+        true
+    }
+
+    fn is_needed(&self, item: &Item) -> bool {
+        match item.to_key() {
+            Key::Window(first) => {
+                self.window_cursors.iter().any(|cursor| cursor.first == Some(first))
+            }
+            Key::Chunk(position) => self.missing.contains(position),
+        }
+    }
+
+    /// Returns the cheapest responsive peer that offers `key`, has not been asked for it, and passes
+    /// `is_eligible` with its expected latency.
+    fn choose_source<'a>(
+        &self,
+        state: &'a State,
+        key: Key,
+        is_eligible: impl Fn(&Peer, Duration) -> bool,
+    ) -> Option<&'a Peer> {
+        let now = state.now();
+        let candidates = state.list_usable_peers().filter(|peer| key.is_offered_by(peer));
+        let candidates = candidates.filter_map(|peer| {
+            let source = self.requests.get_source(peer.id, key.lane());
+            let latency = source.estimate_latency(peer, now);
+            let cost =
+                Class::new(peer, &state.progress).to_cost(latency) * (1 + peer.count_failures(now));
+            let is_available = source.is_responsive(now) && !self.has_request(key, peer.id);
+            (is_available && is_eligible(peer, latency)).then_some((cost, peer.tiebreaker, peer))
+        });
+        candidates.min_by_key(|&(cost, tiebreaker, _)| (cost, tiebreaker)).map(|(.., peer)| peer)
+    }
+}

@@ -1,0 +1,341 @@
+//! The one picker: which chunk to request from which source, within one byte budget per class.
+//!
+//! A chunk that no cheaper class offers is an *import*. The mirrors that lack it shard the imports
+//! among themselves, so each enters the zone about once. All other chunks are requested oldest first,
+//! from the source that is expected to deliver soonest.
+
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+
+use quorumsync_types::{ChunkPosition, Lane, NodeId};
+use rand::{Rng, RngExt};
+use rand_chacha::ChaCha8Rng;
+use strum::EnumCount;
+
+use super::{
+    Key, MissingChunks,
+    item::get_checkpoint,
+    requests::RequestTable,
+    source::{Class, REQUEST_UNIT_BYTES, Source, is_far},
+};
+use crate::{
+    chunk_set::{ChunkSet, ChunkView, Tiles},
+    events::Events,
+    peers::Peer,
+    progress::{Mode, is_recent},
+    state::State,
+    timers::find_next_deadline,
+    tuning::TUNING,
+};
+
+/// This replica and those of its peers that would import the same chunks from one class.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Importers {
+    pub count: u64,
+    /// This replica's index among them, in ID order.
+    pub rank: u64,
+}
+
+impl Importers {
+    const ALONE: Self = Self { count: 1, rank: 0 };
+
+    /// Returns how many steps this replica waits before it imports item `index`. The item's owner
+    /// waits none, and the number of importers doubles with each step.
+    pub fn count_steps(self, index: u64) -> u32 {
+        let distance = (self.rank + self.count - index % self.count) % self.count;
+        u64::BITS - distance.leading_zeros()
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Picker {
+    pub rng: ChaCha8Rng,
+    importers: [Importers; Class::COUNT],
+    /// A herd's member looks for imports no earlier than this, since that scans every peer's holdings.
+    next_import_at: Duration,
+    /// Whether the last round ended at the link's limit while further sources had work.
+    pub is_link_limited: bool,
+}
+
+/// One pass over the sources.
+struct Round<'a> {
+    state: &'a State,
+    events: &'a mut Events,
+    requests: &'a mut RequestTable,
+    missing: &'a mut MissingChunks,
+    /// The responsive peers.
+    sources: Vec<(&'a Peer, Class)>,
+}
+
+impl Picker {
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        Self {
+            rng,
+            importers: [Importers::ALONE; Class::COUNT],
+            next_import_at: Duration::ZERO,
+            is_link_limited: false,
+        }
+    }
+
+    /// Sends requests until a limit is reached or no source has an unrequested chunk. Returns when an
+    /// import that has to wait may be due.
+    pub fn send_requests(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        requests: &mut RequestTable,
+        missing: &mut MissingChunks,
+    ) -> Option<Duration> {
+        let (now, has_capacity) = (state.now(), requests.has_link_capacity());
+        if missing.unrequested().is_empty() || !has_capacity && !state.progress.has_deficit() {
+            return None;
+        }
+        let sources: Vec<_> = (state.list_usable_peers())
+            .filter(|peer| requests.get_source(peer.id, Lane::Bulk).is_responsive(now))
+            .map(|peer| (peer, Class::new(peer, &state.progress)))
+            .collect();
+        let mut round = Round { state, events, requests, missing, sources };
+        round.requests.min_link_bytes = round.compute_min_link_bytes();
+        if now < self.next_import_at {
+            self.request_offered_chunks(&mut round);
+            return Some(self.next_import_at);
+        }
+        let deadline = self.request_imports(&mut round, Class::Authority, |_| true);
+        self.request_offered_chunks(&mut round);
+        if state.progress.is_lagging() && round.is_link_underused() {
+            // Busy sources must not leave the link idle while a mirror of the next class could fill it.
+            self.request_imports(&mut round, Class::Remote, Source::has_capacity);
+        }
+        if state.progress.mode == Mode::CatchingUp
+            && self.importers[Class::Remote as usize].count > 1
+        {
+            self.next_import_at = now + TUNING.timeout_margin / 10;
+        }
+        deadline
+    }
+
+    /// Asks each class through `last_class` for what no cheaper source that `is_counted` offers.
+    fn request_imports(
+        &mut self,
+        round: &mut Round,
+        last_class: Class,
+        is_counted: fn(&Source) -> bool,
+    ) -> Option<Duration> {
+        let (now, mut deadline) = (round.state.now(), None);
+        let mut imports = round.missing.unrequested().clone();
+        let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Authority];
+        for &[cheaper, class] in classes[..=last_class as usize].array_windows() {
+            let importers = round.find_importers(class);
+            self.importers[class as usize] = importers;
+            for (peer, _) in round.sources.iter().filter(|source| source.1 == cheaper) {
+                if is_counted(round.requests.get_source(peer.id, Lane::Bulk)) {
+                    imports
+                        .subtract(&peer.extra_chunks, (peer.pruned_through, peer.stored_through));
+                }
+            }
+            if imports.is_empty() {
+                continue;
+            }
+            self.assign_chunks(
+                round,
+                |other| other == class,
+                |picker, round, peer, _| {
+                    let available = view_available(&imports, peer);
+                    let (position, due_at) =
+                        round.choose_import(peer, available, importers, &mut picker.rng)?;
+                    deadline = find_next_deadline(now, [deadline, Some(due_at)]);
+                    (due_at <= now).then(|| imports.remove(position))?;
+                    Some(position)
+                },
+            );
+        }
+        deadline
+    }
+
+    /// A scarce source supplies what a cheaper one offers only if that one is too slow for waiting reads
+    /// or for the required pace.
+    fn request_offered_chunks(&mut self, round: &mut Round) {
+        let progress = &round.state.progress;
+        let is_urgent = !progress.is_lagging() || progress.has_deficit();
+        self.assign_chunks(
+            round,
+            |class| class == Class::Zone || is_urgent,
+            |_, round, peer, class| {
+                let position = view_available(round.missing.unrequested(), peer).find_oldest()?;
+                if class == Class::Zone {
+                    return Some(position);
+                }
+                let cheaper_latency = round.estimate_cheaper_latency(position, class)?;
+                let latency = round.estimate_latency(peer);
+                let cost = if progress.has_deficit() { latency } else { class.to_cost(latency) };
+                (cheaper_latency > cost + TUNING.timeout_margin).then_some(position)
+            },
+        );
+    }
+
+    /// Lets `choose_chunk` fill the pipelines of the sources of some classes, the cheapest first.
+    fn assign_chunks(
+        &mut self,
+        round: &mut Round,
+        is_included: impl Fn(Class) -> bool,
+        mut choose_chunk: impl FnMut(&mut Self, &Round, &Peer, Class) -> Option<ChunkPosition>,
+    ) {
+        let indexes = (0..round.sources.len()).filter(|&index| is_included(round.sources[index].1));
+        let mut queue = BinaryHeap::from_iter(indexes.filter_map(|index| {
+            Some(Reverse((self.compute_cost(round, index)?, self.rng.next_u32(), index)))
+        }));
+        while let Some(Reverse((_, tiebreaker, index))) = queue.pop() {
+            let (peer, class) = round.sources[index];
+            if self.has_budget(round, class)
+                && let Some(position) = choose_chunk(self, round, peer, class)
+                && round.requests.get((Key::Chunk(position), peer.id)).is_none()
+                && let Some(item) = round.missing.mark_requested(position)
+            {
+                round.requests.send_request(round.state, round.events, peer, item);
+                let unrequested = round.missing.unrequested();
+                let has_work = |entry: &Reverse<(_, _, usize)>| {
+                    view_available(unrequested, round.sources[entry.0.2].0).find_oldest().is_some()
+                };
+                self.is_link_limited =
+                    !round.requests.has_link_capacity() && queue.iter().any(has_work);
+                queue.extend(
+                    self.compute_cost(round, index).map(|cost| Reverse((cost, tiebreaker, index))),
+                );
+            }
+        }
+    }
+
+    /// Ranks one more request to source `index`, or returns `None` if it is not to be asked.
+    fn compute_cost(&self, round: &Round, index: usize) -> Option<Duration> {
+        let (peer, class) = round.sources[index];
+        (self.has_budget(round, class)
+            && round.requests.get_source(peer.id, Lane::Bulk).has_capacity())
+        .then(|| class.to_cost(round.estimate_latency(peer)))
+    }
+
+    /// Each importer may take twice its share of a class. Authorities alone are known to be mostly honest, so
+    /// a deficit adds up to one request for each, whatever other peers hold of the link's limit.
+    fn has_budget(&self, round: &Round, class: Class) -> bool {
+        let (requests, state) = (&round.requests, round.state);
+        let used_bytes = requests.get_class_bytes(class);
+        let share_bytes = 2 * requests.compute_link_limit() / self.importers[class as usize].count;
+        let deficit_bytes = || {
+            state.progress.measure_deficit()
+                * (state.config.committee.size() as u64 * REQUEST_UNIT_BYTES) as f64
+        };
+        requests.has_link_capacity() && used_bytes < share_bytes
+            || class == Class::Authority && (used_bytes as f64) < deficit_bytes()
+    }
+}
+
+impl Round<'_> {
+    /// A first burst must keep pace with the ledger. And where all uplinks of a herd are busy, a member's
+    /// share of them follows its open requests, so a lower rate must not reduce those.
+    fn compute_min_link_bytes(&self) -> u64 {
+        let (progress, queue_time) = (&self.state.progress, TUNING.download_queue_time);
+        let get_path_time = |&(peer, _): &(&Peer, Class)| {
+            self.requests.get_source(peer.id, Lane::Bulk).estimate_path_time(peer)
+        };
+        let path_time = self.sources.iter().map(get_path_time).min().unwrap_or_default();
+        let burst_bytes = progress.get_ledger_rate() * (2 * path_time + queue_time).as_secs_f64();
+        let peak_bytes = progress.peak_rate.get_sum(self.state.now()) * queue_time.as_secs_f64();
+        burst_bytes.max(peak_bytes) as u64
+    }
+
+    fn is_link_underused(&self) -> bool {
+        4 * self.requests.link().get_in_flight_bytes() < 3 * self.requests.compute_link_limit()
+    }
+
+    fn estimate_latency(&self, peer: &Peer) -> Duration {
+        self.requests.get_source(peer.id, Lane::Bulk).estimate_latency(peer, self.state.now())
+    }
+
+    /// Returns how soon a class below `class` could deliver a chunk, or `None` if none offers it.
+    fn estimate_cheaper_latency(&self, position: ChunkPosition, class: Class) -> Option<Duration> {
+        let holders =
+            self.sources.iter().filter(|(peer, other)| *other < class && peer.has_chunk(position));
+        let estimate = |&(peer, _): &(&Peer, Class)| {
+            let is_full = !self.requests.get_source(peer.id, Lane::Bulk).has_capacity();
+            if is_full && self.state.progress.has_deficit() {
+                Duration::MAX
+            } else {
+                self.estimate_latency(peer)
+            }
+        };
+        holders.map(estimate).min()
+    }
+
+    fn find_importers(&self, class: Class) -> Importers {
+        let progress = &self.state.progress;
+        let newest = self.missing.get_newest().map(get_checkpoint).unwrap_or_default();
+        let is_importer = |peer: &Peer| {
+            let lag = progress.stored.number.0.saturating_sub(peer.stored_through.0);
+            peer.stored_through < newest
+                && match progress.mode {
+                    Mode::Live => is_recent(peer.stored_through, progress.stored.number),
+                    Mode::Recovering | Mode::CatchingUp => !is_far(lag, progress),
+                }
+        };
+        let peers = self.sources.iter().filter(|(peer, other)| *other < class && is_importer(peer));
+        let importers = count_importers(self.state.node_id(), peers.map(|(peer, _)| peer.id));
+        // Many current mirrors are not scarce, unlike those that need their uplinks for their own herd.
+        let seed_count = self
+            .sources
+            .iter()
+            .filter(|(peer, other)| {
+                *other == Class::Seed && is_recent(peer.stored_through, progress.target)
+            })
+            .count();
+        let is_scarce = class != Class::Seed || importers.count > 2 * seed_count as u64;
+        if is_scarce { importers } else { Importers::ALONE }
+    }
+
+    /// Chooses a chunk of `available` that few other importers will, and returns when it may be
+    /// requested. In a herd that is larger than a peer set several mirrors share a rank, so the scan
+    /// starts at a random chunk. A uniform start would leave gaps at the head of the window.
+    fn choose_import(
+        &self,
+        peer: &Peer,
+        available: ChunkView<impl Tiles>,
+        importers: Importers,
+        rng: &mut ChaCha8Rng,
+    ) -> Option<(ChunkPosition, Duration)> {
+        if importers.count == 1 {
+            return Some((available.find_oldest()?, Duration::ZERO));
+        }
+        let scan_length = 4 * importers.count as usize;
+        let start_count = available.count_positions().saturating_sub(scan_length);
+        let start = (rng.random::<f64>().powi(2) * start_count as f64) as usize;
+        // A step lets the previous importers obtain the chunk and advertise it.
+        let margin = TUNING.timeout_margin / if self.state.progress.is_lagging() { 1 } else { 3 };
+        let step = self.estimate_latency(peer) + margin;
+        // A mirror usually obtains a new checkpoint from its feed a moment after an authority has it.
+        let is_early = peer.id.is_authority() && !self.state.progress.is_lagging();
+        let delay = TUNING.timeout_margin * 2 / 3 * u32::from(is_early);
+        let is_link_underused = self.is_link_underused();
+        let candidates = available.list_positions(start).take(scan_length).filter_map(|position| {
+            // The prime exceeds any number of importers, so consecutive checkpoints reach every rank.
+            let index = get_checkpoint(position).0 * 101 + u64::from(position.index);
+            let step_count = importers.count_steps(index);
+            let distance =
+                get_checkpoint(position).0.saturating_sub(self.state.progress.stored.number.0);
+            // A chunk far ahead is left to its first importers while the link has other work.
+            if step_count > 1 && !is_link_underused && is_far(2 * distance, &self.state.progress) {
+                return None;
+            }
+            let due_at = self.missing.get(position)?.added_at + delay + step * step_count;
+            Some((due_at.max(self.state.now()), step_count, position))
+        });
+        candidates.min().map(|(due_at, _, position)| (position, due_at))
+    }
+}
+
+pub(super) fn count_importers(own_id: NodeId, peers: impl Iterator<Item = NodeId>) -> Importers {
+    peers.fold(Importers::ALONE, |Importers { count, rank }, id| Importers {
+        count: count + 1,
+        rank: rank + u64::from(id < own_id),
+    })
+}
+
+fn view_available<'a>(chunks: &'a ChunkSet, peer: &'a Peer) -> ChunkView<impl Tiles + 'a> {
+    chunks.view_intersection(&peer.extra_chunks, (peer.pruned_through, peer.stored_through))
+}

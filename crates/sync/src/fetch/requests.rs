@@ -1,0 +1,287 @@
+//! The one table of outstanding requests, with their pipelines and timeouts.
+//!
+//! No timeout is absolute: each derives from the median latency of recent useful replies. Slow peers
+//! deliver few of those, so they cannot stretch it by answering just in time, and a slow link of this
+//! replica stretches it for all.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use quorumsync_types::{DataRequest, Lane, MirrorId, NodeId, Samples, SyncMessage};
+use strum::EnumCount;
+
+use super::{
+    Item, Key,
+    source::{Class, REQUEST_UNIT_BYTES, Source},
+};
+use crate::{
+    estimator::{Estimator, Sample, Transfer},
+    events::{Event, Events},
+    peers::Peer,
+    state::State,
+    tuning::TUNING,
+};
+
+pub(super) type RequestId = (Key, NodeId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Phase {
+    /// It takes space in the pipelines.
+    Pending,
+    /// It has left the pipelines, and blocks its source.
+    Overdue,
+    /// Besides, its item was requested from another source.
+    Hedged,
+}
+
+#[derive(Debug)]
+pub(super) struct Request {
+    pub item: Item,
+    pub class: Class,
+    pub sent_at: Duration,
+    pub phase: Phase,
+    /// The round trips that it needs at least.
+    pub path_time: Duration,
+    is_withdrawn: bool,
+    is_demand_limited: bool,
+    source_transfer: Transfer,
+    link_transfer: Transfer,
+}
+
+#[derive(Debug, Default)]
+struct Latencies {
+    samples: Samples<15>,
+    /// Cached, because each request's timeout needs it at each step.
+    median: Option<Duration>,
+    sampled_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RequestTable {
+    requests: BTreeMap<RequestId, Request>,
+    /// Each lane has its own connection, and so its own measurements.
+    sources: BTreeMap<(NodeId, Lane), Source>,
+    unmeasured_source: Source,
+    /// All sources together.
+    link: Estimator,
+    /// The least limit of the link.
+    pub min_link_bytes: u64,
+    class_bytes: [u64; Class::COUNT],
+    /// For windows and for chunks; of mirrors and of authorities.
+    latencies: [[Latencies; 2]; 2],
+    /// How often timeouts have doubled since the last reply, and when they last did.
+    back_off: (u32, Duration),
+    pub replied_at: Duration,
+}
+
+impl RequestTable {
+    pub fn get(&self, id: RequestId) -> Option<&Request> {
+        self.requests.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (RequestId, &Request)> {
+        self.requests.iter().map(|(&id, request)| (id, request))
+    }
+
+    /// Lists the peers that were asked for `key`.
+    pub fn list_peers(&self, key: Key) -> impl Iterator<Item = NodeId> {
+        let last = (key, NodeId::Mirror(MirrorId(u32::MAX)));
+        let ids = self.requests.range(..=last).rev().map(|(&id, _)| id);
+        ids.take_while(move |id| id.0 == key).map(|id| id.1)
+    }
+
+    /// Tells whether `key` has a request that no other has superseded.
+    pub fn is_requested(&self, key: Key) -> bool {
+        self.list_peers(key).any(|peer| self.requests[&(key, peer)].phase != Phase::Hedged)
+    }
+
+    pub fn get_source(&self, id: NodeId, lane: Lane) -> &Source {
+        self.sources.get(&(id, lane)).unwrap_or(&self.unmeasured_source)
+    }
+
+    pub fn get_source_mut(&mut self, (key, id): RequestId) -> &mut Source {
+        self.sources.entry((id, key.lane())).or_default()
+    }
+
+    pub fn close_lane(&mut self, id: NodeId, lane: Lane) {
+        self.sources.entry((id, lane)).and_modify(|source| source.is_open = false);
+    }
+
+    /// Its requests must be closed first.
+    pub fn remove_sources(&mut self, id: NodeId) {
+        self.sources.retain(|key, _| key.0 != id);
+    }
+
+    pub fn link(&self) -> &Estimator {
+        &self.link
+    }
+
+    /// Returns the limit on the bytes of all pending requests.
+    pub fn compute_link_limit(&self) -> u64 {
+        let bounds = &TUNING.pipeline_bytes;
+        self.link
+            .compute_depth(TUNING.download_queue_time)
+            .max(self.min_link_bytes)
+            .clamp(*bounds.start(), *bounds.end())
+    }
+
+    pub fn has_link_capacity(&self) -> bool {
+        self.link.get_in_flight_bytes() < self.compute_link_limit()
+    }
+
+    pub fn get_class_bytes(&self, class: Class) -> u64 {
+        self.class_bytes[class as usize]
+    }
+
+    /// Returns how long `item` may take from a mirror or from an authority, apart from its path time.
+    pub fn compute_timeout(&self, state: &State, item: &Item, is_authority: bool) -> Duration {
+        let latencies = &self.latencies[usize::from(!matches!(item, Item::Window(_)))];
+        let [own, other] =
+            [is_authority, !is_authority].map(|index| latencies[usize::from(index)].median);
+        let median = own.or(other.filter(|&median| median < TUNING.timeout_margin / 3));
+        let timeout =
+            median.unwrap_or(TUNING.timeout_margin / 3) * TUNING.timeout_factor * count_units(item)
+                + TUNING.timeout_margin;
+        // While reads wait, silent peers must not stretch it.
+        if state.progress.is_lagging() { timeout * (1 << self.back_off.0) } else { timeout }
+    }
+
+    pub fn send_request(&mut self, state: &State, events: &mut Events, peer: &Peer, item: Item) {
+        let (now, class) = (state.now(), Class::new(peer, &state.progress));
+        if self.requests.is_empty() {
+            let all = self.latencies.iter_mut().flatten();
+            all.filter(|latencies| latencies.sampled_at + TUNING.short_period < now)
+                .for_each(|latencies| *latencies = Latencies::default());
+        }
+        let byte_count = item.estimate_bytes().max(TUNING.min_cost_bytes);
+        let link_transfer = self.link.start_transfer(byte_count);
+        let is_demand_limited = 2 * self.link.get_in_flight_bytes() < self.compute_link_limit();
+        self.class_bytes[class as usize] += byte_count;
+        let source = self.get_source_mut((item.to_key(), peer.id));
+        let message = match item.to_request() {
+            DataRequest::Chunk(position) if source.is_open => SyncMessage::ChunkRequest(position),
+            request => SyncMessage::Request(request),
+        };
+        tracing::trace!(peer = %peer.id, key = ?item.to_key(), ?class, "request");
+        events.send_message(peer.id, message);
+        let request = Request {
+            class,
+            sent_at: now,
+            phase: Phase::Pending,
+            path_time: source.estimate_path_time(peer),
+            is_withdrawn: false,
+            // The handshakes of a new connection say nothing about the link.
+            is_demand_limited: is_demand_limited || !source.is_open,
+            source_transfer: source.estimator.start_transfer(byte_count.max(REQUEST_UNIT_BYTES)),
+            link_transfer,
+            item,
+        };
+        let replaced = self.requests.insert((request.item.to_key(), peer.id), request);
+        assert!(replaced.is_none(), "{} has two requests for one item", peer.id);
+    }
+
+    /// Moves a request on to `phase`.
+    pub fn set_phase(&mut self, id: RequestId, phase: Phase) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        if mem::replace(&mut request.phase, phase) == Phase::Pending {
+            let source = self.sources.entry((id.1, id.0.lane())).or_default();
+            source.overdue_count += 1;
+            source.estimator.release_transfer(request.source_transfer);
+            self.link.release_transfer(request.link_transfer);
+            self.class_bytes[request.class as usize] -= request.link_transfer.byte_count;
+        }
+    }
+
+    /// Doubles all timeouts if nothing has arrived since a request was sent that is now overdue.
+    pub fn record_overdue(&mut self, sent_at: Duration, now: Duration) {
+        if sent_at >= self.replied_at.max(self.back_off.1) {
+            self.back_off = (4.min(self.back_off.0 + 1), now);
+        }
+    }
+
+    /// Adds a timeout to the peer's record, once for all requests that were outstanding together.
+    pub fn record_timeout(&mut self, events: &mut Events, id: RequestId, now: Duration) {
+        let Some(&Request { sent_at, .. }) = self.get(id) else { return };
+        let source = self.get_source_mut(id);
+        if sent_at >= source.timed_out_at {
+            source.timed_out_at = now;
+            events.emit(Event::Timeout(id.1));
+        }
+    }
+
+    /// Asks the server to drop a request, which stays outstanding until it is answered.
+    pub fn withdraw_request(&mut self, events: &mut Events, id: RequestId) {
+        if let Some(request) = self.requests.get_mut(&id)
+            && !mem::replace(&mut request.is_withdrawn, true)
+        {
+            events.send_message(id.1, SyncMessage::Withdrawal(request.item.to_request()));
+        }
+    }
+
+    /// Closes a request that has no valid reply.
+    pub fn close_request(&mut self, id: RequestId) -> Option<Request> {
+        let phase = self.get(id)?.phase;
+        tracing::trace!(peer = %id.1, key = ?id.0, ?phase, "request closed");
+        self.set_phase(id, Phase::Overdue);
+        self.get_source_mut(id).overdue_count -= 1;
+        Some(Request { phase, ..self.requests.remove(&id)? })
+    }
+
+    /// Closes a request that its server has dropped or ignored, and so is slower than its age shows.
+    pub fn abandon_request(&mut self, id: RequestId, now: Duration) -> Option<Request> {
+        let request = self.close_request(id)?;
+        let source = self.get_source_mut(id);
+        if request.phase != Phase::Pending {
+            let byte_count = request.source_transfer.byte_count;
+            source.estimator.record_lower_bound(byte_count, now - request.sent_at);
+            source.measured_at = now;
+        }
+        if !request.is_withdrawn {
+            source.record_refusal(now);
+        }
+        Some(request)
+    }
+
+    /// Closes a request whose valid reply has arrived, and learns from its latency.
+    pub fn complete_request(
+        &mut self,
+        state: &State,
+        id: RequestId,
+        is_useful: bool,
+    ) -> Option<Request> {
+        let (now, request) = (state.now(), self.close_request(id)?);
+        let (latency, is_chunk) = (now - request.sent_at, matches!(id.0, Key::Chunk(_)));
+        (self.replied_at, self.back_off.0) = (now, 0);
+        let is_measurable = request.sent_at >= state.clock.resumed_at;
+        if is_measurable && is_useful {
+            let latencies =
+                &mut self.latencies[usize::from(is_chunk)][usize::from(id.1.is_authority())];
+            latencies.samples.add_sample(latency / count_units(&request.item));
+            latencies.median = Some(latencies.samples.compute_percentile(50));
+            latencies.sampled_at = now;
+        }
+        let source = self.get_source_mut(id);
+        source.record_delivery(now);
+        source.is_open = true;
+        if is_measurable && is_chunk {
+            source.min_latency =
+                Some(source.min_latency.map_or(latency, |known| known.min(latency)));
+        }
+        let round_trip = state.get_round_trip(id.1).max(self.find_min_latency());
+        let sample = Sample { latency, round_trip, is_demand_limited: false };
+        let source = self.get_source_mut(id);
+        source.estimator.record_delivery(request.source_transfer, is_measurable.then_some(sample));
+        let sample = Sample { is_demand_limited: request.is_demand_limited, ..sample };
+        self.link.record_delivery(request.link_transfer, is_measurable.then_some(sample));
+        Some(request)
+    }
+
+    /// Returns a delay that all sources have. One source's least latency could be due to the queue of
+    /// this replica's own link, which a deeper pipeline would only lengthen.
+    fn find_min_latency(&self) -> Duration {
+        self.sources.values().filter_map(|source| source.min_latency).min().unwrap_or_default()
+    }
+}
+
+fn count_units(item: &Item) -> u32 {
+    (item.estimate_bytes() / REQUEST_UNIT_BYTES).max(1) as u32
+}

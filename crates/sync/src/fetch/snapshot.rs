@@ -1,0 +1,279 @@
+//! Chooses a peer's snapshot to start from, and verifies its parts.
+//!
+//! Nodes with equal settings take snapshots at the same checkpoints, so a snapshot usually has many
+//! sources, and mirrors that start together choose the same one. Its parts are then fetched, advertised
+//! and served like chunks.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use quorumsync_types::{
+    CheckpointNumber, ChunkPosition, DataRequest, ForkProof, IncidentKind, NodeId, Snapshot,
+    SnapshotAssembler, SnapshotOffer, SnapshotPart, SyncMessage,
+};
+
+use super::{Item, locate_snapshot_part};
+use crate::{
+    events::{Event, Events},
+    state::State,
+    tuning::TUNING,
+};
+
+/// What the machine has to do for a [`SnapshotDownload`].
+#[derive(Debug)]
+pub(crate) enum SnapshotEvent {
+    /// Drop whatever is missing, and stop advertising parts.
+    Reset,
+    Missing(Vec<Item>),
+    /// The peer has these parts.
+    Offered(NodeId, Vec<ChunkPosition>),
+    /// This part can be served.
+    Verified(ChunkPosition),
+    Complete(Box<Snapshot>),
+}
+
+#[derive(Debug)]
+struct Candidate {
+    assembler: SnapshotAssembler,
+    sources: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    CollectingOffers,
+    Downloading,
+    /// The parts stay in memory while peers request them.
+    Complete,
+    /// The authorities have no suitable snapshot, so the history is short.
+    Unnecessary,
+}
+
+#[derive(Debug)]
+pub(crate) struct SnapshotDownload {
+    /// Older snapshots are of no use.
+    min_timestamp_ms: u64,
+    phase: Phase,
+    /// When the phase began, or a part was last received or served.
+    active_at: Duration,
+    failed_round_count: u32,
+    /// The peers that were asked for an offer in this round, and whether each has answered.
+    has_answered: BTreeMap<NodeId, bool>,
+    /// After the offers are collected, only the chosen one.
+    candidates: BTreeMap<CheckpointNumber, Candidate>,
+    /// Key parts that arrived before the one that holds their digest, with their senders.
+    unverified: BTreeMap<SnapshotPart, (NodeId, Bytes)>,
+    events: Vec<SnapshotEvent>,
+}
+
+impl SnapshotDownload {
+    pub fn new(min_timestamp_ms: u64, now: Duration) -> Self {
+        Self {
+            min_timestamp_ms,
+            phase: Phase::CollectingOffers,
+            active_at: now,
+            failed_round_count: 0,
+            has_answered: BTreeMap::new(),
+            candidates: BTreeMap::new(),
+            unverified: BTreeMap::new(),
+            events: Vec::new(),
+        }
+    }
+
+    pub fn take_events(&mut self) -> Vec<SnapshotEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Tells whether ordinary sync has to wait.
+    pub fn is_blocking(&self, state: &State) -> bool {
+        let stored_through = state.progress.stored.number;
+        match self.phase {
+            Phase::CollectingOffers | Phase::Downloading => true,
+            Phase::Complete => self.candidates.keys().any(|&number| stored_through < number),
+            Phase::Unnecessary => false,
+        }
+    }
+
+    /// Tells whether neither this replica nor a peer has any further use for the download.
+    pub fn has_ended(&self, state: &State) -> bool {
+        let is_idle = self.active_at + TUNING.request_expiry <= state.now();
+        !self.is_blocking(state) && (self.phase == Phase::Unnecessary || is_idle)
+    }
+
+    pub fn advance(&mut self, state: &State, events: &mut Events) {
+        let now = state.now();
+        // Each failure allows more time, for thin links.
+        let has_stalled =
+            self.active_at + TUNING.request_expiry * (1 + self.failed_round_count) <= now;
+        let has_no_source = self.candidates.values().all(|candidate| candidate.sources.is_empty());
+        if self.phase == Phase::Downloading && (has_stalled || has_no_source) {
+            for &source in self.candidates.values().flat_map(|candidate| &candidate.sources) {
+                events.emit(Event::Timeout(source));
+            }
+            *self = Self {
+                failed_round_count: self.failed_round_count + 1,
+                events: vec![SnapshotEvent::Reset],
+                ..Self::new(self.min_timestamp_ms, now)
+            };
+        } else if self.phase == Phase::CollectingOffers {
+            self.choose_snapshot(state, has_stalled);
+        }
+        if self.phase == Phase::CollectingOffers && has_stalled {
+            self.has_answered.retain(|_, has_answered| *has_answered);
+            self.active_at = now;
+        }
+        if matches!(self.phase, Phase::CollectingOffers | Phase::Downloading) {
+            for peer in state.list_usable_peers() {
+                self.has_answered.entry(peer.id).or_insert_with(|| {
+                    events.send_message(peer.id, SyncMessage::Request(DataRequest::SnapshotOffer));
+                    false
+                });
+            }
+        }
+    }
+
+    /// Returns an unverified proof if an earlier offer has the number of `offer` and another header.
+    pub fn find_conflict(&self, offer: &SnapshotOffer) -> Option<ForkProof> {
+        let header = offer.checkpoint.get_header();
+        let known = self.candidates.get(&header.number)?.assembler.checkpoint();
+        (known.get_header() != header).then(|| ForkProof([known.clone(), offer.checkpoint.clone()]))
+    }
+
+    /// `offer` is `None` for a refusal. Returns whether the reply was requested.
+    pub fn handle_offer(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        offer: Option<SnapshotOffer>,
+    ) -> bool {
+        let Some(has_answered @ false) = self.has_answered.get_mut(&peer) else { return false };
+        *has_answered = true;
+        let Some(offer) = offer else { return true };
+        let header = *offer.checkpoint.get_header();
+        if self.phase == Phase::CollectingOffers
+            && header.timestamp_ms >= self.min_timestamp_ms
+            && !self.candidates.contains_key(&header.number)
+        {
+            match SnapshotAssembler::new(
+                offer,
+                &state.config.committee,
+                state.config.genesis_account_count,
+            ) {
+                Ok(assembler) => {
+                    let candidate = Candidate { assembler, sources: BTreeSet::new() };
+                    self.candidates.insert(header.number, candidate);
+                }
+                Err(error) => events.report_incident(peer, IncidentKind::UnsignedGarbage, error),
+            }
+        }
+        if let Some(candidate) = self.candidates.get_mut(&header.number) {
+            candidate.sources.insert(peer);
+            if self.phase == Phase::Downloading {
+                self.events.push(SnapshotEvent::Offered(peer, candidate.list_positions()));
+            }
+        }
+        true
+    }
+
+    /// Asks `peer` again once it is back, since its holdings are forgotten.
+    pub fn handle_disconnect(&mut self, peer: NodeId) {
+        self.has_answered.remove(&peer);
+    }
+
+    /// Notes that `peer` has refused a part, and so no longer has the snapshot.
+    pub fn remove_source(&mut self, peer: NodeId) {
+        for candidate in self.candidates.values_mut() {
+            candidate.sources.remove(&peer);
+        }
+    }
+
+    /// Takes a part that was missing, and verifies all parts that it can.
+    pub fn add_part(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        part: SnapshotPart,
+        bytes: Bytes,
+    ) {
+        let Some((&number, candidate)) = self.candidates.iter_mut().next() else { return };
+        self.unverified.insert(part, (peer, bytes));
+        while let Some(&part) =
+            self.unverified.keys().find(|&&part| candidate.assembler.can_verify(part))
+            && let Some((sender, bytes)) = self.unverified.remove(&part)
+        {
+            self.events.push(match candidate.assembler.add_part(part, bytes) {
+                Ok(()) => {
+                    self.active_at = state.now();
+                    SnapshotEvent::Verified(locate_snapshot_part(number, part))
+                }
+                Err(error) => {
+                    candidate.sources.remove(&sender);
+                    events.report_incident(sender, IncidentKind::UnsignedGarbage, error);
+                    SnapshotEvent::Missing(vec![Item::SnapshotPart(number, part)])
+                }
+            });
+        }
+        if let Some(snapshot) = candidate.assembler.to_snapshot() {
+            tracing::info!(checkpoint = %number, "starting from a snapshot");
+            self.events.push(SnapshotEvent::Complete(Box::new(snapshot)));
+            self.phase = Phase::Complete;
+        }
+    }
+
+    /// Returns the reply to `request` if it names a verified part.
+    pub fn serve_part(&mut self, request: &DataRequest, now: Duration) -> Option<SyncMessage> {
+        let DataRequest::SnapshotPart { checkpoint, part } = *request else { return None };
+        let bytes = self.candidates.get(&checkpoint)?.assembler.get_part(part)?.clone();
+        if self.phase == Phase::Complete {
+            self.active_at = now;
+        }
+        Some(SyncMessage::SnapshotPart { checkpoint, part, bytes })
+    }
+
+    /// Takes a snapshot as soon as an honest authority is among its sources, since others could offer a
+    /// newer one and then deliver it slowly. Failing that, prefers the source that has failed least.
+    fn choose_snapshot(&mut self, state: &State, has_stalled: bool) {
+        let (committee, now) = (&state.config.committee, state.now());
+        let includes_honest = |sources: &mut dyn Iterator<Item = &NodeId>| {
+            sources.filter(|peer| peer.is_authority()).count() > committee.max_faulty()
+        };
+        let ranks = self.candidates.iter().map(|(&number, Candidate { sources, .. })| {
+            let peers = sources.iter().filter_map(|&id| state.peers.get(id));
+            let failure_count = peers.map(|peer| peer.count_failures(now)).min();
+            (includes_honest(&mut sources.iter()), Reverse(failure_count), number)
+        });
+        let best = ranks.max();
+        let answers = self.has_answered.iter().filter(|&(peer, &done)| peer.is_authority() && done);
+        let has_quorum = answers.count() >= committee.quorum()
+            && self.active_at + TUNING.short_period / 2 <= now;
+        // Faulty peers alone must not keep a young ledger's mirror retrying their snapshots.
+        let mut sources = self.candidates.values().flat_map(|candidate| &candidate.sources);
+        let is_hopeless = self.failed_round_count > 0 && !includes_honest(&mut sources);
+        match best {
+            _ if has_quorum && (best.is_none() || is_hopeless) => self.phase = Phase::Unnecessary,
+            Some((is_vouched, _, number)) if is_vouched || has_quorum || has_stalled => {
+                self.candidates.retain(|&other, _| other == number);
+                (self.phase, self.active_at) = (Phase::Downloading, now);
+                let candidate = &self.candidates[&number];
+                let parts = candidate.assembler.list_parts();
+                let items = parts.map(|part| Item::SnapshotPart(number, part)).collect();
+                self.events.extend([SnapshotEvent::Reset, SnapshotEvent::Missing(items)]);
+                let offer = |&peer| SnapshotEvent::Offered(peer, candidate.list_positions());
+                self.events.extend(candidate.sources.iter().map(offer));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Candidate {
+    fn list_positions(&self) -> Vec<ChunkPosition> {
+        let number = self.assembler.header().number;
+        self.assembler.list_parts().map(|part| locate_snapshot_part(number, part)).collect()
+    }
+}

@@ -1,0 +1,120 @@
+//! What the fetcher has measured of one peer, and how scarce that peer's bandwidth is.
+
+use std::time::Duration;
+
+use quorumsync_types::MAX_CHUNK_BYTES;
+use strum::EnumCount;
+
+use crate::{
+    estimator::Estimator,
+    peers::Peer,
+    progress::{Progress, is_recent},
+    tuning::TUNING,
+};
+
+/// A source's estimator counts each request as this many bytes at least, because a small reply takes
+/// a round trip like a large one.
+pub(super) const REQUEST_UNIT_BYTES: u64 = MAX_CHUNK_BYTES as u64;
+
+/// The kinds of sources, from the cheapest to the scarcest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount)]
+pub(super) enum Class {
+    /// A mirror in the zone that is about as far as this replica.
+    Zone,
+    /// A mirror in the zone that is far ahead, and so gains nothing in return. A replica that uploads
+    /// more than it downloads costs those nothing on balance, and is just a straggler of their herd.
+    Seed,
+    Remote,
+    Authority,
+}
+
+impl Class {
+    pub fn new(peer: &Peer, progress: &Progress) -> Self {
+        let lead = peer.stored_through.0.saturating_sub(progress.stored.number.0);
+        if peer.id.is_authority() {
+            Self::Authority
+        } else if !peer.is_in_zone {
+            Self::Remote
+        } else if progress.is_lagging()
+            && (is_recent(peer.stored_through, progress.target)
+                || !progress.is_net_uploader && is_far(lead, progress))
+        {
+            Self::Seed
+        } else {
+            Self::Zone
+        }
+    }
+
+    /// Weighs a latency of this class against those of others.
+    pub fn to_cost(self, latency: Duration) -> Duration {
+        latency.mul_f64(match self {
+            Self::Zone => 1.0,
+            Self::Seed | Self::Remote => TUNING.remote_cost_factor,
+            Self::Authority => 2.0 * TUNING.remote_cost_factor,
+        })
+    }
+}
+
+/// Tells whether replicas `checkpoint_count` apart have too little of their reorder windows in common.
+pub(super) fn is_far(checkpoint_count: u64, progress: &Progress) -> bool {
+    progress.estimate_bytes(checkpoint_count) > TUNING.reorder_window_bytes / 4
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Source {
+    pub estimator: Estimator,
+    /// The latency of its fastest chunk. Unlike a poll's, it includes the server's disk.
+    pub min_latency: Option<Duration>,
+    pub measured_at: Duration,
+    /// Whether a reply has shown that the lane is open.
+    pub is_open: bool,
+    pub overdue_count: u32,
+    /// Requests that were sent before this time add no further timeout to the peer's record.
+    pub timed_out_at: Duration,
+    /// The refusals since the last delivery.
+    refusal_count: u32,
+    resume_at: Duration,
+}
+
+impl Source {
+    /// A source that has let a request become overdue is asked for nothing more until it answers.
+    pub fn is_responsive(&self, now: Duration) -> bool {
+        self.overdue_count == 0 && self.resume_at <= now
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        let depth = self.estimator.compute_depth(TUNING.download_queue_time);
+        let limit = depth.min(TUNING.max_queued_requests as u64 * REQUEST_UNIT_BYTES / 2);
+        self.estimator.get_in_flight_bytes() <= limit
+    }
+
+    /// Returns the time for the round trips that the next request needs, handshakes included.
+    pub fn estimate_path_time(&self, peer: &Peer) -> Duration {
+        peer.round_trip.unwrap_or_default() * if self.is_open { 1 } else { 4 }
+    }
+
+    /// Returns the expected latency of one more request. An idle source's measurement expires, later
+    /// the slower it was, so that one late reply does not exclude it for good.
+    pub fn estimate_latency(&self, peer: &Peer, now: Duration) -> Duration {
+        let in_flight_bytes = self.estimator.get_in_flight_bytes();
+        let prior = self.estimate_path_time(peer) + TUNING.timeout_margin / 3;
+        match self.estimator.estimate_duration(in_flight_bytes + REQUEST_UNIT_BYTES) {
+            Some(latency) if in_flight_bytes > 0 => latency,
+            Some(latency) if now < self.measured_at + TUNING.short_period + 4 * latency => latency,
+            Some(latency) => latency.min(prior * (1 + peer.count_failures(now))),
+            None => prior,
+        }
+    }
+
+    /// Pauses the requests to this source, for longer after each refusal in a row.
+    pub fn record_refusal(&mut self, now: Duration) {
+        if self.resume_at <= now {
+            self.resume_at = now + TUNING.tick * (1 << self.refusal_count.min(4));
+            self.refusal_count += 1;
+        }
+    }
+
+    pub fn record_delivery(&mut self, now: Duration) {
+        (self.refusal_count, self.measured_at) = (0, now);
+    }
+}

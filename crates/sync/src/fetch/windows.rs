@@ -1,0 +1,162 @@
+//! Requests manifests, one window at a time for new checkpoints and one for damaged ones.
+
+use std::time::Duration;
+
+use quorumsync_types::{CheckpointNumber, MAX_WINDOW_MANIFESTS, NodeId, VerifiedWindow};
+use rand::Rng;
+
+use super::{Fetcher, Item, Key, item::WindowRequest, picker::count_importers, source::Class};
+use crate::{
+    events::{Event, Events},
+    peers::Peer,
+    progress::is_recent,
+    state::State,
+    tuning::TUNING,
+};
+
+/// The manifests that the machine lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct WindowDemand {
+    pub first: CheckpointNumber,
+    /// How long they may yet arrive unasked, after a peer advertises them.
+    pub delay: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct WindowCursor {
+    pub first: Option<CheckpointNumber>,
+    /// When a peer first advertised `first`, and a random number that selects its importer.
+    advertised: Option<(Duration, u64)>,
+}
+
+/// A short window is a quick way to start. Later ones grow, so that the chunks of one keep the link
+/// busy while the next loads.
+#[derive(Debug)]
+pub(super) struct WindowSize {
+    length: u16,
+    bytes_per_manifest: u64,
+}
+
+impl Default for WindowSize {
+    fn default() -> Self {
+        Self { length: TUNING.first_window_length, bytes_per_manifest: TUNING.min_cost_bytes / 2 }
+    }
+}
+
+impl Fetcher {
+    /// Requests the window for cursor `index`, or returns when that may be due.
+    pub(super) fn request_window(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        index: usize,
+        demand: Option<WindowDemand>,
+    ) -> Option<Duration> {
+        let (now, progress) = (state.now(), &state.progress);
+        let first = demand.map(|demand| demand.first);
+        if self.window_cursors[index].first != first {
+            self.window_cursors[index] = WindowCursor { first, advertised: None };
+        }
+        let WindowDemand { first, delay } = demand?;
+        if self.requests.is_requested(Key::Window(first)) {
+            return None;
+        }
+        let allows_authority = !progress.is_lagging() || progress.has_deficit();
+        let choose_source = |allows_authority: bool| {
+            self.choose_source(state, Key::Window(first), |peer, _| {
+                allows_authority || !peer.id.is_authority()
+            })
+        };
+        let peer = choose_source(allows_authority).or_else(|| choose_source(true))?;
+        let draw = (now, self.picker.rng.next_u64());
+        let (advertised_at, draw) = *self.window_cursors[index].advertised.get_or_insert(draw);
+        let due_at = advertised_at + delay + compute_import_delay(state, peer, first, draw);
+        if now < due_at {
+            return Some(due_at);
+        }
+        if is_recent(first, progress.target) {
+            self.window_size.length = TUNING.first_window_length;
+        }
+        let WindowSize { length, bytes_per_manifest } = self.window_size;
+        // A window has one connection, and so only a share of the link. It should still cover far more
+        // of the ledger's time than its round trip takes.
+        let min_length = u64::from(TUNING.first_window_length)
+            * (1 + state.get_round_trip(peer.id).div_duration_f64(TUNING.timeout_margin) as u64);
+        let max_length =
+            (self.requests.compute_link_limit() / 8 / bytes_per_manifest).max(min_length);
+        let length = u64::from(length).min(max_length) as u16;
+        let expected_through =
+            peer.manifests_through.min(CheckpointNumber(first.0 + u64::from(length) - 1));
+        let byte_count = (expected_through.0 - first.0 + 1) * bytes_per_manifest;
+        let item = Item::Window(WindowRequest { first, length, expected_through, byte_count });
+        self.requests.send_request(state, events, peer, item);
+        None
+    }
+
+    /// Withdraws the requests for windows that are mostly verified. A peer that trickles manifests so
+    /// cannot keep this replica from reaching the head of another's queue.
+    pub fn withdraw_verified_windows(&mut self, state: &State, events: &mut Events) {
+        let obsolete = self.requests.iter().map_while(|(id, request)| match request.item {
+            Item::Window(window) => Some((id, window)),
+            _ => None,
+        });
+        let obsolete = obsolete.filter(|(_, window)| {
+            let middle = window.first.0.midpoint(window.expected_through.0);
+            middle <= state.progress.verified.number.0
+                && self.window_cursors[1].first != Some(window.first)
+        });
+        for (id, _) in Vec::from_iter(obsolete) {
+            self.requests.withdraw_request(events, id);
+        }
+    }
+
+    /// Closes the request, if any, that a verified window answers.
+    pub fn handle_window(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        window: &VerifiedWindow,
+        byte_count: usize,
+    ) {
+        let id = (Key::Window(window.first_number()), peer);
+        let Some(Item::Window(request)) = self.requests.get(id).map(|request| request.item.clone())
+        else {
+            return;
+        };
+        let length = window.manifests().len() as u64;
+        // A reply may end early at a size limit, but not within the shortest window.
+        let is_truncated = window.last_number() < request.expected_through
+            && length < u64::from(TUNING.first_window_length);
+        let is_useful = self.is_needed(&Item::Window(request)) && !is_truncated;
+        self.requests.complete_request(state, id, is_useful);
+        if is_truncated {
+            self.requests.get_source_mut(id).record_refusal(state.now());
+            events.emit(Event::Timeout(peer));
+        } else if is_useful {
+            self.window_size = WindowSize {
+                length: (4 * request.length).min(MAX_WINDOW_MANIFESTS as u16),
+                bytes_per_manifest: byte_count as u64 / length,
+            };
+        }
+    }
+}
+
+/// A whole herd needs each window at the same time, and one copy for each member would take seconds
+/// of a scarce source. So most wait, and obtain the window from a cheaper one meanwhile.
+fn compute_import_delay(
+    state: &State,
+    source: &Peer,
+    first: CheckpointNumber,
+    draw: u64,
+) -> Duration {
+    let progress = &state.progress;
+    if !progress.is_lagging() {
+        return Duration::ZERO;
+    }
+    let class = Class::new(source, progress);
+    let peers = (state.list_usable_peers())
+        .filter(|peer| Class::new(peer, progress) < class && peer.manifests_through < first);
+    let importers = count_importers(state.node_id(), peers.map(|peer| peer.id));
+    TUNING.timeout_margin * importers.count_steps(draw)
+}

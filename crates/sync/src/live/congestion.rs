@@ -1,0 +1,80 @@
+//! Decides what a mirror does about a checkpoint whose feed is late.
+//!
+//! The feed still delivers those bytes, so fetching them too is a hedge, and an overloaded link must
+//! not carry them twice. The mirror therefore hedges only while reads wait and the retry budget lasts.
+//! Otherwise it waits for as long as its own link explains the delay or the feed gains, and then leaves
+//! its parent before it fetches anything.
+
+use std::time::Duration;
+
+use quorumsync_types::CheckpointNumber;
+
+use crate::{state::State, tuning::TUNING};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LateFeedDecision {
+    /// The feed is silent, so a fetch causes no duplicates.
+    Fetch,
+    Hedge,
+    WaitUntil(Duration),
+    ReplaceParent,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct FeedCongestion {
+    /// When this replica's own link or CPU was last in full use.
+    busy_at: Duration,
+    /// When the feed last gained on the ledger, and its lag in checkpoints at that time.
+    last_gain: Option<(Duration, u64)>,
+}
+
+impl FeedCongestion {
+    /// Tells whether a late feed may be due to this replica itself.
+    pub fn is_busy(&self, state: &State) -> bool {
+        state.progress.is_lagging() || state.now() < self.busy_at + TUNING.feed_timeout
+    }
+
+    /// `is_waiting` tells whether a checkpoint awaits the feed, and `is_fetching` whether chunks are missing.
+    pub fn observe_link(
+        &mut self,
+        state: &State,
+        (is_waiting, is_fetching): (bool, bool),
+        has_retry_budget: bool,
+    ) {
+        let (now, progress) = (state.now(), &state.progress);
+        let is_burst =
+            progress.useful_bytes.get_rate(now) > TUNING.required_pace * progress.get_ledger_rate();
+        let is_congested = is_waiting && is_burst && (self.is_busy(state) || !has_retry_budget);
+        if progress.is_lagging() && is_fetching || is_congested {
+            self.busy_at = now;
+        }
+        self.busy_at = self.busy_at.max(state.clock.resumed_at);
+        self.last_gain.take_if(|_| !is_waiting);
+    }
+
+    /// Decides on checkpoint `number`, which has been known since `verified_at`.
+    pub fn decide_on_checkpoint(
+        &mut self,
+        state: &State,
+        (number, verified_at): (CheckpointNumber, Duration),
+        is_streaming: bool,
+        has_retry_budget: bool,
+    ) -> LateFeedDecision {
+        match (self.is_busy(state), is_streaming) {
+            (false, false) => return LateFeedDecision::Fetch,
+            (false, true) if has_retry_budget => return LateFeedDecision::Hedge,
+            _ => {}
+        }
+        let (now, lag) = (state.now(), state.progress.target.0 - number.0);
+        let (gained_at, known_lag) = self.last_gain.get_or_insert((verified_at, lag));
+        if lag + 1 < *known_lag || self.busy_at > *gained_at {
+            (*gained_at, *known_lag) = (now, lag);
+        }
+        let deadline = *gained_at + TUNING.feed_timeout * if is_streaming { 4 } else { 1 };
+        if now < deadline {
+            return LateFeedDecision::WaitUntil(deadline);
+        }
+        self.last_gain = None;
+        LateFeedDecision::ReplaceParent
+    }
+}

@@ -1,0 +1,100 @@
+//! What the machine tells its node about its progress.
+
+use std::time::Duration;
+
+use quorumsync_types::{BehindCause, Bottleneck, CheckpointNumber, Now, SyncStatus};
+
+use super::SyncMachine;
+use crate::{state::State, tuning::TUNING};
+
+impl SyncMachine {
+    pub fn get_stored_through(&self) -> CheckpointNumber {
+        self.state.progress.stored.number
+    }
+
+    /// Returns a monotonic time before which no checkpoint beyond the stored one was certified: the
+    /// send time of the newest satisfied probe. Authorities send no probes.
+    pub fn get_fresh_time(&self) -> Option<Duration> {
+        self.freshness.fresh_at().filter(|_| self.get_forked_at().is_none())
+    }
+
+    /// Like [`Self::get_fresh_time`], on both clocks.
+    pub fn get_fresh_reading(&self) -> Option<Now> {
+        self.freshness.get_fresh_reading().filter(|_| self.get_forked_at().is_none())
+    }
+
+    /// Returns a checkpoint of which this replica has met two versions. The node must then answer
+    /// no client and cast no vote.
+    pub fn get_forked_at(&self) -> Option<CheckpointNumber> {
+        self.fork.get_forked_at()
+    }
+
+    /// A mirror has no watermark until a probe is satisfied, because its disk may be older than a
+    /// watermark that it reported before this start. For that reason an authority never has one.
+    pub fn get_watermark(&self) -> Option<CheckpointNumber> {
+        self.get_fresh_time().map(|_| self.get_stored_through())
+    }
+
+    pub fn get_status(&self) -> SyncStatus {
+        let (now, State { progress, peers, .. }) = (self.state.now(), &self.state);
+        SyncStatus {
+            watermark: self.get_watermark(),
+            stored_through: progress.stored.number,
+            oldest_checkpoint: progress.pruned_through.to_oldest_held(),
+            target: progress.target,
+            behind: self.find_behind_cause().filter(|_| self.get_forked_at().is_none()),
+            forked_at: self.get_forked_at(),
+            missing_bytes: progress.estimate_bytes(progress.target.0 - progress.stored.number.0),
+            bytes_per_second: progress.useful_bytes.get_rate(now) as u64,
+            time_left_s: progress.estimate_time_left_s(now),
+            bottleneck: progress.is_lagging().then(|| self.find_bottleneck()),
+            usable_peer_count: self.state.list_usable_peers().count() as u64,
+            feed_parent: self.subscription.parent(),
+            feed_child_count: self.relay.child_count() as u64,
+            banned_peers: peers.list_banned(),
+            damaged_item_count: self.repairer.damaged_item_count as u64,
+            probe_latencies: self.freshness.compute_latencies(),
+            counters: self.events.counters,
+        }
+    }
+
+    fn find_bottleneck(&self) -> Bottleneck {
+        let resumed_at = self.state.clock.resumed_at;
+        let is_starved_of_cpu =
+            !resumed_at.is_zero() && self.state.now() < resumed_at + TUNING.tick;
+        let has_shared_queue = self.state.peers.estimate_link_delay() > TUNING.live_delay_target
+            && self.state.list_usable_peers().nth(2).is_some();
+        let is_link_full = self.fetcher.is_link_limited() || has_shared_queue;
+        let network = if is_link_full { Bottleneck::Link } else { Bottleneck::Peers };
+        let other = if is_starved_of_cpu { Bottleneck::Cpu } else { network };
+        self.store_queue.find_bottleneck().unwrap_or(other)
+    }
+
+    /// Tells whether some peers are ahead, and all of those have pruned the next checkpoint.
+    fn is_next_checkpoint_pruned(&self) -> bool {
+        let next = self.state.progress.stored.number.next();
+        let mut peers = self.state.list_usable_peers();
+        peers.clone().any(|peer| peer.pruned_through >= next)
+            && !peers.any(|peer| peer.has_checkpoint(next))
+    }
+
+    fn find_behind_cause(&self) -> Option<BehindCause> {
+        let progress = &self.state.progress;
+        let cause = if self.state.is_authority() {
+            progress.is_lagging().then_some(BehindCause::CatchingUp)
+        } else {
+            self.freshness.find_behind_cause(self.state.clock.reading.monotonic)
+        };
+        let is_gaining =
+            || !progress.has_deficit() || progress.estimate_time_left_s(self.state.now()).is_some();
+        match cause {
+            _ if self.store_queue.is_disk_full() => Some(BehindCause::DiskFull),
+            Some(BehindCause::CatchingUp) if self.is_awaiting_snapshot() => {
+                Some(BehindCause::AwaitingSnapshot)
+            }
+            Some(_) if self.is_next_checkpoint_pruned() => Some(BehindCause::PeersPruned),
+            Some(BehindCause::CatchingUp) if !is_gaining() => Some(BehindCause::NotGaining),
+            cause => cause,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Detects a flood by requests that contradict the same peer's earlier ones.
+//!
+//! A peer that restarts on an older disk repeats once and then ascends, and it requests no summaries
+//! while it is far behind.
+
+use std::{mem, time::Duration};
+
+use quorumsync_types::{CheckpointNumber, DataRequest};
+
+use crate::{meter::Meter, tuning::TUNING};
+
+#[derive(Debug)]
+pub(super) struct RequestHistory {
+    /// The first checkpoint of the last requested window.
+    last_window: CheckpointNumber,
+    highest_summary: CheckpointNumber,
+    summary_requested_at: Duration,
+    repeats: Meter,
+}
+
+impl RequestHistory {
+    pub fn new() -> Self {
+        let (last_window, highest_summary, summary_requested_at) = Default::default();
+        Self {
+            last_window,
+            highest_summary,
+            summary_requested_at,
+            repeats: Meter::new(TUNING.long_period),
+        }
+    }
+
+    pub fn is_flooding(&self, now: Duration) -> bool {
+        self.repeats.get_sum(now) >= TUNING.flood_threshold
+    }
+
+    /// Lets the peer retry a window that it was not sent.
+    pub fn record_cancellation(&mut self) {
+        self.last_window = self.last_window.previous();
+    }
+
+    pub fn record_request(&mut self, request: &DataRequest, now: Duration) {
+        let is_repeat = match *request {
+            DataRequest::Window { first, .. } => {
+                first <= mem::replace(&mut self.last_window, first)
+            }
+            DataRequest::Sketch { checkpoint, .. } => {
+                let previous = self.highest_summary;
+                (self.highest_summary, self.summary_requested_at) = (previous.max(checkpoint), now);
+                checkpoint <= previous
+            }
+            DataRequest::Chunk(position)
+                if now < self.summary_requested_at + TUNING.short_period
+                    && position.checkpoint.0.saturating_add(2 * TUNING.feed_horizon)
+                        < self.highest_summary.0 =>
+            {
+                true
+            }
+            _ => return,
+        };
+        // Concurrent reconciliations may be out of order, so progress makes up for a part of a repeat.
+        let excess = self.repeats.get_sum(now) - 2.0 * TUNING.flood_threshold;
+        self.repeats.add_amount(if is_repeat { (-excess).min(1.0) } else { -0.1 }, now);
+    }
+}

@@ -1,0 +1,276 @@
+//! The one upload scheduler: it decides which request is read from disk and answered next.
+//!
+//! The corrections of feed children come first. All other requests share the upload window by weighted
+//! fair queueing, and a minimum rate when the window is closed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumsync_iblt::CellCount;
+use quorumsync_types::{
+    DataRequest, FairQueue, FairQueueLimits, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, MAX_WINDOW_BYTES,
+    MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage, TokenBucket,
+};
+use rand_chacha::ChaCha8Rng;
+
+use super::{FlowId, client::Client, window::UploadWindow};
+use crate::{
+    Action, ReplyTicket, SyncConfig, events::Events, progress::Progress, state::State,
+    timers::find_next_deadline, tuning::TUNING,
+};
+
+#[derive(Debug)]
+pub(crate) struct UploadScheduler {
+    live_queue: FairQueue<FlowId, DataRequest>,
+    queue: FairQueue<FlowId, DataRequest>,
+    /// At most one entry per certified identity.
+    clients: BTreeMap<NodeId, Client>,
+    running_job_count: usize,
+    /// The estimated bytes of each flow's replies that are in a job or a send queue.
+    unsent_bytes: BTreeMap<FlowId, u64>,
+    budget: Option<TokenBucket>,
+    window: UploadWindow,
+    /// When the minimum rate requires the next reply.
+    min_rate_due_at: Duration,
+}
+
+impl UploadScheduler {
+    pub fn new(config: &SyncConfig, rng: ChaCha8Rng) -> Self {
+        let limits = FairQueueLimits { max_items: TUNING.max_queued_requests, max_cost: u64::MAX };
+        Self {
+            live_queue: FairQueue::new(limits),
+            queue: FairQueue::new(limits),
+            clients: BTreeMap::new(),
+            running_job_count: 0,
+            unsent_bytes: BTreeMap::new(),
+            budget: (config.served_bytes_per_second)
+                .map(|rate| TokenBucket::new(rate.get(), rate.get() / 10)),
+            window: UploadWindow::new(rng),
+            min_rate_due_at: Duration::ZERO,
+        }
+    }
+
+    /// Returns `false` if the request is oversized, or was answered with `Busy`.
+    pub fn enqueue_request(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        (peer, is_feed_child): (NodeId, bool),
+        request: DataRequest,
+    ) -> bool {
+        if let DataRequest::Updates { digests, .. } = &request
+            && digests.len() > DataRequest::MAX_PULLED_UPDATES
+        {
+            return false;
+        }
+        let flow = FlowId { peer, lane: request.lane() };
+        let client = self.clients.entry(peer).or_insert_with(|| Client::new(state));
+        let is_live = is_feed_child && client.corrections.record_request(&request, &state.progress);
+        if !is_live {
+            client.history.record_request(&request, state.now());
+        }
+        let mut weight = client.compute_weight(state, peer);
+        if peer.is_authority() && !state.peers.is_banned(peer) {
+            // Authorities together get half of the bytes, however many mirrors ask.
+            let others = self.queue.senders().filter(|(other, _)| other.peer != peer);
+            let authority_count = others.filter(|(other, _)| other.peer.is_authority()).count() + 1;
+            weight *= (self.queue.count_senders() as f64 / authority_count as f64 - 1.0).max(1.0);
+        }
+        let cost = (estimate_reply_bytes(&request, &state.progress) as f64 / weight) as u64;
+        let queue = if is_live { &mut self.live_queue } else { &mut self.queue };
+        let Err(request) = queue.push(flow, cost, request) else { return true };
+        // Pulls are too large for the control lane, and their sender has a timeout.
+        if !matches!(request, DataRequest::Updates { .. }) {
+            events.send_message(peer, SyncMessage::Busy(request));
+        }
+        false
+    }
+
+    pub fn is_flooding(&self, peer: NodeId, now: Duration) -> bool {
+        self.clients.get(&peer).is_some_and(|client| client.history.is_flooding(now))
+    }
+
+    /// Answers `request` with `Busy` if it is still queued.
+    pub fn withdraw_request(&mut self, events: &mut Events, peer: NodeId, request: DataRequest) {
+        let flow = FlowId { peer, lane: request.lane() };
+        let request_count = self.queue.count_items(&flow);
+        self.queue.retain(&flow, |queued| *queued != request);
+        if self.queue.count_items(&flow) < request_count {
+            if let (DataRequest::Window { .. }, Some(client)) =
+                (&request, self.clients.get_mut(&peer))
+            {
+                client.history.record_cancellation();
+            }
+            events.send_message(peer, SyncMessage::Busy(request));
+        }
+    }
+
+    pub fn cancel_requests(&mut self, flow: FlowId) {
+        self.live_queue.retain(&flow, |_| false);
+        self.queue.retain(&flow, |_| false);
+        self.window.forget_replies(flow);
+    }
+
+    /// Returns whether the acknowledgement was expected.
+    pub fn handle_ack(&mut self, state: &State, flow: FlowId, nonce: u64) -> bool {
+        self.window.handle_ack(state, flow, nonce)
+    }
+
+    /// Tells whether the live traffic alone has overloaded the uplink since the last call.
+    pub fn take_live_overload(&mut self) -> bool {
+        self.window.live_delay.take_overload()
+    }
+
+    pub fn start_quota_period(&mut self) {
+        self.clients.values_mut().for_each(Client::renew_quota);
+        self.window.live_delay.forget_base_latency();
+    }
+
+    /// Returns the requests to answer now, and the next deadline. Replies yield to the live traffic with
+    /// `live_peers`, and use `window_share` of the window.
+    pub fn advance(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        live_peers: Vec<NodeId>,
+        window_share: f64,
+    ) -> (Vec<(ReplyTicket, DataRequest)>, Option<Duration>) {
+        let (now, mut started) = (state.now(), Vec::new());
+        let mut deadline = self.window.advance(state, events, live_peers);
+        while self.running_job_count < TUNING.max_running_reads
+            && let Some((flow, request, is_paced)) =
+                self.dequeue_request(state, window_share, &mut deadline)
+        {
+            let cost = estimate_reply_bytes(&request, &state.progress);
+            self.running_job_count += 1;
+            if let Some(budget) = &mut self.budget {
+                budget.charge(now, cost);
+            }
+            *self.unsent_bytes.entry(flow).or_default() += cost;
+            if is_paced {
+                self.window.reserve_bytes(flow, cost);
+            }
+            started
+                .push((ReplyTicket { peer: flow.peer, lane: flow.lane, cost, is_paced }, request));
+        }
+        (started, deadline)
+    }
+
+    /// Sends a reply, and charges its real size instead of the estimate.
+    pub fn handle_served(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        (ticket, reply): (ReplyTicket, Message),
+        byte_count: u64,
+    ) {
+        self.running_job_count -= 1;
+        events.counters.bytes_served += byte_count;
+        let (now, flow, cost) =
+            (state.now(), ticket.get_flow(), byte_count.max(TUNING.min_cost_bytes / 4));
+        if let Some(budget) = &mut self.budget {
+            budget.refund(ticket.cost);
+            budget.charge(now, cost);
+        }
+        if ticket.is_paced {
+            self.window.release_bytes(flow, ticket.cost);
+            // A refusal is no larger than its request.
+            if !matches!(reply, Message::Sync(SyncMessage::Refusal(_))) {
+                self.window.record_reply(flow, cost);
+                let interval = Duration::from_secs_f64(cost as f64 / compute_min_rate(state));
+                self.min_rate_due_at = self.min_rate_due_at.max(now + interval);
+            }
+        }
+        self.clients.entry(flow.peer).and_modify(|client| client.record_reply(state, cost));
+        events.actions.push_back(Action::SendReply(ticket, reply));
+    }
+
+    pub fn handle_sent(&mut self, ticket: ReplyTicket) {
+        *self.unsent_bytes.entry(ticket.get_flow()).or_default() -= ticket.cost;
+    }
+
+    /// Returns the next request that may start, and whether it is paced. Otherwise lowers `deadline` to
+    /// when one may.
+    fn dequeue_request(
+        &mut self,
+        state: &State,
+        window_share: f64,
+        deadline: &mut Option<Duration>,
+    ) -> Option<(FlowId, DataRequest, bool)> {
+        let now = state.now();
+        let (has_capacity, flow_count) =
+            (self.window.has_capacity(window_share), self.queue.count_senders());
+        let budget_at = self.budget.as_ref().map_or(now, TokenBucket::ready_at);
+        let find_start_time = |id: FlowId, is_paced: bool| {
+            let (client, flow) = (&self.clients[&id.peer], self.window.get_flow(id));
+            let is_idle = flow.unacknowledged_bytes == 0;
+            let paced_at = if !is_paced {
+                now
+            } else if client.history.is_flooding(now) {
+                // Hundreds of servers share a link between zones, so one reply from each overloads it.
+                let pause = flow.latency.mul_f64(flow_count as f64 / TUNING.min_weight);
+                (is_idle && has_capacity)
+                    .then_some(flow.acknowledged_at + pause.min(TUNING.long_period))?
+            } else if has_capacity && flow.overdue_count == 0 {
+                now
+            } else {
+                (is_idle && self.running_job_count == 0).then_some(self.min_rate_due_at)?
+            };
+            // A peer that reads slowly so holds a bounded amount of memory.
+            let has_space =
+                self.unsent_bytes.get(&id).is_none_or(|&bytes| bytes < MAX_WINDOW_BYTES as u64);
+            has_space.then(|| paced_at.max(budget_at).max(client.get_quota_time()))
+        };
+        [(&mut self.live_queue, false), (&mut self.queue, true)].into_iter().find_map(
+            |(queue, is_paced)| {
+                let is_closed = is_paced && !has_capacity;
+                let earliest =
+                    if is_closed { budget_at.max(self.min_rate_due_at) } else { budget_at };
+                if !queue.is_empty() && earliest > now {
+                    *deadline = find_next_deadline(now, [*deadline, Some(earliest)]);
+                    return None;
+                }
+                let (flow, request) = queue.pop_if(|&flow, _| {
+                    let start_time = find_start_time(flow, is_paced);
+                    *deadline = find_next_deadline(now, [*deadline, start_time]);
+                    start_time.is_some_and(|time| time <= now)
+                })?;
+                Some((flow, request, is_paced))
+            },
+        )
+    }
+}
+
+impl ReplyTicket {
+    fn get_flow(&self) -> FlowId {
+        FlowId { peer: self.peer, lane: self.lane }
+    }
+}
+
+/// An authority is the source of last resort, so it serves half the ledger's rate at any delay.
+fn compute_min_rate(state: &State) -> f64 {
+    let stream_rate = state.config.parameters.stream_byte_rate as f64;
+    let rate = stream_rate.max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
+    if state.is_authority() { rate } else { rate / 2.0 }
+}
+
+/// Estimates a reply's size without reading the disk, erring on the high side.
+fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
+    let byte_count = match request {
+        DataRequest::Window { first, length } => {
+            let manifest_count = progress.verified.number.next().0.saturating_sub(first.0);
+            manifest_count.min(MAX_WINDOW_MANIFESTS.min((*length).into()) as u64) as usize
+                * TUNING.min_cost_bytes as usize
+                / 2
+        }
+        DataRequest::Chunk(_)
+        | DataRequest::Evidence { .. }
+        | DataRequest::SnapshotOffer
+        | DataRequest::SnapshotPart { .. } => MAX_CHUNK_BYTES,
+        DataRequest::Sketch { cell_count, .. } => {
+            CellCount::new(*cell_count as usize).map_or(0, CellCount::byte_count)
+        }
+        DataRequest::DigestList { .. } => MAX_WINDOW_BYTES,
+        DataRequest::Updates { digests, .. } => digests.len() * MAX_UPDATE_BYTES,
+    };
+    (byte_count as u64).max(TUNING.min_cost_bytes)
+}
