@@ -68,17 +68,19 @@ another part, a reconnect lost offers, and a snapshot was not compared with held
 | thin, zone | 24.6/25.7, 24.2/25.4 | 23.8/24.7, 23.0/24.1 |
 | thin, flood | about 26/30 | about 31/32 |
 | thin, all attacks | never | about 27/29 |
-| medium, zone | 26.4/30.6, 27.0/31.1 | 25.5/33.6, 25.5/30.4 |
-| medium, drip | 28.8/32.6, 28.8/31.1 | 26.9/34.2, 27.3/41.1 |
-| medium, waves | 25.8/31.0, 25.6/31.7 | 25.9/40.6, 26.1/42.5 |
+| medium, zone | 26.4/30.6, 27.0/31.1 | 25.4/33.5, 25.3/31.6 |
+| medium, drip | 28.8/32.6, 28.8/31.1 | 26.2/37.2, 25.7/40.4 |
+| medium, waves | 25.8/31.0, 25.6/31.7 | 25.2/29.8, 25.6/29.2 |
 | 300 of 600 mirrors (one seed, before the last changes) | 59.3/61.7 | 61.1/69.0 |
 
 The scheduler recovers from overloads that the first policy did not, but its slowest mirror is later in large herds, and it takes
 5.3% of its bytes from other zones, against 2.8%.
 
-- The likely cause of the loss in waves is the last change: a mirror that is no net uploader treats lagging peers that are far
-  ahead as seeds (`Class::new`). The build before it gave waves about 25.6/29.2, and 1.11 x floor + 2 s on real processes, but drip
-  25.7/40.4. The two builds differ in more than that rule, so compare it alone first.
+- A mirror that uploads more than it downloads was allowed to treat peers far ahead as its own class. Over four seeds the slowest
+  under drip took 34 to 41 s with that rule and 37 to 41 s without, but in waves 41 to 43 s against 29 to 35 s, so it was removed.
+  It does not explain waves on real processes: 1.35 x floor + 2 s with it and 1.42 without, against 0.97 for the first policy and 1.11
+  for an earlier build of the scheduler. That loss is not traced.
+- The thin rows, the sweep, and the real runs other than waves and drip were measured before that removal.
 - Sweep seeds 0 to 31: 16 miss a limit. In 7 of them mirrors are still behind at the end, always with links of less than about twice
   the live rate. The first policy left mirrors behind in 8.
 - A snapshot of 10 million accounts reaches 300 mirrors in 7.6/9.9 s, with a floor of 3.8 s.

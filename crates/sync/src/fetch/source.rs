@@ -21,8 +21,7 @@ pub(super) const REQUEST_UNIT_BYTES: u64 = MAX_CHUNK_BYTES as u64;
 pub(super) enum Class {
     /// A mirror in the zone that is about as far as this replica.
     Zone,
-    /// A mirror in the zone that is far ahead, and so gains nothing in return. A replica that uploads
-    /// more than it downloads costs those nothing on balance, and is just a straggler of their herd.
+    /// A mirror in the zone that is far ahead, and so gains nothing in return.
     Seed,
     Remote,
     Authority,
@@ -36,8 +35,7 @@ impl Class {
         } else if !peer.is_in_zone {
             Self::Remote
         } else if progress.is_lagging()
-            && (is_recent(peer.stored_through, progress.target)
-                || !progress.is_net_uploader && is_far(lead, progress))
+            && (is_recent(peer.stored_through, progress.target) || is_far(lead, progress))
         {
             Self::Seed
         } else {

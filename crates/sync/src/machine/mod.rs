@@ -165,7 +165,6 @@ impl SyncMachine {
             Completion::Stored(report) => self.handle_store_report(*report),
             Completion::Served { ticket, reply, byte_count } => {
                 self.uploads.handle_served(state, events, (ticket, reply), byte_count as u64);
-                self.state.progress.record_upload(byte_count, self.state.clock.now());
             }
             Completion::Sent(ticket) => self.uploads.handle_sent(ticket),
             Completion::UpdatesCached(number) => {
