@@ -103,7 +103,9 @@ impl RequestTable {
     }
 
     pub fn close_lane(&mut self, id: NodeId, lane: Lane) {
-        self.sources.entry((id, lane)).and_modify(|source| source.is_open = false);
+        self.sources
+            .entry((id, lane))
+            .and_modify(|source| (source.is_open, source.received_bytes) = (false, 0));
     }
 
     /// Its requests must be closed first.
@@ -167,7 +169,8 @@ impl RequestTable {
             class,
             sent_at: now,
             phase: Phase::Pending,
-            path_time: source.estimate_path_time(peer),
+            path_time: state.get_round_trip(peer.id)
+                + source.estimate_set_up_time(peer, item.estimate_bytes()),
             is_withdrawn: false,
             // The handshakes of a new connection say nothing about the link.
             is_demand_limited: is_demand_limited || !source.is_open,
@@ -259,18 +262,24 @@ impl RequestTable {
             latencies.median = Some(latencies.samples.compute_percentile(50));
             latencies.sampled_at = now;
         }
+        // The source's next request needs no set-up, but the link's pipeline has to cover those of others.
+        let set_up_time = request.path_time.min(latency).saturating_sub(state.get_round_trip(id.1));
         let source = self.get_source_mut(id);
         source.record_delivery(now);
         source.is_open = true;
+        source.received_bytes += request.item.estimate_bytes();
         if is_measurable && is_chunk {
+            let latency = latency - set_up_time;
             source.min_latency =
                 Some(source.min_latency.map_or(latency, |known| known.min(latency)));
         }
         let round_trip = state.get_round_trip(id.1).max(self.find_min_latency());
-        let sample = Sample { latency, round_trip, is_demand_limited: false };
+        let sample =
+            Sample { latency: latency - set_up_time, round_trip, is_demand_limited: false };
         let source = self.get_source_mut(id);
         source.estimator.record_delivery(request.source_transfer, is_measurable.then_some(sample));
-        let sample = Sample { is_demand_limited: request.is_demand_limited, ..sample };
+        let Request { is_demand_limited, .. } = request;
+        let sample = Sample { latency, round_trip: round_trip + set_up_time, is_demand_limited };
         self.link.record_delivery(request.link_transfer, is_measurable.then_some(sample));
         Some(request)
     }

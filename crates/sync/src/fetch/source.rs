@@ -16,6 +16,9 @@ use crate::{
 /// a round trip like a large one.
 pub(super) const REQUEST_UNIT_BYTES: u64 = MAX_CHUNK_BYTES as u64;
 
+/// What TCP sends in the first round trip of a connection (RFC 6928).
+const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 14_600;
+
 /// The kinds of sources, from the cheapest to the scarcest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount)]
 pub(super) enum Class {
@@ -64,8 +67,9 @@ pub(super) struct Source {
     /// The latency of its fastest chunk. Unlike a poll's, it includes the server's disk.
     pub min_latency: Option<Duration>,
     pub measured_at: Duration,
-    /// Whether a reply has shown that the lane is open.
     pub is_open: bool,
+    /// The replies on the open connection, by which slow start has grown its congestion window.
+    pub received_bytes: u64,
     pub overdue_count: u32,
     /// Requests that were sent before this time add no further timeout to the peer's record.
     pub timed_out_at: Duration,
@@ -86,9 +90,16 @@ impl Source {
         self.estimator.get_in_flight_bytes() <= limit
     }
 
-    /// Returns the time for the round trips that the next request needs, handshakes included.
+    /// Returns the time for the round trips that the next request needs, the set-up included.
     pub fn estimate_path_time(&self, peer: &Peer) -> Duration {
-        peer.round_trip.unwrap_or_default() * if self.is_open { 1 } else { 4 }
+        peer.round_trip.unwrap_or_default() + self.estimate_set_up_time(peer, REQUEST_UNIT_BYTES)
+    }
+
+    /// Returns what handshakes and TCP's slow start add to a reply of `byte_count` bytes.
+    pub fn estimate_set_up_time(&self, peer: &Peer, byte_count: u64) -> Duration {
+        let window_count = byte_count / (INITIAL_CONGESTION_WINDOW_BYTES + self.received_bytes);
+        let round_trip_count = (window_count + 1).ilog2() + if self.is_open { 0 } else { 3 };
+        peer.round_trip.unwrap_or_default() * round_trip_count
     }
 
     /// Returns the expected latency of one more request. An idle source's measurement expires, later
@@ -96,7 +107,8 @@ impl Source {
     pub fn estimate_latency(&self, peer: &Peer, now: Duration) -> Duration {
         let in_flight_bytes = self.estimator.get_in_flight_bytes();
         let prior = self.estimate_path_time(peer) + TUNING.timeout_margin / 3;
-        match self.estimator.estimate_duration(in_flight_bytes + REQUEST_UNIT_BYTES) {
+        let duration = self.estimator.estimate_duration(in_flight_bytes + REQUEST_UNIT_BYTES);
+        match duration.map(|time| time + self.estimate_set_up_time(peer, REQUEST_UNIT_BYTES)) {
             Some(latency) if in_flight_bytes > 0 => latency,
             Some(latency) if now < self.measured_at + TUNING.short_period + 4 * latency => latency,
             Some(latency) => latency.min(prior * (1 + peer.count_failures(now))),
