@@ -31,7 +31,9 @@ pub(crate) struct Progress {
     pub pruned_through: CheckpointNumber,
     /// The last checkpoint that is executed and durable.
     pub stored: CheckpointHeader,
-    /// The last checkpoint whose manifest is verified, with no gap after `stored`.
+    /// The snapshot to which the store is about to skip.
+    pub snapshot: Option<CheckpointHeader>,
+    /// The last checkpoint whose manifest is verified, with no gap after [`Self::get_base`].
     pub verified: CheckpointHeader,
     pub target: CheckpointNumber,
     pub mode: Mode,
@@ -54,6 +56,7 @@ impl Progress {
         Self {
             pruned_through: CheckpointNumber::GENESIS,
             stored,
+            snapshot: None,
             verified: stored,
             target: stored.number,
             mode: Mode::Live,
@@ -64,6 +67,18 @@ impl Progress {
             awaited_peers_at: None,
             delivered_time: Meter::new(TUNING.short_period),
         }
+    }
+
+    /// Returns the checkpoint after which manifests and chunks are needed.
+    pub fn get_base(&self) -> &CheckpointHeader {
+        self.snapshot.as_ref().unwrap_or(&self.stored)
+    }
+
+    /// Forgets the verified manifests, and continues after `snapshot` or else after `stored`.
+    pub fn restart_from(&mut self, snapshot: Option<CheckpointHeader>) {
+        self.snapshot = snapshot.filter(|header| header.number > self.stored.number);
+        self.verified = self.stored;
+        self.record_verified(*self.get_base());
     }
 
     pub fn raise_target(&mut self, number: CheckpointNumber) {
@@ -98,6 +113,7 @@ impl Progress {
             // After a restart the store may complete checkpoints from data that it already held.
             self.record_verified(header);
             self.stored = header;
+            self.snapshot.take_if(|snapshot| snapshot.number <= header.number);
             self.raise_target(header.number);
         }
     }
@@ -150,16 +166,17 @@ impl Progress {
 
     /// The chunk bytes of the checkpoints that are verified but not stored.
     pub fn count_pending_bytes(&self) -> u64 {
-        self.verified.cumulative_byte_count.saturating_sub(self.stored.cumulative_byte_count)
+        self.verified.cumulative_byte_count.saturating_sub(self.get_base().cumulative_byte_count)
     }
 
     pub fn compute_mean_chunk_bytes(&self) -> u64 {
-        let chunk_count = self.verified.cumulative_chunk_count - self.stored.cumulative_chunk_count;
+        let chunk_count =
+            self.verified.cumulative_chunk_count - self.get_base().cumulative_chunk_count;
         self.count_pending_bytes() / chunk_count.max(1)
     }
 
     pub fn count_pending_checkpoints(&self) -> u64 {
-        self.verified.number.0 - self.stored.number.0
+        self.verified.number.0 - self.get_base().number.0
     }
 
     /// Extrapolates the size of the pending checkpoints to `checkpoint_count` checkpoints.

@@ -99,8 +99,7 @@ pub struct SnapshotAssembler {
 /// The state at a certified checkpoint. Only a [`SnapshotAssembler`] creates one.
 pub struct Snapshot {
     checkpoint: CheckpointProof,
-    balances: Vec<u64>,
-    opened_keys: Vec<PublicKey>,
+    parts: BTreeMap<SnapshotPart, Bytes>,
 }
 
 impl SnapshotAssembler {
@@ -180,21 +179,8 @@ impl SnapshotAssembler {
 
     /// Returns `None` while a part is missing.
     pub fn to_snapshot(&self) -> Option<Snapshot> {
-        if self.parts.len() < self.list_parts().count() {
-            return None;
-        }
-        let balances = Vec::with_capacity(self.header.account_count as usize);
-        let mut snapshot =
-            Snapshot { checkpoint: self.checkpoint.clone(), balances, opened_keys: Vec::new() };
-        for (part, bytes) in &self.parts {
-            match part {
-                SnapshotPart::Balances(_) => snapshot
-                    .balances
-                    .extend(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes)),
-                SnapshotPart::OpenedKeys(_) => snapshot.opened_keys.extend(split_key_part(bytes).1),
-            }
-        }
-        Some(snapshot)
+        (self.parts.len() == self.list_parts().count())
+            .then(|| Snapshot { checkpoint: self.checkpoint.clone(), parts: self.parts.clone() })
     }
 }
 
@@ -213,12 +199,17 @@ impl Snapshot {
         &self.checkpoint
     }
 
-    pub fn balances(&self) -> &[u64] {
-        &self.balances
+    pub fn to_balances(&self) -> Vec<u64> {
+        let mut balances = Vec::with_capacity(self.header().account_count as usize);
+        for (_, bytes) in self.parts.range(..SnapshotPart::OpenedKeys(0)) {
+            balances.extend(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+        }
+        balances
     }
 
     pub fn to_opened_keys(&self) -> Vec<PublicKey> {
-        self.opened_keys.clone()
+        let parts = self.parts.range(SnapshotPart::OpenedKeys(0)..);
+        parts.flat_map(|(_, bytes)| split_key_part(bytes).1).copied().collect()
     }
 }
 

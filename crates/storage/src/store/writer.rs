@@ -114,7 +114,7 @@ impl StoreWriter {
         if header.number <= self.replay.header.number {
             return Ok(());
         }
-        let (balances, keys) = (snapshot.balances().to_vec(), snapshot.to_opened_keys());
+        let (balances, keys) = (snapshot.to_balances(), snapshot.to_opened_keys());
         let state = LedgerState::from_columns(&reader.shared.genesis, &header, balances, keys)?;
         let replay = Replay::new(header, state);
         skip::publish_base(&reader, &replay)?;

@@ -158,7 +158,7 @@ fn a_snapshot_of_several_parts_reassembles() {
             Shape { account_count, checkpoint_count: 24, max_update_count: 1_000, ..Shape::LARGE },
         );
         let snapshot = download_snapshot(&Node::open_synced(&MemoryFileSystem::new(6), &history));
-        assert!(snapshot.balances() == history.balances[snapshot.header().number.0 as usize]);
+        assert!(snapshot.to_balances() == history.balances[snapshot.header().number.0 as usize]);
     }
 }
 

@@ -268,7 +268,12 @@ impl Round<'_> {
         let progress = &self.state.progress;
         let newest = self.missing.get_newest().map(get_checkpoint).unwrap_or_default();
         let is_importer = |peer: &Peer| {
-            let lag = progress.stored.number.0.saturating_sub(peer.stored_through.0);
+            // A peer that skips to a snapshot reports that as pruned.
+            let lag = progress
+                .stored
+                .number
+                .0
+                .saturating_sub(peer.stored_through.max(peer.pruned_through).0);
             peer.stored_through < newest
                 && match progress.mode {
                     Mode::Live => is_recent(peer.stored_through, progress.stored.number),

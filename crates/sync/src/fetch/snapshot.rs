@@ -2,7 +2,8 @@
 //!
 //! Nodes with equal settings take snapshots at the same checkpoints, so a snapshot usually has many
 //! sources, and mirrors that start together choose the same one. Its parts are then fetched, advertised
-//! and served like chunks.
+//! and served like chunks. The manifests after it load meanwhile, and are served from memory until the
+//! store has them, so that the chunks follow the last part without further round trips.
 
 use std::{
     cmp::Reverse,
@@ -12,8 +13,9 @@ use std::{
 
 use bytes::Bytes;
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, DataRequest, ForkProof, IncidentKind, NodeId, Snapshot,
-    SnapshotAssembler, SnapshotOffer, SnapshotPart, SyncMessage,
+    CheckpointHeader, CheckpointNumber, ChunkPosition, DataRequest, ForkProof, IncidentKind,
+    NodeId, Snapshot, SnapshotAssembler, SnapshotOffer, SnapshotPart, SyncMessage, VerifiedWindow,
+    encoded_len,
 };
 
 use super::{Item, locate_snapshot_part};
@@ -26,14 +28,15 @@ use crate::{
 /// What the machine has to do for a [`SnapshotDownload`].
 #[derive(Debug)]
 pub(crate) enum SnapshotEvent {
-    /// Drop whatever is missing, and stop advertising parts.
-    Reset,
+    /// Drop whatever is missing, stop advertising parts, and continue after this snapshot, if any.
+    Restart(Option<Box<CheckpointHeader>>),
     Missing(Vec<Item>),
     /// The peer has these parts.
     Offered(NodeId, Vec<ChunkPosition>),
     /// This part can be served.
     Verified(ChunkPosition),
-    Complete(Box<Snapshot>),
+    /// Store the snapshot, and then the windows.
+    Complete(Box<Snapshot>, Vec<VerifiedWindow>),
 }
 
 #[derive(Debug)]
@@ -66,6 +69,9 @@ pub(crate) struct SnapshotDownload {
     candidates: BTreeMap<CheckpointNumber, Candidate>,
     /// Key parts that arrived before the one that holds their digest, with their senders.
     unverified: BTreeMap<SnapshotPart, (NodeId, Bytes)>,
+    /// The manifests after the chosen snapshot that arrived before it was stored.
+    windows: Vec<VerifiedWindow>,
+    window_bytes: usize,
     events: Vec<SnapshotEvent>,
 }
 
@@ -79,6 +85,8 @@ impl SnapshotDownload {
             has_answered: BTreeMap::new(),
             candidates: BTreeMap::new(),
             unverified: BTreeMap::new(),
+            windows: Vec::new(),
+            window_bytes: 0,
             events: Vec::new(),
         }
     }
@@ -115,7 +123,7 @@ impl SnapshotDownload {
             }
             *self = Self {
                 failed_round_count: self.failed_round_count + 1,
-                events: vec![SnapshotEvent::Reset],
+                events: vec![SnapshotEvent::Restart(None)],
                 ..Self::new(self.min_timestamp_ms, now)
             };
         } else if self.phase == Phase::CollectingOffers {
@@ -220,13 +228,38 @@ impl SnapshotDownload {
         }
         if let Some(snapshot) = candidate.assembler.to_snapshot() {
             tracing::info!(checkpoint = %number, "starting from a snapshot");
-            self.events.push(SnapshotEvent::Complete(Box::new(snapshot)));
+            self.events.push(SnapshotEvent::Complete(Box::new(snapshot), self.windows.clone()));
             self.phase = Phase::Complete;
         }
     }
 
-    /// Returns the reply to `request` if it names a verified part.
-    pub fn serve_part(&mut self, request: &DataRequest, now: Duration) -> Option<SyncMessage> {
+    /// Manifests are of no use until a snapshot is chosen.
+    pub fn has_window_capacity(&self) -> bool {
+        match self.phase {
+            Phase::CollectingOffers => false,
+            Phase::Downloading => self.window_bytes < TUNING.max_store_queue_bytes / 2,
+            Phase::Complete | Phase::Unnecessary => true,
+        }
+    }
+
+    /// Takes the next manifests, and returns whether the caller may queue them for the store.
+    pub fn add_window(&mut self, state: &State, window: &VerifiedWindow) -> bool {
+        if self.is_blocking(state) {
+            self.window_bytes += encoded_len(window.manifests());
+            self.windows.push(window.clone());
+        }
+        self.phase != Phase::Downloading
+    }
+
+    /// Returns the reply to `request` if it names a verified part or a manifest in memory.
+    pub fn serve_request(&mut self, request: &DataRequest, now: Duration) -> Option<SyncMessage> {
+        if let DataRequest::Window { first, .. } = *request {
+            let window = self.windows.iter().find(|window| first <= window.last_number())?;
+            let skipped_count = first.0.checked_sub(window.first_number().0)?;
+            let mut window = window.to_window();
+            window.manifests.drain(..skipped_count as usize);
+            return Some(SyncMessage::Window(Box::new(window)));
+        }
         let DataRequest::SnapshotPart { checkpoint, part } = *request else { return None };
         let bytes = self.candidates.get(&checkpoint)?.assembler.get_part(part)?.clone();
         if self.phase == Phase::Complete {
@@ -262,7 +295,9 @@ impl SnapshotDownload {
                 let candidate = &self.candidates[&number];
                 let parts = candidate.assembler.list_parts();
                 let items = parts.map(|part| Item::SnapshotPart(number, part)).collect();
-                self.events.extend([SnapshotEvent::Reset, SnapshotEvent::Missing(items)]);
+                let header = Box::new(*candidate.assembler.header());
+                self.events
+                    .extend([SnapshotEvent::Restart(Some(header)), SnapshotEvent::Missing(items)]);
                 let offer = |&peer| SnapshotEvent::Offered(peer, candidate.list_positions());
                 self.events.extend(candidate.sources.iter().map(offer));
             }

@@ -8,7 +8,7 @@ use quorumsync_types::{CheckpointHeader, CheckpointProof, VerifiedChunk, Verifie
 use super::SyncMachine;
 use crate::{
     Job, Payload, StoreReport,
-    fetch::{Item, WindowDemand},
+    fetch::{Item, SnapshotDownload, WindowDemand},
     live::{FeedPool, LateFeedDecision, Resolution},
     progress::is_recent,
     timers::Timer,
@@ -20,17 +20,17 @@ impl SyncMachine {
     /// Tells whether more manifests fit in memory and on disk.
     pub(super) fn has_manifest_capacity(&self) -> bool {
         let progress = &self.state.progress;
-        !self.is_awaiting_snapshot()
+        self.snapshot.as_ref().is_none_or(SnapshotDownload::has_window_capacity)
             && progress.count_pending_checkpoints() < TUNING.reorder_window_length as u64 / 2
             && progress.count_pending_bytes() < 2 * TUNING.reorder_window_bytes
-            && self.store_queue.has_space_through(&progress.verified, &progress.stored)
+            && self.store_queue.has_space_through(&progress.verified, progress.get_base())
     }
 
     /// Returns `false`, and drops `window`, unless it extends the verified manifests.
     pub(super) fn extend_manifests(&mut self, window: &VerifiedWindow) -> bool {
         let (now, verified) = (self.state.now(), self.state.progress.verified);
         let next = verified.number.next();
-        if self.is_awaiting_snapshot()
+        if self.snapshot.as_ref().is_some_and(|download| !download.has_window_capacity())
             || self.fork.get_forked_at().is_some()
             || !(window.first_number()..=window.last_number()).contains(&next)
         {
@@ -48,7 +48,9 @@ impl SyncMachine {
         let checkpoints =
             checkpoints.filter(|checkpoint| checkpoint.manifest().header.number >= next);
         self.backlog.extend(checkpoints.map(|checkpoint| (checkpoint, now)));
-        self.store_queue.push_window(window.clone());
+        if self.snapshot.as_mut().is_none_or(|download| download.add_window(&self.state, window)) {
+            self.store_queue.push_window(window.clone());
+        }
         true
     }
 
@@ -195,7 +197,8 @@ impl SyncMachine {
     /// Starts on the checkpoints of the backlog that have come within the reorder window.
     fn admit_checkpoints(&mut self) {
         self.timers.set_deadline(Timer::Admission, None);
-        while let Some((checkpoint, verified_at)) = self.backlog.front().cloned()
+        while !self.is_awaiting_snapshot()
+            && let Some((checkpoint, verified_at)) = self.backlog.front().cloned()
             && self.is_in_reorder_window(&checkpoint.manifest().header)
             && !self.await_feed(&checkpoint, verified_at)
         {

@@ -328,7 +328,7 @@ impl SyncMachine {
             match self
                 .snapshot
                 .as_mut()
-                .and_then(|download| download.serve_part(&request, state.now()))
+                .and_then(|download| download.serve_request(&request, state.now()))
             {
                 Some(reply) => {
                     let byte_count = encoded_len(&reply) as u64;

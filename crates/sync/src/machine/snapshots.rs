@@ -88,6 +88,8 @@ impl SyncMachine {
             download.add_part(&self.state, &mut self.events, peer, part, bytes);
             // For the required pace, a part counts as a checkpoint.
             self.record_delivery(byte_count, 1.0);
+            // A complete snapshot must be queued before the next window is.
+            self.apply_snapshot_events();
         }
         true
     }
@@ -114,8 +116,8 @@ impl SyncMachine {
     fn apply_snapshot_events(&mut self) {
         for event in self.snapshot.as_mut().map(SnapshotDownload::take_events).unwrap_or_default() {
             match event {
-                SnapshotEvent::Reset => {
-                    self.state.progress.verified = self.state.progress.stored;
+                SnapshotEvent::Restart(header) => {
+                    self.state.progress.restart_from(header.map(|header| *header));
                     self.fetcher.missing = Default::default();
                     self.reconciler = Reconciler::default();
                     self.backlog.clear();
@@ -132,7 +134,10 @@ impl SyncMachine {
                     }
                 }
                 SnapshotEvent::Verified(position) => self.advertiser.add_snapshot_part(position),
-                SnapshotEvent::Complete(snapshot) => self.store_queue.push_snapshot(snapshot),
+                SnapshotEvent::Complete(snapshot, windows) => {
+                    self.store_queue.push_snapshot(snapshot);
+                    windows.into_iter().for_each(|window| self.store_queue.push_window(window));
+                }
             }
         }
     }

@@ -68,7 +68,8 @@ impl Advertiser {
         events: &mut Events,
         feed_depth: Option<u8>,
     ) -> Option<Duration> {
-        let manifests_through = state.progress.is_lagging().then_some(self.manifests_through);
+        let manifests_through =
+            state.progress.is_lagging().then(|| self.get_manifest_range(state).1);
         let current = (state.progress.stored.number, manifests_through, feed_depth);
         if current == self.pushed && self.new_chunks.is_empty() {
             return None;
@@ -92,12 +93,16 @@ impl Advertiser {
         new_chunks: Vec<ChunkPosition>,
     ) -> Holdings {
         let stored_through = state.progress.stored.number;
-        Holdings {
-            pruned_through: state.progress.pruned_through,
-            stored_through,
-            manifests_through: self.manifests_through.max(stored_through),
-            feed_depth,
-            new_chunks,
+        let (pruned_through, manifests_through) = self.get_manifest_range(state);
+        Holdings { pruned_through, stored_through, manifests_through, feed_depth, new_chunks }
+    }
+
+    /// Returns the checkpoint before the first manifest that can be served, and the last one.
+    fn get_manifest_range(&self, state: &State) -> (CheckpointNumber, CheckpointNumber) {
+        let progress = &state.progress;
+        match &progress.snapshot {
+            Some(snapshot) => (snapshot.number, progress.verified.number),
+            None => (progress.pruned_through, self.manifests_through.max(progress.stored.number)),
         }
     }
 }
