@@ -38,7 +38,7 @@ impl SyncMachine {
             Event::Poll { id, follow } => {
                 if let Some(peer) = peers.get_mut(id) {
                     peer.is_followed = follow;
-                    peer.polled_at.get_or_insert(now);
+                    peer.record_poll(now);
                     self.events.send_message(id, SyncMessage::Poll { follow });
                 }
             }

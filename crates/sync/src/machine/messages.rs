@@ -21,9 +21,9 @@ impl SyncMachine {
     pub(super) fn handle_connect(&mut self, id: NodeId, lane: Lane) {
         if lane == Lane::Control {
             register_with(&self.state, &mut self.events, id);
+            let now = self.state.now();
             if let Some(peer) = self.state.peers.get_mut(id) {
-                // The handshakes are no part of the round trip.
-                peer.polled_at = None;
+                peer.record_connect(now);
                 self.events.emit(Event::Poll { id, follow: peer.is_followed });
             }
         }

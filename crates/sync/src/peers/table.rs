@@ -4,7 +4,7 @@
 //! peer's rank and weight.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -40,6 +40,8 @@ pub(crate) struct Peer {
     pub round_trip: Option<Duration>,
     /// The send time of the oldest unanswered poll.
     pub polled_at: Option<Duration>,
+    /// The send times of the polls that may be in flight, oldest first. A reply does not name its poll.
+    poll_times: VecDeque<Duration>,
     /// When the peer last reported its holdings; `None` while it is disconnected.
     pub reported_at: Option<Duration>,
     pub received_bytes: Meter,
@@ -106,6 +108,19 @@ impl Peer {
     /// Rounds the recent failures, for use as a sort key.
     pub fn count_failures(&self, now: Duration) -> u32 {
         self.record.count_failures(now).round() as u32
+    }
+
+    pub fn record_poll(&mut self, now: Duration) {
+        self.polled_at.get_or_insert(now);
+        let lifetime = self.round_trip.map_or(TUNING.request_expiry, |time| 2 * time);
+        self.poll_times.retain(|&time| now < time + lifetime);
+        self.poll_times.push_back(now);
+    }
+
+    /// Restarts the polls that have waited for the handshakes, which are no part of the round trip.
+    pub fn record_connect(&mut self, now: Duration) {
+        self.polled_at = None;
+        self.poll_times.iter_mut().for_each(|time| *time = now);
     }
 
     pub fn record_holdings(
@@ -175,6 +190,7 @@ impl PeerTable {
             local_height_at_report: CheckpointNumber::GENESIS,
             round_trip: None,
             polled_at: None,
+            poll_times: VecDeque::new(),
             reported_at: None,
             received_bytes: Meter::new(TUNING.short_period),
             record: self.removed.remove(&id).unwrap_or_else(PeerRecord::new),
@@ -210,10 +226,15 @@ impl PeerTable {
 
     pub fn record_poll_reply(&mut self, id: NodeId, now: Duration) {
         let Some(peer) = self.get_mut(id) else { return };
-        let Some(latency) = peer.polled_at.take().map(|polled_at| now - polled_at) else { return };
+        let send_times = [peer.polled_at.take(), peer.poll_times.pop_front()];
+        let latencies = send_times.map(|time| Some(now - time?));
+        let Some(latency) = latencies[0].max(latencies[1]) else { return };
         let round_trip = peer.round_trip.map_or(latency, |known| known.min(latency));
         peer.round_trip = Some(round_trip);
-        self.poll_delays.add_sample(latency - round_trip);
+        // A lost poll in `poll_times` would pass for a queueing delay.
+        if let Some(delay) = latencies[0].and_then(|latency| latency.checked_sub(round_trip)) {
+            self.poll_delays.add_sample(delay);
+        }
     }
 
     /// Returns how long `id` should take to answer a control message now.
