@@ -122,7 +122,6 @@ fn slow_disk_of_a_mirror_does_not_shift_its_downloads_to_the_authorities() {
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
 fn catch_up_time_has_no_discontinuity_in_the_round_trip() {
     // The floor is 10 s.
     let [shorter_s, longer_s] = [700, 760].map(|round_trip_ms| {
@@ -147,7 +146,6 @@ fn mirror_that_pauses_during_a_catch_up_blames_no_peer() {
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
 fn start_from_a_snapshot_takes_few_round_trips() {
     for round_trip_ms in [100, 300, 500, 600] {
         assert_time_on_long_path(OverloadCase {
@@ -165,7 +163,6 @@ fn start_from_a_snapshot_takes_few_round_trips() {
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
 fn snapshot_spreads_through_a_herd_of_empty_mirrors() {
     let size = HerdSize {
         authorities: 7,

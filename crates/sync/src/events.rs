@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use quorumsync_types::{
-    CheckpointNumber, IncidentKind, Message, NodeId, SyncCounters, SyncMessage, VerifiedEvidence,
+    CheckpointNumber, IncidentKind, Lane, Message, NodeId, SyncCounters, SyncMessage,
+    VerifiedEvidence,
 };
 
 use crate::{Action, Job, verification::WrongData};
@@ -61,6 +62,11 @@ impl Events {
 
     pub fn send_message(&mut self, peer: NodeId, message: SyncMessage) {
         self.actions.push_back(Action::Send(peer, Message::Sync(message)));
+    }
+
+    /// Makes the transport open `lane`, so that its handshakes overlap those of the control lane.
+    pub fn dial_lane(&mut self, peer: NodeId, lane: Lane) {
+        self.send_message(peer, SyncMessage::AckRequest { lane, nonce: 0 });
     }
 
     pub fn multicast_message(&mut self, peers: Vec<NodeId>, message: SyncMessage) {

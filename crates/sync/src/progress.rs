@@ -78,14 +78,18 @@ impl Progress {
     pub fn restart_from(&mut self, snapshot: Option<CheckpointHeader>) {
         self.snapshot = snapshot.filter(|header| header.number > self.stored.number);
         self.verified = self.stored;
-        self.record_verified(*self.get_base());
+        if let Some(header) = self.snapshot {
+            // The hysteresis applied to the former gap.
+            self.mode = Mode::Recovering;
+            self.record_verified(header);
+        }
     }
 
     pub fn raise_target(&mut self, number: CheckpointNumber) {
         self.target = self.target.max(number);
-        let lag = self.target.0 - self.stored.number.0;
+        let lag = self.target.0 - self.get_base().number.0;
         self.mode = match self.mode {
-            _ if lag <= RECENT_CHECKPOINT_COUNT => Mode::Live,
+            _ if lag <= RECENT_CHECKPOINT_COUNT && self.snapshot.is_none() => Mode::Live,
             Mode::CatchingUp if lag > TUNING.feed_horizon / 4 => Mode::CatchingUp,
             _ if lag <= TUNING.feed_horizon => Mode::Recovering,
             _ => Mode::CatchingUp,

@@ -236,6 +236,10 @@ impl Fetcher {
         self.release_item(request)
     }
 
+    pub fn handle_connect(&mut self, peer: NodeId, lane: Lane) {
+        self.requests.open_lane(peer, lane);
+    }
+
     /// Cancels the requests to `peer` whose replies were to arrive on one of `lanes`.
     pub fn cancel_requests(&mut self, peer: NodeId, lanes: &[Lane]) {
         let lost =

@@ -102,6 +102,10 @@ impl RequestTable {
         self.sources.entry((id, key.lane())).or_default()
     }
 
+    pub fn open_lane(&mut self, id: NodeId, lane: Lane) {
+        self.sources.entry((id, lane)).or_default().is_open = true;
+    }
+
     pub fn close_lane(&mut self, id: NodeId, lane: Lane) {
         self.sources
             .entry((id, lane))
@@ -172,8 +176,8 @@ impl RequestTable {
             path_time: state.get_round_trip(peer.id)
                 + source.estimate_set_up_time(peer, item.estimate_bytes()),
             is_withdrawn: false,
-            // The handshakes of a new connection say nothing about the link.
-            is_demand_limited: is_demand_limited || !source.is_open,
+            // The set-up of a new connection says nothing about the link.
+            is_demand_limited: is_demand_limited || source.received_bytes == 0,
             source_transfer: source.estimator.start_transfer(byte_count.max(REQUEST_UNIT_BYTES)),
             link_transfer,
             item,

@@ -133,13 +133,16 @@ impl SnapshotDownload {
             self.has_answered.retain(|_, has_answered| *has_answered);
             self.active_at = now;
         }
+        state.list_usable_peers().for_each(|peer| self.request_offer(events, peer.id));
+    }
+
+    /// Asks `peer` once in each round.
+    pub fn request_offer(&mut self, events: &mut Events, peer: NodeId) {
         if matches!(self.phase, Phase::CollectingOffers | Phase::Downloading) {
-            for peer in state.list_usable_peers() {
-                self.has_answered.entry(peer.id).or_insert_with(|| {
-                    events.send_message(peer.id, SyncMessage::Request(DataRequest::SnapshotOffer));
-                    false
-                });
-            }
+            self.has_answered.entry(peer).or_insert_with(|| {
+                events.send_message(peer, SyncMessage::Request(DataRequest::SnapshotOffer));
+                false
+            });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{CheckpointNumber, MAX_WINDOW_MANIFESTS, NodeId, VerifiedWindow};
+use quorumsync_types::{CheckpointNumber, Lane, MAX_WINDOW_MANIFESTS, NodeId, VerifiedWindow};
 use rand::Rng;
 
 use super::{Fetcher, Item, Key, item::WindowRequest, picker::count_importers, source::Class};
@@ -70,6 +70,11 @@ impl Fetcher {
         let peer = choose_source(allows_authority).or_else(|| choose_source(true))?;
         let draw = (now, self.picker.rng.next_u64());
         let (advertised_at, draw) = *self.window_cursors[index].advertised.get_or_insert(draw);
+        // A peer with an open lane usually advertises a new checkpoint sooner than a handshake ends.
+        let set_up_time =
+            self.requests.get_source(peer.id, Lane::Live).estimate_set_up_time(peer, 0);
+        let is_new = is_recent(first, peer.manifests_through);
+        let delay = delay.max(set_up_time.min(TUNING.timeout_margin) * is_new.into());
         let due_at = advertised_at + delay + compute_import_delay(state, peer, first, draw);
         if now < due_at {
             return Some(due_at);

@@ -1,12 +1,13 @@
 //! Applies the events that the parts have emitted. Nothing else changes the peer table on their behalf.
 
-use quorumsync_types::{Incident, IncidentKind, NodeId, SyncMessage};
+use quorumsync_types::{Incident, IncidentKind, Lane, NodeId, SyncMessage};
 use rand::Rng;
 
 use super::SyncMachine;
 use crate::{
     Action, Job,
     events::{DeliveryPath, Event},
+    progress::Mode,
 };
 
 impl SyncMachine {
@@ -23,6 +24,9 @@ impl SyncMachine {
                 peers.add_peer(id, is_inbound, self.rng.next_u32(), now);
                 self.events.actions.push_back(Action::SetAddress(id, address));
                 self.apply_event(Event::Poll { id, follow: true });
+                if self.state.progress.mode == Mode::CatchingUp && !is_inbound {
+                    self.events.dial_lane(id, Lane::Bulk);
+                }
             }
             Event::RemovePeer(id) => {
                 peers.remove_peer(id, now);

@@ -19,13 +19,15 @@ use crate::{
 
 impl SyncMachine {
     pub(super) fn handle_connect(&mut self, id: NodeId, lane: Lane) {
+        let (now, Some(peer)) = (self.state.now(), self.state.peers.get_mut(id)) else { return };
         if lane == Lane::Control {
-            register_with(&self.state, &mut self.events, id);
-            let now = self.state.now();
-            if let Some(peer) = self.state.peers.get_mut(id) {
-                peer.record_connect(now);
-                self.events.emit(Event::Poll { id, follow: peer.is_followed });
-            }
+            peer.record_connect(now);
+            self.events.emit(Event::Poll { id, follow: peer.is_followed });
+            return register_with(&self.state, &mut self.events, id);
+        }
+        self.fetcher.handle_connect(id, lane);
+        if let Some(download) = self.snapshot.as_mut().filter(|_| lane == Lane::Bulk) {
+            download.request_offer(&mut self.events, id);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumsync_types::{CheckpointNumber, DataRequest, NodeId, SnapshotOffer, SnapshotPart};
+use quorumsync_types::{CheckpointNumber, DataRequest, Lane, NodeId, SnapshotOffer, SnapshotPart};
 
 use super::SyncMachine;
 use crate::{
@@ -83,7 +83,9 @@ impl SyncMachine {
                 peer,
             );
         };
-        if self.fetcher.complete_chunk(&self.state, &mut self.events, peer, position) {
+        if self.fetcher.complete_chunk(&self.state, &mut self.events, peer, position)
+            && self.fork.get_forked_at().is_none()
+        {
             let byte_count = bytes.len();
             download.add_part(&self.state, &mut self.events, peer, part, bytes);
             // For the required pace, a part counts as a checkpoint.
@@ -109,6 +111,7 @@ impl SyncMachine {
             && (min_timestamp_ms == 0 || self.state.progress.is_lagging());
         if is_outdated && !policy.has_searched {
             self.snapshot = Some(SnapshotDownload::new(min_timestamp_ms, self.state.now()));
+            self.state.peers.iter().for_each(|peer| self.events.dial_lane(peer.id, Lane::Bulk));
         }
         policy.has_searched = is_outdated;
     }
