@@ -58,7 +58,8 @@ impl Fetcher {
             self.window_cursors[index] = WindowCursor { first, advertised: None };
         }
         let WindowDemand { first, delay } = demand?;
-        if self.requests.is_requested(Key::Window(first)) {
+        let is_hedge = self.requests.is_requested(Key::Window(first));
+        if is_hedge && !self.needs_second_hedge(state, Key::Window(first)) {
             return None;
         }
         let allows_authority = !progress.is_lagging() || progress.has_deficit();
@@ -94,8 +95,18 @@ impl Fetcher {
             peer.manifests_through.min(CheckpointNumber(first.0 + u64::from(length) - 1));
         let byte_count = (expected_through.0 - first.0 + 1) * bytes_per_manifest;
         let item = Item::Window(WindowRequest { first, length, expected_through, byte_count });
+        self.retry_budget.charge_bytes(byte_count * u64::from(is_hedge));
         self.requests.send_request(state, events, peer, item);
         None
+    }
+
+    /// The link is idle until the first window arrives, so that one is hedged at two sources at once.
+    fn needs_second_hedge(&self, state: &State, key: Key) -> bool {
+        state.progress.is_lagging()
+            && state.progress.count_pending_checkpoints() == 0
+            && self.window_size.length == TUNING.first_window_length
+            && self.requests.list_peers(key).count() == 2
+            && self.retry_budget.is_available(state)
     }
 
     /// Withdraws the requests for windows that are mostly verified. A peer that trickles manifests so
