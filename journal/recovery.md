@@ -79,8 +79,27 @@ the import is a control that must fork.
 Two stricter rules failed against documented behavior:
 - Counting the stores of wiped disks rejects seed 5 above, where no copy of checkpoint 7 remains.
 - Holding an unfenced authority with an intact disk to its earlier votes rejects seeds 1, 2 and 7 of that plan. It votes to
-  finalize a view that it had voted to skip before `unfence`. The likely cause, not traced, is the rule that discards a
-  journal without its cuts. So unfencing an intact authority is not harmless.
+  finalize a view that it had voted to skip before `unfence`. That was a bug, and the rule now holds; see below.
+
+## `unfence` on an intact authority
+
+A journal was discarded unless the authority held the cut of its newest vote. In a halted ledger that vote is usually a
+vote to skip, which has no cut. So an intact authority forgot its votes: on seed 1 of a plan without any data loss,
+one proposed two cuts in view 5.
+
+| option | verdict |
+|---|---|
+| Refuse `unfence` without a fence | When f authorities never return, the second finalization needs the intact ones. Their operators would have to delete `signing/`. Not built. |
+| Also omit the vote to finalize again after a vote to skip | The same halt, to avoid a vote for a cut that is already final. Not built. |
+| Record that the state was clear, and keep the journal | Chosen. The checker now forgets votes only when a disk does. |
+
+The trace found three more faults.
+
+| fault | fix |
+|---|---|
+| With `signing/` intact and `pending/` lost, an authority signed the cut with which unfenced peers replaced its signed one. That is a proof against an honest node. | It signs nothing until its signed cut is on its chain. |
+| Without `signing/`, any journal after epoch 0 counted as too new and was discarded, with its cuts at hand. A signed checkpoint was replaced. | The epochs are compared after the start check, which recovers the epoch. |
+| With that journal kept, the same seed still failed, since probe replies omitted the checkpoint until it was signed again. | They cover every logged cut. |
 
 ## Signed or stored
 
@@ -111,3 +130,9 @@ from seed 2. Those two tests now allow one more loss each, but none that persist
 not checked before. The control searches 16 seeds, and cuts the survivor off
 entirely, since it now fetches from its one remaining peer in time. A first version retried in all tests with no limit on first losses; an independent
 review rejected it, because a window of 125 ms would have passed.
+
+A second review found that only one of those two losses was chance. The other was the last two faults of the table above, and
+its limit is 0 again. In the test that deletes every copy of the cut, two seeds lose it. Each must now pass with the faults 60 ms
+earlier and later, which is one link delay and a margin; 50 ms was too little. The control had come to accept any violation on 15
+seeds, and no test ran its plan with the import. It now runs both: 14 seeds fork without the import. With it, seed 14 halts,
+because the mirror holds a certificate without its updates.

@@ -53,6 +53,19 @@ pub enum FenceState {
     Fenced,
     /// An operator has lifted the fence: the start check alone precedes the next vote.
     Overridden,
+    /// An operator has run `unfence` on a clear state. It helps to finalize the newest stored cut
+    /// again, but keeps an intact journal.
+    OverriddenWhileClear,
+}
+
+impl FenceState {
+    /// Returns the state after an operator's `unfence`.
+    pub fn to_overridden(self) -> Self {
+        match self {
+            Self::Clear | Self::OverriddenWhileClear => Self::OverriddenWhileClear,
+            Self::Fenced | Self::Overridden => Self::Overridden,
+        }
+    }
 }
 
 impl SigningState {

@@ -7,11 +7,12 @@ use quorumsync_simulator::{
     HostAction::{self, *},
     Plan, Property, Report, Role, Violation, draw_partial_restore, run_simulation,
 };
-use quorumsync_types::{CUT_INTERVAL, Lane};
+use quorumsync_types::Lane;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const SEED_COUNT: u64 = 16;
+const LONG_LINK_DELAY_MS: u64 = 50;
 
 fn run_plan(plan: &Plan) -> Report {
     run_simulation(plan, &|_| unreachable!("the plan has no Byzantine host"))
@@ -151,6 +152,7 @@ fn assert_ledger_resumes(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u
     for seed in 0..SEED_COUNT {
         let Some(violation) = run_unfencing(seed, &add_faults) else { continue };
         assert_eq!(violation.property, Property::UnstoredCheckpoint, "seed {seed}: {violation}");
+        println!("seed {seed}: {violation}");
         lost_seeds.push(seed);
     }
     assert!(
@@ -158,15 +160,6 @@ fn assert_ledger_resumes(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u
         "seeds {lost_seeds:?} lost an unstored checkpoint; the limit is {max_lost_count}"
     );
     lost_seeds
-}
-
-/// Also requires that each such loss ends when the faults come half a checkpoint interval later.
-fn assert_ledger_resumes_after_delay(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u64)) {
-    let delay_ms = CUT_INTERVAL.as_millis() as u64 / 2;
-    for seed in assert_ledger_resumes(max_lost_count, &add_faults) {
-        let violation = run_unfencing(seed, |plan, time_ms| add_faults(plan, time_ms + delay_ms));
-        assert!(violation.is_none(), "seed {seed}: {violation:?}");
-    }
 }
 
 /// Follows the runbook: starts all, waits for equal stores, then unfences `unfenced_hosts`.
@@ -187,18 +180,33 @@ fn ledger_resumes_after_every_signing_state_is_deleted() {
     });
 }
 
+/// Long links make a notarized cut wait for its checkpoint, and fast disks keep epoch 0.
+fn add_long_links(plan: &mut Plan) {
+    plan.network.zone_delay = Duration::from_millis(LONG_LINK_DELAY_MS);
+    for (zone, host) in plan.hosts.iter_mut().enumerate() {
+        let latency = Duration::ZERO..=Duration::from_millis(1);
+        (host.zone, host.read_latency, host.write_latency) = (zone, latency.clone(), latency);
+    }
+}
+
 #[test]
 fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
-    assert_ledger_resumes_after_delay(2, |plan, time_ms| {
-        // Long links make a notarized cut wait for its checkpoint, and fast disks keep epoch 0.
-        plan.network.zone_delay = Duration::from_millis(50);
-        for (zone, host) in plan.hosts.iter_mut().enumerate() {
-            let latency = Duration::ZERO..=Duration::from_millis(1);
-            (host.zone, host.read_latency, host.write_latency) = (zone, latency.clone(), latency);
-        }
+    let add_faults = |plan: &mut Plan, time_ms| {
+        add_long_links(plan);
         add_actions(plan, time_ms, 0..4, &["signing/", "pending/", "retained/"].map(DeleteFiles));
         add_unfencing(plan, time_ms, 0..4);
-    });
+    };
+    // These faults delete every copy of a checkpoint whose signatures are in flight, and no other.
+    // That window is one link delay, and a few disk and thread latencies of 1 ms.
+    let window_ms = LONG_LINK_DELAY_MS as i64 + 10;
+    for seed in assert_ledger_resumes(2, add_faults) {
+        for offset_ms in [-1, 1].map(|sign| sign * window_ms) {
+            let violation = run_unfencing(seed, |plan, time_ms| {
+                add_faults(plan, time_ms.saturating_add_signed(offset_ms))
+            });
+            assert!(violation.is_none(), "seed {seed}, offset {offset_ms} ms: {violation:?}");
+        }
+    }
 }
 
 #[test]
@@ -266,17 +274,40 @@ fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load(
 
 #[test]
 fn unfencing_without_an_import_replaces_a_stored_checkpoint() {
-    let violations = (0..SEED_COUNT).filter_map(|seed| {
+    let find_violation = |seed, imports_store| {
         run_unfencing(seed, |plan, _| {
             let time_ms = add_loss_of_quorum_under_load(plan);
             // The surviving authority would otherwise fetch the last checkpoints from the fourth.
             add_fault(plan, time_ms - 600, FaultAction::Partition(vec![0]));
             add_fault(plan, time_ms, FaultAction::Partition(Vec::new()));
-            add_unfencing(plan, time_ms, 0..4);
+            if imports_store {
+                add_actions(plan, time_ms + 2_000, 1..2, &[CopyDisk { source: 4 }]);
+            }
+            add_unfencing(plan, time_ms + 2_000, 0..4);
         })
-    });
-    let properties = Vec::from_iter(violations.map(|violation| violation.property));
-    assert!(properties.contains(&Property::Durability), "{properties:?}");
+    };
+    let mut prevented_fork_count = 0;
+    for seed in 0..SEED_COUNT {
+        let Some(violation) = find_violation(seed, false) else { continue };
+        if violation.property == Property::UnstoredCheckpoint {
+            continue;
+        }
+        assert_eq!(violation.property, Property::Durability, "seed {seed}: {violation}");
+        match find_violation(seed, true) {
+            None => prevented_fork_count += 1,
+            // The store has a certificate whose updates no node holds, so no authority may vote.
+            Some(Violation { property: Property::Liveness, detail })
+                if detail.matches("Starting, Some(CatchingUp)").count() == 4 => {}
+            Some(violation) => {
+                assert_eq!(
+                    violation.property,
+                    Property::UnstoredCheckpoint,
+                    "seed {seed}: {violation}"
+                )
+            }
+        }
+    }
+    assert!(prevented_fork_count > SEED_COUNT / 2, "the import saved {prevented_fork_count} runs");
 }
 
 #[test]
@@ -295,12 +326,22 @@ fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
 
 #[test]
 fn unfencing_twice_resumes_the_ledger_when_f_authorities_never_return() {
-    assert_ledger_resumes_after_delay(1, |plan, time_ms| {
+    assert_ledger_resumes(0, |plan, time_ms| {
         add_actions(plan, 1_500, 1..2, &[Kill]);
         add_actions(plan, time_ms + 3_000, 0..1, &[Kill]);
         add_actions(plan, time_ms + 3_000, 2..4, &[DeleteFiles("signing/")]);
         add_actions(plan, time_ms + 3_000, 1..4, &[Start]);
         add_actions(plan, time_ms + 11_000, 2..4, &[Kill, Unfence, Start]);
         add_actions(plan, time_ms + 15_000, 1..2, &[Kill, Unfence, Start]);
+    });
+}
+
+#[test]
+fn unfencing_intact_authorities_contradicts_no_vote_and_loses_nothing() {
+    assert_ledger_resumes(0, |plan, time_ms| {
+        // Two authorities time out in a view that the others may have voted to finalize.
+        add_long_links(plan);
+        add_actions(plan, time_ms, 2..4, &[Kill]);
+        add_actions(plan, time_ms + 3_000, 0..4, &[Kill, Unfence, Unfence, Start]);
     });
 }

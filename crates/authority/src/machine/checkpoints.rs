@@ -32,6 +32,9 @@ pub(super) struct Heights {
     pub signable_through: CheckpointNumber,
     /// An upper bound on the signatures that have left this authority, in any incarnation.
     pub signed_through: CheckpointNumber,
+    /// After `unfence`, the last logged cut, for which the lost signing state may have had a signature.
+    /// Start checks omit it, because reaching it may need the vote of the authority that asks.
+    pub min_probe_height: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub certified_time_ms: u64,
     /// The last signature of this incarnation. A restart signs its uncertified checkpoints again.
@@ -118,7 +121,7 @@ impl Authority {
     /// Any certificate has an honest signer among any quorum of replies, whose height covers it.
     pub(super) fn answer_probe(&mut self, sender: NodeId, nonce: u64) {
         if self.is_active() {
-            let height = self.get_reported_height();
+            let height = self.get_reported_height().max(self.heights.min_probe_height);
             self.actions.push_back(Action::Send(sender, Message::ProbeReply { nonce, height }));
         }
     }
@@ -185,12 +188,20 @@ impl Authority {
         }
     }
 
+    /// Whether new signatures agree with the uncertified ones of an earlier process. If the log has
+    /// lost their cuts, unfenced authorities may have finalized others at the same numbers.
+    fn is_signed_cut_on_chain(&self) -> bool {
+        let (number, digest) = (self.signing_state.signed_through, self.signing_state.signed_cut);
+        number <= self.heights.get_certified_through()
+            || self.chain.get_finalized(number).is_some_and(|cut| cut.digest == digest)
+    }
+
     /// Signs each built checkpoint once its payload and its number are durable.
     ///
     /// The payload is durable as the cut and its commitments, from which a restart builds the same
     /// header. Nothing that is written depends on the build, so the fsync overlaps with it.
     pub(super) fn sign_checkpoints(&mut self) {
-        if !self.can_sign_checkpoints() {
+        if !self.can_sign_checkpoints() || !self.is_signed_cut_on_chain() {
             return;
         }
         let Heights { built_through, activity, signable_through, voted_through, .. } = self.heights;

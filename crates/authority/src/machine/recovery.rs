@@ -63,7 +63,10 @@ impl Authority {
     }
 
     pub(super) fn is_fence_overridden(&self) -> bool {
-        self.signing_state.fence == FenceState::Overridden
+        matches!(
+            self.signing_state.fence,
+            FenceState::Overridden | FenceState::OverriddenWhileClear
+        )
     }
 
     /// Whether this authority has stopped counting among the f faulty ones, however old its disk was.
@@ -113,11 +116,11 @@ impl Authority {
             FenceState::Clear if is_journal_newer => {
                 self.raise_fence("its signing state is older than its consensus journal")
             }
-            FenceState::Overridden if is_journal_lost || is_journal_newer => {
+            FenceState::Overridden | FenceState::OverriddenWhileClear if is_journal_lost => {
                 self.engine.discard_journal();
                 self.begin_start_check();
             }
-            FenceState::Clear | FenceState::Overridden => self.begin_start_check(),
+            _ => self.begin_start_check(),
         }
         self.send_recovery_requests();
     }
@@ -252,12 +255,26 @@ impl Authority {
         collect_commitments(&cuts).iter().all(|digest| self.pool.get(digest).is_some())
     }
 
+    /// After a loss, the engine could replay certificates for cuts that no disk holds, or wait for
+    /// an epoch that no known cut starts. Otherwise the journal keeps its cuts final.
+    fn must_discard_journal(&mut self) -> bool {
+        let is_epoch_unknown = self.engine.journal_epoch > self.signing_state.get_epoch();
+        match self.signing_state.fence {
+            FenceState::Overridden => is_epoch_unknown || !self.holds_voted_cuts(),
+            // The signing state was restored without the journal.
+            FenceState::OverriddenWhileClear => is_epoch_unknown,
+            FenceState::Clear | FenceState::Fenced => false,
+        }
+    }
+
     /// Voting need not wait for the cleared fence to be durable: a crash before then fences again.
     fn enter_active_phase(&mut self) {
-        // The engine would replay certificates for cuts that may be lost on every disk, and then
-        // extend no other chain. Where the cuts survive, the journal keeps them final.
-        if self.is_fence_overridden() && !self.holds_voted_cuts() {
+        if self.must_discard_journal() {
             self.engine.discard_journal();
+        }
+        if self.signing_state.fence == FenceState::Overridden {
+            let numbers = self.chain.iter_unstored(CheckpointNumber::GENESIS).map(|cut| cut.number);
+            self.heights.min_probe_height = numbers.max().unwrap_or_default();
         }
         self.recovery.phase = Phase::Active;
         self.monitor.record_start(self.now.monotonic, self.heights.get_certified_through());

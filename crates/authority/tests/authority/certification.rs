@@ -36,6 +36,23 @@ fn signed_checkpoint_is_rebuilt_from_the_disk_alone_after_a_power_loss() {
 }
 
 #[test]
+fn authority_that_lost_its_signed_cut_signs_no_other_at_that_number() {
+    let mut node = Node::new();
+    let batch = node.peers.create_commitment(1, 7);
+    node.receive_commitment(&batch);
+    node.finalize_cut(node.create_cut(&[batch]));
+    (node.disk.state.records, node.disk.generation_start) = (Vec::new(), 0);
+
+    // The other authorities have forgotten that cut, and finalize another after `unfence`.
+    node.peers = Node::new().peers;
+    let mut node = node.restart();
+    node.pass_start_check();
+    node.finalize_cut(node.peers.create_cut(1, node.now.unix_ms, Vec::new(), Vec::new()));
+    assert_eq!(node.get_status().built_through.0, 2);
+    assert_eq!(node.list_checkpoint_votes(), []);
+}
+
+#[test]
 fn repeated_forged_and_relayed_votes_make_no_certificate() {
     let mut node = Node::new();
     node.finalize_cut(node.create_cut(&[]));

@@ -28,11 +28,9 @@ pub fn initialize(directory: &DataDirectory, index: AuthorityIndex) -> Result<()
 /// Lifts the fence of a stopped authority, so that the start check alone precedes its next vote.
 ///
 /// It may then contradict votes that it has lost, so it counts among the f faulty authorities
-/// until it is ready.
+/// until it is ready. An authority that has lost none keeps them.
 pub fn unfence(directory: &DataDirectory, index: AuthorityIndex) -> Result<(), StorageError> {
     let (mut log, state) = SigningLog::open(directory, index)?;
-    let fence = FenceState::Overridden;
-    log.store_state(
-        &state.map_or(SigningState::new(fence), |state| SigningState { fence, ..state }),
-    )
+    let state = state.unwrap_or(SigningState::new(FenceState::Fenced));
+    log.store_state(&SigningState { fence: state.fence.to_overridden(), ..state })
 }

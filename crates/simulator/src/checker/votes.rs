@@ -39,12 +39,10 @@ impl VoteChecker {
         self.fenced_through = self.newest_round.filter(|_| is_detectable);
     }
 
-    /// Forgets earlier consensus votes, since an unfenced authority may discard even an intact
-    /// journal. After a data loss, also forgets the signatures above `max_stored_through`.
+    /// After a data loss, forgets the signatures above `max_stored_through`.
     pub fn record_unfence(&mut self, max_stored_through: CheckpointNumber) {
         self.is_unfenced = true;
         self.fenced_through = None;
-        self.consensus_votes.clear();
         if self.is_recovering {
             self.checkpoint_votes.retain(|&number, _| number <= max_stored_through);
         }
