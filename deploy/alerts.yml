@@ -4,7 +4,9 @@
 # rule reduces a node to one series. Otherwise a node could count twice, or make the whole rule fail
 # with two series that differ only in a label that the rule overwrites.
 groups:
-  - name: quorumsync
+  # These fire within 10 s of the fault. They read no range, so frequent evaluations are cheap.
+  - name: quorumsync-immediate
+    interval: 500ms
     rules:
       - alert: QuorumsyncNodeProblem
         # A proof never expires, so it has an alert of its own.
@@ -21,8 +23,27 @@ groups:
           summary: "{{ $value }} nodes report that the ledger has forked."
           runbook: docs/monitoring.md#problems
 
+      - alert: QuorumsyncLedgerStalled
+        # Up to f authorities can report a false stall.
+        expr: |
+          count(group by (instance) (quorumsync_problem{job="quorumsync-authority",kind="ledger_stalled"} == 1))
+            >= count(group by (instance) (up{job="quorumsync-authority"})) / 3
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} authorities have seen no new checkpoint for 5 s."
+          runbook: docs/runbook.md#lost-quorum
+
+      - alert: QuorumsyncDiskFull
+        expr: group by (job, instance) (quorumsync_sync_is_disk_full == 1 or quorumsync_authority_is_disk_full == 1)
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full."
+          runbook: docs/runbook.md#a-disk-is-full
+
+  - name: quorumsync
+    rules:
       - alert: QuorumsyncLedgerHalted
-        # Up to f authorities can report false progress.
+        # This also covers authorities that answer no scrape. Up to f can report false progress.
         expr: |
           (
             count(group by (instance) (
@@ -83,13 +104,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its status has the cause."
           runbook: docs/monitoring.md#problems
-
-      - alert: QuorumsyncDiskFull
-        expr: group by (job, instance) (quorumsync_sync_is_disk_full == 1 or quorumsync_authority_is_disk_full == 1)
-        labels: { severity: critical }
-        annotations:
-          summary: "The disk of {{ $labels.instance }} is full."
-          runbook: docs/runbook.md#a-disk-is-full
 
       - alert: QuorumsyncDiskDamaged
         expr: |

@@ -1,7 +1,8 @@
 # A sample: replace the targets. The alerts and the dashboard rely on the two `job` labels.
 global:
-  # A node takes up to 5 s to notice a problem, so its alert fires within 10 s.
-  scrape_interval: 2s
+  # A node takes up to about 8 s to notice a problem, so its alert fires within 10 s.
+  # This is also the timeout of a scrape: raise it for a node with a round trip above 300 ms.
+  scrape_interval: 1s
   evaluation_interval: 2s
 
 rule_files:

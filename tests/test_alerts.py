@@ -8,6 +8,9 @@ import yaml
 from support import REPOSITORY, run_command
 
 RULES_PATH = REPOSITORY / "deploy/alerts.yml"
+GROUPS = yaml.safe_load(RULES_PATH.read_bytes())["groups"]
+# The slowest report: two successive connections stall for 4 s each, with a redial between them.
+MAX_REPORT_DELAY_MS = 8_500
 SAMPLE_COUNT = 80
 # A series is its first value and its increase per scrape. None is a metric without samples.
 Metrics = dict[str, tuple[int, int] | None]
@@ -32,6 +35,7 @@ HEALTHY_AUTHORITY: Metrics = HEALTHY_NODE | {
 AUTHORITIES = [f"authority-{index}" for index in range(7)]
 MIRRORS = ["mirror-0"]
 DOWN: Metrics = dict.fromkeys(HEALTHY_AUTHORITY) | {"up": (0, 0)}
+STALLED: Metrics = {'problem{kind="ledger_stalled"}': (1, 0)}
 LAGGING: Metrics = {"lag_ms": (900_000, 1_000), "sync_missing_bytes": (10**9, 1_000)}
 
 CASES: list[tuple[list[str], Metrics, list[str]]] = [
@@ -48,7 +52,9 @@ CASES: list[tuple[list[str], Metrics, list[str]]] = [
         ["DiskFull", "AuthorityInactive", "QuorumAtRisk"],
     ),
     (AUTHORITIES[2:], DOWN, ["NodeDown", "QuorumAtRisk", "LedgerHalted"]),
-    (AUTHORITIES[2:], {'problem{kind="ledger_stalled"}': (1, 0)}, ["NodeProblem", "LedgerHalted"]),
+    (AUTHORITIES[2:], STALLED, ["NodeProblem", "LedgerStalled", "LedgerHalted"]),
+    (AUTHORITIES[:2], STALLED, ["NodeProblem"]),
+    (AUTHORITIES[:3], STALLED, ["NodeProblem", "LedgerStalled"]),
     (MIRRORS, {'problem{kind="ledger_forked"}': (1, 0)}, ["NodeProblem", "LedgerForked"]),
     (MIRRORS, {'problem{kind="disk_slow"}': (1, 0)}, ["NodeProblem"]),
     (AUTHORITIES[:1], {"authority_is_clock_skewed": (1, 0)}, ["ClockSkewed"]),
@@ -115,10 +121,7 @@ def check_alerts(
         ],
     }
     input_series = [{"series": name, "values": values} for name, values in series.items()]
-    run_rule_test(directory, "15s", input_series, query)
-
-
-def run_rule_test(directory: Path, interval: str, input_series: object, query: object) -> None:
+    interval = "15s"
     test = {"interval": interval, "input_series": input_series, "promql_expr_test": [query]}
     suite = {"rule_files": [str(RULES_PATH)], "evaluation_interval": interval, "tests": [test]}
     path = directory / "test.yml"
@@ -144,23 +147,24 @@ def test_faulty_nodes_cannot_silence_alerts_about_others(
     check_alerts(tmp_path, series, expected, "|".join(expected))
 
 
-def test_problem_that_is_reported_after_five_seconds_fires_within_ten(tmp_path: Path) -> None:
-    intervals = yaml.safe_load((REPOSITORY / "deploy/prometheus.yml").read_bytes())["global"]
-    scrape_s, evaluation_s = (
-        int(intervals[f"{name}_interval"].removesuffix("s")) for name in ("scrape", "evaluation")
-    )
-    # The fault begins at time 0. At worst, each step has just missed the result of the one before.
-    values = f"0x{5 + scrape_s + evaluation_s - 1} 1x10"
-    query = {
-        "expr": 'count(ALERTS{alertstate="firing",kind="disk_hung"})',
-        "eval_time": "10s",
-        "exp_samples": [{"labels": "{}", "value": 1}],
-    }
-    series = {"series": format_series(MIRRORS[0], 'problem{kind="disk_hung"}'), "values": values}
-    run_rule_test(tmp_path, "1s", [series], query)
+def parse_duration_ms(text: str) -> int:
+    return int(text[:-2]) if text.endswith("ms") else 1000 * int(text.removesuffix("s"))
+
+
+@pytest.mark.parametrize("name", ["NodeProblem", "LedgerForked", "LedgerStalled", "DiskFull"])
+def test_alert_fires_within_ten_seconds_of_the_fault(name: str) -> None:
+    config = yaml.safe_load((REPOSITORY / "deploy/prometheus.yml").read_bytes())["global"]
+    rules = {rule["alert"]: (group, rule) for group in GROUPS for rule in group["rules"]}
+    group, rule = rules[f"Quorumsync{name}"]
+    # At worst, each step has just missed the result of the one before.
+    delays = [
+        config["scrape_interval"],
+        group.get("interval", config["evaluation_interval"]),
+        rule.get("for", "0s"),
+    ]
+    assert MAX_REPORT_DELAY_MS + sum(map(parse_duration_ms, delays)) <= 10_000
 
 
 def test_every_alert_has_a_case() -> None:
-    rules = yaml.safe_load(RULES_PATH.read_bytes())["groups"][0]["rules"]
     tested = {f"Quorumsync{name}" for _, _, expected in CASES for name in expected}
-    assert {rule["alert"] for rule in rules} == tested
+    assert {rule["alert"] for group in GROUPS for rule in group["rules"]} == tested

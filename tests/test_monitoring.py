@@ -15,7 +15,8 @@ import yaml
 from support import AUTHORITIES, REPOSITORY, TIMEOUT_S, Cluster, start_process, wait_until
 
 DEPLOY = REPOSITORY / "deploy"
-RULES = yaml.safe_load((DEPLOY / "alerts.yml").read_bytes())["groups"][0]["rules"]
+GROUPS = yaml.safe_load((DEPLOY / "alerts.yml").read_bytes())["groups"]
+RULES = [rule for group in GROUPS for rule in group["rules"]]
 PANELS = json.loads((DEPLOY / "grafana-dashboard.json").read_bytes())["panels"]
 PANEL_QUERIES = [target["expr"] for panel in PANELS for target in panel["targets"]]
 
@@ -84,8 +85,8 @@ def test_no_token_goes_to_two_nodes() -> None:
 
 def test_every_rule_evaluates(prometheus: httpx.Client) -> None:
     def count_healthy_rules() -> int:
-        rules = get_data(prometheus, "rules")["groups"][0]["rules"]
-        return sum(rule["health"] == "ok" for rule in rules)
+        groups = get_data(prometheus, "rules")["groups"]
+        return sum(rule["health"] == "ok" for group in groups for rule in group["rules"])
 
     wait_until(lambda: count_healthy_rules() == len(RULES), "every rule is healthy")
 
@@ -107,7 +108,7 @@ def test_every_panel_has_data(prometheus: httpx.Client) -> None:
 def test_lost_quorum_raises_alerts_until_it_returns(
     cluster: Cluster, prometheus: httpx.Client
 ) -> None:
-    expected = {"MirrorBehind", "NodeDown", "NodeProblem", "QuorumAtRisk"}
+    expected = {"LedgerStalled", "MirrorBehind", "NodeDown", "NodeProblem", "QuorumAtRisk"}
     with cluster.kill_nodes(*AUTHORITIES[2:]):
         wait_until(lambda: get_active_alerts(prometheus) >= expected, f"{expected} are active")
         for kind in ("ledger_stalled", "authority_unreachable"):

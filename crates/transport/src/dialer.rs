@@ -19,6 +19,7 @@ use crate::{
     connection::{ConnectionPermit, run_connection},
     handshake::{AuthenticatedPeer, Stream},
     link::{Direction, Link},
+    liveness::STALL_TIMEOUT,
     socket::create_socket,
     timer::run_with_timeout,
     transport::Endpoint,
@@ -112,7 +113,13 @@ async fn dial_address(
         endpoint.authority_sources.lock().entry(link.peer).or_insert(address.ip().to_canonical());
     }
     let stream = connect_socket(endpoint.source_address, address).await?;
-    endpoint.authenticator.connect(stream, link.peer, link.lane).await
+    let mut handshake = pin!(endpoint.authenticator.connect(stream, link.peer, link.lane));
+    if let Some(result) = run_with_timeout(STALL_TIMEOUT, &mut handshake).await {
+        return result;
+    }
+    // An alert cannot wait for the handshake's own timeout, which allows for an overloaded peer.
+    endpoint.peers.record_error(link, &ConnectionError::HandshakeTimeout(STALL_TIMEOUT));
+    handshake.await
 }
 
 async fn connect_socket(source: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {

@@ -22,7 +22,8 @@ pub(crate) use self::fork::describe_fork;
 use self::{invalid_messages::InvalidMessageMonitor, progress::ProgressMonitor};
 use crate::{NodeContext, clock::read_clock};
 
-/// With a scrape and a rule evaluation every 2 s, an alert fires within 10 s (journal/health.md).
+/// Above the pause that f faulty leaders cause. A mirror may get the last certificate 2 s late, and
+/// Prometheus adds 1.5 s, so an alert fires within 10 s (journal/health.md).
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the drivers of the tasks record for the sources of problems.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
+use quorumsync_sync::RECENT_CHECKPOINT_COUNT;
 use quorumsync_types::{AuthorityPhase, AuthorityStatus, Problem, ProblemKind, SyncStatus};
 
 use super::STALL_TIMEOUT;
@@ -30,8 +31,11 @@ pub(crate) struct ProgressMonitor(Mutex<BTreeMap<&'static str, TaskProgress>>);
 
 impl ProgressMonitor {
     pub fn record_sync_status(&self, now: Duration, status: &SyncStatus) {
+        // `target` also covers the few checkpoints that are signed and not certified. After a halt, a
+        // mirror hears of those only at its next probe, or one at a time from faulty authorities.
+        let min_certified_through = status.target.0.saturating_sub(RECENT_CHECKPOINT_COUNT);
         let stages = [
-            (Stage::Ledger, status.target.0, true),
+            (Stage::Ledger, status.verified_through.0.max(min_certified_through), true),
             (Stage::Store, status.stored_through.0, status.target > status.stored_through),
         ];
         self.record_stages("sync", now, &stages);
@@ -129,6 +133,7 @@ mod tests {
             let mut publication = Publication {
                 sync: Some(SyncStatus {
                     stored_through: height,
+                    verified_through: height,
                     target: height,
                     ..Default::default()
                 }),
@@ -188,10 +193,26 @@ mod tests {
         assert_reported_after_five_seconds(
             "ledger_stalled: this node has learned of no checkpoint after 7 for 5 s",
             |publication| {
-                publication.sync = Some(SyncStatus { target: STALLED, ..Default::default() });
+                publication.sync = Some(SyncStatus {
+                    verified_through: STALLED,
+                    target: STALLED,
+                    ..Default::default()
+                });
                 publication.authority =
                     AuthorityStatus { phase: AuthorityPhase::Active, ..Default::default() };
                 publication.consensus_event_count = 0;
+            },
+        );
+    }
+
+    #[test]
+    fn late_reports_of_uncertified_checkpoints_do_not_hide_a_stalled_ledger() {
+        assert_reported_after_five_seconds(
+            "ledger_stalled: this node has learned of no checkpoint after 100 for 5 s",
+            |publication| {
+                let status = publication.sync.as_mut().unwrap();
+                status.verified_through = CheckpointNumber(100);
+                status.stored_through = status.verified_through;
             },
         );
     }

@@ -133,6 +133,7 @@ impl SyncHandle {
             stored_through,
             oldest_checkpoint: self.0.store.get_pruned_through().to_oldest_held(),
             forked_at: self.get_forked_at(),
+            verified_through: status.verified_through.max(stored_through),
             target: status.target.max(stored_through),
             ..status
         }

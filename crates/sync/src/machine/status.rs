@@ -41,6 +41,7 @@ impl SyncMachine {
             watermark: self.get_watermark(),
             stored_through: progress.stored.number,
             oldest_checkpoint: progress.pruned_through.to_oldest_held(),
+            verified_through: progress.verified.number,
             target: progress.target,
             behind: self.find_behind_cause().filter(|_| self.get_forked_at().is_none()),
             forked_at: self.get_forked_at(),

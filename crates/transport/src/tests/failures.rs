@@ -12,13 +12,15 @@ use super::*;
 use crate::{PeerFailure, dialer::draw_redial_delay, failure::FailureTracker};
 
 /// Dials [`SERVER`] at `address` until the failure is reported, and then at its real address.
-async fn assert_failure_begins_and_ends(address: String, expected: FailureKind) {
+/// Returns the detail of the first report.
+async fn assert_failure_begins_and_ends(address: String, expected: FailureKind) -> String {
     let ledger = create_ledger();
     let [server, client] = [SERVER, MIRROR].map(|node| TestNode::start(&ledger, node));
     client.transport.set_address(SERVER, address);
-    client.send_probes_during(client.expect_failure(SERVER, expected)).await;
+    let detail = client.send_probes_during(client.expect_failure(SERVER, expected)).await;
     client.transport.set_address(SERVER, server.transport.get_local_address().to_string());
     client.send_probes_during(wait_until(|| client.transport.get_failure(SERVER).is_none())).await;
+    detail
 }
 
 #[tokio::test]
@@ -37,10 +39,11 @@ async fn invalid_host_name_is_unresolvable() {
 }
 
 #[tokio::test]
-async fn listener_that_never_answers_is_stalled() {
+async fn listener_that_never_answers_is_stalled_before_the_handshake_times_out() {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    assert_failure_begins_and_ends(address, FailureKind::Stalled).await;
+    let detail = assert_failure_begins_and_ends(address, FailureKind::Stalled).await;
+    assert_eq!(detail, "the connection opened, but its handshake stalled for 4s");
 }
 
 #[tokio::test]

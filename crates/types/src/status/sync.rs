@@ -17,6 +17,9 @@ pub struct SyncStatus {
     /// The first checkpoint whose updates this node holds; absent if it holds all history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub oldest_checkpoint: Option<CheckpointNumber>,
+    /// The last checkpoint whose header is verified, with no gap after `stored_through`.
+    #[serde(default)]
+    pub verified_through: CheckpointNumber,
     /// The highest checkpoint that is certified, or that f + 1 authorities have reported.
     pub target: CheckpointNumber,
     /// Why `current` reads fail; absent when they succeed.
