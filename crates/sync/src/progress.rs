@@ -39,8 +39,6 @@ pub(crate) struct Progress {
     pub mode: Mode,
     /// Verified chunk bytes that were missing.
     pub useful_bytes: Meter,
-    /// The highest rate of `useful_bytes`, which decays slowly.
-    pub peak_rate: Meter,
     /// The growth of the ledger in bytes and in milliseconds, over certified time.
     ledger_growth: [Meter; 2],
     /// The certified time by which deliveries trail the required pace. Only waiting for peers adds to it.
@@ -61,7 +59,6 @@ impl Progress {
             target: stored.number,
             mode: Mode::Live,
             useful_bytes: Meter::new(TUNING.short_period),
-            peak_rate: Meter::new(TUNING.long_period),
             ledger_growth: [Meter::new(TUNING.long_period); 2],
             deficit: Duration::ZERO,
             awaited_peers_at: None,
@@ -126,8 +123,6 @@ impl Progress {
     pub fn record_delivery(&mut self, byte_count: usize, share: f64, now: Duration) {
         self.set_awaiting_peers(self.awaited_peers_at.is_some(), now);
         self.useful_bytes.add_amount(byte_count as f64, now);
-        let excess = self.useful_bytes.get_rate(now) - self.peak_rate.get_sum(now);
-        self.peak_rate.add_amount(excess.max(0.0), now);
         let time = CUT_INTERVAL.mul_f64(share);
         self.delivered_time.add_amount(time.as_secs_f64(), now);
         self.deficit = self.deficit.saturating_sub(time);

@@ -41,6 +41,8 @@ pub(crate) struct Tuning {
     pub min_cost_bytes: u64,
     /// A source outside the zone must be this many times faster to be preferred; an authority twice that.
     pub remote_cost_factor: f64,
+    /// A herd's member requests the rarest of this many random chunks.
+    pub rarity_sample_count: u32,
     /// The retry budget, as a share of the useful bytes.
     pub retry_share: f64,
     /// Authorities make up for peers that deliver less than this multiple of the ledger's pace.
@@ -57,8 +59,10 @@ pub(crate) struct Tuning {
     pub upload_queue_time: Duration,
     /// The queueing delay that replies may add to live traffic.
     pub live_delay_target: Duration,
-    /// The least weight in fair queueing. The greatest is 1.
+    /// The least weight in fair queueing. That of a client without failures is 1.
     pub min_weight: f64,
+    /// A mirror multiplies the weight by this for a window of manifests.
+    pub window_weight_factor: f64,
     /// The share of the ledger's rate that an authority serves at any delay. A mirror serves half as much.
     pub min_rate_share: f64,
     /// The requests that one peer may have queued on one lane.
@@ -138,6 +142,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     pipeline_bytes: 1 << 20..=96 << 20,
     min_cost_bytes: 16 << 10,
     remote_cost_factor: 4.0,
+    rarity_sample_count: 3,
     retry_share: 0.03,
     required_pace: 1.25,
     deficit_threshold: from_ms(1_000),
@@ -147,6 +152,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     upload_queue_time: from_ms(300),
     live_delay_target: from_ms(40),
     min_weight: 1.0 / 16.0,
+    window_weight_factor: 8.0,
     min_rate_share: 0.5,
     max_queued_requests: 512,
     max_running_reads: 8,

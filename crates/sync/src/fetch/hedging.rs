@@ -103,7 +103,7 @@ impl Fetcher {
         let hedge_at = request.sent_at
             + request.path_time
             + hedge_timeout * budget_factor
-            + (other_work / 4).min(TUNING.short_period);
+            + (other_work / 4).min(TUNING.download_queue_time);
         Deadlines {
             overdue_at: (request.phase == Phase::Pending).then_some(start + own_timeout),
             hedge_at: (request.phase != Phase::Hedged && self.is_needed(&request.item))

@@ -43,6 +43,7 @@ use self::{
 };
 use crate::{
     ExpectedChunk,
+    estimator::Estimator,
     events::{DeliveryPath, Event, Events},
     peers::Peer,
     state::State,
@@ -127,6 +128,11 @@ impl Fetcher {
             self.requests.iter().filter(|(_, request)| request.phase != Phase::Pending).count(),
             self.missing.unrequested().view_all().count_positions(),
         )
+    }
+
+    /// A mirror that starts among busy peers may never fill its downlink, but most links are symmetric.
+    pub fn observe_uplink(&mut self, estimator: &Estimator, now: Duration) {
+        self.picker.record_link_depth(estimator, now);
     }
 
     pub fn is_link_limited(&self) -> bool {

@@ -1,8 +1,8 @@
 //! The one picker: which chunk to request from which source, within one byte budget per class.
 //!
 //! A chunk that no cheaper class offers is an *import*. The mirrors that lack it shard the imports
-//! among themselves, so each enters the zone about once. All other chunks are requested oldest first,
-//! from the source that is expected to deliver soonest.
+//! among themselves, so each enters the zone about once. All other chunks are requested from the
+//! source that is expected to deliver soonest: oldest first, or in a herd mostly rarest first.
 
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
@@ -19,7 +19,9 @@ use super::{
 };
 use crate::{
     chunk_set::{ChunkSet, ChunkView, Tiles},
+    estimator::Estimator,
     events::Events,
+    meter::Meter,
     peers::Peer,
     progress::{Mode, is_recent},
     state::State,
@@ -54,6 +56,8 @@ pub(super) struct Picker {
     next_import_at: Duration,
     /// Whether the last round ended at the link's limit while further sources had work.
     pub is_link_limited: bool,
+    /// The greatest pipeline depth that the link has had in either direction. It decays slowly.
+    peak_depth: Meter,
 }
 
 /// One pass over the sources.
@@ -64,6 +68,8 @@ struct Round<'a> {
     missing: &'a mut MissingChunks,
     /// The responsive peers.
     sources: Vec<(&'a Peer, Class)>,
+    /// See [`Picker::compute_boost`].
+    boost_bytes: u64,
 }
 
 impl Picker {
@@ -73,7 +79,14 @@ impl Picker {
             importers: [Importers::ALONE; Class::COUNT],
             next_import_at: Duration::ZERO,
             is_link_limited: false,
+            peak_depth: Meter::new(TUNING.long_period),
         }
+    }
+
+    /// Learns the link's capacity from the `estimator` of one direction.
+    pub fn record_link_depth(&mut self, estimator: &Estimator, now: Duration) {
+        let depth = estimator.compute_depth(TUNING.download_queue_time) as f64;
+        self.peak_depth.add_amount((depth - self.peak_depth.get_sum(now)).max(0.0), now);
     }
 
     /// Sends requests until a limit is reached or no source has an unrequested chunk. Returns when an
@@ -93,7 +106,9 @@ impl Picker {
             .filter(|peer| requests.get_source(peer.id, Lane::Bulk).is_responsive(now))
             .map(|peer| (peer, Class::new(peer, &state.progress)))
             .collect();
-        let mut round = Round { state, events, requests, missing, sources };
+        self.record_link_depth(requests.link(), now);
+        let boost_bytes = self.compute_boost(state, requests);
+        let mut round = Round { state, events, requests, missing, sources, boost_bytes };
         round.requests.min_link_bytes = round.compute_min_link_bytes();
         if now < self.next_import_at {
             self.request_offered_chunks(&mut round);
@@ -105,12 +120,23 @@ impl Picker {
             // Busy sources must not leave the link idle while a mirror of the next class could fill it.
             self.request_imports(&mut round, Class::Remote, Source::has_capacity);
         }
-        if state.progress.mode == Mode::CatchingUp
-            && self.importers[Class::Remote as usize].count > 1
-        {
+        if self.is_in_herd(state) {
             self.next_import_at = now + TUNING.timeout_margin / 10;
         }
         deadline
+    }
+
+    fn is_in_herd(&self, state: &State) -> bool {
+        state.progress.mode == Mode::CatchingUp && self.importers[Class::Remote as usize].count > 1
+    }
+
+    /// Returns the bytes to request beyond the link's depth. The busy uplinks of a herd are shared by open
+    /// requests, so a pipeline that followed a falling rate would lower it further. Twice the shortfall
+    /// against the peak makes that feedback negative.
+    fn compute_boost(&self, state: &State, requests: &RequestTable) -> u64 {
+        let depth = requests.link().compute_depth(TUNING.download_queue_time);
+        let shortfall = (self.peak_depth.get_sum(state.now()) as u64).saturating_sub(depth);
+        if self.is_in_herd(state) { 2 * shortfall } else { 0 }
     }
 
     /// Asks each class through `last_class` for what no cheaper source that `is_counted` offers.
@@ -159,7 +185,10 @@ impl Picker {
         self.assign_chunks(
             round,
             |class| class == Class::Zone || is_urgent,
-            |_, round, peer, class| {
+            |picker, round, peer, class| {
+                if class == Class::Zone && picker.is_in_herd(round.state) {
+                    return round.choose_rare_chunk(peer, &mut picker.rng);
+                }
                 let position = view_available(round.missing.unrequested(), peer).find_oldest()?;
                 if class == Class::Zone {
                     return Some(position);
@@ -212,12 +241,17 @@ impl Picker {
         .then(|| class.to_cost(round.estimate_latency(peer)))
     }
 
-    /// Each importer may take twice its share of a class. Authorities alone are known to be mostly honest, so
-    /// a deficit adds up to one request for each, whatever other peers hold of the link's limit.
+    /// Each importer may take its share of a class, and its boost from seeds, which are all that a straggler
+    /// has. Authorities alone are known to be mostly honest, so a deficit adds up to one request for each,
+    /// whatever other peers hold of the link's limit.
     fn has_budget(&self, round: &Round, class: Class) -> bool {
         let (requests, state) = (&round.requests, round.state);
         let used_bytes = requests.get_class_bytes(class);
-        let share_bytes = 2 * requests.compute_link_limit() / self.importers[class as usize].count;
+        let importer_count = self.importers[class as usize].count;
+        // A herd needs slack in its imports. One that fills the peer set has it from members outside that set.
+        let share_count = if importer_count > TUNING.mirror_peer_count as u64 { 1 } else { 2 };
+        let share_bytes = share_count * requests.compute_link_limit() / importer_count
+            + if class == Class::Seed { round.boost_bytes } else { 0 };
         let deficit_bytes = || {
             state.progress.measure_deficit()
                 * (state.config.committee.size() as u64 * REQUEST_UNIT_BYTES) as f64
@@ -228,8 +262,7 @@ impl Picker {
 }
 
 impl Round<'_> {
-    /// A first burst must keep pace with the ledger. And where all uplinks of a herd are busy, a member's
-    /// share of them follows its open requests, so a lower rate must not reduce those.
+    /// A first burst must keep pace with the ledger.
     fn compute_min_link_bytes(&self) -> u64 {
         let (progress, queue_time) = (&self.state.progress, TUNING.download_queue_time);
         let get_path_time = |&(peer, _): &(&Peer, Class)| {
@@ -237,8 +270,7 @@ impl Round<'_> {
         };
         let path_time = self.sources.iter().map(get_path_time).min().unwrap_or_default();
         let burst_bytes = progress.get_ledger_rate() * (2 * path_time + queue_time).as_secs_f64();
-        let peak_bytes = progress.peak_rate.get_sum(self.state.now()) * queue_time.as_secs_f64();
-        burst_bytes.max(peak_bytes) as u64
+        (burst_bytes as u64).max(self.requests.link().compute_depth(queue_time) + self.boost_bytes)
     }
 
     fn is_link_underused(&self) -> bool {
@@ -292,6 +324,26 @@ impl Round<'_> {
             .count();
         let is_scarce = class != Class::Seed || importers.count > 2 * seed_count as u64;
         if is_scarce { importers } else { Importers::ALONE }
+    }
+
+    /// Mirrors that fetch in the same order have nothing to upload to each other. So this samples the first
+    /// two pipelines of the chunks that `peer` offers, and chooses the one with the fewest holders. Some
+    /// requests take the oldest instead, or a common chunk would block the reorder window.
+    fn choose_rare_chunk(&self, peer: &Peer, rng: &mut ChaCha8Rng) -> Option<ChunkPosition> {
+        let available = view_available(self.missing.unrequested(), peer);
+        let chunk_bytes = self.state.progress.compute_mean_chunk_bytes().max(TUNING.min_cost_bytes);
+        let range_length = (2 * self.requests.compute_link_limit() / chunk_bytes) as usize;
+        let range_length = range_length.min(available.count_positions());
+        if range_length <= 1 || rng.random_ratio(1, TUNING.rarity_sample_count + 1) {
+            return available.find_oldest();
+        }
+        let count_holders = |&position: &ChunkPosition| {
+            let peers = self.sources.iter().filter(|source| source.1 == Class::Zone);
+            peers.filter(|(peer, _)| peer.has_chunk(position)).count()
+        };
+        (0..TUNING.rarity_sample_count)
+            .filter_map(|_| available.list_positions(rng.random_range(0..range_length)).next())
+            .min_by_key(count_holders)
     }
 
     /// Chooses a chunk of `available` that few other importers will, and returns when it may be

@@ -312,6 +312,7 @@ impl SyncMachine {
     }
 
     fn advance_uploads(&mut self) {
+        self.fetcher.observe_uplink(self.uploads.estimator(), self.state.now());
         let live_peers = self.list_live_peers();
         let (state, events) = (&self.state, &mut self.events);
         if self.uploads.take_live_overload() {

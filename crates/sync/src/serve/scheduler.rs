@@ -14,8 +14,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{FlowId, client::Client, window::UploadWindow};
 use crate::{
-    Action, ReplyTicket, SyncConfig, events::Events, progress::Progress, state::State,
-    timers::find_next_deadline, tuning::TUNING,
+    Action, ReplyTicket, SyncConfig, estimator::Estimator, events::Events, progress::Progress,
+    state::State, timers::find_next_deadline, tuning::TUNING,
 };
 
 #[derive(Debug)]
@@ -69,6 +69,13 @@ impl UploadScheduler {
             client.history.record_request(&request, state.now());
         }
         let mut weight = client.compute_weight(state, peer);
+        // A client spreads its chunk requests over all peers, but they all depend on one window.
+        if matches!(request, DataRequest::Window { .. })
+            && !state.is_authority()
+            && weight > TUNING.min_weight
+        {
+            weight *= TUNING.window_weight_factor;
+        }
         if peer.is_authority() && !state.peers.is_banned(peer) {
             // Authorities together get half of the bytes, however many mirrors ask.
             let others = self.queue.senders().filter(|(other, _)| other.peer != peer);
@@ -118,6 +125,10 @@ impl UploadScheduler {
     /// Tells whether the live traffic alone has overloaded the uplink since the last call.
     pub fn take_live_overload(&mut self) -> bool {
         self.window.live_delay.take_overload()
+    }
+
+    pub fn estimator(&self) -> &Estimator {
+        self.window.estimator()
     }
 
     pub fn start_quota_period(&mut self) {

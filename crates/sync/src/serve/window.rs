@@ -81,6 +81,10 @@ impl UploadWindow {
         }
     }
 
+    pub fn estimator(&self) -> &Estimator {
+        &self.estimator
+    }
+
     pub fn get_flow(&self, flow: FlowId) -> Flow {
         self.flows.get(&flow).copied().unwrap_or_default()
     }
