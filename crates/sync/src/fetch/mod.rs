@@ -11,6 +11,7 @@
 
 mod hedging;
 mod item;
+mod log_cache;
 mod missing;
 mod picker;
 mod repair;
@@ -24,6 +25,7 @@ mod windows;
 use std::time::Duration;
 
 pub(crate) use item::{Item, Key, is_snapshot_part, locate_snapshot_part};
+pub(crate) use log_cache::LogCache;
 pub(crate) use missing::MissingChunks;
 use quorumsync_types::{
     ChunkPosition, ChunkReply, DataRequest, IncidentKind, Lane, NodeId, VerifiedChunk,

@@ -374,7 +374,7 @@ impl Round<'_> {
             let index = get_checkpoint(position).0 * 101 + u64::from(position.index);
             let step_count = importers.count_steps(index);
             let distance =
-                get_checkpoint(position).0.saturating_sub(self.state.progress.stored.number.0);
+                get_checkpoint(position).0.saturating_sub(self.state.progress.get_base().number.0);
             // A chunk far ahead is left to its first importers while the link has other work.
             if step_count > 1 && !is_link_underused && is_far(2 * distance, &self.state.progress) {
                 return None;

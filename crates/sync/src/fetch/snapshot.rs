@@ -2,8 +2,7 @@
 //!
 //! Nodes with equal settings take snapshots at the same checkpoints, so a snapshot usually has many
 //! sources, and mirrors that start together choose the same one. Its parts are then fetched, advertised
-//! and served like chunks. The manifests after it load meanwhile, and are served from memory until the
-//! store has them, so that the chunks follow the last part without further round trips.
+//! and served like chunks. The manifests after it load meanwhile, so the chunks follow the last part at once.
 
 use std::{
     cmp::Reverse,
@@ -15,10 +14,9 @@ use bytes::Bytes;
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkPosition, DataRequest, ForkProof, IncidentKind,
     NodeId, Snapshot, SnapshotAssembler, SnapshotOffer, SnapshotPart, SyncMessage, VerifiedWindow,
-    encoded_len,
 };
 
-use super::{Item, locate_snapshot_part};
+use super::{Item, LogCache, locate_snapshot_part};
 use crate::{
     events::{Event, Events},
     state::State,
@@ -69,9 +67,8 @@ pub(crate) struct SnapshotDownload {
     candidates: BTreeMap<CheckpointNumber, Candidate>,
     /// Key parts that arrived before the one that holds their digest, with their senders.
     unverified: BTreeMap<SnapshotPart, (NodeId, Bytes)>,
-    /// The manifests after the chosen snapshot that arrived before it was stored.
-    windows: Vec<VerifiedWindow>,
-    window_bytes: usize,
+    /// What arrived before the chosen snapshot was stored.
+    pub log: LogCache,
     events: Vec<SnapshotEvent>,
 }
 
@@ -85,8 +82,7 @@ impl SnapshotDownload {
             has_answered: BTreeMap::new(),
             candidates: BTreeMap::new(),
             unverified: BTreeMap::new(),
-            windows: Vec::new(),
-            window_bytes: 0,
+            log: LogCache::default(),
             events: Vec::new(),
         }
     }
@@ -95,7 +91,7 @@ impl SnapshotDownload {
         std::mem::take(&mut self.events)
     }
 
-    /// Tells whether ordinary sync has to wait.
+    /// Tells whether the store has yet to obtain a snapshot.
     pub fn is_blocking(&self, state: &State) -> bool {
         let stored_through = state.progress.stored.number;
         match self.phase {
@@ -138,7 +134,7 @@ impl SnapshotDownload {
 
     /// Asks `peer` once in each round.
     pub fn request_offer(&mut self, events: &mut Events, peer: NodeId) {
-        if matches!(self.phase, Phase::CollectingOffers | Phase::Downloading) {
+        if self.is_fetching() {
             self.has_answered.entry(peer).or_insert_with(|| {
                 events.send_message(peer, SyncMessage::Request(DataRequest::SnapshotOffer));
                 false
@@ -231,7 +227,8 @@ impl SnapshotDownload {
         }
         if let Some(snapshot) = candidate.assembler.to_snapshot() {
             tracing::info!(checkpoint = %number, "starting from a snapshot");
-            self.events.push(SnapshotEvent::Complete(Box::new(snapshot), self.windows.clone()));
+            self.events
+                .push(SnapshotEvent::Complete(Box::new(snapshot), self.log.windows().to_vec()));
             self.phase = Phase::Complete;
         }
     }
@@ -240,33 +237,23 @@ impl SnapshotDownload {
     pub fn has_window_capacity(&self) -> bool {
         match self.phase {
             Phase::CollectingOffers => false,
-            Phase::Downloading => self.window_bytes < TUNING.max_store_queue_bytes / 2,
+            Phase::Downloading => self.log.has_window_capacity(),
             Phase::Complete | Phase::Unnecessary => true,
         }
     }
 
-    /// Takes the next manifests, and returns whether the caller may queue them for the store.
-    pub fn add_window(&mut self, state: &State, window: &VerifiedWindow) -> bool {
-        if self.is_blocking(state) {
-            self.window_bytes += encoded_len(window.manifests());
-            self.windows.push(window.clone());
-        }
-        self.phase != Phase::Downloading
+    pub fn is_fetching(&self) -> bool {
+        matches!(self.phase, Phase::CollectingOffers | Phase::Downloading)
     }
 
-    /// Returns the reply to `request` if it names a verified part or a manifest in memory.
-    pub fn serve_request(&mut self, request: &DataRequest, now: Duration) -> Option<SyncMessage> {
-        if let DataRequest::Window { first, .. } = *request {
-            let window = self.windows.iter().find(|window| first <= window.last_number())?;
-            let skipped_count = first.0.checked_sub(window.first_number().0)?;
-            let mut window = window.to_window();
-            window.manifests.drain(..skipped_count as usize);
-            return Some(SyncMessage::Window(Box::new(window)));
-        }
-        let DataRequest::SnapshotPart { checkpoint, part } = *request else { return None };
+    /// Returns the reply to `request` if it names a verified part or cached log data.
+    pub fn serve_request(&mut self, state: &State, request: &DataRequest) -> Option<SyncMessage> {
+        let DataRequest::SnapshotPart { checkpoint, part } = *request else {
+            return self.log.serve_request(request, &state.config.identity);
+        };
         let bytes = self.candidates.get(&checkpoint)?.assembler.get_part(part)?.clone();
         if self.phase == Phase::Complete {
-            self.active_at = now;
+            self.active_at = state.now();
         }
         Some(SyncMessage::SnapshotPart { checkpoint, part, bytes })
     }

@@ -48,7 +48,10 @@ impl SyncMachine {
         let checkpoints =
             checkpoints.filter(|checkpoint| checkpoint.manifest().header.number >= next);
         self.backlog.extend(checkpoints.map(|checkpoint| (checkpoint, now)));
-        if self.snapshot.as_mut().is_none_or(|download| download.add_window(&self.state, window)) {
+        if let Some(cache) = self.get_log_cache() {
+            cache.add_window(window);
+        }
+        if !self.is_fetching_snapshot() {
             self.store_queue.push_window(window.clone());
         }
         true
@@ -82,6 +85,10 @@ impl SyncMachine {
         for chunk in chunks {
             let is_repair = chunk.position().checkpoint <= self.state.progress.stored.number;
             self.events.counters.chunks_repaired += u64::from(is_repair);
+            if let Some(cache) = self.get_log_cache() {
+                cache.add_chunk(&chunk);
+                self.advertiser.add_cached_chunk(chunk.position());
+            }
             self.store_queue.push_chunk(chunk);
         }
     }
@@ -197,7 +204,7 @@ impl SyncMachine {
     /// Starts on the checkpoints of the backlog that have come within the reorder window.
     fn admit_checkpoints(&mut self) {
         self.timers.set_deadline(Timer::Admission, None);
-        while !self.is_awaiting_snapshot()
+        while !self.is_fetching_snapshot()
             && let Some((checkpoint, verified_at)) = self.backlog.front().cloned()
             && self.is_in_reorder_window(&checkpoint.manifest().header)
             && !self.await_feed(&checkpoint, verified_at)
@@ -268,7 +275,7 @@ impl SyncMachine {
 
     /// The next checkpoint always qualifies, whatever its size.
     fn is_in_reorder_window(&self, header: &CheckpointHeader) -> bool {
-        let stored = &self.state.progress.stored;
+        let stored = self.state.progress.get_base();
         header.number <= stored.number.next()
             || (self.store_queue.has_space_through(header, stored)
                 && header.cumulative_byte_count - stored.cumulative_byte_count

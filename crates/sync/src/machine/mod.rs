@@ -329,7 +329,7 @@ impl SyncMachine {
             match self
                 .snapshot
                 .as_mut()
-                .and_then(|download| download.serve_request(&request, state.now()))
+                .and_then(|download| download.serve_request(state, &request))
             {
                 Some(reply) => {
                     let byte_count = encoded_len(&reply) as u64;

@@ -7,7 +7,7 @@ use quorumsync_types::{CheckpointNumber, DataRequest, Lane, NodeId, SnapshotOffe
 
 use super::SyncMachine;
 use crate::{
-    fetch::{Key, SnapshotDownload, SnapshotEvent, locate_snapshot_part},
+    fetch::{Key, LogCache, SnapshotDownload, SnapshotEvent, locate_snapshot_part},
     live::Reconciler,
 };
 
@@ -30,6 +30,18 @@ impl SyncMachine {
 
     pub(super) fn is_awaiting_snapshot(&self) -> bool {
         self.snapshot.as_ref().is_some_and(|download| download.is_blocking(&self.state))
+    }
+
+    /// Tells whether the store must not be given any log data yet.
+    pub(super) fn is_fetching_snapshot(&self) -> bool {
+        self.snapshot.as_ref().is_some_and(SnapshotDownload::is_fetching)
+    }
+
+    /// Returns `None` once the store has the snapshot.
+    pub(super) fn get_log_cache(&mut self) -> Option<&mut LogCache> {
+        let download =
+            self.snapshot.as_mut().filter(|download| download.is_blocking(&self.state))?;
+        Some(&mut download.log)
     }
 
     pub(super) fn advance_snapshot(&mut self) {
@@ -136,7 +148,7 @@ impl SyncMachine {
                             .for_each(|position| peer.extra_chunks.insert(position));
                     }
                 }
-                SnapshotEvent::Verified(position) => self.advertiser.add_snapshot_part(position),
+                SnapshotEvent::Verified(position) => self.advertiser.add_cached_chunk(position),
                 SnapshotEvent::Complete(snapshot, windows) => {
                     self.store_queue.push_snapshot(snapshot);
                     windows.into_iter().for_each(|window| self.store_queue.push_window(window));

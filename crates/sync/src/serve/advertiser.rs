@@ -52,7 +52,8 @@ impl Advertiser {
         self.new_chunks.retain(|position| *position >= first_unstored);
     }
 
-    pub fn add_snapshot_part(&mut self, position: ChunkPosition) {
+    /// Announces a chunk or a snapshot part that is served from memory.
+    pub fn add_cached_chunk(&mut self, position: ChunkPosition) {
         self.new_chunks.push(position);
     }
 
