@@ -176,3 +176,8 @@ fn flood_mark_survives_reconnects_and_decays() {
 fn peer_that_returns_with_an_older_disk_is_no_flooder() {
     assert!(!is_paced(&mut request_windows(8, &[90, 10, 20, 30, 40])));
 }
+
+#[test]
+fn peer_that_retries_a_window_after_each_lost_connection_is_no_flooder() {
+    assert!(!is_paced(&mut request_windows(9, &[50; 6])));
+}

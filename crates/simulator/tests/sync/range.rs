@@ -223,3 +223,38 @@ fn authorities_of_the_zone_cannot_hold_a_mirror_back_with_short_windows() {
     let (status, latest) = (cluster.get_status(LAGGING), cluster.chain.get_header().number);
     assert!(latest.0 - status.stored_through.0 <= 3, "at {latest}: {status:?}");
 }
+
+#[test]
+fn congested_authorities_serve_their_minimum_rate_on_a_long_path() {
+    let mut cluster = create_backlog(20, 0);
+    // To the authorities this is a queueing delay of their live traffic, so their windows close.
+    cluster.one_way_delay = 150 * MILLISECOND;
+    cluster.run_for(5 * SECOND);
+    cluster.start_node(LAGGING);
+    cluster
+        .run_until(30 * SECOND, |cluster| cluster.get_counters(LAGGING).update_bytes > 2_000_000)
+        .unwrap();
+    let initial_bytes = cluster.get_counters(LAGGING).update_bytes;
+    cluster.run_for(2 * SECOND);
+    let rate = (cluster.get_counters(LAGGING).update_bytes - initial_bytes) / 2;
+    let expected = 4 * cluster.chain.ledger.genesis.parameters.stream_byte_rate;
+    assert!(rate > expected * 2 / 3, "{rate} of {expected} bytes per second");
+}
+
+#[test]
+fn lag_adds_no_polls_and_no_discovery() {
+    let [current, lagging] = [None, Some(Fault::Drip(600 * SECOND))].map(|fault| {
+        let mut cluster = create_backlog(21, 4);
+        cluster.replicas.values_mut().for_each(|replica| replica.fault = fault);
+        cluster.start_node(LAGGING);
+        cluster.run_for(10 * SECOND);
+        *cluster.get_observations(LAGGING) = Default::default();
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.get_status(LAGGING).behind.is_some(), fault.is_some());
+        let observations = cluster.get_observations(LAGGING);
+        [observations.sent_poll_count, observations.sent_peers_request_count]
+    });
+    for (current, lagging) in current.into_iter().zip(lagging) {
+        assert!((1..=current + 1).contains(&lagging), "{lagging} messages instead of {current}");
+    }
+}

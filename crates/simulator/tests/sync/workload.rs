@@ -22,6 +22,8 @@ pub struct Observations {
     pub highest_watermark: Option<CheckpointNumber>,
     /// Counts each copy of a feed frame.
     pub sent_frame_count: usize,
+    pub sent_poll_count: usize,
+    pub sent_peers_request_count: usize,
 }
 
 impl Workload for ScriptedWorkload {
@@ -40,10 +42,16 @@ impl Workload for ScriptedWorkload {
         host: HostIndex,
         effect: &Effect,
     ) -> Result<(), Violation> {
-        if let Effect::Send { recipients, message: Message::Sync(SyncMessage::Feed(_)), .. } =
-            effect
-        {
-            self.observations[host].sent_frame_count += recipients.len();
+        if let Effect::Send { recipients, message: Message::Sync(message), .. } = effect {
+            let observations = &mut self.observations[host];
+            match message {
+                SyncMessage::Feed(_) => observations.sent_frame_count += recipients.len(),
+                SyncMessage::Poll { .. } => observations.sent_poll_count += recipients.len(),
+                SyncMessage::PeersRequest { .. } => {
+                    observations.sent_peers_request_count += recipients.len()
+                }
+                _ => {}
+            }
         }
         Ok(())
     }

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
-    DataRequest, FairQueue, FairQueueLimits, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, MAX_WINDOW_BYTES,
-    MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage, TokenBucket,
+    DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES,
+    MAX_WINDOW_BYTES, MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage, TokenBucket,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -115,6 +115,9 @@ impl UploadScheduler {
         self.live_queue.retain(&flow, |_| false);
         self.queue.retain(&flow, |_| false);
         self.window.forget_replies(flow);
+        if let (Lane::Live, Some(client)) = (flow.lane, self.clients.get_mut(&flow.peer)) {
+            client.history.record_cancellation();
+        }
     }
 
     /// Returns whether the acknowledgement was expected.
@@ -224,7 +227,12 @@ impl UploadScheduler {
             } else if has_capacity && flow.overdue_count == 0 {
                 now
             } else {
-                (is_idle && self.running_job_count == 0).then_some(self.min_rate_due_at)?
+                // On a long path, one reply for each round trip is less than the minimum rate.
+                let round_trip_s = self.window.estimate_round_trip(state, id).as_secs_f64();
+                let is_below_rate =
+                    flow.unacknowledged_bytes as f64 <= compute_min_rate(state) * round_trip_s;
+                (is_below_rate && flow.overdue_count == 0 && self.running_job_count == 0)
+                    .then_some(self.min_rate_due_at)?
             };
             // A peer that reads slowly so holds a bounded amount of memory.
             let has_space =

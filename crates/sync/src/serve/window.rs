@@ -180,7 +180,7 @@ impl UploadWindow {
         depth.clamp(*bounds.start(), *bounds.end()).min(self.live_delay.get_limit())
     }
 
-    fn estimate_round_trip(&self, state: &State, flow: FlowId) -> Duration {
+    pub fn estimate_round_trip(&self, state: &State, flow: FlowId) -> Duration {
         let polled = state.peers.get(flow.peer).and_then(|peer| peer.round_trip);
         // A client must not choose its own timeout.
         polled.or(self.get_flow(flow).min_latency).unwrap_or_default().min(TUNING.short_period)
