@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::fixture::{
     AUTHORITY, MIRROR, NEW_MIRROR, TIMEOUT, create_command, create_node_command, create_transfer,
-    initialize_nodes, retry_while_behind, run_command,
+    initialize_nodes, retry_while_behind, run_command, wait_until_ready,
 };
 
 /// Waits until `mirror` answers without checkpoint `number`, and returns its oldest checkpoint.
@@ -88,6 +88,75 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
     let reply =
         retry_while_behind(|| mirror.get_update(new.id, Consistency::Current.with_proof())).await;
     assert_eq!(reply.verify(&ledger.committee).unwrap().checkpoint, new.checkpoint);
+}
+
+#[tokio::test]
+async fn only_a_mirror_with_both_settings_skips_an_outage_longer_than_its_retention() {
+    let (directory, ledger) = (TempDir::new().unwrap(), TestLedger::new(6, 1, 100));
+    let layout = Layout::create(directory.path(), ledger.clone()).unwrap();
+    let create_settings = |start_from_snapshot, retention_s: u32| StorageSettings {
+        start_from_snapshot,
+        retention_s: retention_s.try_into().ok(),
+        index_run_kib: 128,
+    };
+    let skipping_mirror = NodeId::from(MirrorId(0));
+    let nodes = [
+        (AUTHORITY, create_settings(false, 0)),
+        (skipping_mirror, create_settings(true, 1)),
+        (MirrorId(1).into(), create_settings(true, 3600)),
+        (MirrorId(2).into(), create_settings(true, 0)),
+        (MirrorId(3).into(), create_settings(false, 1)),
+    ];
+    let ([authority_url, mirror_urls @ ..], _ports) = initialize_nodes(&layout, nodes.clone());
+    let mirrors = nodes[1..].iter().map(|&(node, _)| node).zip(&mirror_urls);
+    let client = Client::new(&ledger.genesis, vec![authority_url.clone()]).unwrap();
+    let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
+    let wait_for_checkpoint = async |number| {
+        let authority = NodeClient::new(authority_url.clone()).unwrap();
+        let poll_status = async {
+            while !authority
+                .get_status()
+                .await
+                .is_ok_and(|status| status.stored_through.0 >= number)
+            {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, poll_status).await.unwrap();
+    };
+    wait_for_checkpoint(1).await;
+    for (node, url) in mirrors.clone() {
+        let mut process = create_node_command(&layout, node).spawn().unwrap();
+        wait_until_ready(url).await;
+        process.kill().await.unwrap();
+    }
+
+    let update =
+        ledger.sign_update(crate::fixture::create_update_id(1, 0), create_transfer(2, 40), b"");
+    let missed = client.submit(&[update]).await.remove(0).unwrap();
+    // The authority takes a snapshot after every four checkpoints.
+    wait_for_checkpoint(missed.checkpoint.0 + 20).await;
+
+    for (node, url) in mirrors {
+        let mut process = create_node_command(&layout, node).spawn().unwrap();
+        wait_until_ready(url).await;
+        let mirror = NodeClient::new(url.clone()).unwrap();
+        let reply = retry_while_behind(|| {
+            mirror.get_balance(AccountId(2), Consistency::Current.with_proof())
+        })
+        .await;
+        assert_eq!(
+            (reply.verify(&ledger.committee), reply.balance.0),
+            (Ok(()), INITIAL_BALANCE + 40)
+        );
+        let has_skipped = mirror.get_status().await.unwrap().sync.counters.update_bytes == 0;
+        assert_eq!(has_skipped, node == skipping_mirror, "{node}");
+        if has_skipped {
+            let error = mirror.get_checkpoint(missed.checkpoint).await.unwrap_err();
+            assert_eq!(error.code(), Some(ErrorCode::Pruned));
+        }
+        process.kill().await.unwrap();
+    }
 }
 
 #[test]

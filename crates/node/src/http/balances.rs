@@ -5,7 +5,7 @@ use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
     Consistency, ReadContext, ReadQuery,
 };
-use quorumsync_types::{AccountId, CheckpointNumber};
+use quorumsync_types::AccountId;
 
 use super::{
     caller::Caller,
@@ -70,8 +70,9 @@ async fn read_balances(
             None,
         ),
         _ if query.proof => {
-            // Genesis has no certificate.
-            caller.wait_for_consistency(Consistency::AtLeast(CheckpointNumber(1))).await?;
+            // The store has no certificate of genesis, or of the snapshot that it started from.
+            let oldest = caller.context.store.get_pruned_through().next();
+            caller.wait_for_consistency(Consistency::AtLeast(oldest)).await?;
             let (read, proof) =
                 caller.read_store(move |store| store.prove_balances(&requested)).await?;
             (read, Some(Base64::from_value(&proof)))

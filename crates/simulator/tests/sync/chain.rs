@@ -65,12 +65,22 @@ impl Chain {
         self.checkpoints.certify_cuts(cuts)
     }
 
+    pub fn create_account_opening(&mut self) -> Update {
+        let registrar = self.ledger.genesis.registrar;
+        let key = self.ledger.get_account_key(registrar).public_key();
+        self.encode_update(registrar, Operation::OpenAccount { key })
+    }
+
     fn create_update(&mut self) -> Update {
+        let nonce = self.update_count + 1;
+        let operation = Operation::Transfer { payee: AccountId(nonce % 7), amount: nonce % 100 };
+        self.encode_update(AccountId(nonce % ACCOUNT_COUNT), operation)
+    }
+
+    fn encode_update(&mut self, payer: AccountId, operation: Operation) -> Update {
         self.update_count += 1;
         let nonce = self.update_count;
-        let payer = AccountId(nonce % ACCOUNT_COUNT);
         let id = UpdateId { expires_at_ms: self.get_header().timestamp_ms + TTL_MS, payer, nonce };
-        let operation = Operation::Transfer { payee: AccountId(nonce % 7), amount: nonce % 100 };
         let signer = self.ledger.get_account_key(payer).public_key();
         let memo = vec![nonce as u8; UPDATE_BYTES - MIN_UPDATE_BYTES];
         Update::parse(encode(&(id, signer, operation, memo, [0u8; 64])).into()).unwrap()

@@ -3,7 +3,8 @@
 use quorumsync_storage::{Corruption, MemoryFileSystem};
 use quorumsync_sync::{Completion, Job, StoreBatch, StoreWrites};
 use quorumsync_types::{
-    CheckpointNumber, CheckpointProof, ForkProof, IncidentKind, Message, SyncMessage,
+    CheckpointNumber, CheckpointProof, ForkProof, IncidentKind, Message, SnapshotAssembler,
+    SyncMessage,
 };
 
 use crate::{
@@ -142,6 +143,38 @@ fn repair_takes_no_manifest_from_another_branch() {
     };
     assert_eq!(offer_repair(&other), (true, false));
     assert_eq!(offer_repair(&cluster), (false, true));
+}
+
+#[test]
+fn snapshot_that_contradicts_held_manifests_is_not_installed() {
+    let (other, own) = (create_branch_with_snapshots(2), create_branch_with_snapshots(1));
+    let (empty, ledger) = (Cluster::start(1, 4, 2), &own.chain.ledger);
+    let write_batch = |writes| {
+        let batch = StoreBatch { writes, force_commit: true, run_maintenance: false };
+        let result = empty.get_process(mirror(0)).executor.execute(Job::Store(batch));
+        let Ok(Completion::Stored(report)) = result else { panic!() };
+        (report.conflicting_checkpoint.is_some(), report.stored.number > CheckpointNumber::GENESIS)
+    };
+    let window = own.get_process(authority(0)).store.read_window(CheckpointNumber(1));
+    let window = window.unwrap().unwrap().verify(&ledger.committee).unwrap();
+    write_batch(StoreWrites { windows: vec![window], ..StoreWrites::default() });
+
+    let install_snapshot = |source: &Cluster| {
+        let store = source.get_process(authority(0)).store;
+        let offer = store.read_snapshot_offer().unwrap().unwrap();
+        let mut assembler =
+            SnapshotAssembler::new(offer, &ledger.committee, ledger.genesis.account_count).unwrap();
+        for part in assembler.list_parts() {
+            let bytes = store.read_snapshot_part(assembler.header().number, part).unwrap().unwrap();
+            assembler.add_part(part, bytes.into()).unwrap();
+        }
+        write_batch(StoreWrites {
+            snapshot: assembler.to_snapshot().map(Box::new),
+            ..StoreWrites::default()
+        })
+    };
+    assert_eq!(install_snapshot(&other), (true, false));
+    assert_eq!(install_snapshot(&own), (false, true));
 }
 
 fn restart_mirror_from_snapshot(cluster: &mut Cluster) {

@@ -1,6 +1,8 @@
 //! Peers that have pruned history, and mirrors that start from a snapshot.
 
-use quorumsync_types::{BehindCause, CheckpointNumber, IncidentKind, NodeId};
+use quorumsync_types::{
+    BehindCause, CheckpointNumber, IncidentKind, Message, NodeId, SnapshotPart, SyncMessage,
+};
 
 use crate::{Fault, SECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, mirror};
 
@@ -100,6 +102,53 @@ fn every_source_of_a_wrong_snapshot_part_is_caught() {
     }
     cluster.get_replica(authority(3)).fault = None;
     cluster.wait_until_current(NEW, 30 * SECOND);
+}
+
+/// Returns a cluster in which `NEW` awaits all parts of the returned snapshot, which has an opened
+/// account. The only source delays them by a second.
+fn start_delayed_download(seed: u64) -> (Cluster, CheckpointNumber) {
+    let mut cluster = Cluster::start(seed, 1, 1);
+    cluster.stop_node(NEW);
+    let mut batch = cluster.chain.create_batch(0);
+    batch.updates.push(cluster.chain.create_account_opening());
+    cluster.certify_batches(vec![batch]);
+    cluster.create_history(400, 4);
+    cluster.run_for(5 * SECOND);
+    let offer = cluster.get_process(authority(0)).store.read_snapshot_offer().unwrap().unwrap();
+    let header = offer.checkpoint.get_header();
+    assert_eq!(header.account_count, cluster.chain.ledger.genesis.account_count + 1);
+    cluster.set_fault([authority(0)], Fault::Drip(SECOND));
+    cluster.get_replica(NEW).starts_from_snapshot = true;
+    cluster.start_node(NEW);
+    cluster.run_for(SECOND / 2);
+    assert_eq!(cluster.get_status(NEW).behind, Some(BehindCause::AwaitingSnapshot));
+    cluster.get_replica(authority(0)).fault = None;
+    (cluster, header.number)
+}
+
+/// A stalled download would begin again after 8 s.
+#[track_caller]
+fn assert_download_continues(cluster: &mut Cluster, snapshot: CheckpointNumber) {
+    cluster.wait_until_current(NEW, 4 * SECOND);
+    assert_eq!(cluster.get_status(NEW).oldest_checkpoint, Some(snapshot.next()));
+}
+
+#[test]
+fn part_with_an_aliasing_index_answers_no_request() {
+    for part in [SnapshotPart::Balances(1 << 31), SnapshotPart::OpenedKeys(1 << 31)] {
+        let (mut cluster, checkpoint) = start_delayed_download(8);
+        let message = SyncMessage::SnapshotPart { checkpoint, part, bytes: Default::default() };
+        cluster.send_message(authority(0), NEW, Message::Sync(message));
+        assert_download_continues(&mut cluster, checkpoint);
+    }
+}
+
+#[test]
+fn snapshot_download_resumes_when_its_source_reconnects() {
+    let (mut cluster, snapshot) = start_delayed_download(9);
+    cluster.stop_node(authority(0));
+    cluster.start_node(authority(0));
+    assert_download_continues(&mut cluster, snapshot);
 }
 
 #[test]

@@ -292,3 +292,24 @@ impl PeerTable {
         self.peers.binary_search_by_key(&id, |peer| peer.id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorumsync_types::MirrorId;
+
+    use super::*;
+
+    #[test]
+    fn overlapping_polls_do_not_shorten_the_round_trip() {
+        let (mut peers, id) = (PeerTable::default(), MirrorId(1).into());
+        peers.add_peer(id, false, 0, Duration::ZERO);
+        for time_ms in (0..3000).step_by(250) {
+            let now = Duration::from_millis(time_ms);
+            peers.get_mut(id).unwrap().record_poll(now);
+            if time_ms >= 500 {
+                peers.record_poll_reply(id, now + Duration::from_millis(100));
+            }
+        }
+        assert_eq!(peers.get(id).unwrap().round_trip, Some(Duration::from_millis(600)));
+    }
+}
