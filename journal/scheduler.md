@@ -56,7 +56,7 @@ and so never deepens its pipeline. A trace of the slowest one on thin links show
 whole herd waited on the only mirror that held its last chunks. Both times the trace took a minute, and the guess a round of tuning.
 
 A review found four defects in the snapshot path before it was used: a false height offered every part, an index could alias
-another part, a reconnect lost offers, and a snapshot was not compared with held manifests. Only the first has a test of its own.
+another part, a reconnect lost offers, and a snapshot was not compared with held manifests. Each has a test.
 
 
 ## Results, and what still misses
@@ -83,5 +83,5 @@ The scheduler recovers from overloads that the first policy did not, but its slo
 - The thin rows, the sweep, and the real runs other than waves and drip were measured before that removal.
 - Sweep seeds 0 to 31: 16 miss a limit. In 7 of them mirrors are still behind at the end, always with links of less than about twice
   the live rate. The first policy left mirrors behind in 8.
-- A snapshot of 10 million accounts reaches 300 mirrors in 7.6/9.9 s, with a floor of 3.8 s.
+- A snapshot of 10 million accounts reaches 300 mirrors in 7.6/9.9 s, with a floor of 3.8 s. [long-paths.md](long-paths.md) continues this.
 - Seven tests in the simulator's overload suite are ignored because they miss their limits.

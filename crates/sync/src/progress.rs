@@ -75,11 +75,7 @@ impl Progress {
     pub fn restart_from(&mut self, snapshot: Option<CheckpointHeader>) {
         self.snapshot = snapshot.filter(|header| header.number > self.stored.number);
         self.verified = self.stored;
-        if let Some(header) = self.snapshot {
-            // The hysteresis applied to the former gap.
-            self.mode = Mode::Recovering;
-            self.record_verified(header);
-        }
+        self.record_verified(*self.get_base());
     }
 
     pub fn raise_target(&mut self, number: CheckpointNumber) {

@@ -104,8 +104,8 @@ fn every_source_of_a_wrong_snapshot_part_is_caught() {
     cluster.wait_until_current(NEW, 30 * SECOND);
 }
 
-/// Returns a cluster in which `NEW` awaits all parts of the returned snapshot, which has an opened
-/// account. The only source delays them by a second.
+/// Returns a cluster in which `NEW` awaits the key part of the returned snapshot. The only source
+/// delays that part, like the balance part before it, by a second.
 fn start_delayed_download(seed: u64) -> (Cluster, CheckpointNumber) {
     let mut cluster = Cluster::start(seed, 1, 1);
     cluster.stop_node(NEW);
@@ -120,7 +120,7 @@ fn start_delayed_download(seed: u64) -> (Cluster, CheckpointNumber) {
     cluster.set_fault([authority(0)], Fault::Drip(SECOND));
     cluster.get_replica(NEW).starts_from_snapshot = true;
     cluster.start_node(NEW);
-    cluster.run_for(SECOND / 2);
+    cluster.run_for(SECOND * 3 / 2);
     assert_eq!(cluster.get_status(NEW).behind, Some(BehindCause::AwaitingSnapshot));
     cluster.get_replica(authority(0)).fault = None;
     (cluster, header.number)

@@ -68,7 +68,9 @@ impl Fetcher {
                 allows_authority || !peer.id.is_authority()
             })
         };
-        let peer = choose_source(allows_authority).or_else(|| choose_source(true))?;
+        let peer = choose_source(allows_authority)
+            .filter(|peer| !self.is_set_up_too_long(peer))
+            .or_else(|| choose_source(true))?;
         let draw = (now, self.picker.rng.next_u64());
         let (advertised_at, draw) = *self.window_cursors[index].advertised.get_or_insert(draw);
         // A peer with an open lane usually advertises a new checkpoint sooner than a handshake ends.
@@ -98,6 +100,13 @@ impl Fetcher {
         self.retry_budget.charge_bytes(byte_count * u64::from(is_hedge));
         self.requests.send_request(state, events, peer, item);
         None
+    }
+
+    /// Tells whether a window from a new connection to `peer` could idle the link into a deficit.
+    fn is_set_up_too_long(&self, peer: &Peer) -> bool {
+        let byte_count = u64::from(self.window_size.length) * self.window_size.bytes_per_manifest;
+        self.requests.get_source(peer.id, Lane::Live).estimate_set_up_time(peer, byte_count)
+            > TUNING.deficit_threshold
     }
 
     /// The link is idle until the first window arrives, so that one is hedged at two sources at once.

@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
-    CUT_INTERVAL, CheckpointNumber, CommitmentDigest, FeedFrame, IncidentKind, Manifest, NodeId,
-    Signed, SyncMessage, encoded_len,
+    CheckpointNumber, CommitmentDigest, FeedFrame, IncidentKind, Manifest, NodeId, Signed,
+    SyncMessage, encoded_len,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -236,10 +236,8 @@ impl Subscription {
         let Phase::Attached(parent) = &mut self.phase else { return };
         let header = &manifest.header;
         let allowance = 2 * manifest.count_chunk_bytes() + 4 * TUNING.min_cost_bytes as usize;
-        // TCP's slow start needs up to eight round trips.
-        let slow_start_count = (8 * state.get_round_trip(parent.id)).div_duration_f64(CUT_INTERVAL);
-        let warm_up_count = u64::from(TUNING.max_feed_failures).max(slow_start_count as u64);
-        let warm_up_through = CheckpointNumber(state.progress.target.0 + warm_up_count);
+        let warm_up_through =
+            CheckpointNumber(state.progress.target.0 + u64::from(TUNING.max_feed_failures));
         let is_warm = header.number > *parent.warm_up_through.get_or_insert(warm_up_through);
         parent.surplus_bytes = parent.surplus_bytes.saturating_sub(allowance);
         // The frames of later checkpoints are no surplus.

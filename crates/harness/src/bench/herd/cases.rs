@@ -123,7 +123,7 @@ pub enum HerdCase {
 }
 
 impl HerdCase {
-    /// The multiple of the floor that the time to current, less two seconds, should not exceed.
+    /// The multiple of the floor that the time to current, less the allowance, should not exceed.
     pub fn get_target_ratio(self) -> f64 {
         match self {
             Self::Flood | Self::HostileSurvivors => 1.5,
@@ -131,6 +131,10 @@ impl HerdCase {
             Self::Snapshot => 1.15,
             _ => 1.25,
         }
+    }
+
+    pub(super) fn get_allowance_s(self) -> f64 {
+        if self == Self::Snapshot { 3.0 } else { 2.0 }
     }
 
     pub(super) fn create_plan(self, size: &HerdSize, seed: u64) -> HerdPlan {

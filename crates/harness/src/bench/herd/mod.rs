@@ -16,9 +16,6 @@ pub(crate) use self::cases::{READ_TIMEOUT, create_network};
 pub use self::figures::HerdFigures;
 use crate::simulate::{create_adversary, enable_logging};
 
-/// What every target allows beside its multiple of the floor.
-const TIME_ALLOWANCE_S: f64 = 2.0;
-
 #[derive(Debug, clap::Args)]
 pub struct HerdArguments {
     /// The cases to run, each on one core [default: all but `snapshot`].
@@ -64,7 +61,7 @@ pub fn run_herd(arguments: &HerdArguments) -> Result<()> {
     let results: Vec<_> = (runs.into_par_iter().with_max_len(1))
         .map(|(case, seed)| {
             let figures = simulate_herd(case, size, seed);
-            let is_met = figures.meets_time_target(case.get_target_ratio(), TIME_ALLOWANCE_S);
+            let is_met = figures.meets_time_target(case.get_target_ratio(), case.get_allowance_s());
             println!("{figures}{}", if is_met { "" } else { "  time MISSED" });
             figures
         })
