@@ -18,6 +18,12 @@ stop, after two timeouts. The 10 s goal therefore limits the timeout to less tha
 after 1 s. That costs an authority with 1,900 idle connections 1,900 small writes and reads a second. Neither that cost
 nor the rate of false timeouts on a saturated link has been measured at full scale.
 
+Replacing the connection did not name the cause. When every connection from a mirror stalled toward the authority
+after its handshake, the mirror reported it after 14.2 s, and not within 60 s if the proxy forwarded the close. An
+authority reports no mirror. Counting every reset as a stall would also report restarts, and a new frame type cannot
+interrupt a half-written frame. So the receiver sends TLS `close_notify`, which nothing else sends. In one run on loopback, with
+either proxy, the connection was replaced after 4.1 s and the stall reported after 8.1 s.
+
 In one run each of `scenarios/faults/stalled-connections.toml` (debug builds, 4 authorities, one machine), nodes of
 `ab818bb` certified no further checkpoint and saved 11% of the updates. With heartbeats the ledger paused for 4.1 s and
 saved all.

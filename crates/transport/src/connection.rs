@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     io::{self, IoSlice},
     sync::Arc,
+    time::Duration,
 };
 
 use quorumsync_types::{Envelope, Lease, NetworkEvent};
@@ -73,11 +74,21 @@ async fn exchange_frames(
         result = receive_messages(link, reader, inbound) => result,
         result = send_frames(link, connection, writer) => Ok(result?),
     };
-    if matches!(&error, ConnectionError::Io(error) if error.kind() == io::ErrorKind::TimedOut) {
+    let ConnectionError::Io(io_error) = &error else { return Err(error) };
+    if io_error.kind() == io::ErrorKind::TimedOut {
         stream.get_ref().0.discard_on_close()?;
-        return Err(ConnectionError::Stalled(STALL_TIMEOUT));
+        // Only a stall sends TLS `close_notify`. It informs the sender of a one-way stall.
+        let _ = timeout(Duration::ZERO, stream.shutdown()).await;
+    } else if !has_received_close_notify(&mut stream).await {
+        return Err(error);
     }
-    Err(error)
+    Err(ConnectionError::Stalled(STALL_TIMEOUT))
+}
+
+/// Discards the received bytes. Without `close_notify`, the end of a TLS stream is an error.
+async fn has_received_close_notify(stream: &mut Stream) -> bool {
+    let result = timeout(Duration::ZERO, tokio::io::copy(stream, &mut tokio::io::sink())).await;
+    matches!(result, Ok(Ok(_)))
 }
 
 async fn receive_messages(

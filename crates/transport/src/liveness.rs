@@ -18,7 +18,8 @@ use crate::timer::RunTimer;
 
 /// The longest time for which a side writes nothing.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// The sender notices a one-way stall within twice this time, because the heartbeats stop.
+/// The sender of a one-way stall gets the receiver's `close_notify` after this time. If that is lost,
+/// it needs twice this time to notice that the heartbeats have stopped.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Far above an honest rate, so that the heartbeats that queued during backpressure drain quickly.
 const MAX_HEARTBEATS_PER_SECOND: u64 = 100;

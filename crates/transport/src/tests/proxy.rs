@@ -14,6 +14,8 @@ use super::*;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mode {
     Forward,
+    /// Also forwards the end of the connection.
+    ForwardWithClose,
     /// Acknowledges bytes, and forwards none.
     Stall,
     /// Forwards at most 1,000 bytes per second.
@@ -23,7 +25,7 @@ pub enum Mode {
 /// The modes toward the listener and toward the dialer.
 pub type Modes = [Mode; 2];
 
-/// It never forwards the end of a connection, so each side has to detect a stall by itself.
+/// It forwards the end of a connection only in [`Mode::ForwardWithClose`].
 pub struct TestProxy {
     pub address: SocketAddr,
     connections: Arc<Mutex<Vec<Modes>>>,
@@ -71,11 +73,13 @@ async fn forward_bytes(
     let mut buffer = [0; 100];
     while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
         match get_mode() {
-            Mode::Forward => {}
+            Mode::Forward | Mode::ForwardWithClose => {}
             Mode::Stall => continue,
             Mode::Slow => tokio::time::sleep(Duration::from_millis(100)).await,
         }
         let _ = writer.write_all(&buffer[..byte_count]).await;
     }
-    std::future::pending().await
+    if get_mode() != Mode::ForwardWithClose {
+        std::future::pending().await
+    }
 }

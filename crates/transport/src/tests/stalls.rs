@@ -98,6 +98,22 @@ async fn successive_stalls_are_reported_although_each_handshake_succeeds() {
     client.expect_failure(SERVER, FailureKind::Stalled).await;
 }
 
+/// An authority reports no failure of a mirror, so only the mirror can name this cause.
+#[tokio::test]
+async fn successive_one_way_stalls_are_reported_by_the_sender() {
+    let assert_stalls_are_reported = async |return_mode| {
+        let (mut server, mut client, proxy) = start_proxied_pair(MIRROR, [Forward; 2]).await;
+        for _ in 0..2 {
+            exchange_message(&mut client, &mut server, Lane::Control).await;
+            assert_eq!(client.transport.get_failure(SERVER), None);
+            proxy.set_modes([Stall, return_mode]);
+            while matches!(client.receive_event().await, NetworkEvent::Received(_)) {}
+        }
+        client.send_probes_during(client.expect_failure(SERVER, FailureKind::Stalled)).await;
+    };
+    tokio::join!(assert_stalls_are_reported(Forward), assert_stalls_are_reported(ForwardWithClose));
+}
+
 #[tokio::test]
 async fn idle_connection_is_kept() {
     let (mut server, mut client, proxy) = start_proxied_pair(MIRROR, [Forward; 2]).await;
