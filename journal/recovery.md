@@ -101,6 +101,17 @@ The trace found three more faults.
 | Without `signing/`, any journal after epoch 0 counted as too new and was discarded, with its cuts at hand. A signed checkpoint was replaced. | The epochs are compared after the start check, which recovers the epoch. |
 | With that journal kept, the same seed still failed, since probe replies omitted the checkpoint until it was signed again. | They cover every logged cut. |
 
+Crashes between `unfence` and readiness showed two more, each on 2 of 16 seeds.
+
+| fault | fix |
+|---|---|
+| The cleared fence became durable before the discarded journal. The restart kept that journal and halted, and so did a second `unfence`, since the state looked intact. | The override ends only once consensus reports the empty journal as durable. Keeping it until readiness would let a restart discard new votes. |
+| A restart forgot that probe replies must cover the logged cuts, and a mirror answered `current` below a signed checkpoint. | The fence state `Resumed` lasts until readiness. |
+
+Keeping intact journals has a cost. If all authorities lose only `pending/` and `retained/`, `unfence` alone can leave the
+ledger halted (1 of 12 seeds). Removing `consensus/` resumes it, unless the lost cut was signed. Discarding such a journal
+automatically was not built: it records only the round of its newest vote, and not whether that vote had a cut.
+
 ## Signed or stored
 
 The test with real processes first required a restored authority to have *stored* the receipt's checkpoint at its first

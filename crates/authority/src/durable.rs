@@ -56,13 +56,16 @@ pub enum FenceState {
     /// An operator has run `unfence` on a clear state. It helps to finalize the newest stored cut
     /// again, but keeps an intact journal.
     OverriddenWhileClear,
+    /// Active after `unfence`, but not yet ready. Like `Clear`, except that `signed_through` may
+    /// omit lost signatures.
+    Resumed,
 }
 
 impl FenceState {
     /// Returns the state after an operator's `unfence`.
     pub fn to_overridden(self) -> Self {
         match self {
-            Self::Clear | Self::OverriddenWhileClear => Self::OverriddenWhileClear,
+            Self::Clear | Self::Resumed | Self::OverriddenWhileClear => Self::OverriddenWhileClear,
             Self::Fenced | Self::Overridden => Self::Overridden,
         }
     }

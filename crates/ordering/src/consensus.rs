@@ -250,6 +250,7 @@ impl Consensus {
         let mut journal = self.journal.lock();
         if discard_journal {
             journal.discard_content();
+            self.events.push(ConsensusEvent::JournalDiscarded);
         }
         journal.enter_epoch(engine.epoch)?;
         drop(journal);

@@ -7,6 +7,7 @@ use quorumsync_simulator::{
     HostAction::{self, *},
     Plan, Property, Report, Role, Violation, draw_partial_restore, run_simulation,
 };
+use quorumsync_storage::Fault;
 use quorumsync_types::Lane;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -344,4 +345,57 @@ fn unfencing_intact_authorities_contradicts_no_vote_and_loses_nothing() {
         add_actions(plan, time_ms, 2..4, &[Kill]);
         add_actions(plan, time_ms + 3_000, 0..4, &[Kill, Unfence, Unfence, Start]);
     });
+}
+
+/// Deletes `directories` on every authority, and unfences all 3 s later. Returns the latter time.
+fn add_unfencing_after_deletion(
+    plan: &mut Plan,
+    time_ms: u64,
+    directories: &[&'static str],
+) -> u64 {
+    add_long_links(plan);
+    add_actions(plan, time_ms, 0..4, &Vec::from_iter(directories.iter().copied().map(DeleteFiles)));
+    add_actions(plan, time_ms, 0..4, &[Start]);
+    add_actions(plan, time_ms + 3_000, 0..4, &[Kill, Unfence, Start]);
+    time_ms + 3_000
+}
+
+#[test]
+fn ledger_resumes_after_a_crash_while_unfenced_authorities_discard_their_journals() {
+    // The deletion loses a checkpoint whose signatures are in flight, with or without a crash.
+    assert_ledger_resumes(2, |plan, time_ms| {
+        let directories = ["signing/", "pending/", "retained/"];
+        let time_ms = add_unfencing_after_deletion(plan, time_ms, &directories);
+        let crash = FailDisk { after_mutation_count: plan.seed % 8, fault: Fault::Crash };
+        add_actions(plan, time_ms + 300, 0..4, &[crash]);
+        add_actions(plan, time_ms + 6_000, 0..4, &[Kill, RepairDisk, Unfence, Start]);
+    });
+}
+
+#[test]
+fn probe_replies_cover_logged_cuts_after_a_restart_between_unfence_and_readiness() {
+    assert_ledger_resumes(0, |plan, time_ms| {
+        let time_ms = add_unfencing_after_deletion(plan, time_ms, &["signing/"]);
+        add_actions(plan, time_ms + 1_010 + 500 * (plan.seed % 2), 0..4, &[LosePower, Start]);
+    });
+}
+
+#[test]
+fn removing_journals_whose_cuts_are_lost_resumes_the_ledger_unless_one_was_signed() {
+    let mut halted_count = 0;
+    for seed in 0..SEED_COUNT {
+        let violation = run_unfencing(seed, |plan, time_ms| {
+            let time_ms = add_unfencing_after_deletion(plan, time_ms, &["pending/", "retained/"]);
+            add_actions(plan, time_ms + 6_000, 0..4, &[DeleteFiles("consensus/"), Unfence, Start]);
+        });
+        let Some(violation) = violation else { continue };
+        // The start check waits for a signed checkpoint that no authority can build.
+        assert_eq!(violation.property, Property::Liveness, "seed {seed}: {violation}");
+        assert!(
+            violation.detail.contains("Starting, Some(CatchingUp)"),
+            "seed {seed}: {violation}"
+        );
+        halted_count += 1;
+    }
+    assert!(halted_count <= SEED_COUNT / 4, "{halted_count} runs stayed halted");
 }

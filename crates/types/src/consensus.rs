@@ -130,6 +130,8 @@ pub enum JournalState {
 pub enum ConsensusEvent {
     /// The first event, which needs no command.
     JournalOpened(JournalState),
+    /// The empty journal of a `Start` with `discard_journal` is durable.
+    JournalDiscarded,
     Propose(ProposalContext),
     Verify {
         context: ProposalContext,

@@ -17,6 +17,8 @@ pub(super) struct EngineState {
     pub journal_vote: Option<Round>,
     /// Whether the next engine must not use the journal.
     is_journal_obsolete: bool,
+    /// Whether a restart could still find the obsolete journal.
+    pub is_discard_pending: bool,
     /// The write that records the signing state's epoch.
     epoch_write: WriteId,
 }
@@ -25,6 +27,7 @@ impl EngineState {
     /// Makes the next engine start with an empty journal.
     pub fn discard_journal(&mut self) {
         (self.is_journal_obsolete, self.journal_epoch) = (true, 0);
+        self.is_discard_pending = true;
     }
 }
 

@@ -24,6 +24,7 @@ impl Authority {
         self.now = now;
         match event {
             ConsensusEvent::JournalOpened(journal) => self.begin_recovery(journal),
+            ConsensusEvent::JournalDiscarded => self.engine.is_discard_pending = false,
             ConsensusEvent::Propose(context) => self.open_proposal(context, None),
             ConsensusEvent::Verify { context, digest } => self.open_proposal(context, Some(digest)),
             ConsensusEvent::Finalized(finalization) => {

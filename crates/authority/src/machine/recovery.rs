@@ -110,10 +110,10 @@ impl Authority {
             FenceState::Fenced => {
                 self.raise_fence("its signing state is missing, damaged or already fenced")
             }
-            FenceState::Clear if is_journal_lost => {
+            FenceState::Clear | FenceState::Resumed if is_journal_lost => {
                 self.raise_fence("its consensus journal is missing or damaged")
             }
-            FenceState::Clear if is_journal_newer => {
+            FenceState::Clear | FenceState::Resumed if is_journal_newer => {
                 self.raise_fence("its signing state is older than its consensus journal")
             }
             FenceState::Overridden | FenceState::OverriddenWhileClear if is_journal_lost => {
@@ -234,6 +234,7 @@ impl Authority {
         if can_vote {
             self.enter_active_phase();
         }
+        self.lift_fence();
     }
 
     /// Whether probe replies cover checkpoint `number`, and consensus would start above its cut.
@@ -263,23 +264,33 @@ impl Authority {
             FenceState::Overridden => is_epoch_unknown || !self.holds_voted_cuts(),
             // The signing state was restored without the journal.
             FenceState::OverriddenWhileClear => is_epoch_unknown,
-            FenceState::Clear | FenceState::Fenced => false,
+            FenceState::Clear | FenceState::Resumed | FenceState::Fenced => false,
         }
     }
 
-    /// Voting need not wait for the cleared fence to be durable: a crash before then fences again.
     fn enter_active_phase(&mut self) {
         if self.must_discard_journal() {
             self.engine.discard_journal();
         }
-        if self.signing_state.fence == FenceState::Overridden {
+        if !matches!(self.signing_state.fence, FenceState::Clear | FenceState::Fenced) {
             let numbers = self.chain.iter_unstored(CheckpointNumber::GENESIS).map(|cut| cut.number);
             self.heights.min_probe_height = numbers.max().unwrap_or_default();
         }
         self.recovery.phase = Phase::Active;
         self.monitor.record_start(self.now.monotonic, self.heights.get_certified_through());
-        if self.signing_state.fence != FenceState::Clear {
-            self.signing_state.fence = FenceState::Clear;
+    }
+
+    /// Voting need not wait for this write: a crash before it is durable repeats the recovery.
+    fn lift_fence(&mut self) {
+        // Without the override, a restart would keep the obsolete journal.
+        if !self.is_active() || (self.is_fence_overridden() && self.engine.is_discard_pending) {
+            return;
+        }
+        let fence = match (self.signing_state.fence, &self.recovery.nonce_state) {
+            (FenceState::Clear, _) | (_, NonceState::Stored(_)) => FenceState::Clear,
+            _ => FenceState::Resumed,
+        };
+        if std::mem::replace(&mut self.signing_state.fence, fence) != fence {
             self.writes.store_signing_state(&self.signing_state);
         }
     }

@@ -160,6 +160,8 @@ fn operator_override_keeps_the_start_check_and_applies_once() {
     assert_eq!(refinalized, [(finalization.round, finalization.digest)]);
     node.report_event(ConsensusEvent::Finalized(finalization));
     assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 1 }, true)]);
+    assert_eq!(node.disk.state.signing_state.as_ref().unwrap().fence, FenceState::Overridden);
+    node.report_event(ConsensusEvent::JournalDiscarded);
 
     let mut node = node.restart();
     node.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));

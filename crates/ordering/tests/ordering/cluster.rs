@@ -220,6 +220,7 @@ impl Cluster {
                 self.max_slowdown = self.max_slowdown.max(slowdown)
             }
             ConsensusEvent::Stalled(round) => drop(self.stalled_views.insert(round.view)),
+            ConsensusEvent::JournalDiscarded => {}
             ConsensusEvent::Misbehavior { offender } => drop(self.offenders.insert(offender)),
         }
     }
