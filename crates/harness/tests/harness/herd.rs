@@ -8,6 +8,8 @@ const SIZE: HerdSize = HerdSize {
     zone_link_multiple: 2,
     outage_s: 150,
     chunk_kib: 1280,
+    // A mirror counts as current at its next read, so rare reads would add to its time.
+    reads_per_s: 10,
     ..HerdSize::DEFAULT
 };
 
@@ -23,9 +25,9 @@ fn assert_catch_up(case: HerdCase, size: &HerdSize, max_floor_ratio: f64) -> Her
 
 #[test]
 fn herd_trades_chunks_and_leaves_survivors_current() {
-    for case in [HerdCase::Zone, HerdCase::Drip] {
+    for case in [HerdCase::Zone, HerdCase::Waves, HerdCase::Drip] {
         // Without trade, ten mirrors behind four links would need at least 2.5 times the floor.
-        let figures = assert_catch_up(case, &SIZE, 1.75);
+        let figures = assert_catch_up(case, &SIZE, case.get_target_ratio());
         assert!(figures.cross_zone_byte_share.is_some_and(|share| share < 0.4), "{figures:?}");
     }
 }
@@ -46,10 +48,11 @@ fn flood_of_thin_zone_links_delays_a_herd_by_a_bounded_factor() {
         link_mbit_s: 100,
         zone_link_multiple: 1,
         outage_s: 120,
+        reads_per_s: SIZE.reads_per_s,
         ..HerdSize::DEFAULT
     };
     // Servers that do not pace their replies take 4.5.
-    assert_catch_up(HerdCase::Flood, &size, 2.5);
+    assert_catch_up(HerdCase::Flood, &size, 2.2);
 }
 
 /// One copy of the manifests for each mirror would take the authorities as long as the floor.
@@ -61,9 +64,11 @@ fn all_mirrors_catch_up_from_few_authorities() {
         updates_per_s: 640,
         link_mbit_s: 24,
         outage_s: 100,
+        reads_per_s: SIZE.reads_per_s,
         ..HerdSize::DEFAULT
     };
-    assert_catch_up(HerdCase::All, &size, 3.5);
+    // This misses the target. The floor omits the manifests, which add a tenth here.
+    assert_catch_up(HerdCase::All, &size, 1.65);
 }
 
 #[test]

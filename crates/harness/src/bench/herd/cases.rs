@@ -126,9 +126,8 @@ impl HerdCase {
     /// The multiple of the floor that the time to current, less the allowance, should not exceed.
     pub fn get_target_ratio(self) -> f64 {
         match self {
-            Self::Flood | Self::HostileSurvivors => 1.5,
-            Self::Adaptive => 1.45,
-            Self::Snapshot => 1.15,
+            Self::Flood | Self::HostileSurvivors | Self::Adaptive => 1.45,
+            Self::Zone | Self::All | Self::Waves | Self::Staggered | Self::Snapshot => 1.15,
             _ => 1.25,
         }
     }
