@@ -8,7 +8,8 @@ use super::{
     source::Class,
 };
 use crate::{
-    events::Events, peers::Peer, state::State, timers::find_next_deadline, tuning::TUNING,
+    events::Events, peers::Peer, progress::is_recent, state::State, timers::find_next_deadline,
+    tuning::TUNING,
 };
 
 /// Limits duplicate downloads to a share of the useful ones, after a burst.
@@ -86,8 +87,10 @@ impl Fetcher {
         let [mirror_timeout, authority_timeout] = [false, true]
             .map(|is_authority| self.requests.compute_timeout(state, &request.item, is_authority));
         let own_timeout = if peer.is_authority() { authority_timeout } else { mirror_timeout };
+        let is_last = self.is_last_chunk(state, key);
         let hedge_timeout = match peer.is_authority() || state.progress.has_deficit() {
             true => mirror_timeout.min(authority_timeout),
+            false if is_last => mirror_timeout / TUNING.timeout_factor + TUNING.timeout_margin,
             false => mirror_timeout,
         };
         let other_bytes = match key {
@@ -98,7 +101,7 @@ impl Fetcher {
             _ => 0,
         };
         let other_work = self.requests.link().estimate_duration(other_bytes).unwrap_or_default();
-        let budget_factor = if self.retry_budget.is_available(state) { 1 } else { 4 };
+        let budget_factor = if is_last || self.retry_budget.is_available(state) { 1 } else { 4 };
         let start = request.sent_at + 2 * request.path_time;
         let hedge_at = request.sent_at
             + request.path_time
@@ -110,6 +113,15 @@ impl Fetcher {
                 .then_some(hedge_at),
             expires_at: start + own_timeout + TUNING.request_expiry,
         }
+    }
+
+    /// Tells whether `key` is an old chunk for which an almost idle link waits. The median latency is then
+    /// still that of a full pipeline, and one hedge overloads nothing.
+    fn is_last_chunk(&self, state: &State, key: Key) -> bool {
+        self.missing.unrequested().is_empty()
+            && matches!(key, Key::Chunk(position) if !is_recent(position.checkpoint, state.progress.target))
+            && 8 * self.requests.link().get_in_flight_bytes() < self.requests.compute_link_limit()
+            && self.requests.list_peers(key).count() == 1
     }
 
     fn mark_overdue(&mut self, state: &State, events: &mut Events, id: RequestId) {
@@ -129,11 +141,15 @@ impl Fetcher {
         let (now, Some(request)) = (state.now(), self.requests.get(id)) else { return };
         let (age, mut item) = (now - request.sent_at, request.item.clone());
         let is_overdue = request.phase == Phase::Overdue;
+        let is_last = self.is_last_chunk(state, id.0);
         let is_eligible = |peer: &Peer, latency: Duration| {
             let is_cheaper = Class::new(peer, &state.progress) < request.class;
             let is_last_resort = peer.id.is_authority() && !id.1.is_authority();
             latency < age
-                && (is_overdue || is_cheaper || is_last_resort && state.progress.has_deficit())
+                && (is_overdue
+                    || is_cheaper
+                    || is_last && peer.is_zone_mirror()
+                    || is_last_resort && state.progress.has_deficit())
         };
         let Some(peer) = self.choose_source(state, id.0, is_eligible) else { return };
         if is_overdue {
