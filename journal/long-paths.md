@@ -39,6 +39,9 @@ The first three rows were measured in this order. The others compare the code of
 | Those chunks are served from memory | 6.1/6.4, 9.3% | 5.8/6.2, 7.2% |
 | The first window is hedged at two sources | two dripping sources in a row cost 12% | under 10% |
 | The minimum rate allows a round trip of bytes in flight | four congested authorities at 300 ms: 21% of that rate | over two thirds |
+| A long download ranks sources without their set-up | `silent-sources`, 7 authorities, seeds 1 to 6: 22.9 to 44.4 | 22.9 to 23.1 |
+
+The last row repairs the first, which had made an untried distant authority look slower than the queue of a near one.
 
 ## What lost
 
@@ -63,7 +66,7 @@ read, and reads arrive at random, twice a second.
 
 On real processes, `scenarios/overload/distant-snapshot.toml` took 23 s, and 20.8 s with the first changes. On a machine short of
 CPU it then never ended: the mirror got 1.2 MB/s of a ledger of 2.5 MB/s. That is about one chunk per round trip from each authority, which
-was all that a server sent once scheduling delays had closed its window. With the last row above it took 17.4 s, in one run on a
+was all that a server sent once scheduling delays had closed its window. With that limit raised it took 17.4 s, in one run on a
 quieter machine. Its link was full after 4 s, and the gap closed after 15.4 s. The snapshot is 5 s older than the scenario assumes,
 so the floor is about 11 s.
 

@@ -177,6 +177,16 @@ fn snapshot_spreads_through_a_herd_of_empty_mirrors() {
     assert!(figures.meets_time_target(1.15, 3.0), "{figures:?}");
 }
 
+#[test]
+fn distant_authorities_are_used_although_their_first_reply_is_slow() {
+    let size = HerdSize { authorities: 7, outage_s: 100, chunk_kib: 512, ..HerdSize::DEFAULT };
+    for seed in 1..=6 {
+        let figures = simulate_herd(HerdCase::SilentSources, &size, seed);
+        // The five honest authorities need 20 s, and any four of them 26 s.
+        assert!(figures.time_to_current_max_s.unwrap() < 25.0, "{figures:?}");
+    }
+}
+
 /// Requires 80% of what one connection carries, from one source and from several.
 fn assert_tcp_share(round_trip_ms: u64, loss_probability: f64) {
     for (authority_count, mirror_count) in [(1, 1), (4, 5)] {

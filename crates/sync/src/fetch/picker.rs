@@ -238,7 +238,15 @@ impl Picker {
         let (peer, class) = round.sources[index];
         (self.has_budget(round, class)
             && round.requests.get_source(peer.id, Lane::Bulk).has_capacity())
-        .then(|| class.to_cost(round.estimate_latency(peer)))
+        .then(|| {
+            // A set-up is paid once, so it must not keep a source out of a long download.
+            let set_up_time = round
+                .requests
+                .get_source(peer.id, Lane::Bulk)
+                .estimate_set_up_time(peer, REQUEST_UNIT_BYTES);
+            let is_long = round.state.progress.mode == Mode::CatchingUp;
+            class.to_cost(round.estimate_latency(peer).saturating_sub(set_up_time * is_long.into()))
+        })
     }
 
     /// Each importer may take its share of a class, and its boost from seeds, which are all that a straggler
