@@ -119,12 +119,13 @@ Halving the import share of a herd that fills the peer set was not measured alon
 
 | case | first policy | scheduler at first | with the changes for stragglers |
 |---|---|---|---|
-| thin, zone | 24.6/25.7, 24.2/25.4 | 23.8/24.7, 23.0/24.1 | 22.7/23.6 |
-| thin, flood | about 26/30 | about 31/32 | 27.5/29.2 |
-| thin, all attacks | never | about 27/29 | |
+| thin, zone | 24.6/25.7, 24.2/25.4 | 23.8/24.7, 23.0/24.1 | 22.7/23.6, 22.9/24.2 |
+| thin, flood | about 26/30 | about 31/32 | 27.5/29.2, 27.2/28.3; in the second, survivors were 98.4% current |
+| thin, all mirrors return | never | about 27/29 | 27.0/28.1 (seed 2) |
+| 80 of 80 mirrors, 13 authorities, floor 13.4 s (seed 1) | | 33.9/34.7 | 35.2/35.6 |
 | medium, zone | 26.4/30.6, 27.0/31.1 | 25.4/33.5, 25.3/31.6 | 25.4/27.5, 25.1/28.6 |
 | medium, drip | 28.8/32.6, 28.8/31.1 | 26.2/37.2, 25.7/40.4 | 27.9/32.1, 28.3/34.4 |
-| medium, waves | 25.8/31.0, 25.6/31.7 | 25.2/29.8, 25.6/29.2 | 25.5/29.6 |
+| medium, waves | 25.8/31.0, 25.6/31.7 | 25.2/29.8, 25.6/29.2 | 25.5/29.6, 25.8/28.8 |
 | 300 of 600 mirrors (one seed, before the last changes) | 59.3/61.7 | 61.1/69.0 | |
 
 The scheduler recovers from overloads that the first policy did not. Its slowest mirror is still later in one seed of drip, and medium,
