@@ -58,10 +58,11 @@ The last row repairs the first, which had made an untried distant authority look
 
 | arguments | floor | limit | median/slowest |
 |---|---|---|---|
-| `--outage-s 100` | 3.8 | 7.3 | 6.0/7.0 |
+| `--outage-s 100` | 3.8 | 7.3 | 5.9/8.1; on two earlier builds 5.9/7.1 and 6.0/7.0 |
 | none: the snapshot is only 9 s old | 1.4 | 4.7 | 3.3/5.3 |
+| `--reads-per-s 5` | 1.4 | 4.7 | 3.2/3.5 |
 
-In the second run every mirror was within two checkpoints of the head after 4 s. A mirror counts as current only at its next
+Only the first figure includes the ranking without set-up, and its slowest mirror is not traced. In the second row every mirror was within two checkpoints of the head after 4 s. A mirror counts as current only at its next
 read, and reads arrive at random, twice a second.
 
 On real processes, `scenarios/overload/distant-snapshot.toml` took 23 s, and 20.8 s with the first changes. On a machine short of
