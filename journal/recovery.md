@@ -108,6 +108,10 @@ Crashes between `unfence` and readiness showed two more, each on 2 of 16 seeds.
 | The cleared fence became durable before the discarded journal. The restart kept that journal and halted, and so did a second `unfence`, since the state looked intact. | The override ends only once consensus reports the empty journal as durable. Keeping it until readiness would let a restart discard new votes. |
 | A restart forgot that probe replies must cover the logged cuts, and a mirror answered `current` below a signed checkpoint. | The fence state `Resumed` lasts until readiness. |
 
+The first fix wrongly assumed that voting need not wait for `Resumed` to be durable. A crash in between restarted as
+`Overridden`, which can discard votes that were already sent. The engine now starts after that write, and a separate command
+empties the journal before it. Withholding only outgoing votes would not suffice, since a finalization also carries them.
+
 Keeping intact journals has a cost. If all authorities lose only `pending/` and `retained/`, `unfence` alone can leave the
 ledger halted (1 of 12 seeds). Removing `consensus/` resumes it, unless the lost cut was signed. Discarding such a journal
 automatically was not built: it records only the round of its newest vote, and not whether that vote had a cut.

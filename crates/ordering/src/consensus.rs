@@ -108,6 +108,10 @@ impl Consensus {
         self.advance_clock(now);
         // A reply fails only if the engine has left the request's view.
         match command {
+            ConsensusCommand::DiscardJournal => {
+                self.journal.lock().discard_content();
+                self.events.push(ConsensusEvent::JournalDiscarded);
+            }
             ConsensusCommand::Start { floor, leaders, discard_journal } => {
                 self.start_engine(&floor, leaders, discard_journal)?;
             }
@@ -250,7 +254,6 @@ impl Consensus {
         let mut journal = self.journal.lock();
         if discard_journal {
             journal.discard_content();
-            self.events.push(ConsensusEvent::JournalDiscarded);
         }
         journal.enter_epoch(engine.epoch)?;
         drop(journal);

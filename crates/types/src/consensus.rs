@@ -86,6 +86,8 @@ pub struct ProposalContext {
 /// What the authority tells consensus.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ConsensusCommand {
+    /// Empties the journal without starting an engine. Only valid before the first `Start`.
+    DiscardJournal,
     /// Starts voting, and replaces the running engine if there is one. Until the first `Start`,
     /// only `Refinalize` signs anything.
     Start {
@@ -130,7 +132,7 @@ pub enum JournalState {
 pub enum ConsensusEvent {
     /// The first event, which needs no command.
     JournalOpened(JournalState),
-    /// The empty journal of a `Start` with `discard_journal` is durable.
+    /// The empty journal of a `DiscardJournal` command is durable.
     JournalDiscarded,
     Propose(ProposalContext),
     Verify {

@@ -17,10 +17,12 @@ pub(super) struct EngineState {
     pub journal_vote: Option<Round>,
     /// Whether the next engine must not use the journal.
     is_journal_obsolete: bool,
-    /// Whether a restart could still find the obsolete journal.
+    /// During an override, whether a restart could still find the obsolete journal.
     pub is_discard_pending: bool,
     /// The write that records the signing state's epoch.
     epoch_write: WriteId,
+    /// The write that ends the override of `unfence`.
+    pub override_end_write: WriteId,
 }
 
 impl EngineState {
@@ -59,11 +61,14 @@ impl Authority {
 
     /// A new engine deletes the votes of earlier epochs. So it starts only once its epoch is
     /// durable, after which no restart can return to an earlier one and vote there again.
+    /// The end of an override must be durable too, or a restart could discard the new votes.
     pub(super) fn start_engine(&mut self) {
         let epoch = self.signing_state.get_epoch();
         if !self.is_active()
             || self.engine.running_epoch == Some(epoch)
             || !self.writes.is_durable(self.engine.epoch_write)
+            || self.is_fence_overridden()
+            || !self.writes.is_durable(self.engine.override_end_write)
             || epoch < self.engine.journal_epoch.max(self.get_finalized_round().epoch)
         {
             return;

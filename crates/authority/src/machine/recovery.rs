@@ -272,6 +272,9 @@ impl Authority {
         if self.must_discard_journal() {
             self.engine.discard_journal();
         }
+        if self.is_fence_overridden() && self.engine.is_discard_pending {
+            self.send_consensus_command(ConsensusCommand::DiscardJournal);
+        }
         if !matches!(self.signing_state.fence, FenceState::Clear | FenceState::Fenced) {
             let numbers = self.chain.iter_unstored(CheckpointNumber::GENESIS).map(|cut| cut.number);
             self.heights.min_probe_height = numbers.max().unwrap_or_default();
@@ -280,10 +283,11 @@ impl Authority {
         self.monitor.record_start(self.now.monotonic, self.heights.get_certified_through());
     }
 
-    /// Voting need not wait for this write: a crash before it is durable repeats the recovery.
+    /// Voting waits for this write only after `unfence`. A restart as `Fenced` awaits a new nonce.
     fn lift_fence(&mut self) {
+        let is_overridden = self.is_fence_overridden();
         // Without the override, a restart would keep the obsolete journal.
-        if !self.is_active() || (self.is_fence_overridden() && self.engine.is_discard_pending) {
+        if !self.is_active() || (is_overridden && self.engine.is_discard_pending) {
             return;
         }
         let fence = match (self.signing_state.fence, &self.recovery.nonce_state) {
@@ -291,7 +295,10 @@ impl Authority {
             _ => FenceState::Resumed,
         };
         if std::mem::replace(&mut self.signing_state.fence, fence) != fence {
-            self.writes.store_signing_state(&self.signing_state);
+            let write = self.writes.store_signing_state(&self.signing_state);
+            if is_overridden {
+                self.engine.override_end_write = write;
+            }
         }
     }
 }

@@ -159,9 +159,9 @@ fn operator_override_keeps_the_start_check_and_applies_once() {
     );
     assert_eq!(refinalized, [(finalization.round, finalization.digest)]);
     node.report_event(ConsensusEvent::Finalized(finalization));
-    assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 1 }, true)]);
     assert_eq!(node.disk.state.signing_state.as_ref().unwrap().fence, FenceState::Overridden);
     node.report_event(ConsensusEvent::JournalDiscarded);
+    assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 1 }, true)]);
 
     let mut node = node.restart();
     node.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));
@@ -201,7 +201,37 @@ fn unfenced_authority_keeps_its_journal_only_with_the_cut_of_its_newest_vote() {
         }
         let mut node = restart_unfenced(node, Some(cut.get_round()));
         node.answer_start_check(&[(1, 1), (2, 1)]);
+        complete_journal_discard(&mut node);
         assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 1 }, is_cut_lost)]);
+    }
+}
+
+/// Reports the empty journal as durable, if the authority has requested it.
+fn complete_journal_discard(node: &mut Node) {
+    let is_discard =
+        |action| matches!(action, &Action::Consensus(ConsensusCommand::DiscardJournal));
+    if node.actions.iter().any(is_discard) {
+        node.report_event(ConsensusEvent::JournalDiscarded);
+    }
+}
+
+#[test]
+fn unfenced_authority_starts_no_engine_until_the_end_of_the_override_is_durable() {
+    for is_journal_kept in [false, true] {
+        let mut node = Node::new();
+        let cut = node.create_cut(&[]);
+        node.request_verdict(&cut);
+        let mut node = restart_unfenced(node, is_journal_kept.then(|| cut.get_round()));
+        node.set_disk_mode(DiskMode::Stalled);
+        node.answer_start_check(&[(1, 1), (2, 1)]);
+        complete_journal_discard(&mut node);
+        node.advance_ms(500);
+        assert_eq!(node.disk.state.signing_state.as_ref().unwrap().fence, FenceState::Overridden);
+        assert_eq!(node.list_engine_starts(), []);
+
+        node.set_disk_mode(DiskMode::Working);
+        assert_eq!(node.disk.state.signing_state.as_ref().unwrap().fence, FenceState::Resumed);
+        assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 1 }, !is_journal_kept)]);
     }
 }
 
