@@ -86,7 +86,6 @@ fn all_mirrors_recover_from_an_outage_on_thin_links() {
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
 fn burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu() {
     for updates_per_s in [39_000.0, 27_000.0] {
         let figures = assert_targets(OverloadCase {
@@ -225,4 +224,16 @@ fn mirror_with_one_percent_loss_reaches_most_of_the_rate_of_tcp() {
 #[ignore = "the sync policy misses this target"]
 fn fixed_seeds_of_the_sweep_meet_every_target() {
     (0..24).into_par_iter().for_each(|seed| _ = assert_targets(OverloadCase::generate(seed)));
+}
+
+#[test]
+fn fixed_seeds_of_the_sweep_end_with_every_mirror_current_and_no_penalty() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let figures = OverloadCase::generate(seed).simulate();
+        assert_eq!(
+            (figures.behind_at_end_count, figures.honest_penalty_count),
+            (0, 0),
+            "{figures:?}"
+        );
+    });
 }

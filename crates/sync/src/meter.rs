@@ -18,6 +18,11 @@ impl Meter {
         (self.sum, self.updated_at) = ((self.get_sum(now) + amount).max(0.0), now);
     }
 
+    /// Raises the sum to at least `value`, which makes it a decaying maximum.
+    pub fn raise_sum(&mut self, value: f64, now: Duration) {
+        (self.sum, self.updated_at) = (self.get_sum(now).max(value), now);
+    }
+
     pub fn get_sum(&self, now: Duration) -> f64 {
         if self.sum == 0.0 {
             return 0.0;

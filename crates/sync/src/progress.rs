@@ -1,6 +1,6 @@
 //! How far behind this replica is, from certificates and from f + 1 authorities only.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use quorumsync_types::{CUT_INTERVAL, CheckpointHeader, CheckpointNumber};
 
@@ -37,6 +37,8 @@ pub(crate) struct Progress {
     pub verified: CheckpointHeader,
     pub target: CheckpointNumber,
     pub mode: Mode,
+    /// The checkpoints that the feed has supplied beyond a gap. They do not count against the horizon.
+    pub prefetched: BTreeSet<CheckpointNumber>,
     /// Verified chunk bytes that were missing.
     pub useful_bytes: Meter,
     /// The growth of the ledger in bytes and in milliseconds, over certified time.
@@ -58,6 +60,7 @@ impl Progress {
             verified: stored,
             target: stored.number,
             mode: Mode::Live,
+            prefetched: BTreeSet::new(),
             useful_bytes: Meter::new(TUNING.short_period),
             ledger_growth: [Meter::new(TUNING.long_period); 2],
             deficit: Duration::ZERO,
@@ -84,7 +87,7 @@ impl Progress {
         self.mode = match self.mode {
             _ if lag <= RECENT_CHECKPOINT_COUNT && self.snapshot.is_none() => Mode::Live,
             Mode::CatchingUp if lag > TUNING.feed_horizon / 4 => Mode::CatchingUp,
-            _ if lag <= TUNING.feed_horizon => Mode::Recovering,
+            _ if lag <= TUNING.feed_horizon + self.prefetched.len() as u64 => Mode::Recovering,
             _ => Mode::CatchingUp,
         };
     }
@@ -110,6 +113,7 @@ impl Progress {
             // After a restart the store may complete checkpoints from data that it already held.
             self.record_verified(header);
             self.stored = header;
+            self.prefetched = self.prefetched.split_off(&header.number.next());
             self.snapshot.take_if(|snapshot| snapshot.number <= header.number);
             self.raise_target(header.number);
         }
@@ -150,6 +154,10 @@ impl Progress {
     pub fn get_ledger_rate(&self) -> f64 {
         let [bytes, time_ms] = self.ledger_growth.map(|meter| meter.get_sum(Duration::ZERO));
         1000.0 * bytes / time_ms.max(1.0)
+    }
+
+    pub fn estimate_checkpoint_bytes(&self) -> usize {
+        (self.get_ledger_rate() * CUT_INTERVAL.as_secs_f64()) as usize
     }
 
     /// Extrapolates the recent gain on the ledger, if there is any.

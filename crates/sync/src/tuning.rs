@@ -61,8 +61,8 @@ pub(crate) struct Tuning {
     pub live_delay_target: Duration,
     /// The least weight in fair queueing. That of a client without failures is 1.
     pub min_weight: f64,
-    /// A mirror multiplies the weight by this for a window of manifests.
-    pub window_weight_factor: f64,
+    /// A mirror multiplies the weight by this for a window of manifests and for a recent chunk.
+    pub urgent_weight_factor: f64,
     /// The share of the ledger's rate that an authority serves at any delay. A mirror serves half as much.
     pub min_rate_share: f64,
     /// The requests that one peer may have queued on one lane.
@@ -83,7 +83,10 @@ pub(crate) struct Tuning {
     pub feed_horizon: u64,
     /// Each child costs one live rate of uplink.
     pub max_feed_children: usize,
+    /// Only uplinks that feed a single child make a tree this deep.
     pub max_feed_depth: usize,
+    /// A child gets no frames while its acknowledgements are later than this.
+    pub max_feed_delay: Duration,
     /// Batches share a frame, and so a signature, for this long.
     pub frame_delay: Duration,
     /// The longest wait for a parent in the zone before a new mirror subscribes to an authority.
@@ -152,7 +155,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     upload_queue_time: from_ms(300),
     live_delay_target: from_ms(40),
     min_weight: 1.0 / 16.0,
-    window_weight_factor: 8.0,
+    urgent_weight_factor: 8.0,
     min_rate_share: 0.5,
     max_queued_requests: 512,
     max_running_reads: 8,
@@ -164,7 +167,8 @@ pub(crate) const TUNING: Tuning = Tuning {
 
     feed_horizon: 80,
     max_feed_children: 2,
-    max_feed_depth: 5,
+    max_feed_depth: 16,
+    max_feed_delay: from_ms(500),
     frame_delay: from_ms(50),
     max_root_delay: from_ms(2_000),
     max_feed_failures: 3,

@@ -114,7 +114,9 @@ impl Context {
     /// `message` is one that the node sends.
     pub fn observe_subscription(&mut self, recipients: &[NodeId], message: &Message) {
         match message {
-            Message::Sync(SyncMessage::Subscribe(_)) => self.feed_parents.extend(recipients),
+            Message::Sync(SyncMessage::Subscribe(_) | SyncMessage::Preempt(_)) => {
+                self.feed_parents.extend(recipients)
+            }
             Message::Sync(SyncMessage::Unsubscribe) => {
                 self.feed_parents.retain(|parent| !recipients.contains(parent));
             }

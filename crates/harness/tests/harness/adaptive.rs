@@ -124,7 +124,11 @@ impl Attacker {
 
 fn create_holdings(stored_through: u64, feed_depth: Option<u8>) -> SyncMessage {
     let stored_through = CheckpointNumber(stored_through);
-    SyncMessage::Holdings(Holdings { stored_through, feed_depth, ..Holdings::default() })
+    SyncMessage::Holdings(Holdings {
+        stored_through,
+        feed_offer: feed_depth.map(|depth| FeedOffer { depth, occupant_priority: None }),
+        ..Holdings::default()
+    })
 }
 
 #[test]

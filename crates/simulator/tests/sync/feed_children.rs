@@ -2,7 +2,9 @@
 
 use quorumsync_types::{CheckpointNumber, DataRequest, Message, NodeId, SyncMessage, UpdateDigest};
 
-use crate::{MILLISECOND, SECOND, authority, cluster::Cluster, evidence::create_proof, mirror};
+use crate::{
+    Fault, MILLISECOND, SECOND, authority, cluster::Cluster, evidence::create_proof, mirror,
+};
 
 const PARENT: NodeId = authority(0);
 const CHILD: NodeId = mirror(0);
@@ -84,12 +86,29 @@ fn banned_child_loses_its_feed_slot() {
 }
 
 #[test]
-fn mirrors_stay_current_while_two_others_occupy_all_feed_slots() {
+fn mirrors_stay_current_and_obtain_feeds_after_two_others_occupy_all_slots() {
     let mut cluster = Cluster::start(3, 4, 14);
     (0..14).for_each(|id| cluster.stop_node(mirror(id)));
     for id in [mirror(12), mirror(13)] {
         occupy_feed_slots(&mut cluster, id, &[0, 1, 2, 3].map(authority));
     }
+    (0..12).for_each(|id| cluster.start_node(mirror(id)));
+    cluster.run_load(16, 0);
+    for id in (0..60).map(|step| mirror(step % 12)) {
+        cluster.run_load(1, 20);
+        cluster.wait_until_current(id, SECOND / 4);
+    }
+    for id in (0..12).map(mirror) {
+        let status = cluster.get_status(id);
+        assert!(status.counters.checkpoints_from_feed >= 50, "{id}: {status:?}");
+    }
+}
+
+#[test]
+fn mirrors_stay_current_without_any_feed_slot() {
+    let mut cluster = Cluster::start(3, 4, 12);
+    (0..12).for_each(|id| cluster.stop_node(mirror(id)));
+    cluster.set_fault((0..4).map(authority), Fault::OfferNoFeed);
     (0..12).for_each(|id| cluster.start_node(mirror(id)));
     cluster.run_load(16, 0);
     for id in (0..60).map(|step| mirror(step % 12)) {

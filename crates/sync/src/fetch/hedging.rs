@@ -8,8 +8,8 @@ use super::{
     source::Class,
 };
 use crate::{
-    events::Events, peers::Peer, progress::is_recent, state::State, timers::find_next_deadline,
-    tuning::TUNING,
+    events::Events, peers::Peer, progress::Mode, progress::is_recent, state::State,
+    timers::find_next_deadline, tuning::TUNING,
 };
 
 /// Limits duplicate downloads to a share of the useful ones, after a burst.
@@ -53,11 +53,15 @@ impl Fetcher {
             let deadlines = self.compute_deadlines(state, id, request, unrequested_count);
             let times = [deadlines.overdue_at, deadlines.hedge_at, Some(deadlines.expires_at)];
             if times.into_iter().flatten().any(|time| time <= now) {
-                due_ids.push((id, deadlines));
+                due_ids.push((request.sent_at, id));
             }
             next_deadline = find_next_deadline(now, times.into_iter().chain([next_deadline]));
         }
-        for (id, deadlines) in due_ids {
+        due_ids.sort_unstable();
+        for (_, id) in due_ids {
+            let Some(request) = self.requests.get(id) else { continue };
+            let deadlines = self.compute_deadlines(state, id, request, unrequested_count);
+            next_deadline = find_next_deadline(now, [next_deadline, deadlines.overdue_at]);
             if deadlines.expires_at <= now {
                 self.requests.record_timeout(events, id, now);
                 self.requests.withdraw_request(events, id);
@@ -100,15 +104,24 @@ impl Fetcher {
             }
             _ => 0,
         };
+        // Reads do not wait for a source that a much later request has overtaken.
+        let is_urgent = !state.progress.is_lagging()
+            && request.sent_at + TUNING.timeout_margin < self.requests.delivered_through;
         let other_work = self.requests.link().estimate_duration(other_bytes).unwrap_or_default();
-        let budget_factor = if is_last || self.retry_budget.is_available(state) { 1 } else { 4 };
+        let budget_factor =
+            if is_last || is_urgent || self.retry_budget.is_available(state) { 1 } else { 4 };
         let start = request.sent_at + 2 * request.path_time;
         let hedge_at = request.sent_at
             + request.path_time
             + hedge_timeout * budget_factor
             + (other_work / 4).min(TUNING.download_queue_time);
+        // Other requests become overdue one at a time, like TCP's loss probes (RFC 8985).
+        let probe_at = match self.is_delay_remote(state, key, request) {
+            true => start,
+            false => start.max(self.requests.last_overdue_at),
+        };
         Deadlines {
-            overdue_at: (request.phase == Phase::Pending).then_some(start + own_timeout),
+            overdue_at: (request.phase == Phase::Pending).then_some(probe_at + own_timeout),
             hedge_at: (request.phase != Phase::Hedged && self.is_needed(&request.item))
                 .then_some(hedge_at),
             expires_at: start + own_timeout + TUNING.request_expiry,
@@ -122,6 +135,14 @@ impl Fetcher {
             && matches!(key, Key::Chunk(position) if !is_recent(position.checkpoint, state.progress.target))
             && 8 * self.requests.link().get_in_flight_bytes() < self.requests.compute_link_limit()
             && self.requests.list_peers(key).count() == 1
+    }
+
+    /// Tells whether a delay of `request` is due to its source. Near the head a replica has no recent
+    /// latencies of a full link, so only the reply to a later request rules out its own link.
+    fn is_delay_remote(&self, state: &State, key: Key, request: &Request) -> bool {
+        state.progress.mode == Mode::CatchingUp
+            || matches!(key, Key::Window(_))
+            || request.sent_at < self.requests.delivered_through
     }
 
     fn mark_overdue(&mut self, state: &State, events: &mut Events, id: RequestId) {
@@ -142,14 +163,15 @@ impl Fetcher {
         let (age, mut item) = (now - request.sent_at, request.item.clone());
         let is_overdue = request.phase == Phase::Overdue;
         let is_last = self.is_last_chunk(state, id.0);
+        let is_delay_remote = self.is_delay_remote(state, id.0, request);
         let is_eligible = |peer: &Peer, latency: Duration| {
             let is_cheaper = Class::new(peer, &state.progress) < request.class;
             let is_last_resort = peer.id.is_authority() && !id.1.is_authority();
             latency < age
                 && (is_overdue
-                    || is_cheaper
                     || is_last && peer.is_zone_mirror()
-                    || is_last_resort && state.progress.has_deficit())
+                    || is_delay_remote
+                        && (is_cheaper || is_last_resort && state.progress.has_deficit()))
         };
         let Some(peer) = self.choose_source(state, id.0, is_eligible) else { return };
         if is_overdue {

@@ -27,6 +27,7 @@ use std::time::Duration;
 pub(crate) use item::{Item, Key, is_snapshot_part, locate_snapshot_part};
 pub(crate) use log_cache::LogCache;
 pub(crate) use missing::MissingChunks;
+pub(crate) use picker::DownloadLimit;
 use quorumsync_types::{
     ChunkPosition, ChunkReply, DataRequest, IncidentKind, Lane, NodeId, VerifiedChunk,
 };
@@ -97,6 +98,20 @@ impl Fetcher {
         let first_timeout =
             (events.actions.len() > action_count).then(|| state.now() + TUNING.timeout_margin);
         find_next_deadline(state.now(), [new, damaged, review, import, first_timeout])
+    }
+
+    pub fn get_in_flight_bytes(&self) -> u64 {
+        self.requests.link().get_in_flight_bytes()
+    }
+
+    /// Returns the bytes per second of the fastest chunk since the last call.
+    pub fn take_reply_rate(&mut self) -> f64 {
+        std::mem::take(&mut self.requests.max_reply_rate)
+    }
+
+    /// The `limit` holds whatever the deficit.
+    pub fn limit_chunk_requests(&mut self, limit: Option<DownloadLimit>) {
+        self.picker.limit = limit;
     }
 
     pub fn has_request(&self, key: Key, peer: NodeId) -> bool {

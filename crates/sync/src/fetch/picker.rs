@@ -48,6 +48,15 @@ impl Importers {
     }
 }
 
+/// What a feed leaves of the link.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DownloadLimit {
+    /// No chunk is requested while this many bytes are in flight.
+    pub max_bytes: u64,
+    /// No other peer is asked while this one is responsive, and not behind this replica.
+    pub source: Option<NodeId>,
+}
+
 #[derive(Debug)]
 pub(super) struct Picker {
     pub rng: ChaCha8Rng,
@@ -56,6 +65,7 @@ pub(super) struct Picker {
     next_import_at: Duration,
     /// Whether the last round ended at the link's limit while further sources had work.
     pub is_link_limited: bool,
+    pub limit: Option<DownloadLimit>,
     /// The greatest pipeline depth that the link has had in either direction. It decays slowly.
     peak_depth: Meter,
 }
@@ -79,6 +89,7 @@ impl Picker {
             importers: [Importers::ALONE; Class::COUNT],
             next_import_at: Duration::ZERO,
             is_link_limited: false,
+            limit: None,
             peak_depth: Meter::new(TUNING.long_period),
         }
     }
@@ -86,7 +97,7 @@ impl Picker {
     /// Learns the link's capacity from the `estimator` of one direction.
     pub fn record_link_depth(&mut self, estimator: &Estimator, now: Duration) {
         let depth = estimator.compute_depth(TUNING.download_queue_time) as f64;
-        self.peak_depth.add_amount((depth - self.peak_depth.get_sum(now)).max(0.0), now);
+        self.peak_depth.raise_sum(depth, now);
     }
 
     /// Sends requests until a limit is reached or no source has an unrequested chunk. Returns when an
@@ -102,10 +113,17 @@ impl Picker {
         if missing.unrequested().is_empty() || !has_capacity && !state.progress.has_deficit() {
             return None;
         }
-        let sources: Vec<_> = (state.list_usable_peers())
+        let mut sources: Vec<_> = (state.list_usable_peers())
             .filter(|peer| requests.get_source(peer.id, Lane::Bulk).is_responsive(now))
             .map(|peer| (peer, Class::new(peer, &state.progress)))
             .collect();
+        let is_parent = |&(peer, _): &(&Peer, Class)| {
+            Some(peer.id) == self.limit.and_then(|limit| limit.source)
+                && is_recent(peer.stored_through, state.progress.stored.number)
+        };
+        if sources.iter().any(is_parent) {
+            sources.retain(is_parent);
+        }
         self.record_link_depth(requests.link(), now);
         let boost_bytes = self.compute_boost(state, requests);
         let mut round = Round { state, events, requests, missing, sources, boost_bytes };
@@ -116,9 +134,14 @@ impl Picker {
         }
         let deadline = self.request_imports(&mut round, Class::Authority, |_| true);
         self.request_offered_chunks(&mut round);
-        if state.progress.is_lagging() && round.is_link_underused() {
+        let link_use = round.measure_link_use();
+        if state.progress.is_lagging() && link_use < 0.75 {
             // Busy sources must not leave the link idle while a mirror of the next class could fill it.
-            self.request_imports(&mut round, Class::Remote, Source::has_capacity);
+            // A deep pipeline still fills the link at two thirds, and so needs no other zone.
+            let is_deep = round.requests.compute_link_limit() > 8 * TUNING.pipeline_bytes.start();
+            let last_class =
+                if is_deep && link_use > 2.0 / 3.0 { Class::Seed } else { Class::Remote };
+            self.request_imports(&mut round, last_class, Source::has_capacity);
         }
         if self.is_in_herd(state) {
             self.next_import_at = now + TUNING.timeout_margin / 10;
@@ -254,6 +277,10 @@ impl Picker {
     /// whatever other peers hold of the link's limit.
     fn has_budget(&self, round: &Round, class: Class) -> bool {
         let (requests, state) = (&round.requests, round.state);
+        if self.limit.is_some_and(|limit| requests.link().get_in_flight_bytes() >= limit.max_bytes)
+        {
+            return false;
+        }
         let used_bytes = requests.get_class_bytes(class);
         let importer_count = self.importers[class as usize].count;
         // A herd needs slack in its imports. One that fills the peer set has it from members outside that set.
@@ -281,8 +308,10 @@ impl Round<'_> {
         (burst_bytes as u64).max(self.requests.link().compute_depth(queue_time) + self.boost_bytes)
     }
 
-    fn is_link_underused(&self) -> bool {
-        4 * self.requests.link().get_in_flight_bytes() < 3 * self.requests.compute_link_limit()
+    /// Returns the share of the link's limit that is in flight.
+    fn measure_link_use(&self) -> f64 {
+        self.requests.link().get_in_flight_bytes() as f64
+            / self.requests.compute_link_limit() as f64
     }
 
     fn estimate_latency(&self, peer: &Peer) -> Duration {
@@ -376,7 +405,7 @@ impl Round<'_> {
         // A mirror usually obtains a new checkpoint from its feed a moment after an authority has it.
         let is_early = peer.id.is_authority() && !self.state.progress.is_lagging();
         let delay = TUNING.timeout_margin * 2 / 3 * u32::from(is_early);
-        let is_link_underused = self.is_link_underused();
+        let is_link_underused = self.measure_link_use() < 0.75;
         let candidates = available.list_positions(start).take(scan_length).filter_map(|position| {
             // The prime exceeds any number of importers, so consecutive checkpoints reach every rank.
             let index = get_checkpoint(position).0 * 101 + u64::from(position.index);

@@ -32,7 +32,7 @@ impl Repairer {
 
     pub fn get_window_demand(&self) -> Option<WindowDemand> {
         let first = self.first_manifest.filter(|_| self.damaged_item_count > 0)?;
-        Some(WindowDemand { first, delay: Duration::ZERO })
+        Some(WindowDemand { first, delay: Duration::ZERO, feed_parent: None })
     }
 
     /// Lists the damage again once the last list is repaired and has reached the store, or has taken so

@@ -71,6 +71,12 @@ pub(super) struct RequestTable {
     /// How often timeouts have doubled since the last reply, and when they last did.
     back_off: (u32, Duration),
     pub replied_at: Duration,
+    /// When the newest of the delivered chunks was requested.
+    pub delivered_through: Duration,
+    /// Unlike the estimator's rate, it is a lower bound on the link's.
+    pub max_reply_rate: f64,
+    /// When a request last became overdue.
+    pub last_overdue_at: Duration,
 }
 
 impl RequestTable {
@@ -200,6 +206,7 @@ impl RequestTable {
 
     /// Doubles all timeouts if nothing has arrived since a request was sent that is now overdue.
     pub fn record_overdue(&mut self, sent_at: Duration, now: Duration) {
+        self.last_overdue_at = now;
         if sent_at >= self.replied_at.max(self.back_off.1) {
             self.back_off = (4.min(self.back_off.0 + 1), now);
         }
@@ -258,6 +265,13 @@ impl RequestTable {
         let (now, request) = (state.now(), self.close_request(id)?);
         let (latency, is_chunk) = (now - request.sent_at, matches!(id.0, Key::Chunk(_)));
         (self.replied_at, self.back_off.0) = (now, 0);
+        if is_chunk {
+            self.delivered_through = self.delivered_through.max(request.sent_at);
+            let rate = request.item.estimate_bytes() as f64 / latency.as_secs_f64().max(1e-3);
+            self.max_reply_rate = self
+                .max_reply_rate
+                .max(rate * f64::from(request.sent_at >= state.clock.resumed_at));
+        }
         let is_measurable = request.sent_at >= state.clock.resumed_at;
         if is_measurable && is_useful {
             let latencies =

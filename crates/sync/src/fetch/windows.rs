@@ -20,6 +20,8 @@ pub(crate) struct WindowDemand {
     pub first: CheckpointNumber,
     /// How long they may yet arrive unasked, after a peer advertises them.
     pub delay: Duration,
+    /// It is asked last, because its reply would queue behind the feed that is late.
+    pub feed_parent: Option<NodeId>,
 }
 
 #[derive(Debug, Default)]
@@ -57,7 +59,7 @@ impl Fetcher {
         if self.window_cursors[index].first != first {
             self.window_cursors[index] = WindowCursor { first, advertised: None };
         }
-        let WindowDemand { first, delay } = demand?;
+        let WindowDemand { first, delay, feed_parent } = demand?;
         let is_hedge = self.requests.is_requested(Key::Window(first));
         if is_hedge && !self.needs_second_hedge(state, Key::Window(first)) {
             return None;
@@ -65,12 +67,13 @@ impl Fetcher {
         let allows_authority = !progress.is_lagging() || progress.has_deficit();
         let choose_source = |allows_authority: bool| {
             self.choose_source(state, Key::Window(first), |peer, _| {
-                allows_authority || !peer.id.is_authority()
+                (allows_authority || !peer.id.is_authority()) && Some(peer.id) != feed_parent
             })
         };
         let peer = choose_source(allows_authority)
             .filter(|peer| !self.is_set_up_too_long(peer))
-            .or_else(|| choose_source(true))?;
+            .or_else(|| choose_source(true))
+            .or_else(|| self.choose_source(state, Key::Window(first), |_, _| true))?;
         let draw = (now, self.picker.rng.next_u64());
         let (advertised_at, draw) = *self.window_cursors[index].advertised.get_or_insert(draw);
         // A peer with an open lane usually advertises a new checkpoint sooner than a handshake ends.

@@ -1,9 +1,9 @@
 //! Decides what a mirror does about a checkpoint whose feed is late.
 //!
 //! The feed still delivers those bytes, so fetching them too is a hedge, and an overloaded link must
-//! not carry them twice. The mirror therefore hedges only while reads wait and the retry budget lasts.
-//! Otherwise it waits for as long as its own link explains the delay or the feed gains, and then leaves
-//! its parent before it fetches anything.
+//! not carry them twice. The mirror therefore hedges only while reads wait, its link has room and the
+//! retry budget lasts. Otherwise it waits for as long as its own link explains the delay or the feed gains,
+//! and then leaves its parent before it fetches anything.
 
 use std::time::Duration;
 
@@ -39,12 +39,12 @@ impl FeedCongestion {
         &mut self,
         state: &State,
         (is_waiting, is_fetching): (bool, bool),
-        has_retry_budget: bool,
+        may_hedge: bool,
     ) {
         let (now, progress) = (state.now(), &state.progress);
         let is_burst =
             progress.useful_bytes.get_rate(now) > TUNING.required_pace * progress.get_ledger_rate();
-        let is_congested = is_waiting && is_burst && (self.is_busy(state) || !has_retry_budget);
+        let is_congested = is_waiting && is_burst && (self.is_busy(state) || !may_hedge);
         if progress.is_lagging() && is_fetching || is_congested {
             self.busy_at = now;
         }
@@ -58,11 +58,11 @@ impl FeedCongestion {
         state: &State,
         (number, verified_at): (CheckpointNumber, Duration),
         is_streaming: bool,
-        has_retry_budget: bool,
+        may_hedge: bool,
     ) -> LateFeedDecision {
         match (self.is_busy(state), is_streaming) {
             (false, false) => return LateFeedDecision::Fetch,
-            (false, true) if has_retry_budget => return LateFeedDecision::Hedge,
+            (false, true) if may_hedge => return LateFeedDecision::Hedge,
             _ => {}
         }
         let (now, lag) = (state.now(), state.progress.target.0 - number.0);

@@ -2,17 +2,22 @@
 //! corrects the resulting guess. It is only a prefetch; whatever fails is left to the range path.
 
 mod attempt;
+mod child;
 mod congestion;
+mod delay;
 mod late;
 mod pool;
 mod reconciler;
 mod relay;
 mod replay;
+mod search;
+mod slots;
 mod subscription;
 mod update_set;
 
 pub(crate) use attempt::Summary;
 pub(crate) use congestion::{FeedCongestion, LateFeedDecision};
+pub(crate) use delay::FeedDelay;
 pub(crate) use late::IncompleteGuesses;
 pub(crate) use pool::FeedPool;
 use quorumsync_types::NodeId;

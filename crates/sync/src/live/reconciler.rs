@@ -64,6 +64,10 @@ impl Reconciler {
         self.failed_guesses.pop_front()
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.attempts.is_empty() && self.resolutions.is_empty()
+    }
+
     pub fn has_attempts(&self) -> bool {
         !self.attempts.is_empty()
     }

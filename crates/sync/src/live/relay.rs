@@ -1,15 +1,19 @@
 //! The sending side of the feed: a node's children, and on an authority the frames that it signs.
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, FeedBatch, FeedFrame, MAX_CHUNK_BYTES, NodeId, Signed,
-    SyncMessage, VerifiedWindow,
+    CheckpointNumber, CommitmentDigest, FeedBatch, FeedFrame, FeedOffer, MAX_CHUNK_BYTES, NodeId,
+    Signed, SyncMessage, VerifiedWindow, encoded_len,
 };
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
 
 use super::{
+    child::Child,
     has_root,
     replay::{Frame, ReplayBuffer},
+    slots::Slots,
 };
 use crate::{
     events::Events,
@@ -18,17 +22,16 @@ use crate::{
     tuning::TUNING,
 };
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct FeedRelay {
+    rng: ChaCha8Rng,
     /// This node's ancestors and itself; empty while it catches up.
     path: Vec<NodeId>,
-    children: BTreeSet<NodeId>,
+    slots: Slots,
     /// The newest window, which a new child may have missed between two parents. Only one
     /// subscriber gets it, so that repeated subscriptions cannot multiply the traffic.
     last_window: Option<VerifiedWindow>,
     pushed_through: CheckpointNumber,
-    /// Until then this node takes a child less, because its uplink could not feed all.
-    reduced_until: Option<Duration>,
     replay: ReplayBuffer,
     frame: FeedFrame,
     frame_bytes: usize,
@@ -36,22 +39,38 @@ pub(crate) struct FeedRelay {
 }
 
 impl FeedRelay {
-    pub fn children(&self) -> &BTreeSet<NodeId> {
-        &self.children
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        let (path, slots, last_window, pushed_through, replay) = Default::default();
+        let (frame, frame_bytes, flush_at) = Default::default();
+        Self { rng, path, slots, last_window, pushed_through, replay, frame, frame_bytes, flush_at }
+    }
+
+    pub fn has_child(&self, peer: NodeId) -> bool {
+        self.slots.children.contains_key(&peer)
     }
 
     pub fn child_count(&self) -> usize {
-        self.children.len()
+        self.slots.children.len()
     }
 
-    /// Returns this node's distance from the root if it accepts another child.
-    pub fn get_offered_depth(&self) -> Option<u8> {
+    pub fn list_children(&self) -> impl Iterator<Item = NodeId> {
+        self.slots.children.keys().copied()
+    }
+
+    pub fn have_all_children_lagged(&self, now: Duration) -> bool {
+        self.slots.children.values().all(|child| child.has_lagged_recently(now))
+    }
+
+    pub fn create_offer(&self, state: &State) -> Option<FeedOffer> {
         let depth = self.path.len().checked_sub(1)?;
-        (has_root(&self.path)
-            && depth < TUNING.max_feed_depth
-            && self.children.len() + usize::from(self.reduced_until.is_some())
-                < TUNING.max_feed_children)
-            .then_some(depth as u8)
+        (has_root(&self.path) && depth < TUNING.max_feed_depth).then(|| {
+            let lowest =
+                self.slots.find_lowest_child(state).filter(|_| !self.slots.has_free_slot(state));
+            FeedOffer {
+                depth: depth as u8,
+                occupant_priority: lowest.map(|(priority, _)| priority),
+            }
+        })
     }
 
     /// Follows the relays above this node. `None` releases the children.
@@ -67,7 +86,7 @@ impl FeedRelay {
         self.path = ancestors.map_or_else(Vec::new, |path| [path, &[state.node_id()]].concat());
         self.send_to_children(events, SyncMessage::FeedPath(self.path.clone()));
         if self.path.is_empty() {
-            self.children.clear();
+            self.slots.children.clear();
         }
     }
 
@@ -75,43 +94,54 @@ impl FeedRelay {
         &mut self,
         state: &State,
         events: &mut Events,
-        peer: NodeId,
+        (peer, may_preempt): (NodeId, bool),
         last_commitment: Option<CommitmentDigest>,
     ) {
-        self.children.remove(&peer);
-        let is_accepted = self.get_offered_depth().is_some()
+        self.remove_child(peer);
+        let is_eligible = self.create_offer(state).is_some()
             && !peer.is_authority()
             && !self.path.contains(&peer)
             && !state.peers.is_banned(peer);
-        self.children.extend(is_accepted.then_some(peer));
-        let path = if is_accepted { self.path.clone() } else { Vec::new() };
-        events.send_message(peer, SyncMessage::FeedPath(path));
-        if is_accepted && let Some(commitment) = last_commitment {
-            for message in self.replay.replay_frames(state, peer, commitment) {
+        let mut has_slot = is_eligible && self.slots.has_free_slot(state);
+        if is_eligible && may_preempt && !has_slot {
+            let preempted = self.slots.preempt_child(state, peer);
+            has_slot = preempted.is_some();
+            end_subscriptions(events, preempted);
+        }
+        if !has_slot {
+            return end_subscriptions(events, [peer]);
+        }
+        events.send_message(peer, SyncMessage::FeedPath(self.path.clone()));
+        let mut child = Child::new(self.pushed_through);
+        events.send_message(peer, child.create_marker(self.rng.next_u64(), 0, state));
+        if let Some(time) = last_commitment.and_then(|tag| self.replay.find_resume_time(tag)) {
+            child.resume_time = time;
+            for message in self.replay.replay_frames(state, peer, time) {
                 events.send_message(peer, message);
             }
         }
-        if is_accepted && let Some(window) = self.last_window.take() {
+        if let Some(window) = self.last_window.take() {
             events.send_message(peer, SyncMessage::Window(Box::new(window.to_window())));
         }
+        self.slots.children.insert(peer, child);
     }
 
-    /// Releases one of several children, so that the others get their feed in time.
-    pub fn shed_child(&mut self, events: &mut Events, now: Duration) {
-        if self.children.len() > 1
-            && let Some(child) = self.children.pop_last()
-        {
-            events.send_message(child, SyncMessage::FeedPath(Vec::new()));
-            self.reduced_until = Some(now + TUNING.quota_period);
-        }
+    /// Returns whether the acknowledgement is that of a child's feed.
+    pub fn handle_ack(&mut self, peer: NodeId, nonce: u64, now: Duration) -> bool {
+        self.slots.handle_ack(peer, nonce, now)
+    }
+
+    /// Takes the `rate` of a reply, so that a slow first child cannot hide the uplink's capacity.
+    pub fn record_uplink_rate(&mut self, rate: f64, now: Duration) {
+        self.slots.record_uplink_rate(rate, now);
     }
 
     pub fn remove_child(&mut self, peer: NodeId) {
-        self.children.remove(&peer);
+        self.slots.children.remove(&peer);
     }
 
     pub fn send_to_children(&self, events: &mut Events, message: SyncMessage) {
-        events.multicast_message(self.children.iter().copied().collect(), message);
+        events.multicast_message(self.list_children().collect(), message);
     }
 
     /// Pushes new checkpoints after the frames that precede them, before this node has their
@@ -123,10 +153,22 @@ impl FeedRelay {
             return;
         }
         (self.pushed_through, self.last_window) = (window.last_number(), Some(window.clone()));
-        if !self.children.is_empty() {
-            self.flush_frame(state, events);
-            self.send_to_children(events, SyncMessage::Window(Box::new(window.to_window())));
+        if self.child_count() == 0 {
+            return;
         }
+        self.flush_frame(state, events);
+        for (&id, child) in &mut self.slots.children {
+            for manifest in window.manifests() {
+                for message in
+                    self.replay.complete_cut(state, (id, child.resume_time), &manifest.cut)
+                {
+                    events.send_message(id, message);
+                }
+            }
+            child.complete_through = self.pushed_through;
+            events.send_message(id, child.create_marker(self.rng.next_u64(), 0, state));
+        }
+        self.send_to_children(events, SyncMessage::Window(Box::new(window.to_window())));
     }
 
     pub fn publish_batch(&mut self, state: &State, events: &mut Events, batch: FeedBatch) {
@@ -143,12 +185,16 @@ impl FeedRelay {
 
     /// Returns when the open frame is due.
     pub fn advance(&mut self, state: &State, events: &mut Events) -> Option<Duration> {
-        let banned = self.children.extract_if(.., |&id| state.peers.is_banned(id)).collect();
-        events.multicast_message(banned, SyncMessage::FeedPath(Vec::new()));
+        let released = self.slots.children.extract_if(.., |&id, child| {
+            state.peers.is_banned(id) || child.measure_delay(state.now()) > TUNING.request_expiry
+        });
+        end_subscriptions(events, released.map(|(id, _)| id));
+        if self.slots.is_overloaded(state) {
+            end_subscriptions(events, self.slots.shed_child(state));
+        }
         if self.flush_at.is_some_and(|time| time <= state.now()) {
             self.flush_frame(state, events);
         }
-        self.reduced_until.take_if(|time| *time <= state.now());
         self.replay.evict_frames(state.now());
         self.flush_at
     }
@@ -163,16 +209,38 @@ impl FeedRelay {
         events: &mut Events,
         frame: Arc<Signed<FeedFrame>>,
     ) {
-        self.send_frame(state, events, Frame::Signed(frame));
+        // A new parent may repeat what its predecessor sent.
+        if !frame
+            .body
+            .batches
+            .iter()
+            .all(|batch| self.replay.find_resume_time(batch.commitment).is_some())
+        {
+            self.send_frame(state, events, Frame::Signed(frame));
+        }
     }
 
     fn send_frame(&mut self, state: &State, events: &mut Events, mut frame: Frame) {
-        if !self.children.is_empty()
+        let (now, mut recipients) = (state.now(), Vec::new());
+        for (&id, child) in &mut self.slots.children {
+            if child.admit_frame(now) {
+                // The markers on both sides of the frame show how long its transfer takes.
+                events.send_message(id, child.create_marker(self.rng.next_u64(), 0, state));
+                recipients.push((id, child));
+            }
+        }
+        let ids = Vec::from_iter(recipients.iter().map(|&(id, _)| id));
+        if !ids.is_empty()
             && let Some(message) = frame.create_message(state)
         {
-            self.send_to_children(events, message);
+            let byte_count = encoded_len(&message);
+            events.multicast_message(ids.clone(), message);
+            for (id, child) in recipients {
+                events
+                    .send_message(id, child.create_marker(self.rng.next_u64(), byte_count, state));
+            }
         }
-        self.replay.add_frame(frame, self.children.iter().copied().collect(), state.now());
+        self.replay.add_frame(frame, ids, now);
     }
 
     fn flush_frame(&mut self, state: &State, events: &mut Events) {
@@ -182,4 +250,8 @@ impl FeedRelay {
             self.send_frame(state, events, Frame::Unsigned(body));
         }
     }
+}
+
+fn end_subscriptions(events: &mut Events, peers: impl IntoIterator<Item = NodeId>) {
+    events.multicast_message(Vec::from_iter(peers), SyncMessage::FeedPath(Vec::new()));
 }

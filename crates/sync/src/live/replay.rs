@@ -1,10 +1,12 @@
-//! Recent feed frames, from which a subscriber resumes after a change of parent.
+//! Recent feed frames, from which a subscriber resumes after a change of parent or a suspension.
 //!
 //! Without them, every mirror below the subscriber would have to download the same gap by itself.
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use quorumsync_types::{CommitmentDigest, FeedFrame, NodeId, Signed, SyncMessage, encoded_len};
+use quorumsync_types::{
+    CommitmentDigest, Cut, FeedFrame, NodeId, Signed, SyncMessage, encoded_len,
+};
 
 use crate::{state::State, tuning::TUNING};
 
@@ -46,6 +48,22 @@ struct Entry {
     /// The peers that were sent this frame, once each. There are at most as many as children, however often
     /// peers subscribe.
     recipients: Vec<NodeId>,
+    /// The first so many of `recipients` were sent the frame on its arrival.
+    streamed_count: usize,
+}
+
+impl Entry {
+    fn has_batch(&self, is_match: impl Fn(CommitmentDigest) -> bool) -> bool {
+        self.frame.get_body().batches.iter().any(|batch| is_match(batch.commitment))
+    }
+
+    fn replay_frame(&mut self, state: &State, peer: NodeId) -> Option<SyncMessage> {
+        if self.recipients.len() >= TUNING.max_feed_children || self.recipients.contains(&peer) {
+            return None;
+        }
+        self.recipients.push(peer);
+        self.frame.create_message(state)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -58,34 +76,50 @@ impl ReplayBuffer {
     pub fn add_frame(&mut self, frame: Frame, recipients: Vec<NodeId>, now: Duration) {
         let cost = encoded_len(frame.get_body()).max(TUNING.min_cost_bytes as usize);
         self.total_cost += cost;
-        self.entries.push_back(Entry { frame, cost, added_at: now, recipients });
+        let streamed_count = recipients.len();
+        self.entries.push_back(Entry { frame, cost, added_at: now, recipients, streamed_count });
         self.evict_frames(now);
     }
 
-    /// Returns the frames from `last_commitment` on that `peer` may get; none if that one is not retained.
+    /// Returns the time of the first frame that a peer lacks whose last batch was `commitment`, if that
+    /// batch is retained.
+    pub fn find_resume_time(&self, commitment: CommitmentDigest) -> Option<Duration> {
+        let entry = self.entries.iter().find(|entry| entry.has_batch(|tag| tag == commitment))?;
+        // Roots publish commitments in slightly different orders, so a replay starts a little earlier.
+        Some(entry.added_at.saturating_sub(TUNING.frame_delay * 3 / 5))
+    }
+
+    /// Returns the frames from `start` on that `peer` may get.
     pub fn replay_frames(
         &mut self,
         state: &State,
         peer: NodeId,
-        last_commitment: CommitmentDigest,
+        start: Duration,
     ) -> Vec<SyncMessage> {
-        let last_received = self.entries.iter().find(|entry| {
-            entry.frame.get_body().batches.iter().any(|batch| batch.commitment == last_commitment)
-        });
-        let Some(&Entry { added_at: resume_time, .. }) = last_received else { return Vec::new() };
-        let entries = self.entries.iter_mut();
-        // Roots publish commitments in slightly different orders, so a replay starts a little earlier.
+        let missed = self.entries.iter_mut().filter(|entry| entry.added_at >= start);
+        missed.filter_map(|entry| entry.replay_frame(state, peer)).collect()
+    }
+
+    /// If `peer` was streamed a part of `cut`, returns the rest from `start` on. A chunk mixes updates of
+    /// all batches, so a part alone would save nothing.
+    pub fn complete_cut(
+        &mut self,
+        state: &State,
+        (peer, start): (NodeId, Duration),
+        cut: &Cut,
+    ) -> Vec<SyncMessage> {
+        let is_streamed = |entry: &Entry| entry.recipients[..entry.streamed_count].contains(&peer);
+        let is_in_cut = |entry: &Entry| {
+            entry.has_batch(|tag| cut.entries.iter().any(|ordered| ordered.digest == tag))
+        };
+        let (streamed, withheld): (Vec<_>, Vec<_>) =
+            self.entries.iter_mut().partition(|entry| is_streamed(entry));
+        if withheld.is_empty() || !streamed.iter().any(|entry| is_in_cut(entry)) {
+            return Vec::new();
+        }
         let missed =
-            entries.skip_while(|entry| entry.added_at + TUNING.frame_delay * 3 / 5 < resume_time);
-        Vec::from_iter(missed.filter_map(|entry| {
-            if entry.recipients.len() >= TUNING.max_feed_children
-                || entry.recipients.contains(&peer)
-            {
-                return None;
-            }
-            entry.recipients.push(peer);
-            entry.frame.create_message(state)
-        }))
+            withheld.into_iter().filter(|entry| entry.added_at >= start && is_in_cut(entry));
+        missed.filter_map(|entry| entry.replay_frame(state, peer)).collect()
     }
 
     pub fn evict_frames(&mut self, now: Duration) {

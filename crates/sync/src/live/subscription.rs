@@ -2,16 +2,15 @@
 //!
 //! Only invalid frames count against a parent. One that is slow or silent just loses rank.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use quorumsync_types::{
     CheckpointNumber, CommitmentDigest, FeedFrame, IncidentKind, Manifest, NodeId, Signed,
     SyncMessage, encoded_len,
 };
-use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::{has_root, pool::compute_pool_capacity};
+use super::{has_root, pool::compute_pool_capacity, search::ParentSearch};
 use crate::{
     events::{Event, Events},
     peers::Peer,
@@ -39,6 +38,8 @@ struct Parent {
     has_reported_root_loss: bool,
     /// The last checkpoint of the parent's pushes, which follow the frames of their updates.
     pushed_through: CheckpointNumber,
+    /// A window beyond this is a reply, which may precede the frames of its checkpoints.
+    complete_through: CheckpointNumber,
     /// A new parent has not sent the updates of the next few checkpoints, so those are not judged.
     warm_up_through: Option<CheckpointNumber>,
     /// A checkpoint that the feed failed to supply adds two, and any other subtracts one.
@@ -59,26 +60,20 @@ enum Phase {
 
 #[derive(Debug)]
 pub(crate) struct Subscription {
-    rng: ChaCha8Rng,
+    search: ParentSearch,
     phase: Phase,
     next_search_at: Duration,
-    /// Until then the search considers only mirrors in the zone. `None` until a search starts.
-    root_allowed_at: Option<Duration>,
-    /// When each authority's feed last failed.
-    root_failures: BTreeMap<NodeId, Duration>,
     /// The tag of the newest batch, from which the next parent resumes.
     last_commitment: Option<CommitmentDigest>,
 }
 
 impl Subscription {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        let (next_search_at, root_allowed_at, root_failures, last_commitment) = Default::default();
+        let (next_search_at, last_commitment) = Default::default();
         Self {
-            rng,
+            search: ParentSearch::new(rng),
             phase: Phase::Searching,
             next_search_at,
-            root_allowed_at,
-            root_failures,
             last_commitment,
         }
     }
@@ -120,7 +115,7 @@ impl Subscription {
         let now = state.now();
         if state.progress.mode == Mode::CatchingUp {
             self.cancel_subscription(state, events);
-            self.root_allowed_at = None;
+            self.search.reset_delay();
             return None;
         }
         match self.phase {
@@ -130,22 +125,25 @@ impl Subscription {
             Phase::Requested { peer, deadline } if deadline <= now => {
                 events.emit(Event::Timeout(peer));
                 events.emit(Event::ForgetFeedOffer(peer));
+                self.search.record_failed_feed(peer, now);
                 self.cancel_subscription(state, events);
             }
             _ => {}
         }
         let liveness_deadline = self.check_liveness(state, events);
-        let root_allowed_at = *self
-            .root_allowed_at
-            .get_or_insert_with(|| now + draw_delay(&mut self.rng, TUNING.max_root_delay));
         if matches!(self.phase, Phase::Searching) && self.next_search_at <= now {
             self.next_search_at = now + TUNING.frame_delay;
-            if let Some(peer) = self.choose_parent(state, root_allowed_at <= now) {
+            if let Some((peer, offer)) = self.search.choose_parent(state) {
                 // The live lane may need its handshakes first.
                 let deadline =
                     now + TUNING.feed_timeout + 4 * state.peers.estimate_reply_time(peer);
                 self.phase = Phase::Requested { peer, deadline };
-                events.send_message(peer, SyncMessage::Subscribe(self.last_commitment));
+                let request = if offer.has_free_slot() {
+                    SyncMessage::Subscribe
+                } else {
+                    SyncMessage::Preempt
+                };
+                events.send_message(peer, request(self.last_commitment));
             }
         }
         match self.phase {
@@ -171,6 +169,7 @@ impl Subscription {
             && path.len() <= TUNING.max_feed_depth
             && !path.contains(&state.node_id());
         if !is_acceptable {
+            self.search.record_refusal(peer, state.now());
             events.emit(Event::ForgetFeedOffer(peer));
             self.cancel_subscription(state, events);
         } else if let Phase::Attached(parent) = &mut self.phase {
@@ -182,6 +181,7 @@ impl Subscription {
                 path,
                 has_reported_root_loss: false,
                 pushed_through: CheckpointNumber::GENESIS,
+                complete_through: CheckpointNumber::GENESIS,
                 warm_up_through: None,
                 failure_score: 0,
                 last_failure: CheckpointNumber::GENESIS,
@@ -217,6 +217,20 @@ impl Subscription {
         self.parent().is_some()
     }
 
+    /// Notes that the parent has no further frames for the checkpoints through `number`.
+    pub fn record_completion(&mut self, number: CheckpointNumber) {
+        if let Phase::Attached(parent) = &mut self.phase {
+            parent.complete_through = number;
+        }
+    }
+
+    /// Tells whether a window from `peer` that ends at `last` is a new push.
+    pub fn is_push(&self, peer: NodeId, last: CheckpointNumber) -> bool {
+        self.get_attached().is_some_and(|parent| {
+            parent.id == peer && parent.pushed_through < last && last <= parent.complete_through
+        })
+    }
+
     /// Notes that the parent has pushed the manifests through `number`.
     pub fn record_push(&mut self, number: CheckpointNumber) {
         if let Phase::Attached(parent) = &mut self.phase {
@@ -233,8 +247,12 @@ impl Subscription {
         (manifest, guess_count): (&Manifest, usize),
         is_link_busy: bool,
     ) {
-        let Phase::Attached(parent) = &mut self.phase else { return };
         let header = &manifest.header;
+        // A replay from before this checkpoint would repeat what is now fetched otherwise.
+        if guess_count == 0 && header.update_count > 0 {
+            self.last_commitment = None;
+        }
+        let Phase::Attached(parent) = &mut self.phase else { return };
         let allowance = 2 * manifest.count_chunk_bytes() + 4 * TUNING.min_cost_bytes as usize;
         let warm_up_through =
             CheckpointNumber(state.progress.target.0 + u64::from(TUNING.max_feed_failures));
@@ -257,14 +275,10 @@ impl Subscription {
             );
             return;
         }
-        if is_link_busy {
-            return;
-        }
-        if parent.pushed_through < header.number
-            || guess_count < header.update_count as usize * 3 / 4
-            // No mirror below such a path accepts children.
-            || !has_root(&parent.path)
-        {
+        let is_supplied = parent.pushed_through >= header.number
+            && guess_count >= header.update_count as usize * 3 / 4;
+        // No mirror below a path without a root accepts children.
+        if !(is_supplied || is_link_busy) || !has_root(&parent.path) {
             self.raise_score(state, events, header.number, 2, None);
         } else {
             parent.failure_score = parent.failure_score.saturating_sub(1);
@@ -292,8 +306,7 @@ impl Subscription {
         }
     }
 
-    /// Resumes the search if `peer` is upstream. One that replaces an authority needs no delay,
-    /// since it does not add to the feeds that authorities serve.
+    /// Resumes the search if `peer` is upstream.
     pub fn remove_upstream_peer(&mut self, state: &State, events: &mut Events, peer: NodeId) {
         if self.get_upstream_peer() != Some(peer) {
             return;
@@ -302,19 +315,12 @@ impl Subscription {
             tracing::debug!(parent = %peer, score = parent.failure_score, "leaving the feed parent");
             // Deeper peers may be descendants, whose offers this loss has made void.
             let is_deeper = |other: &&Peer| {
-                other.feed_depth.is_some_and(|depth| usize::from(depth) > parent.path.len())
+                other.feed_offer.is_some_and(|offer| usize::from(offer.depth) > parent.path.len())
             };
             for other in state.peers.iter().filter(is_deeper) {
                 events.emit(Event::ForgetFeedOffer(other.id));
             }
-            // Only the lost relay's children search, and their subtrees wait for them.
-            let max_delay = 2 * TUNING.timeout_margin;
-            let delay = if peer.is_authority() {
-                Duration::ZERO
-            } else {
-                draw_delay(&mut self.rng, max_delay)
-            };
-            self.root_allowed_at = Some(state.now() + delay);
+            self.search.record_loss(peer, state.now());
         }
     }
 
@@ -322,7 +328,7 @@ impl Subscription {
         if let Some(id) = self.parent() {
             events.counters.feed_parents_replaced += 1;
             events.emit(Event::Timeout(id));
-            self.root_failures.extend(id.is_authority().then_some((id, state.now())));
+            self.search.record_failed_feed(id, state.now());
         }
         self.cancel_subscription(state, events);
     }
@@ -359,7 +365,7 @@ impl Subscription {
         } else if deadline <= now {
             events.emit(Event::Timeout(parent.id));
             // Other candidates may have failed together with the parent, so they must renew their offers.
-            for peer in state.peers.iter().filter(|peer| peer.feed_depth.is_some()) {
+            for peer in state.peers.iter().filter(|peer| peer.feed_offer.is_some()) {
                 events.emit(Event::ForgetFeedOffer(peer.id));
                 events.emit(Event::Poll { id: peer.id, follow: peer.is_followed });
             }
@@ -390,28 +396,4 @@ impl Subscription {
             self.replace_parent(state, events);
         }
     }
-
-    /// Prefers the shallowest mirror in the zone, then an authority there, then any other peer. After
-    /// an authority's feed has failed all are equal, because the Byzantine ones may all be in this zone.
-    fn choose_parent(&mut self, state: &State, allows_any: bool) -> Option<NodeId> {
-        let now = state.now();
-        let prefers_zone =
-            self.root_failures.values().all(|&time| time + TUNING.long_period <= now);
-        let candidates = state.list_usable_peers().filter(|peer| {
-            peer.feed_depth.is_some()
-                && (allows_any || peer.is_zone_mirror() && peer.count_failures(now) < 2)
-        });
-        let parent = candidates.min_by_key(|peer| {
-            let distance =
-                (!peer.is_zone_mirror(), prefers_zone && !peer.is_in_zone, peer.feed_depth);
-            (peer.count_failures(now), distance, self.rng.random::<u32>())
-        });
-        parent.map(|peer| peer.id)
-    }
-}
-
-/// Returns the greatest of several draws, so few mirrors of a zone draw a short delay. Those subscribe
-/// to authorities, and the rest find them before their own delays end.
-fn draw_delay(rng: &mut ChaCha8Rng, max_delay: Duration) -> Duration {
-    (0..4).map(|_| rng.random_range(Duration::ZERO..max_delay)).max().unwrap_or_default()
 }

@@ -118,12 +118,15 @@ impl SyncMachine {
     pub(super) fn advance_downloads(&mut self) {
         let now = self.state.now();
         self.advance_snapshot();
+        self.feed_delay.set_parent(&self.state, self.subscription.parent());
+        self.feed_delay.record_link_rate(&self.state, self.fetcher.take_reply_rate());
         let is_waiting = !self.backlog.is_empty() && self.subscription.parent().is_some();
-        let has_retry_budget = self.fetcher.retry_budget.is_available(&self.state);
+        let may_hedge = self.fetcher.retry_budget.is_available(&self.state)
+            && !self.feed_delay.is_delayed(&self.state);
         self.feed_congestion.observe_link(
             &self.state,
             (is_waiting, !self.fetcher.missing.is_empty()),
-            has_retry_budget,
+            may_hedge,
         );
         self.admit_checkpoints();
         self.advance_reconciliation();
@@ -133,6 +136,9 @@ impl SyncMachine {
 
         let windows = [self.find_window_demand(), self.repairer.get_window_demand()];
         let accepts_chunks = !self.store_queue.is_full() && !self.store_queue.is_disk_full();
+        let limit =
+            self.feed_delay.limit_downloads(&self.state, self.fetcher.get_in_flight_bytes());
+        self.fetcher.limit_chunk_requests(limit);
         let deadline = self.fetcher.advance(&self.state, &mut self.events, windows, accepts_chunks);
         self.timers.set_deadline(Timer::Fetch, deadline);
 
@@ -153,6 +159,7 @@ impl SyncMachine {
         while let Some(resolution) = self.reconciler.poll_resolution() {
             match resolution {
                 Resolution::Complete(chunks, header, updates) => {
+                    self.state.progress.prefetched.insert(header.number);
                     // The children then wait neither for this node's disk nor for hashing.
                     if self.relay.child_count() > 0 {
                         self.events.start_job(Job::CacheUpdates(header, Payload::Hashed(updates)));
@@ -198,7 +205,11 @@ impl SyncMachine {
         } else {
             Duration::ZERO
         };
-        self.has_manifest_capacity().then_some(WindowDemand { first, delay })
+        self.has_manifest_capacity().then_some(WindowDemand {
+            first,
+            delay,
+            feed_parent: self.subscription.parent(),
+        })
     }
 
     /// Starts on the checkpoints of the backlog that have come within the reorder window.
@@ -215,7 +226,11 @@ impl SyncMachine {
                 self.relay.push_window(state, events, checkpoint.window());
             }
             let guess = self.pool.take_guess(&manifest.cut, state.now());
-            let is_link_busy = self.feed_congestion.is_busy(state);
+            // In a chain of narrow links, another peer's manifest often precedes the parent's push.
+            let is_complete = guess.update_count() >= manifest.header.update_count as usize;
+            let is_link_busy = self.feed_congestion.is_busy(state)
+                || self.feed_delay.is_link_narrow(state)
+                    && (is_complete || !self.fetcher.missing.is_empty());
             self.subscription.score_checkpoint(
                 state,
                 events,
@@ -244,16 +259,21 @@ impl SyncMachine {
         {
             return false;
         }
-        let (is_streaming, budget) =
-            (self.subscription.is_streaming(state.now()), &mut self.fetcher.retry_budget);
+        let is_idle = self.fetcher.missing.is_empty() && self.reconciler.is_idle();
+        let may_hedge = (is_idle || !self.feed_delay.is_delayed(state))
+            && self.fetcher.retry_budget.is_available(state)
+            && self.feed_delay.has_room_for_hedge(state, manifest.count_chunk_bytes());
+        let is_streaming = self.subscription.is_streaming(state.now());
         match self.feed_congestion.decide_on_checkpoint(
             state,
             (number, verified_at),
             is_streaming,
-            budget.is_available(state),
+            may_hedge,
         ) {
             LateFeedDecision::Fetch => {}
-            LateFeedDecision::Hedge => budget
+            LateFeedDecision::Hedge => self
+                .fetcher
+                .retry_budget
                 .charge_bytes((manifest.count_chunk_bytes() * missing_count / update_count) as u64),
             LateFeedDecision::ReplaceParent => {
                 self.subscription.replace_parent(state, &mut self.events)

@@ -32,8 +32,7 @@ impl SyncMachine {
                 peers.remove_peer(id, now);
                 self.fetcher.remove_source(id);
                 self.subscription.remove_upstream_peer(&self.state, &mut self.events, id);
-                if self.advertiser.followers().contains(&id) || self.relay.children().contains(&id)
-                {
+                if self.advertiser.followers().contains(&id) || self.relay.has_child(id) {
                     self.events.send_message(id, SyncMessage::Poll { follow: false });
                 } else {
                     self.events.actions.push_back(Action::Disconnect(id));
@@ -48,7 +47,7 @@ impl SyncMachine {
             }
             Event::ForgetFeedOffer(id) => {
                 if let Some(peer) = peers.get_mut(id) {
-                    peer.feed_depth = None;
+                    peer.feed_offer = None;
                 }
             }
             Event::Timeout(id) => {

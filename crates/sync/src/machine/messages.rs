@@ -109,7 +109,8 @@ impl SyncMachine {
                 events.send_message(peer, SyncMessage::Ack { lane, nonce })
             }
             SyncMessage::Ack { lane, nonce } => {
-                return self.uploads.handle_ack(state, FlowId { peer, lane }, nonce);
+                return self.relay.handle_ack(peer, nonce, state.now())
+                    || self.uploads.handle_ack(state, FlowId { peer, lane }, nonce);
             }
 
             SyncMessage::Busy(request) => {
@@ -127,7 +128,17 @@ impl SyncMachine {
             }
 
             SyncMessage::Subscribe(last_commitment) => {
-                self.relay.handle_subscribe(state, events, peer, last_commitment)
+                self.relay.handle_subscribe(state, events, (peer, false), last_commitment)
+            }
+            SyncMessage::Preempt(last_commitment) => {
+                self.relay.handle_subscribe(state, events, (peer, true), last_commitment)
+            }
+            SyncMessage::FeedMarker { nonce, sent_at_us, complete_through } => {
+                events.send_message(peer, SyncMessage::Ack { lane: Lane::Live, nonce });
+                if self.subscription.parent() == Some(peer) {
+                    self.feed_delay.record_marker(state, peer, sent_at_us);
+                    self.subscription.record_completion(complete_through);
+                }
             }
             SyncMessage::Unsubscribe => self.relay.remove_child(peer),
             SyncMessage::FeedPath(path) => {
@@ -172,7 +183,7 @@ impl SyncMachine {
                 state,
                 peer,
                 follow,
-                self.relay.get_offered_depth(),
+                self.relay.create_offer(state),
             ),
             offenders: self.evidence.sample_offenders(),
             head: Some(state.progress.stored.to_vote()),
@@ -216,7 +227,7 @@ impl SyncMachine {
         if self.subscription.parent() == Some(peer) && self.uploads.is_flooding(peer, state.now()) {
             self.subscription.replace_parent(state, events);
         }
-        let is_feed_child = self.relay.children().contains(&peer);
+        let is_feed_child = self.relay.has_child(peer);
         self.uploads.enqueue_request(state, events, (peer, is_feed_child), request)
     }
 
@@ -254,7 +265,7 @@ impl SyncMachine {
         let last = window.certificate.header.number;
         let is_requested = self.fetcher.has_request(Key::Window(first), peer);
         let is_from_parent = self.subscription.parent() == Some(peer);
-        let is_push = is_from_parent && self.subscription.get_pushed_through() < Some(last);
+        let is_push = self.subscription.is_push(peer, last);
         if !is_requested && !is_push {
             return false;
         }
@@ -272,8 +283,7 @@ impl SyncMachine {
             }
         };
         self.fetcher.handle_window(state, events, peer, &window, byte_count);
-        // Unlike a push, a reply may precede the frames of its checkpoints.
-        if !is_requested {
+        if is_push {
             self.subscription.record_push(last);
             self.relay.push_window(state, events, &window);
         }

@@ -24,7 +24,9 @@ use crate::{
     fetch::{Fetcher, Repairer, SnapshotDownload},
     fork::ForkMonitor,
     freshness::Freshness,
-    live::{FeedCongestion, FeedPool, FeedRelay, IncompleteGuesses, Reconciler, Subscription},
+    live::{
+        FeedCongestion, FeedDelay, FeedPool, FeedRelay, IncompleteGuesses, Reconciler, Subscription,
+    },
     peers::{Directory, Discovery, PeerTable, Poller, register_with},
     progress::{Mode, Progress},
     serve::{Advertiser, IngressLimiter, UploadScheduler},
@@ -60,6 +62,7 @@ pub struct SyncMachine {
     reconciler: Reconciler,
     incomplete: IncompleteGuesses,
     feed_congestion: FeedCongestion,
+    feed_delay: FeedDelay,
 
     /// Verified checkpoints that await admission, in order, each with the time of its verification.
     backlog: VecDeque<(CertifiedCheckpoint, Duration)>,
@@ -92,11 +95,12 @@ impl SyncMachine {
             discovery: Discovery::new(fork_rng()),
             poller: Poller::new(fork_rng()),
             subscription: Subscription::new(fork_rng()),
-            relay: FeedRelay::default(),
+            relay: FeedRelay::new(fork_rng()),
             pool: FeedPool::new(&config),
             reconciler: Reconciler::default(),
             incomplete: IncompleteGuesses::default(),
             feed_congestion: FeedCongestion::default(),
+            feed_delay: FeedDelay::default(),
             backlog: VecDeque::new(),
             fetcher: Fetcher::new(fork_rng()),
             repairer: Repairer::default(),
@@ -315,11 +319,9 @@ impl SyncMachine {
         self.fetcher.observe_uplink(self.uploads.estimator(), self.state.now());
         let live_peers = self.list_live_peers();
         let (state, events) = (&self.state, &mut self.events);
-        if self.uploads.take_live_overload() {
-            self.relay.shed_child(events, state.now());
-        }
+        self.relay.record_uplink_rate(self.uploads.take_reply_rate(), state.now());
         self.timers.set_deadline(Timer::Relay, self.relay.advance(state, events));
-        let deadline = self.advertiser.advance(state, events, self.relay.get_offered_depth());
+        let deadline = self.advertiser.advance(state, events, self.relay.create_offer(state));
         self.timers.set_deadline(Timer::Advertisement, deadline);
         // A node whose own disk or CPU holds it back uploads less.
         let window_share = 1.0 - self.store_queue.measure_occupancy();
@@ -353,7 +355,12 @@ impl SyncMachine {
     /// include an honest one.
     fn list_live_peers(&self) -> Vec<NodeId> {
         if self.relay.child_count() > 0 {
-            self.relay.children().iter().copied().collect()
+            // Replies yield long before a feed lags. Children that lag anyway must not keep the window closed.
+            let parent = self
+                .subscription
+                .parent()
+                .filter(|_| self.relay.have_all_children_lagged(self.state.now()));
+            self.relay.list_children().chain(parent).collect()
         } else if self.state.is_authority() {
             let peers = self.state.list_usable_peers().map(|peer| peer.id);
             peers.take(self.state.config.committee.max_faulty() + 1).collect()

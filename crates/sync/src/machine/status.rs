@@ -65,7 +65,9 @@ impl SyncMachine {
             !resumed_at.is_zero() && self.state.now() < resumed_at + TUNING.tick;
         let has_shared_queue = self.state.peers.estimate_link_delay() > TUNING.live_delay_target
             && self.state.list_usable_peers().nth(2).is_some();
-        let is_link_full = self.fetcher.is_link_limited() || has_shared_queue;
+        let is_link_full = self.fetcher.is_link_limited()
+            || has_shared_queue
+            || self.feed_delay.is_link_narrow(&self.state);
         let network = if is_link_full { Bottleneck::Link } else { Bottleneck::Peers };
         let other = if is_starved_of_cpu { Bottleneck::Cpu } else { network };
         self.store_queue.find_bottleneck().unwrap_or(other)

@@ -9,7 +9,8 @@ use std::{
 };
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, Evidence, Holdings, NodeId, Samples, VerifiedEvidence,
+    CheckpointNumber, ChunkPosition, Evidence, FeedOffer, Holdings, NodeId, Samples,
+    VerifiedEvidence,
 };
 
 use crate::{chunk_set::ChunkSet, meter::Meter, progress::RECENT_CHECKPOINT_COUNT, tuning::TUNING};
@@ -31,7 +32,7 @@ pub(crate) struct Peer {
     pub pruned_through: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
-    pub feed_depth: Option<u8>,
+    pub feed_offer: Option<FeedOffer>,
     /// Advertised chunks beyond `stored_through`.
     pub extra_chunks: ChunkSet,
     /// This replica's `stored_through` when the peer last reported its holdings.
@@ -133,7 +134,7 @@ impl Peer {
         self.pruned_through = holdings.pruned_through;
         self.stored_through = holdings.stored_through.min(MAX_HEIGHT);
         self.manifests_through = holdings.manifests_through;
-        self.feed_depth = holdings.feed_depth;
+        self.feed_offer = holdings.feed_offer;
         self.local_height_at_report = local_height;
         let limit = TUNING.reorder_window_length;
         for position in holdings.new_chunks.into_iter().take(limit) {
@@ -185,7 +186,7 @@ impl PeerTable {
             pruned_through: CheckpointNumber::GENESIS,
             stored_through: CheckpointNumber::GENESIS,
             manifests_through: CheckpointNumber::GENESIS,
-            feed_depth: None,
+            feed_offer: None,
             extra_chunks: ChunkSet::default(),
             local_height_at_report: CheckpointNumber::GENESIS,
             round_trip: None,

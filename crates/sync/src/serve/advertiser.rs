@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use quorumsync_types::{CheckpointNumber, ChunkPosition, Holdings, NodeId, SyncMessage};
+use quorumsync_types::{CheckpointNumber, ChunkPosition, FeedOffer, Holdings, NodeId, SyncMessage};
 
 use crate::{StoreReport, events::Events, fetch::is_snapshot_part, state::State, tuning::TUNING};
 
@@ -13,8 +13,8 @@ pub(crate) struct Advertiser {
     /// Chunks beyond `stored_through` that followers know of.
     announced_chunks: BTreeSet<ChunkPosition>,
     new_chunks: Vec<ChunkPosition>,
-    /// The `stored_through`, the `manifests_through` if lagging, and the feed depth of the last push.
-    pushed: (CheckpointNumber, Option<CheckpointNumber>, Option<u8>),
+    /// The `stored_through`, the `manifests_through` if lagging, and the feed offer of the last push.
+    pushed: (CheckpointNumber, Option<CheckpointNumber>, Option<FeedOffer>),
     next_push_at: Duration,
 }
 
@@ -29,7 +29,7 @@ impl Advertiser {
         state: &State,
         peer: NodeId,
         follow: bool,
-        feed_depth: Option<u8>,
+        feed_offer: Option<FeedOffer>,
     ) -> Holdings {
         let mut chunks = Vec::new();
         if !follow {
@@ -37,7 +37,7 @@ impl Advertiser {
         } else if self.followers.insert(peer) {
             chunks.extend(&self.announced_chunks);
         }
-        self.describe_holdings(state, feed_depth, chunks)
+        self.describe_holdings(state, feed_offer, chunks)
     }
 
     pub fn remove_follower(&mut self, peer: NodeId) {
@@ -67,11 +67,11 @@ impl Advertiser {
         &mut self,
         state: &State,
         events: &mut Events,
-        feed_depth: Option<u8>,
+        feed_offer: Option<FeedOffer>,
     ) -> Option<Duration> {
         let manifests_through =
             state.progress.is_lagging().then(|| self.get_manifest_range(state).1);
-        let current = (state.progress.stored.number, manifests_through, feed_depth);
+        let current = (state.progress.stored.number, manifests_through, feed_offer);
         if current == self.pushed && self.new_chunks.is_empty() {
             return None;
         } else if state.now() < self.next_push_at {
@@ -82,7 +82,7 @@ impl Advertiser {
         (self.pushed, self.next_push_at) = (current, state.now() + interval);
         let new_chunks = mem::take(&mut self.new_chunks);
         self.announced_chunks.extend(&new_chunks);
-        let message = SyncMessage::Holdings(self.describe_holdings(state, feed_depth, new_chunks));
+        let message = SyncMessage::Holdings(self.describe_holdings(state, feed_offer, new_chunks));
         events.multicast_message(self.followers.iter().copied().collect(), message);
         None
     }
@@ -90,12 +90,12 @@ impl Advertiser {
     fn describe_holdings(
         &self,
         state: &State,
-        feed_depth: Option<u8>,
+        feed_offer: Option<FeedOffer>,
         new_chunks: Vec<ChunkPosition>,
     ) -> Holdings {
         let stored_through = state.progress.stored.number;
         let (pruned_through, manifests_through) = self.get_manifest_range(state);
-        Holdings { pruned_through, stored_through, manifests_through, feed_depth, new_chunks }
+        Holdings { pruned_through, stored_through, manifests_through, feed_offer, new_chunks }
     }
 
     /// Returns the checkpoint before the first manifest that can be served, and the last one.

@@ -85,6 +85,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         SyncMessage::Request(_)
         | SyncMessage::ChunkRequest(_)
         | SyncMessage::AckRequest { .. }
+        | SyncMessage::FeedMarker { .. }
         | SyncMessage::Ack { .. } => 1,
         SyncMessage::Evidence(_) | SyncMessage::Checkpoint(_) | SyncMessage::Fork(_) => proof_cost,
         SyncMessage::PollReply(PollReply { holdings, offenders, .. }) => {
@@ -99,6 +100,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::PeersRequest { .. }
         | SyncMessage::Peers(_)
         | SyncMessage::Subscribe(_)
+        | SyncMessage::Preempt(_)
         | SyncMessage::FeedPath(_) => rare_cost,
     };
     base_cost + count_byte_tokens(byte_count)

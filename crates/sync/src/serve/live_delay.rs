@@ -23,8 +23,8 @@ pub(super) struct LiveDelay {
     /// The most bytes in flight since the last sample.
     peak_bytes: u64,
     has_seen_congestion: bool,
-    /// The samples in a row that have timed out.
-    timeout_count: u32,
+    /// Whether the last sample timed out.
+    has_timed_out: bool,
 }
 
 impl LiveDelay {
@@ -36,15 +36,6 @@ impl LiveDelay {
     /// Measures the base latency anew, in case the route has changed.
     pub fn forget_base_latency(&mut self) {
         self.base_latency = None;
-    }
-
-    /// Tells whether the delay has stayed long although the limit has fallen, and starts counting anew.
-    pub fn take_overload(&mut self) -> bool {
-        let is_overloaded = self.timeout_count >= TUNING.max_feed_failures;
-        if is_overloaded {
-            self.timeout_count = 0;
-        }
-        is_overloaded
     }
 
     pub fn record_in_flight(&mut self, byte_count: u64) {
@@ -65,7 +56,7 @@ impl LiveDelay {
         if self.nonce.take_if(|expected| *expected == nonce).is_some() {
             let latency = now - self.requested_at;
             let base_latency = self.base_latency.map_or(latency, |known| known.min(latency));
-            (self.base_latency, self.timeout_count) = (Some(base_latency), 0);
+            (self.base_latency, self.has_timed_out) = (Some(base_latency), false);
             self.resize_limit(latency > base_latency + TUNING.live_delay_target);
         }
         self.peers.contains(&peer)
@@ -82,12 +73,12 @@ impl LiveDelay {
             .base_latency
             .map_or(TUNING.request_expiry, |base| base + TUNING.download_queue_time);
         if self.nonce.take_if(|_| self.requested_at + timeout <= now).is_some() {
-            self.timeout_count += 1;
+            self.has_timed_out = true;
             self.resize_limit(true);
         }
         if self.nonce.is_none() {
             let is_idle =
-                self.peak_bytes == 0 && self.base_latency.is_some() && self.timeout_count == 0;
+                self.peak_bytes == 0 && self.base_latency.is_some() && !self.has_timed_out;
             let due_at = self.requested_at
                 + if is_idle { TUNING.feed_timeout } else { TUNING.live_delay_target };
             if self.peers.is_empty() {

@@ -14,8 +14,13 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{FlowId, client::Client, window::UploadWindow};
 use crate::{
-    Action, ReplyTicket, SyncConfig, estimator::Estimator, events::Events, progress::Progress,
-    state::State, timers::find_next_deadline, tuning::TUNING,
+    Action, ReplyTicket, SyncConfig,
+    estimator::Estimator,
+    events::Events,
+    progress::{Progress, is_recent},
+    state::State,
+    timers::find_next_deadline,
+    tuning::TUNING,
 };
 
 #[derive(Debug)]
@@ -69,12 +74,15 @@ impl UploadScheduler {
             client.history.record_request(&request, state.now());
         }
         let mut weight = client.compute_weight(state, peer);
-        // A client spreads its chunk requests over all peers, but they all depend on one window.
-        if matches!(request, DataRequest::Window { .. })
-            && !state.is_authority()
-            && weight > TUNING.min_weight
-        {
-            weight *= TUNING.window_weight_factor;
+        // A client spreads its chunk requests over all peers, but they all depend on one window. And
+        // reads wait for a recent chunk.
+        let is_urgent = match request {
+            DataRequest::Window { .. } => true,
+            DataRequest::Chunk(position) => is_recent(position.checkpoint, state.progress.target),
+            _ => false,
+        };
+        if is_urgent && !state.is_authority() && weight > TUNING.min_weight {
+            weight *= TUNING.urgent_weight_factor;
         }
         if peer.is_authority() && !state.peers.is_banned(peer) {
             // Authorities together get half of the bytes, however many mirrors ask.
@@ -125,9 +133,9 @@ impl UploadScheduler {
         self.window.handle_ack(state, flow, nonce)
     }
 
-    /// Tells whether the live traffic alone has overloaded the uplink since the last call.
-    pub fn take_live_overload(&mut self) -> bool {
-        self.window.live_delay.take_overload()
+    /// Returns the bytes per second of the fastest reply since the last call.
+    pub fn take_reply_rate(&mut self) -> f64 {
+        std::mem::take(&mut self.window.max_reply_rate)
     }
 
     pub fn estimator(&self) -> &Estimator {

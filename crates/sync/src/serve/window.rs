@@ -50,6 +50,8 @@ pub(super) struct Flow {
 #[derive(Debug)]
 pub(super) struct UploadWindow {
     pub live_delay: LiveDelay,
+    /// Unlike the estimator's rate, it is a lower bound on the uplink's.
+    pub max_reply_rate: f64,
     rng: ChaCha8Rng,
     estimator: Estimator,
     /// The bytes of running jobs and of `unmarked_bytes`.
@@ -70,6 +72,7 @@ impl UploadWindow {
         let (reserved_bytes, median_latency) = Default::default();
         Self {
             live_delay,
+            max_reply_rate: 0.0,
             rng,
             estimator,
             reserved_bytes,
@@ -165,6 +168,8 @@ impl UploadWindow {
         let round_trip = self.estimate_round_trip(state, flow);
         let sample = Sample { latency, round_trip, is_demand_limited: batch.is_demand_limited };
         self.estimator.record_delivery(batch.transfer, is_measurable.then_some(sample));
+        let rate = batch.transfer.byte_count as f64 / latency.as_secs_f64().max(1e-3);
+        self.max_reply_rate = self.max_reply_rate.max(rate);
         self.latencies.add_sample(latency);
         self.median_latency = self.latencies.compute_percentile(50);
         true

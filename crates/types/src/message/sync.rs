@@ -84,6 +84,15 @@ pub enum SyncMessage {
     Fork(Box<ForkProof>),
     /// The server has dropped the request from its queue. It may well have the data.
     Busy(DataRequest),
+    /// A `Subscribe` that may take the slot of a child with a lower [`compute_feed_priority`].
+    Preempt(Option<CommitmentDigest>),
+    /// An `AckRequest` in a feed. The sender's clock, whose origin is arbitrary, shows queueing delay.
+    /// Every frame of the checkpoints through `complete_through` precedes it, or is left out.
+    FeedMarker {
+        nonce: u64,
+        sent_at_us: u64,
+        complete_through: CheckpointNumber,
+    },
 }
 
 impl SyncMessage {
@@ -109,6 +118,8 @@ impl SyncMessage {
             | Self::DigestList { .. }
             | Self::Updates(_)
             | Self::Subscribe(_)
+            | Self::Preempt(_)
+            | Self::FeedMarker { .. }
             | Self::Unsubscribe
             | Self::FeedPath(_)
             | Self::SketchOffer(_)
@@ -144,11 +155,37 @@ pub struct Holdings {
     pub pruned_through: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
-    /// The sender's distance from its feed root, if it accepts another feed child.
-    pub feed_depth: Option<u8>,
+    /// Present if the sender has a feed to relay.
+    pub feed_offer: Option<FeedOffer>,
     /// Chunks beyond `stored_through` that were not yet announced to this follower. A checkpoint
     /// number with bit 63 set stands for the snapshot of that checkpoint, and the index for a part.
     pub new_chunks: Vec<ChunkPosition>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedOffer {
+    /// The sender's distance from its feed root.
+    pub depth: u8,
+    /// If no slot is free, the lowest priority among the sender's children.
+    pub occupant_priority: Option<u16>,
+}
+
+impl FeedOffer {
+    pub fn has_free_slot(self) -> bool {
+        self.occupant_priority.is_none()
+    }
+
+    /// Tells whether `parent`, which made this offer, would accept a `Preempt` from `applicant`.
+    pub fn is_open_to(self, parent: NodeId, applicant: NodeId) -> bool {
+        self.occupant_priority
+            .is_none_or(|lowest| lowest < compute_feed_priority(parent, applicant))
+    }
+}
+
+/// Ranks the applicants for the feed slots of `parent`. The operator assigns IDs, so nobody chooses a rank.
+pub fn compute_feed_priority(parent: NodeId, child: NodeId) -> u16 {
+    let digest = blake3::derive_key("quorumsync feed priority", &crate::encode(&(parent, child)));
+    u16::from_le_bytes([digest[0], digest[1]])
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

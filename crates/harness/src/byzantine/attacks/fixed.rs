@@ -110,7 +110,7 @@ impl Fault {
             (
                 Self::OfferNoFeed,
                 Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }),
-            ) => holdings.feed_depth = None,
+            ) => holdings.feed_offer = None,
             (Self::HideFeedRoot, Holdings(_)) => {
                 *message = SyncMessage::FeedPath(vec![identity.node_id()])
             }

@@ -1,4 +1,4 @@
-//! `take_feed_slots`: subscribes to every peer that advertises a free feed slot, never leaves one,
+//! `take_feed_slots`: takes every feed slot that is free or that it can preempt, never leaves one,
 //! and offers none itself.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,7 +78,7 @@ impl Attack for FeedSlots {
             _ => {}
         }
         if let Some(holdings) = get_holdings_mut(&mut outgoing.message) {
-            holdings.feed_depth = None;
+            holdings.feed_offer = None;
         }
         Some(outgoing)
     }
@@ -88,14 +88,20 @@ impl Attack for FeedSlots {
         self.reports.poll_peers(context);
         self.subscriptions.retain(|_, active_at| now < *active_at + FEED_TIMEOUT);
         for (peer, report) in self.reports.list_reports() {
-            let is_offered = report.holdings.feed_depth.is_some()
+            let Some(offer) = report.holdings.feed_offer else { continue };
+            let is_offered = offer.is_open_to(peer, context.identity.node_id())
                 && self.rejection_times.get(&peer).is_none_or(|&time| time < report.received_at);
             if is_offered
                 && !context.feed_parents.contains(&peer)
                 && !self.subscriptions.contains_key(&peer)
             {
                 self.subscriptions.insert(peer, now);
-                context.inject_message(vec![peer], Message::Sync(SyncMessage::Subscribe(None)));
+                let request = if offer.has_free_slot() {
+                    SyncMessage::Subscribe(None)
+                } else {
+                    SyncMessage::Preempt(None)
+                };
+                context.inject_message(vec![peer], Message::Sync(request));
                 context.count_actions(ActionKind::Subscriptions, 1);
             }
         }
