@@ -75,8 +75,10 @@ impl ParentSearch {
         let (parent, offer) = candidates.min_by_key(|(peer, offer)| {
             let failures = self.failures.get(&peer.id).map_or(0.0, |meter| meter.get_sum(now));
             let rank = failures.round() as u32 + 2 * u32::from(!offer.has_free_slot());
-            let distance = (!is_near(peer, *offer), prefers_zone && !peer.is_in_zone, offer.depth);
-            (rank, peer.count_failures(now), distance, self.rng.random::<u32>())
+            // A connection between zones may be too slow for a feed, so timeouts of chunks count less.
+            let is_remote = prefers_zone && !peer.is_in_zone;
+            let distance = (!is_near(peer, *offer), offer.depth);
+            (rank, is_remote, peer.count_failures(now), distance, self.rng.random::<u32>())
         })?;
         self.has_preempted = !offer.has_free_slot();
         Some((parent.id, offer))
