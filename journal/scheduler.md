@@ -140,7 +140,6 @@ zone takes 4.3% of its bytes from other zones, against 2.8%.
   those changes. In a trace, the authorities' live traffic was delayed by 50 to 300 ms with one chunk in flight. They cannot tell a
   starved CPU from a full uplink, so they served little more than their minimum rate.
 - The middle column's thin rows, the sweep, and the real runs other than waves and drip were measured before that removal.
-- Sweep seeds 0 to 31: 16 miss a limit. In 7 of them mirrors are still behind at the end, always with links of less than about twice
-  the live rate. The first policy left mirrors behind in 8.
 - A snapshot of 10 million accounts reaches 300 mirrors in 7.6/9.9 s, with a floor of 3.8 s. [long-paths.md](long-paths.md) continues this.
-- Seven tests in the simulator's overload suite are ignored because they miss their limits.
+- [feed-flow-control.md](feed-flow-control.md) continues with overloads. Before it, 16 of sweep seeds 0 to 31 missed a limit, and 7
+  ended with mirrors behind, against 8 for the first policy.
