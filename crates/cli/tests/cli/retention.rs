@@ -111,20 +111,20 @@ async fn only_a_mirror_with_both_settings_skips_an_outage_longer_than_its_retent
     let mirrors = nodes[1..].iter().map(|&(node, _)| node).zip(&mirror_urls);
     let client = Client::new(&ledger.genesis, vec![authority_url.clone()]).unwrap();
     let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
-    let wait_for_checkpoint = async |url, number| {
-        let node = NodeClient::new(Clone::clone(url)).unwrap();
+    let wait_for_checkpoint = async |number| {
+        let authority = NodeClient::new(authority_url.clone()).unwrap();
         let poll_status = async {
-            while !node
+            while !authority
                 .get_status()
                 .await
-                .is_ok_and(|status| status.sync.stored_through.0 >= number)
+                .is_ok_and(|status| status.stored_through.0 >= number)
             {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         };
         tokio::time::timeout(TIMEOUT, poll_status).await.unwrap();
     };
-    wait_for_checkpoint(&authority_url, 1).await;
+    wait_for_checkpoint(1).await;
     for (node, url) in mirrors.clone() {
         let mut process = create_node_command(&layout, node).spawn().unwrap();
         wait_until_ready(url).await;
@@ -135,7 +135,7 @@ async fn only_a_mirror_with_both_settings_skips_an_outage_longer_than_its_retent
         ledger.sign_update(crate::fixture::create_update_id(1, 0), create_transfer(2, 40), b"");
     let missed = client.submit(&[update]).await.remove(0).unwrap();
     // The authority takes a snapshot after every four checkpoints.
-    wait_for_checkpoint(&authority_url, missed.checkpoint.0 + 20).await;
+    wait_for_checkpoint(missed.checkpoint.0 + 20).await;
 
     for (node, url) in mirrors {
         let mut process = create_node_command(&layout, node).spawn().unwrap();
@@ -149,9 +149,16 @@ async fn only_a_mirror_with_both_settings_skips_an_outage_longer_than_its_retent
             (reply.verify(&ledger.committee), reply.balance.0),
             (Ok(()), INITIAL_BALANCE + 40)
         );
-        // The counters are published periodically, together with this height.
-        wait_for_checkpoint(url, missed.checkpoint.0).await;
-        let has_skipped = mirror.get_status().await.unwrap().sync.counters.update_bytes == 0;
+        // The counters are published periodically, so only a change shows that they follow the reply.
+        let get_counters = async || mirror.get_status().await.unwrap().sync.counters;
+        let probe_count = get_counters().await.probes_sent;
+        let poll_counters = async {
+            while get_counters().await.probes_sent == probe_count {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, poll_counters).await.unwrap();
+        let has_skipped = get_counters().await.update_bytes == 0;
         assert_eq!(has_skipped, node == skipping_mirror, "{node}");
         if has_skipped {
             let error = mirror.get_checkpoint(missed.checkpoint).await.unwrap_err();
