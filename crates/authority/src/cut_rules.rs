@@ -90,6 +90,13 @@ struct Usage {
     digests: BTreeSet<CommitmentDigest>,
 }
 
+impl Usage {
+    fn into_cut_allowances(mut self) -> Vec<Allowance> {
+        self.allowances.push(Cut::VERSION_MARKER);
+        self.allowances
+    }
+}
+
 impl CutRules<'_> {
     /// Builds a valid cut. It takes one entry from each of `streams` in turn, and stops taking from a
     /// stream at the first entry that does not fit, so that small commitments cannot starve large ones.
@@ -133,7 +140,7 @@ impl CutRules<'_> {
             timestamp_ms: usage.timestamp_ms,
             clock_readings,
             entries,
-            allowances: usage.allowances,
+            allowances: usage.into_cut_allowances(),
             fences,
             complaints,
             ends_epoch: penalties != self.parent.penalties,
@@ -159,7 +166,7 @@ impl CutRules<'_> {
             self.check_eligible(&usage, entry)?;
             self.charge_entry(&mut usage, entry)?;
         }
-        require(cut.allowances == usage.allowances, "allowances")?;
+        require(cut.allowances == usage.into_cut_allowances(), "allowances")?;
         if let Some(stale) = cut.complaints.iter().find(|signed| !self.is_usable(&signed.body)) {
             return Err(InvalidCut::UnusableComplaint(stale.signer));
         }

@@ -8,7 +8,7 @@ use quorumsync_types::{Digest, Domain, compute_balances_root, hash_subtree};
 
 /// The smallest subtree that fills all 16 lanes of BLAKE3's widest SIMD implementation.
 const PAGE_BYTES: usize = 16 * blake3::CHUNK_LEN;
-const ACCOUNTS_PER_PAGE: usize = PAGE_BYTES / size_of::<u64>();
+pub(crate) const ACCOUNTS_PER_PAGE: usize = PAGE_BYTES / size_of::<u64>();
 pub(crate) const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
 
 #[derive(Clone)]
@@ -32,6 +32,10 @@ impl BalanceTree {
     }
 
     pub(crate) fn mark_appended(&mut self, account_index: usize) {
+        // A sole page is hashed as the root, so `levels` lacks its hash as a subtree.
+        if account_index == ACCOUNTS_PER_PAGE {
+            self.mark_changed(0);
+        }
         self.is_page_dirty.resize(account_index / ACCOUNTS_PER_PAGE + 1, true);
         self.mark_changed(account_index);
     }
@@ -53,6 +57,15 @@ impl BalanceTree {
     /// Returns the root as of the last [`Self::update_root`].
     pub(crate) fn get_root(&self) -> Digest {
         self.root
+    }
+
+    /// Like [`Self::get_root`], with zeros as the hash of page 0. Requires at least two pages.
+    pub(crate) fn compute_legacy_root(&self) -> Digest {
+        let (top, lower_levels) = self.levels.split_last().expect("level 0 always exists");
+        let left = lower_levels.iter().fold(ChainingValue::default(), |left, level| {
+            merge_subtrees_non_root(&left, &level[1], MODE)
+        });
+        Digest(merge_subtrees_root(&left, &top[1], MODE).into())
     }
 
     /// Returns the hash of the non-root subtree that spans `range` of the unchanged `column`.

@@ -27,6 +27,7 @@ pub struct CheckpointBuilder {
     header: CheckpointHeader,
     state: LedgerState,
     admission: Arc<RwLock<Admission>>,
+    authority_count: usize,
 }
 
 impl CheckpointBuilder {
@@ -48,7 +49,8 @@ impl CheckpointBuilder {
         let mut admission =
             Admission::new(genesis.parameters.max_ttl_ms, header.timestamp_ms, genesis_keys);
         admission.record_keys(header.account_count, state.get_opened_keys());
-        Self { header, state, admission: Arc::new(RwLock::new(admission)) }
+        let authority_count = genesis.authority_keys.len();
+        Self { header, state, admission: Arc::new(RwLock::new(admission)), authority_count }
     }
 
     /// Adds the updates of an already executed `chunk` to the duplicate filter.
@@ -118,7 +120,8 @@ impl CheckpointBuilder {
     }
 
     /// Like [`Self::build_from_chunks`] with the cut and the `chunks` of `manifest`. It adopts the
-    /// state root of `manifest`, and adds that to `roots`, which the caller must check.
+    /// state root of `manifest`, and adds that to `roots`, which the caller must check. A legacy
+    /// root is computed instead.
     pub fn rebuild_checkpoint(
         &mut self,
         manifest: &Manifest,
@@ -126,8 +129,9 @@ impl CheckpointBuilder {
         roots: &mut RootBatch,
     ) {
         let (parent, state_root) = (self.header, manifest.header.state_root);
-        let effects =
-            self.execute_admitted(&manifest.cut, chunks, &manifest.chunks, |_| state_root);
+        let effects = self.execute_admitted(&manifest.cut, chunks, &manifest.chunks, |state| {
+            if state.has_legacy_root { state.update_state_root() } else { state_root }
+        });
         roots.add_checkpoint(&parent, state_root, &effects, &self.state);
     }
 
@@ -141,6 +145,8 @@ impl CheckpointBuilder {
     ) -> Effects {
         let byte_count: u64 = descriptors.iter().map(|chunk| u64::from(chunk.byte_count)).sum();
         let effects = self.state.execute_chunks(chunks).expect("admitted updates' payers exist");
+        // An earlier release may have signed the header of a legacy cut, so it must not change.
+        self.state.has_legacy_root &= cut.is_legacy(self.authority_count);
         let parent = self.header;
         let header = CheckpointHeader {
             format_version: parent.format_version,

@@ -8,7 +8,7 @@ use quorumsync_types::{
     compute_outcomes_root,
 };
 
-use crate::{LedgerError, LedgerState};
+use crate::{LedgerError, LedgerState, balance_tree::ACCOUNTS_PER_PAGE};
 
 /// The updates that execute while a balance is loaded from memory.
 const PREFETCH_DISTANCE: usize = 24;
@@ -39,6 +39,14 @@ impl Effects {
             update_index: self.outcomes.len() as u32,
             balance_before,
         });
+    }
+
+    /// Tells whether an applied transfer between two accounts involved one of page 0.
+    fn has_first_page_transfer(&self) -> bool {
+        self.postings.array_windows().any(|[payer, payee]| {
+            payer.update_index == payee.update_index
+                && payer.account.min(payee.account).0 < ACCOUNTS_PER_PAGE as u64
+        })
     }
 }
 
@@ -92,6 +100,7 @@ impl LedgerState {
             outcomes: Vec::with_capacity(update_count),
             postings: Vec::with_capacity(2 * update_count),
         };
+        let parent_account_count = self.balances.len();
         for chunk in chunks {
             effects.ids.extend_from_slice(&chunk.ids);
             for (index, (id, operation)) in chunk.ids.iter().zip(&chunk.operations).enumerate() {
@@ -100,6 +109,10 @@ impl LedgerState {
                 effects.outcomes.push(outcome);
             }
         }
+        let has_started_second_page =
+            parent_account_count == ACCOUNTS_PER_PAGE && self.balances.len() > ACCOUNTS_PER_PAGE;
+        self.has_legacy_root =
+            (self.has_legacy_root || has_started_second_page) && !effects.has_first_page_transfer();
         Ok(effects)
     }
 

@@ -62,7 +62,9 @@ impl RootBatch {
         state: &LedgerState,
     ) {
         let number = parent.number.next();
-        self.claims.push(RootClaim { number, state_root, keys_digest: state.keys_digest });
+        if !state.has_legacy_root {
+            self.claims.push(RootClaim { number, state_root, keys_digest: state.keys_digest });
+        }
         let openings =
             (parent.account_count as usize..state.balances.len()).map(|index| (index, None));
         let postings = (effects.postings.iter())

@@ -16,6 +16,8 @@ pub struct LedgerState {
     pub(crate) tree: BalanceTree,
     opened_keys: Vec<PublicKey>,
     pub(crate) keys_digest: Digest,
+    /// Between root checks: whether a legacy cut would have given the last checkpoint a legacy root.
+    pub(crate) has_legacy_root: bool,
 }
 
 /// A [`BalanceProof`] that still lacks the proof of its checkpoint.
@@ -46,6 +48,7 @@ impl LedgerState {
             keys_digest: opened_keys.chunks(1).fold(genesis.keys_digest, extend_keys_digest),
             balances,
             opened_keys,
+            has_legacy_root: false,
         };
         state.check_state_root(header)?;
         Ok(state)
@@ -65,9 +68,18 @@ impl LedgerState {
         &self.opened_keys
     }
 
+    /// Tells whether the last checked root is a legacy root, as docs/formats.md defines it. That
+    /// omits the first 2,048 balances, so it supports neither a balance proof nor a snapshot.
+    pub fn has_legacy_root(&self) -> bool {
+        self.has_legacy_root
+    }
+
     /// Fails unless this is the state at `header`. The cost is that of hashing each 16 KiB page
     /// of balances that changed since the previous root.
     pub fn check_state_root(&mut self, header: &CheckpointHeader) -> Result<(), LedgerError> {
+        if self.has_legacy_root {
+            self.has_legacy_root = self.update_complete_root() != header.state_root;
+        }
         LedgerError::check_match(
             self.update_state_root() == header.state_root,
             "state root",
@@ -76,6 +88,14 @@ impl LedgerState {
     }
 
     pub(crate) fn update_state_root(&mut self) -> Digest {
+        let complete_root = self.update_complete_root();
+        if self.has_legacy_root {
+            return compute_state_root(self.tree.compute_legacy_root(), self.keys_digest);
+        }
+        complete_root
+    }
+
+    fn update_complete_root(&mut self) -> Digest {
         self.tree.update_root(&self.balances);
         compute_state_root(self.tree.get_root(), self.keys_digest)
     }
@@ -107,6 +127,7 @@ impl LedgerState {
             self.balances[index] = newer.balances[index];
         }
         self.keys_digest = newer.keys_digest;
+        self.has_legacy_root = newer.has_legacy_root;
         self.tree = newer.tree.clone();
     }
 

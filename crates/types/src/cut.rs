@@ -23,7 +23,8 @@ pub struct Cut {
     /// The readings that justify `timestamp_ms`.
     pub clock_readings: Vec<Signed<ClockReading>>,
     pub entries: Vec<CutEntry>,
-    /// What each stream may still order after this cut, by authority index.
+    /// What each stream may still order after this cut, by authority index. Except in a legacy cut,
+    /// [`Self::VERSION_MARKER`] follows.
     pub allowances: Vec<Allowance>,
     pub fences: Vec<Signed<FenceNonce>>,
     /// The complaints that justify new `penalties`, sorted by signer.
@@ -35,6 +36,15 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// Distinguishes a cut from every cut that peer protocol 4 and earlier accepted, in the same
+    /// encoding.
+    pub const VERSION_MARKER: Allowance = Allowance { update_count: 0, byte_count: 0 };
+
+    /// Tells whether this valid cut lacks [`Self::VERSION_MARKER`].
+    pub fn is_legacy(&self, authority_count: usize) -> bool {
+        self.allowances.len() == authority_count
+    }
+
     pub fn compute_digest(&self) -> CutDigest {
         CutDigest(const { Domain::new("cut") }.hash_value(self))
     }

@@ -87,7 +87,8 @@ impl Authority {
     pub(super) fn receive_cut(&mut self, sender: AuthorityIndex, cut: Arc<Cut>) {
         let mut per_authority_lengths = [
             cut.clock_readings.len(),
-            cut.allowances.len(),
+            // One is `Cut::VERSION_MARKER`.
+            cut.allowances.len().saturating_sub(1),
             cut.fences.len(),
             cut.complaints.len(),
             cut.penalties.len(),

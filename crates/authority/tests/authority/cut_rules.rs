@@ -43,6 +43,10 @@ fn derived_fields_must_be_exact() {
     assert_rejected!(WrongField("timestamp_ms"), |cut, _| cut.timestamp_ms += 1);
     assert_rejected!(WrongField("allowances"), |cut, _| cut.allowances[2].update_count = 0);
     assert_rejected!(WrongField("allowances"), |cut, _| cut.allowances[1].byte_count += 1);
+    assert_rejected!(WrongField("allowances"), |cut, _| {
+        cut.allowances.truncate(4);
+        assert!(cut.is_legacy(4));
+    });
     assert_rejected!(WrongField("ends_epoch"), |cut, _| cut.ends_epoch = true);
     assert_rejected!(WrongField("penalties"), |cut, _| {
         let (leader, penalized_at) = (AuthorityIndex(2), cut.number);

@@ -11,6 +11,7 @@ mod fork;
 mod genesis;
 mod health;
 mod history;
+mod legacy_root;
 mod partition;
 mod peer_connections;
 mod processes;

@@ -11,7 +11,6 @@ use crate::{
     processes::{FENCE_MESSAGE, NodeProcesses},
 };
 
-const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/0.1.0.tar.xz");
 pub const PRUNED_MIRROR: NodeId = NodeId::Mirror(MirrorId(1));
 /// The sum of the saved transfers to account 2.
 const TRANSFERRED_AMOUNT: u64 = 210;
@@ -21,9 +20,14 @@ pub fn extract_released_data() -> NodeProcesses {
     let storage = StorageSettings { index_run_kib: 128, ..StorageSettings::default() };
     let mirrors = [MIRROR, PRUNED_MIRROR].map(|node| (node, storage.clone()));
     let processes = NodeProcesses::create(TestLedger::new(9, 4, 74), &mirrors);
-    let mut command = Command::new("tar");
-    run_command(command.args(["-xf", ARCHIVE_PATH]).current_dir(&processes.directory)).unwrap();
+    extract_archive("0.1.0", &processes);
     processes
+}
+
+pub fn extract_archive(name: &str, processes: &NodeProcesses) {
+    let path = format!("{}/tests/released/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let mut command = Command::new("tar");
+    run_command(command.args(["-xf", &path]).current_dir(&processes.directory)).unwrap();
 }
 
 #[tokio::test]

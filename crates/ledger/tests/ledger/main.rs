@@ -2,6 +2,7 @@
 
 mod admission;
 mod execution;
+mod growth;
 mod roots;
 
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};

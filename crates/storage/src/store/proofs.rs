@@ -28,6 +28,10 @@ impl StoreReader {
     pub fn prove_balances(&self, accounts: &[AccountId]) -> Result<(Balances, BalanceProof)> {
         let (balances, opening) = {
             let published = self.shared.published.read();
+            if published.state.has_legacy_root() {
+                let number = published.index.header.number;
+                return Err(StorageError::Unavailable { part: "state root", number });
+            }
             (published.get_balances(accounts), published.state.open_balances(accounts))
         };
         let proof = opening.into_proof(self.prove_checkpoint(balances.header.number)?);

@@ -5,6 +5,7 @@ mod damage;
 mod directory;
 mod evidence;
 mod history;
+mod legacy_root;
 mod node;
 mod oracle;
 mod pruning;

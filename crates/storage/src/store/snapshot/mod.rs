@@ -160,6 +160,10 @@ impl Snapshots {
 
     /// Tells whether enough log precedes `replay` since the last undamaged snapshot.
     pub(super) fn is_due(&self, replay: &Replay) -> bool {
+        // The state root is a snapshot's only checksum.
+        if replay.state.has_legacy_root() {
+            return false;
+        }
         let scheduled = *self.scheduled.lock();
         let previous = scheduled.unwrap_or_else(|| self.get_restart_header());
         get_replay_cost(&replay.header) - get_replay_cost(&previous)

@@ -1,0 +1,31 @@
+# Opening account 2048 certified a wrong state root
+
+**Found by** an independent tester (a model), in plain use on real processes.
+
+**Symptom.** After the 2,049th account was opened in a checkpoint without a transfer, balance proofs and `verify` failed.
+After a restart every node exited at every start. Both releases had it.
+
+**Cause.** `BalanceTree` caches one hash per page of 2,048 balances. A sole page is hashed as the root, so its hash as a
+subtree was never stored. When a second page appeared and the first was unchanged, zeros stood in for it. All authorities
+made the same mistake, so they certified it. A restart executes many checkpoints in a batch, got the right root, and stopped.
+The old test always made a transfer in the checkpoint that opened an account.
+
+**Fix.** The second page marks the first as changed. The rest is compatibility:
+
+- Execution tracks whether the old code would have omitted page 0. Only then does a root check also accept that one root.
+- No snapshot is written or loaded at such a root, and no balance proof is served.
+- An authority may have signed such a header just before the upgrade, and must never sign another at that number. If two of
+  four had signed, refusing to sign again would halt the ledger, so all must build the same header as the old code did.
+  The header therefore depends on the cut alone: new cuts carry one extra allowance, voters reject cuts without it, and a
+  cut without it builds the old root. The first new cut has a complete root, even on an idle ledger.
+
+**Rejected.** Choosing the root from the local signing state splits the committee, since only some have signed. A new field
+in `Cut` would make every new manifest look damaged to the earlier releases. The first version of the marker missed the
+size check in `receive_cut`, which I found by reading before it ran.
+
+**Tests.** `ledger/tests/ledger/growth.rs` compares building, following, batched, audited, restarted and snapshot-started
+states with a plain model across leaf, page, level and part boundaries. `cli/tests/cli/legacy_root.rs` starts the data that
+c4975ef wrote and could not start itself. `storage/tests/storage/legacy_root.rs` covers proofs and snapshots.
+
+**Cost.** 16 bytes per cut, and peer protocol 5. A snapshot at a legacy root has no checksum of page 0, so it still counts as
+damaged, and a start replays from an earlier one or from genesis.
