@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{Allowance, CutEntry, Genesis};
+use quorumsync_types::{Allowance, CutEntry, Genesis, MAX_COMMITMENT_UPDATES};
 
 use crate::budget::Cost;
 
@@ -45,7 +45,7 @@ impl Limits {
                 byte_count: byte_count * burst_seconds,
             },
             batch_interval: Duration::from_millis((authority_count * 5 / 2).clamp(50, 100)),
-            max_commitment_updates: update_count.min(1024),
+            max_commitment_updates: update_count.min(MAX_COMMITMENT_UPDATES as u64),
             max_commitment_bytes: byte_count.min(256 << 10),
             max_cut_bytes: (byte_count * authority_count).min(256 << 20),
         }

@@ -20,6 +20,11 @@ pub fn create_event_queues() -> (EventSender, EventReceiver) {
 }
 
 impl EventSender {
+    /// Tells whether the task has stopped, or this role lacks it.
+    pub fn is_closed(&self) -> bool {
+        self.0[0].is_closed()
+    }
+
     /// Drops `event` if the task has stopped, or if this role lacks it.
     pub fn send_event(&self, event: NetworkEvent) {
         let index = match &event {

@@ -8,7 +8,7 @@ use crate::event_queues::EventSender;
 /// What each task receives of one network event.
 pub struct RoutedEvent {
     pub sync: Option<NetworkEvent>,
-    /// A mirror drops this part.
+    /// A mirror has no use for this part.
     pub authority: Option<NetworkEvent>,
 }
 
@@ -39,6 +39,10 @@ pub(crate) struct EventRouter {
 
 impl Inbound for EventRouter {
     fn deliver(&self, event: NetworkEvent) {
+        // A mirror has only the sync task, whose rate limit must see every message.
+        if self.authority.is_closed() {
+            return self.sync.send_event(event);
+        }
         let routed = route_event(event);
         if let Some(event) = routed.sync {
             self.sync.send_event(event);
@@ -46,5 +50,29 @@ impl Inbound for EventRouter {
         if let Some(event) = routed.authority {
             self.authority.send_event(event);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use quorumsync_types::{Envelope, Lease, MirrorId};
+
+    use super::*;
+    use crate::event_queues::create_event_queues;
+
+    #[test]
+    fn probe_to_a_mirror_reaches_the_rate_limit_of_its_sync_task() {
+        let (sync, mut receiver) = create_event_queues();
+        let router = EventRouter { sync, authority: create_event_queues().0 };
+        router.deliver(NetworkEvent::Received(Envelope {
+            sender: MirrorId(1).into(),
+            message: Message::Probe { nonce: 1 },
+            byte_count: 9,
+            lease: Lease::default(),
+        }));
+        let mut events = Vec::new();
+        receiver.receive_batch(&mut events).now_or_never();
+        assert_eq!(events.len(), 1);
     }
 }

@@ -9,7 +9,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumsync_types::{Committee, Evidence, ForkRecord, Incident, NodeId, VerifiedEvidence};
+use quorumsync_types::{
+    Committee, Evidence, ForkRecord, Incident, MAX_EVIDENCE_BYTES, NodeId, VerifiedEvidence,
+    encoded_len,
+};
 
 use crate::{DataDirectory, StateFile, Stored, error::Result, incident_log::IncidentLog};
 
@@ -72,12 +75,13 @@ impl EvidenceStore {
     }
 
     /// Durably saves `evidence`. Returns `false` if it is already saved, or if its offender
-    /// already has [`MAX_PROOFS_PER_OFFENDER`] proofs.
+    /// already has [`MAX_PROOFS_PER_OFFENDER`] proofs, one of them of this kind.
     pub fn save_evidence(&self, evidence: &VerifiedEvidence) -> Result<bool> {
         let mut proofs = self.proofs.lock();
         let offender = evidence.offender();
         let saved = proofs.entry(offender).or_default();
-        if saved.len() >= MAX_PROOFS_PER_OFFENDER
+        let has_kind = saved.iter().any(|stored| stored.evidence.kind() == evidence.kind());
+        if (has_kind && saved.len() >= MAX_PROOFS_PER_OFFENDER)
             || saved.iter().any(|stored| stored.evidence == *evidence)
         {
             return Ok(false);
@@ -120,6 +124,13 @@ impl EvidenceStore {
             let expected = evidence.encode_file(self.directory.get_ledger_id());
             self.directory.scrub_file(&path[root_length..], &expected)
         })
+    }
+
+    /// Returns a proof against `offender` that a peer accepts. Earlier releases saved larger ones.
+    pub fn find_proof_for_peer(&self, offender: NodeId) -> Option<Evidence> {
+        let proofs = self.proofs.lock();
+        let mut saved = proofs.get(&offender)?.iter().map(|stored| &*stored.evidence);
+        saved.find(|evidence| encoded_len(evidence) <= MAX_EVIDENCE_BYTES).cloned()
     }
 
     /// Returns every proof, ordered by offender.

@@ -7,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{Envelope, Lease, NetworkEvent};
+use quorumsync_types::{Envelope, Lease, Message, NetworkEvent};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::OwnedSemaphorePermit,
     time::{Instant, timeout},
 };
@@ -106,7 +106,11 @@ async fn receive_messages(
         }
         let cost = limits.compute_receive_cost(byte_count) as u32;
         let lease = Lease::new(link.receive_budget.clone().acquire_many_owned(cost).await);
-        let message = read_body(&mut reader, byte_count).await?;
+        let tag = reader.read_u8().await?;
+        if Message::is_committee_tag(tag) && !link.is_permanent {
+            return Err(ConnectionError::WrongRole { tag });
+        }
+        let message = read_body(&mut [tag].chain(&mut reader), byte_count).await?;
         if message.lane() != link.lane {
             return Err(ConnectionError::WrongLane { expected: link.lane, actual: message.lane() });
         }

@@ -59,6 +59,8 @@ pub(crate) enum ConnectionError {
     FrameTooLarge { byte_count: usize, limit: usize },
     #[error("a message of lane {actual:?} arrived on lane {expected:?}")]
     WrongLane { expected: Lane, actual: Lane },
+    #[error("a message with tag {tag} is allowed only between authorities")]
+    WrongRole { tag: u8 },
     #[error(transparent)]
     Invalid(#[from] InvalidData),
 }
@@ -79,6 +81,7 @@ impl ConnectionError {
             | Self::WrongKey { .. }
             | Self::FrameTooLarge { .. }
             | Self::WrongLane { .. }
+            | Self::WrongRole { .. }
             | Self::Invalid(_) => FailureKind::Mismatch,
         };
         PeerFailure { kind, detail: self.to_string() }

@@ -45,8 +45,9 @@ pub(crate) struct Link {
     /// Wakes [`Self::wait_for_dial_request`].
     dial_requested: Notify,
     send_limits: LaneLimits,
-    /// Whether to reconnect with nothing to send, which prompts both sides to resend.
-    is_permanent: bool,
+    /// Whether both ends are authorities. They reconnect with nothing to send, which prompts both
+    /// sides to resend.
+    pub is_permanent: bool,
     created_at: Instant,
     state: Mutex<LinkState>,
     /// Keeps connection events in order. Unlike `state`, it is held while `Inbound` runs, which

@@ -5,6 +5,9 @@ use bytes::Bytes;
 
 use crate::{CommitmentDigest, CutEntry, Domain, Signable, Signed, UpdateDigest};
 
+/// The most updates in a commitment, at any stream rate.
+pub const MAX_COMMITMENT_UPDATES: usize = 1024;
+
 /// One batch of a stream. Its owner is the signer of the enclosing [`Signed`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Commitment {
@@ -45,5 +48,6 @@ impl Signed<Commitment> {
 pub struct CommitmentBatch {
     pub commitment: Signed<Commitment>,
     /// Not parsed on decoding, because a malformed body is evidence against the owner.
+    #[borsh(deserialize_with = "crate::deserialize_bounded_vec::<MAX_COMMITMENT_UPDATES, _>")]
     pub bodies: Vec<Bytes>,
 }

@@ -1,5 +1,7 @@
 //! Canonical encoding and domain-separated hashing.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::InvalidData;
@@ -19,6 +21,19 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, InvalidData> {
     borsh::from_slice(bytes).map_err(|error| InvalidData::malformed("encoding", error))
 }
 
+/// Decodes a `Vec` of at most `MAX_LENGTH` elements, for `#[borsh(deserialize_with)]`. A list whose
+/// elements are much larger in memory than encoded needs this bound.
+pub fn deserialize_bounded_vec<const MAX_LENGTH: usize, T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > MAX_LENGTH {
+        let detail = format!("list length {length} exceeds the limit of {MAX_LENGTH}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, detail));
+    }
+    (0..length).map(|_| T::deserialize_reader(reader)).collect()
+}
+
 /// Separates the digests and signatures of one message type from all others.
 ///
 /// A domain is the BLAKE3 key `quorumsync/1/<name>`, padded with zero bytes.
@@ -30,6 +45,7 @@ impl Domain {
     pub const CHUNK: Self = Self::new("chunk");
     pub const CHUNK_LIST: Self = Self::new("chunk-list");
     pub const OUTCOMES: Self = Self::new("outcomes");
+    pub const UPDATE: Self = Self::new("update");
 
     /// Panics, at compile time in a constant, if `name` exceeds 19 bytes.
     pub const fn new(name: &str) -> Self {

@@ -2,15 +2,23 @@
 //!
 //! No proof depends on state or time, and each needs a signature that an honest node never makes.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
     CheckpointProof, CheckpointVote, ChunkDescriptor, ChunkDigest, ChunkPosition, Commitment,
-    Committee, Credential, Digest, Domain, FORMAT_VERSION, Identity, InvalidData, LedgerId, NodeId,
-    Signable, Signature, Signed, UpdateDigest, UpdateView, compute_chunk_list_root, decode, encode,
-    require_match,
+    Committee, Credential, Digest, Domain, FORMAT_VERSION, Identity, InvalidData, LedgerId,
+    MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, NodeId, Signable, Signature, Signed, SliceProof,
+    UpdateDigest, UpdateView, compute_chunk_list_root, decode, encode, encoded_len, require_match,
 };
+
+/// The largest proof that a node accepts from a peer, and so can pass on. Every proof that an honest
+/// node makes is smaller.
+pub const MAX_EVIDENCE_BYTES: usize = MAX_CHUNK_BYTES;
+/// The first byte that no valid update has.
+const EXCESS_RANGE: Range<usize> = MAX_UPDATE_BYTES..MAX_UPDATE_BYTES + 1;
 
 /// What a server asserts about the bytes of one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -87,6 +95,8 @@ pub enum Evidence {
     ConflictingCommitments([Signed<Commitment>; 2]),
     /// One authority signed two headers at one number.
     ConflictingHeaders([Signed<CheckpointVote>; 2]),
+    /// The committed update `digest` exceeds [`MAX_UPDATE_BYTES`], since `excess` reveals a later byte.
+    OversizedUpdate { commitment: Signed<Commitment>, digest: UpdateDigest, excess: SliceProof },
 }
 
 impl Evidence {
@@ -97,6 +107,7 @@ impl Evidence {
         match self {
             Self::WrongChunk { claim, .. } | Self::WrongUpdates { claim } => claim.server.node_id(),
             Self::InvalidUpdate { commitment, .. }
+            | Self::OversizedUpdate { commitment, .. }
             | Self::ConflictingCommitments([commitment, _]) => commitment.signer.into(),
             Self::ConflictingHeaders([vote, _]) => vote.signer.into(),
         }
@@ -107,13 +118,30 @@ impl Evidence {
         match self {
             Self::WrongChunk { .. } => "wrong_chunk",
             Self::WrongUpdates { .. } => "wrong_updates",
-            Self::InvalidUpdate { .. } => "invalid_update",
+            Self::InvalidUpdate { .. } | Self::OversizedUpdate { .. } => "invalid_update",
             Self::ConflictingCommitments(_) => "conflicting_commitments",
             Self::ConflictingHeaders(_) => "conflicting_headers",
         }
     }
 
+    /// Returns a proof of the same offence in at most [`MAX_EVIDENCE_BYTES`].
     pub fn verify(self, committee: &Committee) -> Result<VerifiedEvidence, InvalidData> {
+        let evidence = match self {
+            Self::InvalidUpdate { commitment, body } if body.len() > MAX_UPDATE_BYTES => {
+                let excess = SliceProof::build(Domain::UPDATE, &body, &[EXCESS_RANGE]);
+                Self::OversizedUpdate { commitment, digest: UpdateDigest::compute(&body), excess }
+            }
+            other => other,
+        };
+        let byte_count = encoded_len(&evidence);
+        if byte_count > MAX_EVIDENCE_BYTES {
+            let detail = format!("{byte_count} bytes exceed the limit of {MAX_EVIDENCE_BYTES}");
+            return Err(InvalidData::malformed("evidence", detail));
+        }
+        evidence.verify_offence(committee)
+    }
+
+    fn verify_offence(self, committee: &Committee) -> Result<VerifiedEvidence, InvalidData> {
         if self.shows_offence(committee)? {
             return Ok(VerifiedEvidence(Box::new(self)));
         }
@@ -155,6 +183,11 @@ impl Evidence {
                 (commitment.incarnation, commitment.sequence)
             })?,
             Self::ConflictingHeaders(pair) => is_equivocation(pair, committee, |vote| vote.number)?,
+            Self::OversizedUpdate { commitment, digest, excess } => {
+                commitment.verify(committee)?;
+                commitment.body.update_digests.contains(digest)
+                    && excess.verify(Domain::UPDATE, &digest.0)?.get_bytes(EXCESS_RANGE).is_ok()
+            }
         })
     }
 
@@ -167,7 +200,7 @@ impl Evidence {
         encode(&(Self::FILE_MAGIC, FORMAT_VERSION, ledger_id, self))
     }
 
-    /// Decodes and verifies the content of an evidence file.
+    /// Decodes and verifies the content of an evidence file, of any size.
     pub fn verify_file(
         content: &[u8],
         committee: &Committee,
@@ -180,7 +213,7 @@ impl Evidence {
         };
         let (ledger_id, evidence): (LedgerId, Self) = decode(rest)?;
         committee.check_ledger_id(ledger_id)?;
-        evidence.verify(committee)
+        evidence.verify_offence(committee)
     }
 }
 

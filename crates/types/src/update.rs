@@ -57,7 +57,7 @@ pub enum Outcome {
 impl UpdateDigest {
     /// Hashes `bytes`, which need not be a valid update.
     pub fn compute(bytes: &[u8]) -> Self {
-        Self(const { Domain::new("update") }.hash_bytes(bytes))
+        Self(Domain::UPDATE.hash_bytes(bytes))
     }
 }
 

@@ -14,7 +14,7 @@ use quorumsync_sync::{
 };
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, DataRequest,
-    Evidence, Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
+    Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
 };
 
 use super::skip_recoverable;
@@ -126,9 +126,7 @@ impl Responder {
     }
 
     fn find_evidence(&self, offender: NodeId) -> Option<SyncMessage> {
-        let proofs = self.evidence.list_evidence();
-        let proof = proofs.iter().find(|proof| proof.evidence.offender() == offender)?;
-        Some(SyncMessage::Evidence(Box::new(Evidence::clone(&proof.evidence))))
+        Some(SyncMessage::Evidence(Box::new(self.evidence.find_proof_for_peer(offender)?)))
     }
 
     /// Evicts old checkpoints. Also returns the numbers that may be loaded from the store.

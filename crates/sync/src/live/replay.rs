@@ -2,7 +2,12 @@
 //!
 //! Without them, every mirror below the subscriber would have to download the same gap by itself.
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use quorumsync_types::{
     CommitmentDigest, Cut, FeedFrame, NodeId, Signed, SyncMessage, encoded_len,
@@ -53,10 +58,6 @@ struct Entry {
 }
 
 impl Entry {
-    fn has_batch(&self, is_match: impl Fn(CommitmentDigest) -> bool) -> bool {
-        self.frame.get_body().batches.iter().any(|batch| is_match(batch.commitment))
-    }
-
     fn replay_frame(&mut self, state: &State, peer: NodeId) -> Option<SyncMessage> {
         if self.recipients.len() >= TUNING.max_feed_children || self.recipients.contains(&peer) {
             return None;
@@ -69,6 +70,9 @@ impl Entry {
 #[derive(Debug, Default)]
 pub(super) struct ReplayBuffer {
     entries: VecDeque<Entry>,
+    /// Each batch's tag, with its entry's index plus `evicted_count`.
+    tags: BTreeSet<(CommitmentDigest, usize)>,
+    evicted_count: usize,
     total_cost: usize,
 }
 
@@ -76,7 +80,9 @@ impl ReplayBuffer {
     pub fn add_frame(&mut self, frame: Frame, recipients: Vec<NodeId>, now: Duration) {
         let cost = encoded_len(frame.get_body()).max(TUNING.min_cost_bytes as usize);
         self.total_cost += cost;
-        let streamed_count = recipients.len();
+        let (streamed_count, sequence) =
+            (recipients.len(), self.evicted_count + self.entries.len());
+        self.tags.extend(frame.get_body().batches.iter().map(|batch| (batch.commitment, sequence)));
         self.entries.push_back(Entry { frame, cost, added_at: now, recipients, streamed_count });
         self.evict_frames(now);
     }
@@ -84,7 +90,7 @@ impl ReplayBuffer {
     /// Returns the time of the first frame that a peer lacks whose last batch was `commitment`, if that
     /// batch is retained.
     pub fn find_resume_time(&self, commitment: CommitmentDigest) -> Option<Duration> {
-        let entry = self.entries.iter().find(|entry| entry.has_batch(|tag| tag == commitment))?;
+        let entry = &self.entries[self.find_entry_indexes(commitment).next()?];
         // Roots publish commitments in slightly different orders, so a replay starts a little earlier.
         Some(entry.added_at.saturating_sub(TUNING.frame_delay * 3 / 5))
     }
@@ -109,17 +115,19 @@ impl ReplayBuffer {
         cut: &Cut,
     ) -> Vec<SyncMessage> {
         let is_streamed = |entry: &Entry| entry.recipients[..entry.streamed_count].contains(&peer);
-        let is_in_cut = |entry: &Entry| {
-            entry.has_batch(|tag| cut.entries.iter().any(|ordered| ordered.digest == tag))
-        };
-        let (streamed, withheld): (Vec<_>, Vec<_>) =
-            self.entries.iter_mut().partition(|entry| is_streamed(entry));
-        if withheld.is_empty() || !streamed.iter().any(|entry| is_in_cut(entry)) {
+        let indexes: BTreeSet<_> = cut
+            .entries
+            .iter()
+            .flat_map(|ordered| self.find_entry_indexes(ordered.digest))
+            .collect();
+        if !indexes.iter().any(|&index| is_streamed(&self.entries[index])) {
             return Vec::new();
         }
-        let missed =
-            withheld.into_iter().filter(|entry| entry.added_at >= start && is_in_cut(entry));
-        missed.filter_map(|entry| entry.replay_frame(state, peer)).collect()
+        let replay_entry = |index: usize| {
+            let entry = &mut self.entries[index];
+            (entry.added_at >= start).then(|| entry.replay_frame(state, peer))?
+        };
+        indexes.into_iter().filter_map(replay_entry).collect()
     }
 
     pub fn evict_frames(&mut self, now: Duration) {
@@ -127,6 +135,52 @@ impl ReplayBuffer {
             self.total_cost > TUNING.max_replay_bytes || entry.added_at + TUNING.feed_timeout <= now
         }) {
             self.total_cost -= entry.cost;
+            for batch in &entry.frame.get_body().batches {
+                self.tags.remove(&(batch.commitment, self.evicted_count));
+            }
+            self.evicted_count += 1;
+        }
+    }
+
+    /// Yields the indexes of the entries that have a batch of `commitment`, oldest first.
+    fn find_entry_indexes(&self, commitment: CommitmentDigest) -> impl Iterator<Item = usize> {
+        let matches = self.tags.range((commitment, 0)..=(commitment, usize::MAX));
+        matches.map(|(_, sequence)| sequence - self.evicted_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use quorumsync_types::{Domain, FeedBatch};
+
+    use super::*;
+
+    /// A scan per lookup would make 4e10 comparisons, and the index makes about 6e6.
+    #[test]
+    fn lookup_of_a_tag_does_not_scan_the_retained_batches() {
+        const BATCH_COUNT: u64 = 100_000;
+        let create_tag = |index: u64| CommitmentDigest(Domain::new("test").hash_value(&index));
+        let list_tags = |frame| (frame * BATCH_COUNT..(frame + 1) * BATCH_COUNT).map(create_tag);
+        let get_time = |frame| Duration::from_millis(100 * (frame + 1));
+        let mut buffer = ReplayBuffer::default();
+        for frame in 0..3 {
+            let batches =
+                list_tags(frame).map(|commitment| FeedBatch { commitment, updates: Vec::new() });
+            let body = FeedFrame { batches: batches.collect() };
+            buffer.add_frame(Frame::Unsigned(body), Vec::new(), get_time(frame));
+        }
+        buffer.evict_frames(get_time(0) + TUNING.feed_timeout);
+        assert_eq!(buffer.tags.len() as u64, 2 * BATCH_COUNT);
+
+        let deadline = Instant::now() + Duration::from_secs(10);
+        for frame in 0..3 {
+            let expected = (frame > 0).then(|| get_time(frame) - TUNING.frame_delay * 3 / 5);
+            for tag in list_tags(frame) {
+                assert_eq!(buffer.find_resume_time(tag), expected);
+                assert!(Instant::now() < deadline, "the lookups took more than 10 s");
+            }
         }
     }
 }

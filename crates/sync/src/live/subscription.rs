@@ -209,6 +209,10 @@ impl Subscription {
             let detail = format_args!("feed frame: {error}");
             events.report_incident(parent.id, IncidentKind::UnsignedGarbage, detail);
             self.replace_parent(state, events);
+        } else if frame.body.batches.iter().any(|batch| batch.updates.is_empty()) {
+            let detail = "feed frame has a batch without updates";
+            events.report_incident(parent.id, IncidentKind::InvalidMessage, detail);
+            self.replace_parent(state, events);
         } else if let Some(batch) = frame.body.batches.last() {
             self.last_commitment = Some(batch.commitment);
             parent.liveness = Liveness::Streaming { poll_at: now + TUNING.timeout_margin };

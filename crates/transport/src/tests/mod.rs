@@ -10,6 +10,7 @@ mod frames;
 mod lifecycle;
 mod proxy;
 mod records;
+mod roles;
 mod stalls;
 
 use std::{

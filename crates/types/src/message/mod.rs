@@ -29,6 +29,12 @@ pub enum Message {
 }
 
 impl Message {
+    /// Tells whether `tag`, the first byte of an encoded message, is that of [`Self::Consensus`] or
+    /// [`Self::Authority`], which only authorities exchange.
+    pub fn is_committee_tag(tag: u8) -> bool {
+        matches!(tag, 0 | 1)
+    }
+
     /// Returns the large byte string with which this message's encoding ends, if there is one.
     pub fn get_payload(&self) -> Option<&Bytes> {
         match self {

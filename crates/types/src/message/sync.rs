@@ -8,8 +8,11 @@ use bytes::Bytes;
 use crate::{
     CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, Domain,
     Evidence, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Signable, Signed, SignedClaim,
-    SnapshotOffer, SnapshotPart, Update, UpdateDigest,
+    SnapshotOffer, SnapshotPart, Update, UpdateDigest, deserialize_bounded_vec,
 };
+
+/// The most nodes in a sample of peers or in a feed path.
+const MAX_LISTED_NODES: usize = 256;
 
 /// A message between two replicas, of either role.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,7 +23,10 @@ pub enum SyncMessage {
     PeersRequest {
         zone: Option<String>,
     },
-    Peers(Vec<(MirrorId, Contact)>),
+    Peers(
+        #[borsh(deserialize_with = "deserialize_bounded_vec::<MAX_LISTED_NODES, _>")]
+        Vec<(MirrorId, Contact)>,
+    ),
 
     /// Asks for a [`PollReply`], and starts or ends the push of [`Holdings`] changes.
     Poll {
@@ -60,7 +66,9 @@ pub enum SyncMessage {
     Unsubscribe,
     /// The relays from the root authority to the sender. A path that starts at a mirror shows that
     /// this mirror has lost its feed and seeks another. An empty path ends the subscription.
-    FeedPath(Vec<NodeId>),
+    FeedPath(
+        #[borsh(deserialize_with = "deserialize_bounded_vec::<MAX_LISTED_NODES, _>")] Vec<NodeId>,
+    ),
     Feed(Arc<Signed<FeedFrame>>),
     /// A feed parent has corrected its own guess, and can serve sketches before it has stored.
     SketchOffer(CheckpointNumber),
@@ -263,6 +271,9 @@ pub struct UpdatesReply {
     pub checkpoint: CheckpointNumber,
     pub claim: SignedClaim,
     /// In the order of the requested digests.
+    #[borsh(
+        deserialize_with = "deserialize_bounded_vec::<{ DataRequest::MAX_PULLED_UPDATES }, _>"
+    )]
     pub bodies: Vec<Bytes>,
 }
 

@@ -130,3 +130,31 @@ fn equivocation_needs_one_signer_one_position_and_two_messages() {
     );
     assert!(!conflicts(Signed { signer: AuthorityIndex(0), ..vote(1, 1, 1) }));
 }
+
+#[test]
+fn proof_of_an_oversized_update_is_small_and_cannot_be_forged() {
+    let ledger = TestLedger::new(1, 4, 4);
+    for byte_count in [MAX_UPDATE_BYTES + 1, 6_000_000] {
+        let body = Bytes::from(vec![0; byte_count]);
+        let commitment = commit_to_body(&ledger, 0, 0, &body);
+        let proof = Evidence::InvalidUpdate { commitment, body }.verify(&ledger.committee).unwrap();
+        assert!(encoded_len(&*proof) < 2_000);
+        let file = proof.encode_file(ledger.committee.ledger_id());
+        assert_eq!(Evidence::verify_file(&file, &ledger.committee), Ok(proof));
+    }
+
+    let (largest, oversized) = ([0; MAX_UPDATE_BYTES], [0; MAX_UPDATE_BYTES + 1]);
+    let is_evidence = |committed: &[u8], named: &[u8], revealed: &[u8]| {
+        let ranges = [0..1, 1..revealed.len()];
+        let evidence = Evidence::OversizedUpdate {
+            commitment: commit_to_body(&ledger, 0, 0, committed),
+            digest: UpdateDigest::compute(named),
+            excess: SliceProof::build(Domain::UPDATE, revealed, &ranges),
+        };
+        evidence.verify(&ledger.committee).is_ok()
+    };
+    assert!(is_evidence(&oversized, &oversized, &oversized));
+    assert!(!is_evidence(&largest, &oversized, &oversized));
+    assert!(!is_evidence(&largest, &largest, &oversized));
+    assert!(!is_evidence(&largest, &largest, &largest));
+}

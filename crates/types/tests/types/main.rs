@@ -2,5 +2,6 @@ mod certificates;
 mod encodings;
 mod evidence;
 mod fixture;
+mod list_limits;
 mod proofs;
 mod scheduling;

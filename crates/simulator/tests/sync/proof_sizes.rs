@@ -1,0 +1,54 @@
+//! An offender chooses the size and the number of the proofs against itself.
+
+use quorumsync_types::*;
+
+use crate::{authority, cluster::Cluster, evidence::create_proof, mirror};
+
+const OFFENDER: NodeId = authority(3);
+
+fn create_own_proof(cluster: &Cluster, byte_count: usize, digest_count: usize) -> Evidence {
+    let body = vec![0; byte_count];
+    let commitment = Commitment {
+        incarnation: 0,
+        sequence: 0,
+        update_digests: vec![UpdateDigest::compute(&body); digest_count],
+        byte_count: 0,
+        expires_at_ms: 0,
+    };
+    let commitment = cluster.chain.ledger.sign_as_authority(AuthorityIndex(3), commitment);
+    Evidence::InvalidUpdate { commitment, body: body.into() }
+}
+
+#[test]
+fn large_proof_does_not_keep_an_offender_from_being_known() {
+    for (byte_count, digest_count) in [(6_000_000, 1), (1, 180_000)] {
+        let mut cluster = Cluster::start_with_feed(1, 2);
+        let proof = Box::new(create_own_proof(&cluster, byte_count, digest_count));
+        cluster.send_message(OFFENDER, mirror(0), Message::Sync(SyncMessage::Evidence(proof)));
+        cluster.run_load(4, 0);
+        let small_proof = create_proof(&cluster, OFFENDER);
+        cluster.send_message(mirror(1), mirror(0), small_proof);
+        cluster.run_load(40, 0);
+        for id in (0..3).map(authority).chain((0..2).map(mirror)) {
+            assert_eq!(cluster.get_status(id).banned_peers, [OFFENDER], "{id}");
+        }
+    }
+}
+
+#[test]
+fn proofs_of_one_kind_do_not_displace_another_kind() {
+    let cluster = Cluster::start(1, 4, 1);
+    let (store, committee) =
+        (cluster.get_process(mirror(0)).evidence, &cluster.chain.ledger.committee);
+    // An earlier release could save these.
+    for index in 0..4 {
+        let proof = create_own_proof(&cluster, MAX_EVIDENCE_BYTES + index, 1);
+        let file = proof.encode_file(committee.ledger_id());
+        assert!(store.save_evidence(&Evidence::verify_file(&file, committee).unwrap()).unwrap());
+    }
+    let Message::Sync(SyncMessage::Evidence(proof)) = create_proof(&cluster, OFFENDER) else {
+        panic!("create_proof returned no evidence");
+    };
+    assert!(store.save_evidence(&proof.clone().verify(committee).unwrap()).unwrap());
+    assert_eq!(store.find_proof_for_peer(OFFENDER), Some(*proof));
+}
