@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorumsync_types::{FeedFrame, IncidentKind, Message, SyncMessage};
 
-use crate::{MILLISECOND, SECOND, cluster::Cluster, mirror};
+use crate::{Fault, MILLISECOND, SECOND, cluster::Cluster, mirror};
 
 #[test]
 fn parent_that_sends_an_empty_batch_is_replaced() {
@@ -23,4 +23,19 @@ fn parent_that_sends_an_empty_batch_is_replaced() {
     }
     cluster.run_load(4, 5);
     cluster.wait_until_current(mirror(0), SECOND);
+}
+
+#[test]
+#[should_panic(expected = "no proof against the feed root")]
+fn root_that_signs_updates_outside_their_commitment_is_proven_faulty() {
+    let mut cluster = Cluster::start_with_feed(2, 1);
+    let root = cluster.get_status(mirror(0)).feed_parent.unwrap();
+    cluster.set_fault([root], Fault::JunkFeed(1));
+    cluster.run_load(20, 50);
+    assert_ne!(cluster.get_status(mirror(0)).feed_parent, Some(root));
+    assert_eq!(
+        cluster.get_status(mirror(0)).banned_peers,
+        [root],
+        "no proof against the feed root"
+    );
 }

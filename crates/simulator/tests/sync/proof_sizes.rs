@@ -2,7 +2,7 @@
 
 use quorumsync_types::*;
 
-use crate::{authority, cluster::Cluster, evidence::create_proof, mirror};
+use crate::{SECOND, authority, cluster::Cluster, evidence::create_proof, mirror};
 
 const OFFENDER: NodeId = authority(3);
 
@@ -23,9 +23,17 @@ fn create_own_proof(cluster: &Cluster, byte_count: usize, digest_count: usize) -
 fn large_proof_does_not_keep_an_offender_from_being_known() {
     for (byte_count, digest_count) in [(6_000_000, 1), (1, 180_000)] {
         let mut cluster = Cluster::start_with_feed(1, 2);
+        // An authority cannot dial a mirror, so this opens the bulk lane.
+        let request = SyncMessage::Request(DataRequest::SnapshotOffer);
+        cluster.send_message(mirror(0), OFFENDER, Message::Sync(request));
+        cluster.run_load(4, 0);
         let proof = Box::new(create_own_proof(&cluster, byte_count, digest_count));
         cluster.send_message(OFFENDER, mirror(0), Message::Sync(SyncMessage::Evidence(proof)));
-        cluster.run_load(4, 0);
+        let is_handled = |cluster: &Cluster| {
+            cluster.get_status(mirror(0)).banned_peers == [OFFENDER]
+                || cluster.has_incident(mirror(0), OFFENDER, IncidentKind::InvalidMessage)
+        };
+        cluster.run_until(60 * SECOND, is_handled).unwrap();
         let small_proof = create_proof(&cluster, OFFENDER);
         cluster.send_message(mirror(1), mirror(0), small_proof);
         cluster.run_load(40, 0);
