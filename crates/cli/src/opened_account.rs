@@ -1,9 +1,13 @@
 //! Finds the number of an opened account, which follows from its update's position in the ledger.
 
-use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use quorumsync_client::NodeClient;
-use quorumsync_types::{AccountId, CheckpointNumber, Chunk, Committee, Operation, UpdateId};
+use quorumsync_types::{
+    AccountId, CheckpointNumber, Chunk, Committee, Operation, UpdateId, VerifiedChunk,
+};
+
+const MAX_PARALLEL_REQUESTS: usize = 16;
 
 /// Returns the account that the applied `OpenAccount` update `id` of checkpoint `number` created.
 /// Everything that `node` sends is verified.
@@ -13,14 +17,15 @@ pub async fn find_opened_account(
     number: CheckpointNumber,
     id: UpdateId,
 ) -> Result<AccountId> {
-    let manifest = node.get_checkpoint(number).await?.verify(committee)?;
-    let actual = manifest.header.number;
-    ensure!(actual == number, "{} sent checkpoint {actual}, expected {number}", node.url());
-    let fetch_chunk = async |position| anyhow::Ok(Chunk::parse(node.get_chunk(position).await?)?);
-    let chunks = try_join_all(manifest.positions().map(|(position, _)| fetch_chunk(position)));
+    let manifest = node.get_verified_manifest(number, committee).await?;
+    let downloads = manifest.positions().map(async |(position, descriptor)| {
+        let chunk = Chunk::parse(node.get_chunk(position).await?)?;
+        anyhow::Ok(VerifiedChunk::new(position, descriptor, chunk)?)
+    });
+    let mut chunks = stream::iter(downloads).buffer_unordered(MAX_PARALLEL_REQUESTS);
     // The payer is the registrar, so each of its openings from `id` on appended one account.
     let mut appended_count = 0;
-    for chunk in manifest.verify_chunks(chunks.await?)? {
+    while let Some(chunk) = chunks.try_next().await? {
         for update in chunk.updates() {
             let update = update?;
             let is_opening = matches!(update.operation, Operation::OpenAccount { .. });

@@ -1,5 +1,7 @@
 //! Client errors.
 
+use std::time::Duration;
+
 use quorumsync_types::{InvalidData, UpdateId};
 
 use crate::{
@@ -18,6 +20,8 @@ pub enum ClientError {
     Http(#[from] reqwest::Error),
     #[error("the node closed the stream")]
     StreamClosed,
+    #[error("the node sent only {byte_count} bytes of its reply in {timeout:?}")]
+    SlowReply { byte_count: usize, timeout: Duration },
     /// The node's reply is wrong.
     #[error("the reply failed verification")]
     Verification(#[from] InvalidData),
@@ -28,7 +32,9 @@ impl ClientError {
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api(error) => Some(error.code),
-            Self::Http(_) | Self::StreamClosed | Self::Verification(_) => None,
+            Self::Http(_) | Self::StreamClosed | Self::SlowReply { .. } | Self::Verification(_) => {
+                None
+            }
         }
     }
 
@@ -37,7 +43,7 @@ impl ClientError {
         match self {
             Self::Api(error) => error.code.is_transient(),
             Self::Http(error) => !error.is_builder(),
-            Self::StreamClosed => true,
+            Self::StreamClosed | Self::SlowReply { .. } => true,
             Self::Verification(_) => false,
         }
     }

@@ -7,12 +7,16 @@
 pub mod api;
 mod error;
 mod node;
+mod node_text;
 mod receipt;
+mod reply;
 mod submit;
 mod subscription;
+mod verified_reads;
 
 pub use error::*;
 pub use node::*;
+pub use node_text::*;
 pub use receipt::*;
 pub use reqwest::Url;
 pub use submit::*;

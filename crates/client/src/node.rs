@@ -1,11 +1,9 @@
 //! Typed calls to the routes of one node.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{
-    AccountId, CheckpointNumber, ChunkPosition, Committee, InvalidData, UpdateId, require_match,
-};
+use quorumsync_types::{AccountId, CheckpointNumber, ChunkPosition, MAX_CHUNK_BYTES, UpdateId};
 use reqwest::{
     Method, RequestBuilder, Response, Url,
     header::{AUTHORIZATION, HeaderValue},
@@ -16,17 +14,15 @@ use crate::{
     ClientError,
     api::{
         ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64, CheckpointReply,
-        Consistency, EvidenceReply, HistoryQuery, HistoryReply, ReadContext, ReadQuery,
-        StatusReply, StreamQuery, SubmitQuery, SubmitReply, SubmitRequest, UpdateReply,
-        UpdateStatus,
+        EvidenceReply, HistoryQuery, HistoryReply, ReadQuery, StatusReply, StreamQuery,
+        SubmitQuery, SubmitReply, SubmitRequest, UpdateReply,
     },
+    reply::ReplyLimits,
 };
 
 /// Longer than any wait of a healthy node.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Bounds the memory that a faulty node can make its client use.
-const MAX_REPLY_BYTES: usize = 64 << 20;
 
 /// A client of one node. It does not retry. Clones share their connections.
 ///
@@ -40,8 +36,13 @@ pub struct NodeClient {
     authorization: Option<HeaderValue>,
 }
 
-/// Returns an HTTP client builder with this library's timeouts.
+/// Returns an HTTP client builder with this library's timeouts. It uses no proxy, which would see
+/// the token of an `http` URL.
 pub fn create_http_builder() -> reqwest::ClientBuilder {
+    create_proxy_aware_builder().no_proxy()
+}
+
+fn create_proxy_aware_builder() -> reqwest::ClientBuilder {
     reqwest::Client::builder()
         .connect_timeout(CONNECT_TIMEOUT)
         .read_timeout(READ_TIMEOUT)
@@ -49,8 +50,28 @@ pub fn create_http_builder() -> reqwest::ClientBuilder {
 }
 
 impl NodeClient {
+    /// Only an `https` URL uses the environment's proxy, which then relays encrypted bytes.
     pub fn new(url: Url) -> Result<Self, ClientError> {
-        Ok(Self::with_http_client(url, create_http_builder().build()?))
+        let builder = match url.scheme() {
+            "https" => create_proxy_aware_builder(),
+            // By default, building fails on a system without trusted certificates.
+            _ => create_http_builder().tls_certs_only([]),
+        };
+        Ok(Self::with_http_client(url, builder.build()?))
+    }
+
+    /// Like [`Self::new`] for each of `urls`, but loads the trusted certificates only once.
+    pub fn from_urls(urls: impl IntoIterator<Item = Url>) -> Result<Vec<Self>, ClientError> {
+        let mut http_by_scheme = HashMap::<String, reqwest::Client>::new();
+        let create_client = |url: Url| {
+            if let Some(http) = http_by_scheme.get(url.scheme()) {
+                return Ok(Self::with_http_client(url, http.clone()));
+            }
+            let node = Self::new(url)?;
+            http_by_scheme.insert(node.url.scheme().to_owned(), node.http.clone());
+            Ok(node)
+        };
+        urls.into_iter().map(create_client).collect()
     }
 
     /// Uses `http`, which several nodes may share.
@@ -70,11 +91,10 @@ impl NodeClient {
         updates: Vec<Bytes>,
         wait: bool,
     ) -> Result<SubmitReply, ClientError> {
+        let limits = ReplyLimits::for_updates(updates.len());
         let body = SubmitRequest { updates: updates.into_iter().map(Base64).collect() };
-        fetch_json(
-            self.build_request(Method::POST, "v1/updates").query(&SubmitQuery { wait }).json(&body),
-        )
-        .await
+        let request = self.build_request(Method::POST, "v1/updates");
+        fetch_json(request.query(&SubmitQuery { wait }).json(&body), limits).await
     }
 
     pub async fn get_balance(
@@ -82,11 +102,8 @@ impl NodeClient {
         account: AccountId,
         query: impl Into<ReadQuery>,
     ) -> Result<BalanceReply, ClientError> {
-        fetch_json(
-            self.build_request(Method::GET, &format!("v1/accounts/{account}/balance"))
-                .query(&query.into()),
-        )
-        .await
+        let request = self.build_request(Method::GET, &format!("v1/accounts/{account}/balance"));
+        fetch_json(request.query(&query.into()), ReplyLimits::for_balances(1)).await
     }
 
     pub async fn get_balances(
@@ -95,27 +112,8 @@ impl NodeClient {
         query: impl Into<ReadQuery>,
     ) -> Result<BalancesReply, ClientError> {
         let body = BalancesRequest { accounts: accounts.to_vec() };
-        fetch_json(self.build_request(Method::POST, "v1/balances").query(&query.into()).json(&body))
-            .await
-    }
-
-    /// Like [`Self::get_balances`], but trusts the mirror only for freshness: it verifies the proof,
-    /// and that the reply is for `accounts` at a checkpoint that `consistency` allows.
-    pub async fn get_verified_balances(
-        &self,
-        accounts: &[AccountId],
-        consistency: Consistency,
-        committee: &Committee,
-    ) -> Result<BalancesReply, ClientError> {
-        let query = consistency.with_proof();
-        let reply = self.get_balances(accounts, query).await?;
-        reply.verify(committee)?;
-        let ReadContext { checkpoint, .. } = reply.context;
-        let answers_request = reply.balances.iter().map(|entry| &entry.account).eq(accounts)
-            && query.at_least.is_none_or(|number| checkpoint.0 >= number)
-            && query.as_of.is_none_or(|number| checkpoint.0 == number);
-        require_match(answers_request, "the request", checkpoint)?;
-        Ok(reply)
+        let request = self.build_request(Method::POST, "v1/balances").query(&query.into());
+        fetch_json(request.json(&body), ReplyLimits::for_balances(accounts.len())).await
     }
 
     pub async fn get_update(
@@ -123,29 +121,8 @@ impl NodeClient {
         id: UpdateId,
         query: impl Into<ReadQuery>,
     ) -> Result<UpdateReply, ClientError> {
-        fetch_json(
-            self.build_request(Method::GET, &format!("v1/updates/{id}")).query(&query.into()),
-        )
-        .await
-    }
-
-    /// Like [`Self::get_update`], but verifies the proof of an update that is reported as saved.
-    pub async fn get_verified_update(
-        &self,
-        id: UpdateId,
-        consistency: Consistency,
-        committee: &Committee,
-    ) -> Result<UpdateReply, ClientError> {
-        let reply = self.get_update(id, consistency.with_proof()).await?;
-        // A mirror of another ledger truthfully reports a saved update of this one as expired.
-        committee.check_ledger_id(reply.context.ledger_id)?;
-        if reply.status == UpdateStatus::Saved || reply.update.is_some() {
-            let saved = reply.verify(committee)?;
-            let is_in_range =
-                ReadQuery::from(consistency).as_of.is_none_or(|last| saved.checkpoint.0 <= last);
-            require_match(saved.id == id && is_in_range, "the request", reply.context.checkpoint)?;
-        }
-        Ok(reply)
+        let request = self.build_request(Method::GET, &format!("v1/updates/{id}"));
+        fetch_json(request.query(&query.into()), ReplyLimits::for_updates(1)).await
     }
 
     pub async fn get_history(
@@ -153,11 +130,8 @@ impl NodeClient {
         account: AccountId,
         query: HistoryQuery,
     ) -> Result<HistoryReply, ClientError> {
-        fetch_json(
-            self.build_request(Method::GET, &format!("v1/accounts/{account}/history"))
-                .query(&query),
-        )
-        .await
+        let request = self.build_request(Method::GET, &format!("v1/accounts/{account}/history"));
+        fetch_json(request.query(&query), ReplyLimits::PAGE).await
     }
 
     pub(crate) async fn open_stream(&self, query: &StreamQuery) -> Result<Response, ClientError> {
@@ -168,23 +142,24 @@ impl NodeClient {
         &self,
         number: CheckpointNumber,
     ) -> Result<CheckpointReply, ClientError> {
-        fetch_json(self.build_request(Method::GET, &format!("v1/checkpoints/{number}"))).await
+        let request = self.build_request(Method::GET, &format!("v1/checkpoints/{number}"));
+        fetch_json(request, ReplyLimits::PAGE).await
     }
 
     /// Returns a chunk in its wire format.
     pub async fn get_chunk(&self, position: ChunkPosition) -> Result<Bytes, ClientError> {
         let path = format!("v1/checkpoints/{}/chunks/{}", position.checkpoint, position.index);
-        read_body(send_request(self.build_request(Method::GET, &path)).await?)
-            .await
-            .map(Bytes::from)
+        let response = send_request(self.build_request(Method::GET, &path)).await?;
+        ReplyLimits::from_max_bytes(MAX_CHUNK_BYTES).read_body(response).await.map(Bytes::from)
     }
 
     pub async fn get_status(&self) -> Result<StatusReply, ClientError> {
-        fetch_json(self.build_request(Method::GET, "v1/status")).await
+        let request = self.build_request(Method::GET, "v1/status");
+        fetch_json(request, ReplyLimits::STATUS).await.map(StatusReply::with_implied_problems)
     }
 
     pub async fn get_evidence(&self) -> Result<EvidenceReply, ClientError> {
-        fetch_json(self.build_request(Method::GET, "v1/evidence")).await
+        fetch_json(self.build_request(Method::GET, "v1/evidence"), ReplyLimits::LARGEST).await
     }
 
     fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
@@ -206,28 +181,27 @@ async fn send_request(request: RequestBuilder) -> Result<Response, ClientError> 
     match response.error_for_status_ref() {
         Ok(_) => Ok(response),
         Err(status_error) => {
-            let error = serde_json::from_slice::<ApiError>(&read_body(response).await?);
-            Err(error.map_err(|_| status_error)?.into())
+            // A proxy's error page may have any size and content.
+            let error = read_json::<ApiError>(response, ReplyLimits::ERROR).await;
+            Err(match error {
+                Ok(error) => error.into(),
+                Err(ClientError::Verification(_)) => status_error.into(),
+                Err(error) => error,
+            })
         }
     }
 }
 
-async fn read_body(mut response: Response) -> Result<Vec<u8>, ClientError> {
-    let mut body = Vec::new();
-    while let Some(bytes) = response.chunk().await? {
-        if body.len() + bytes.len() > MAX_REPLY_BYTES {
-            return Err(InvalidData::malformed(
-                "reply",
-                format!("longer than {MAX_REPLY_BYTES} bytes"),
-            )
-            .into());
-        }
-        body.extend_from_slice(&bytes);
-    }
-    Ok(body)
+async fn read_json<T: DeserializeOwned>(
+    response: Response,
+    limits: ReplyLimits,
+) -> Result<T, ClientError> {
+    Ok(limits.decode_json(&limits.read_body(response).await?)?)
 }
 
-async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
-    let body = read_body(send_request(request).await?).await?;
-    Ok(serde_json::from_slice(&body).map_err(|error| InvalidData::malformed("reply", error))?)
+async fn fetch_json<T: DeserializeOwned>(
+    request: RequestBuilder,
+    limits: ReplyLimits,
+) -> Result<T, ClientError> {
+    read_json(send_request(request).await?, limits).await
 }

@@ -1,20 +1,22 @@
 //! A checkpoint stream that outlives its connections.
 
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use bytes::BytesMut;
-use quorumsync_types::{Committee, InvalidData, require_match};
+use bytes::{Bytes, BytesMut};
+use quorumsync_types::{CheckpointNumber, Committee, InvalidData, require_match};
 use reqwest::Response;
-use tokio_util::codec::{Decoder, LinesCodec};
+use tokio::time::Instant;
+use tokio_util::codec::{AnyDelimiterCodec, Decoder};
 
 use crate::{
     ClientError, NodeClient,
-    api::{CheckpointUpdates, StreamEvent, StreamQuery},
+    api::{
+        AccountList, CheckpointUpdates, OperationRecord, StreamEvent, StreamQuery, UpdateRecord,
+    },
+    reply::{ReplyLimits, receive_bytes},
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
-/// Bounds the memory that a mirror can make its client use.
-const MAX_LINE_BYTES: usize = 256 << 20;
 
 /// Yields every checkpoint from a given one on, once and in order, across restarts of the mirror.
 #[derive(Debug)]
@@ -30,7 +32,11 @@ pub struct Subscription {
 struct Connection {
     response: Response,
     buffer: BytesMut,
-    codec: LinesCodec,
+    codec: AnyDelimiterCodec,
+    /// The next line, once it is complete.
+    line: Option<Bytes>,
+    /// What that line's checkpoint needs, if the line exceeds [`ReplyLimits::PAGE`].
+    certified_limits: Option<ReplyLimits>,
 }
 
 impl Subscription {
@@ -61,20 +67,41 @@ impl Subscription {
 
     /// A line that the end of the connection truncates is discarded.
     async fn read_event(&mut self) -> Result<StreamEvent, ClientError> {
-        let Connection { response, buffer, codec } = match &mut self.connection {
-            Some(connection) => connection,
-            none => none.insert(Connection {
-                response: self.mirror.open_stream(&self.query).await?,
-                buffer: BytesMut::new(),
-                codec: LinesCodec::new_with_max_length(MAX_LINE_BYTES),
-            }),
-        };
+        let Connection { response, buffer, codec, line, certified_limits } =
+            match &mut self.connection {
+                Some(connection) => connection,
+                none => none.insert(Connection {
+                    response: self.mirror.open_stream(&self.query).await?,
+                    buffer: BytesMut::new(),
+                    codec: AnyDelimiterCodec::new(b"\n".into(), Vec::new()),
+                    line: None,
+                    certified_limits: None,
+                }),
+            };
+        let started_at = Instant::now();
         loop {
-            match codec.decode(buffer).map_err(reject_event)? {
-                Some(line) => return serde_json::from_str(&line).map_err(reject_event),
-                None => buffer
-                    .extend_from_slice(&response.chunk().await?.ok_or(ClientError::StreamClosed)?),
+            if line.is_none() {
+                *line =
+                    codec.decode(buffer).map_err(|error| InvalidData::malformed("reply", error))?;
             }
+            let limits = certified_limits.unwrap_or(ReplyLimits::PAGE);
+            let size_check = match line {
+                Some(line) => limits.check_json(line),
+                None => limits.check_length(buffer.len()),
+            };
+            if size_check.is_err() && certified_limits.is_none() {
+                let number = CheckpointNumber(self.query.from);
+                let manifest = self.mirror.get_verified_manifest(number, &self.committee).await?;
+                *certified_limits = Some(ReplyLimits::for_stream_line(&manifest));
+                continue;
+            }
+            size_check?;
+            if let Some(line) = line.take() {
+                *certified_limits = None;
+                return Ok(limits.decode_json(&line)?);
+            }
+            let bytes = receive_bytes(response, started_at, buffer.len()).await?;
+            buffer.extend_from_slice(&bytes.ok_or(ClientError::StreamClosed)?);
         }
     }
 
@@ -86,6 +113,9 @@ impl Subscription {
         let number = checkpoint.context.checkpoint;
         self.committee.check_ledger_id(checkpoint.context.ledger_id)?;
         require_match(number.0 == self.query.from, "the stream's position", number)?;
+        if let Some(accounts) = &self.query.accounts {
+            check_accounts(&checkpoint, accounts)?;
+        }
         if self.query.proof {
             checkpoint.verify(&self.committee)?;
         }
@@ -93,6 +123,15 @@ impl Subscription {
     }
 }
 
-fn reject_event(cause: impl Display) -> ClientError {
-    InvalidData::malformed("stream event", cause).into()
+fn check_accounts(
+    checkpoint: &CheckpointUpdates,
+    accounts: &AccountList,
+) -> Result<(), InvalidData> {
+    let accounts: HashSet<_> = accounts.0.iter().collect();
+    let is_selected = |update: &UpdateRecord| {
+        accounts.contains(&update.payer)
+            || matches!(update.operation, OperationRecord::Transfer { payee, .. } if accounts.contains(&payee))
+    };
+    let number = checkpoint.context.checkpoint;
+    require_match(checkpoint.updates.iter().all(is_selected), "the account filter", number)
 }

@@ -1,16 +1,11 @@
+mod support;
+
 use std::sync::Arc;
 
 use axum::{Json, Router, extract::Query, routing::get};
-use quorumsync_client::{ClientError, NodeClient, Subscription, api::*};
+use quorumsync_client::{ClientError, Subscription, api::*};
 use quorumsync_types::{testing::TestLedger, *};
-use tokio::net::TcpListener;
-
-async fn start_mirror(router: Router) -> NodeClient {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, router).into_future());
-    NodeClient::new(url.parse().unwrap()).unwrap()
-}
+use support::{create_checkpoint_reply, start_mirror};
 
 fn create_committee(seed: u64) -> Arc<Committee> {
     TestLedger::new(seed, 1, 2).committee
@@ -66,12 +61,46 @@ async fn subscription_rejects_a_gap_a_repeat_and_a_malformed_line() {
 #[tokio::test]
 async fn expiry_from_a_mirror_of_another_ledger_is_rejected() {
     let status = UpdateStatus::Expired;
-    let reply = UpdateReply { context: create_context(1), status, update: None, proof: None };
-    let mirror = start_mirror(Router::new().route("/v1/updates/{id}", get(Json(reply)))).await;
+    let ledger = TestLedger::new(1, 1, 2);
+    let header = CheckpointHeader {
+        number: CheckpointNumber(1),
+        timestamp_ms: 1,
+        ..ledger.genesis.to_header()
+    };
+    let checkpoint = create_checkpoint_reply(&ledger, header, Vec::new());
+    let context = ReadContext::new(&checkpoint.header, ConsistencyLabel::Current);
+    let reply = UpdateReply { context, status, update: None, proof: None };
+    let router = Router::new().route("/v1/updates/{id}", get(Json(reply)));
+    let mirror = start_mirror(router.route("/v1/checkpoints/1", get(Json(checkpoint)))).await;
     let id = UpdateId { expires_at_ms: 1, payer: AccountId(0), nonce: 0 };
     let get_update = async |seed| {
         mirror.get_verified_update(id, Consistency::Current, &create_committee(seed)).await
     };
     assert_eq!(get_update(1).await.unwrap().status, status);
     assert!(matches!(get_update(2).await, Err(ClientError::Verification(_))));
+}
+
+#[tokio::test]
+async fn status_without_problems_is_ready_only_if_its_other_fields_agree() {
+    for (phase, behind, expected) in [
+        (None, None, true),
+        (Some(AuthorityPhase::Active), None, true),
+        (None, Some(BehindCause::NoQuorum), false),
+        (Some(AuthorityPhase::Fenced), None, false),
+        (Some(AuthorityPhase::Starting), None, false),
+    ] {
+        let reply = serde_json::json!({
+            "ledger_id": create_committee(1).ledger_id(),
+            "node": "mirror-0",
+            "zone": "default",
+            "version": "0.1.0",
+            "stored_through": 0,
+            "lag_ms": 0,
+            "warnings": [],
+            "sync": SyncStatus { behind, ..Default::default() },
+            "authority": phase.map(|phase| AuthorityStatus { phase, ..Default::default() }),
+        });
+        let node = start_mirror(Router::new().route("/v1/status", get(Json(reply)))).await;
+        assert_eq!(node.get_status().await.unwrap().is_ready(), expected, "{phase:?} {behind:?}");
+    }
 }

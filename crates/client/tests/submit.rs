@@ -1,3 +1,5 @@
+mod support;
+
 use std::{
     sync::{Arc, Mutex},
     time::Duration,
@@ -6,6 +8,7 @@ use std::{
 use axum::{Json, Router, routing::post};
 use quorumsync_client::{Client, RetryPolicy, SubmitError, api::*};
 use quorumsync_types::{testing::TestLedger, *};
+use support::{create_transfer, prove_updates};
 use tokio::net::TcpListener;
 
 #[derive(Clone, Copy)]
@@ -23,27 +26,6 @@ struct MockCommittee {
     client: Client,
     /// The authority index and nonce of each update received.
     received: Arc<Mutex<Vec<(usize, u64)>>>,
-}
-
-fn create_transfer(ledger: &TestLedger, nonce: u64, amount: u64) -> Update {
-    let id = UpdateId { expires_at_ms: 1, payer: AccountId(1), nonce };
-    ledger.sign_update(id, Operation::Transfer { payee: AccountId(0), amount }, b"")
-}
-
-fn prove_updates(ledger: &TestLedger, updates: &[Update]) -> InclusionProof {
-    let chunks = pack_chunks(updates);
-    let (descriptors, outcomes) = (describe_chunks(&chunks), vec![Outcome::Applied; updates.len()]);
-    let header = CheckpointHeader {
-        number: CheckpointNumber(7),
-        chunk_list_root: compute_chunk_list_root(&descriptors),
-        outcomes_root: compute_outcomes_root(&outcomes),
-        ..ledger.genesis.to_header()
-    };
-    let position = ChunkPosition { checkpoint: header.number, index: 0 };
-    let chunk = VerifiedChunk::new(position, &descriptors[0], chunks[0].clone()).unwrap();
-    let slice = ChunkSlice::build(&chunk, (0..updates.len() as u32).collect());
-    let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) };
-    InclusionProof::build(checkpoint, &descriptors, &outcomes, vec![slice])
 }
 
 async fn create_reply(ledger: &TestLedger, behavior: Behavior, updates: &[Update]) -> SubmitReply {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use quorumsync_client::{NodeClient, Url};
+use quorumsync_client::{NodeClient, Url, escape_node_text};
 use quorumsync_node::files::{access_file, read_genesis};
 use quorumsync_types::{Digest, Domain, Evidence};
 use walkdir::{DirEntry, WalkDir};
@@ -96,8 +96,8 @@ async fn list_evidence(url: Url, output_directory: Option<&Path>) -> Result<()> 
             stdout(),
             "proof     {}: {} in {}",
             record.offender,
-            record.kind.escape_debug(),
-            record.path.escape_debug()
+            escape_node_text(&record.kind),
+            escape_node_text(&record.path)
         )?;
     }
     for incident in reply.incidents {
@@ -106,7 +106,7 @@ async fn list_evidence(url: Url, output_directory: Option<&Path>) -> Result<()> 
             "incident  {}: {}: {}",
             incident.peer,
             incident.kind,
-            incident.detail.escape_debug()
+            escape_node_text(&incident.detail)
         )?;
     }
     Ok(())

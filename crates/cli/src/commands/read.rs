@@ -86,6 +86,9 @@ impl Options {
             None => mirror.get_update(id, consistency).await?,
         };
         if self.json {
+            if self.verify && reply.update.is_none() {
+                eprintln!("note: the update's absence is not verified, since it has no proof");
+            }
             return print_json(&reply);
         }
         // The proof covers a saved update, but neither an absence nor the reply's checkpoint.

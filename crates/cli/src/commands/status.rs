@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use console::Term;
 use futures::future::join_all;
 use indicatif::HumanBytes;
-use quorumsync_client::{NodeClient, Url, api::StatusReply, create_http_builder};
+use quorumsync_client::{NodeClient, Url, api::StatusReply, escape_node_text};
 use quorumsync_types::{BehindCause, SyncStatus};
 use serde_json::json;
 
@@ -41,12 +41,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
-        let http = create_http_builder().build()?;
-        let nodes: Vec<_> = self
-            .nodes
-            .into_iter()
-            .map(|url| NodeClient::with_http_client(url, http.clone()))
-            .collect();
+        let nodes = NodeClient::from_urls(self.nodes)?;
         if self.watch {
             return run_until_signal(watch_nodes(&nodes)).await;
         }
@@ -103,7 +98,7 @@ fn format_table(replies: &[Result<StatusReply>]) -> Vec<String> {
     );
     let error_lines = errors
         .iter()
-        .map(|error| format!("{error}: {}", error.root_cause().to_string().escape_debug()));
+        .map(|error| format!("{error}: {}", escape_node_text(&error.root_cause().to_string())));
     let rows = statuses.iter().map(|status| align_cells(format_cells(status)));
     [summary, align_cells(COLUMNS.map(str::to_owned))]
         .into_iter()
@@ -123,7 +118,7 @@ fn align_cells(
 fn format_cells(status: &StatusReply) -> [String; COLUMNS.len()] {
     [
         status.node.to_string(),
-        status.zone.escape_debug().to_string(),
+        escape_node_text(&status.zone),
         status.watermark.map_or("-".to_owned(), |number| number.to_string()),
         status.stored_through.to_string(),
         format!("{:.1}s", status.lag_ms as f64 / 1000.0),
@@ -147,9 +142,11 @@ fn format_time_left(sync: &SyncStatus) -> String {
 /// Shows the first problem of each kind, since a node can have one for every authority.
 fn describe_state(status: &StatusReply) -> String {
     let ready_state = if status.authority.is_some() { "active" } else { "current" };
-    let groups = status.problems.chunk_by(|first, second| first.kind == second.kind);
+    let mut problems: Vec<_> = status.problems.iter().collect();
+    problems.sort_by_key(|problem| problem.kind);
+    let groups = problems.chunk_by(|first, second| first.kind == second.kind);
     let problems = groups.map(|group| {
-        let first = group[0].to_string().escape_debug().to_string().replace("\\'", "'");
+        let first = escape_node_text(&group[0].to_string());
         match group.len() - 1 {
             0 => first,
             other_count => format!("{first} and {other_count} more"),

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use quorumsync::testnet::{Layout, Testnet, generate_load};
-use quorumsync_client::{Client, NodeClient, Url, api::StatusReply, create_http_builder};
+use quorumsync_client::{Client, NodeClient, Url, api::StatusReply};
 use quorumsync_node::files::write_key;
 use quorumsync_types::{
     AccountId, CheckpointNumber, MAX_AUTHORITIES, Parameters, testing::TestLedger,
@@ -112,13 +112,12 @@ impl Arguments {
 
 /// Completes when every node holds a checkpoint, every authority is ready and every mirror is current.
 async fn wait_until_ready(urls: impl Iterator<Item = &Url>) -> Result<()> {
-    let http = create_http_builder().build()?;
     let is_ready = |status: StatusReply| {
         let has_recovered = status.authority.is_some_and(|status| status.recovery_step.is_none());
         status.stored_through > CheckpointNumber::GENESIS
             && (has_recovered || status.watermark.is_some())
     };
-    for node in urls.map(|url| NodeClient::with_http_client(url.clone(), http.clone())) {
+    for node in NodeClient::from_urls(urls.cloned())? {
         while !node.get_status().await.is_ok_and(is_ready) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }

@@ -130,7 +130,7 @@ impl ReadContext {
         Self { oldest_checkpoint: number.to_oldest_held(), ..self }
     }
 
-    pub(super) fn check_header(&self, header: &CheckpointHeader) -> Result<(), InvalidData> {
+    pub(crate) fn check_header(&self, header: &CheckpointHeader) -> Result<(), InvalidData> {
         require_match(
             Self { oldest_checkpoint: None, ..*self } == Self::new(header, self.consistency),
             "the reply's checkpoint",

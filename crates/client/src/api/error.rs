@@ -6,14 +6,15 @@ use utoipa::ToSchema;
 
 /// Why a request, or one update of a batch, failed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema, thiserror::Error)]
-#[error("{message}")]
+#[error("{}", crate::escape_node_text(.message))]
 pub struct ApiError {
     pub code: ErrorCode,
+    /// As the node sent it. `Display` escapes it.
     pub message: String,
     /// The request field at fault.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub field: Option<String>,
-    /// Present when `code` is `behind`.
+    /// Present when a mirror answers `behind`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub progress: Option<Box<Progress>>,
     /// Present when `code` is `pruned`: the first checkpoint whose updates the mirror holds.

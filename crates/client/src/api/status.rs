@@ -1,7 +1,8 @@
 //! What a node reports about itself and its peers.
 
 use quorumsync_types::{
-    AuthorityStatus, CheckpointNumber, Incident, LedgerId, NodeId, Problem, ProblemKind, SyncStatus,
+    AuthorityPhase, AuthorityStatus, CheckpointNumber, Incident, LedgerId, NodeId, Problem,
+    ProblemKind, SyncStatus,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -36,6 +37,24 @@ pub struct StatusReply {
 }
 
 impl StatusReply {
+    /// A node of version 0.1.0 lists no problems, and has its state only in the other fields.
+    pub(crate) fn with_implied_problems(mut self) -> Self {
+        if self.problems.is_empty() {
+            let inactivity = self.authority.as_ref().and_then(|authority| match authority.phase {
+                AuthorityPhase::Starting => Some("starting".to_owned()),
+                AuthorityPhase::Fenced => Some("fenced".to_owned()),
+                _ => authority.describe_inactivity(),
+            });
+            let to_rejection = |detail| Problem::new(ProblemKind::ConnectionRejected, detail);
+            self.problems
+                .extend(inactivity.map(|cause| Problem::new(ProblemKind::NotVoting, cause)));
+            self.problems
+                .extend(self.sync.behind.map(|cause| Problem::new(ProblemKind::Behind, cause)));
+            self.problems.extend(self.warnings.iter().map(to_rejection));
+        }
+        self
+    }
+
     pub fn has_problem(&self, kind: ProblemKind) -> bool {
         self.problems.iter().any(|problem| problem.kind == kind)
     }

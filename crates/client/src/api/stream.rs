@@ -75,7 +75,7 @@ impl CheckpointUpdates {
     /// Verifies that each listed update is saved in this checkpoint, and is listed once. No proof
     /// shows that the mirror omitted none; a proven balance does.
     pub fn verify(&self, committee: &Committee) -> Result<(), InvalidData> {
-        if self.updates.is_empty() {
+        if self.updates.is_empty() && self.proof.is_none() {
             return Ok(());
         }
         self.context.check_header(&verify_records(&self.updates, self.proof.as_ref(), committee)?)

@@ -81,8 +81,12 @@ impl UpdateReply {
             .update
             .as_ref()
             .ok_or_else(|| InvalidData::malformed("update", "the reply has none"))?;
-        verify_records(std::slice::from_ref(claimed), self.proof.as_ref(), committee)
-            .map(|_| claimed)
+        let header = verify_records(std::slice::from_ref(claimed), self.proof.as_ref(), committee)?;
+        require_match(self.status == UpdateStatus::Saved, "the reply's status", header.number)?;
+        if self.context.checkpoint <= header.number {
+            self.context.check_header(&header)?;
+        }
+        Ok(claimed)
     }
 }
 

@@ -1,6 +1,9 @@
 //! What the replies so far prove about a batch of updates.
 
-use std::{collections::BTreeMap, error::Error};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    error::Error,
+};
 
 use quorumsync_types::{InvalidData, Update, UpdateId, read_unix_ms};
 use tokio::time::Instant;
@@ -80,7 +83,7 @@ impl<'a> Batch<'a> {
         attempt: &Attempt,
         reply: Result<SubmitReply, ClientError>,
     ) -> Option<Attempt> {
-        let results = match reply.and_then(|reply| Ok(self.handle_proofs(reply)?)) {
+        let results = match reply.and_then(|reply| Ok(self.handle_proofs(attempt, reply)?)) {
             Ok(results) => results,
             Err(ClientError::Api(error)) => {
                 vec![SubmitResult::Rejected { error }; attempt.indexes.len()]
@@ -115,9 +118,26 @@ impl<'a> Batch<'a> {
     }
 
     /// Settles the updates that the reply proves, and returns its unverified results.
-    fn handle_proofs(&mut self, reply: SubmitReply) -> Result<Vec<SubmitResult>, InvalidData> {
+    ///
+    /// Stops at the first proof that reveals no further update of `attempt`, so that the request
+    /// bounds the work.
+    fn handle_proofs(
+        &mut self,
+        attempt: &Attempt,
+        reply: SubmitReply,
+    ) -> Result<Vec<SubmitResult>, InvalidData> {
+        let mut unproven_ids: BTreeSet<_> =
+            attempt.indexes.iter().map(|&index| self.updates[index].id()).collect();
         for proof in reply.proofs {
-            for receipt in Receipt::from_proof(proof.decode_value()?, &self.client.committee)? {
+            let mut receipts = Receipt::from_proof(proof.decode_value()?, &self.client.committee)?;
+            receipts.retain(|receipt| unproven_ids.remove(&receipt.id));
+            if receipts.is_empty() {
+                return Err(InvalidData::malformed(
+                    "proofs",
+                    "one is repeated, or reveals no update of the request",
+                ));
+            }
+            for receipt in receipts {
                 for ((_, index), _) in
                     self.pending.extract_if((receipt.id, 0)..=(receipt.id, usize::MAX), |_, _| true)
                 {
@@ -135,7 +155,7 @@ impl<'a> Batch<'a> {
     }
 
     fn handle_rejection(&mut self, authority: usize, index: usize, error: ApiError) {
-        self.record_failure(authority, error.message.clone());
+        self.record_failure(authority, error.to_string());
         let id = self.updates[index].id();
         let Some(required_count) = self.count_required_rejections(id, error.code) else { return };
         let Some(PendingUpdate { rejections, .. }) = self.pending.get_mut(&(id, index)) else {

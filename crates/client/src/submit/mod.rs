@@ -22,7 +22,6 @@ use self::{
 use crate::{
     ClientError, NodeClient, Receipt, SubmitError,
     api::{ApiError, MAX_UPDATES_PER_REQUEST},
-    create_http_builder,
 };
 
 /// How far ahead a client sets an update's expiry by default.
@@ -57,7 +56,7 @@ pub struct Client {
 impl Client {
     /// `authority_urls` should name more than f authorities, so that one of them is honest.
     pub fn new(genesis: &Genesis, authority_urls: Vec<Url>) -> Result<Self, ClientError> {
-        Self::with_http_client(genesis, authority_urls, &create_http_builder().build()?)
+        Self::from_nodes(genesis, NodeClient::from_urls(authority_urls)?.into())
     }
 
     pub fn with_http_client(
@@ -65,12 +64,14 @@ impl Client {
         authority_urls: Vec<Url>,
         http: &reqwest::Client,
     ) -> Result<Self, ClientError> {
-        if authority_urls.is_empty() {
+        let create_client = |url| NodeClient::with_http_client(url, http.clone());
+        Self::from_nodes(genesis, authority_urls.into_iter().map(create_client).collect())
+    }
+
+    fn from_nodes(genesis: &Genesis, authorities: Arc<[NodeClient]>) -> Result<Self, ClientError> {
+        if authorities.is_empty() {
             return Err(ApiError::invalid_field("authority_urls", "the list is empty").into());
         }
-        let authorities: Arc<[_]> = (authority_urls.into_iter())
-            .map(|url| NodeClient::with_http_client(url, http.clone()))
-            .collect();
         // A rejection is final once enough URLs have sent it, so no authority may count twice.
         let mut distinct_urls = HashSet::new();
         if let Some(url) =

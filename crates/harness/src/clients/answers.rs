@@ -68,7 +68,7 @@ pub fn classify_error(error: &ClientError) -> Option<ReplyError> {
         ClientError::Api(error) => Some(ReplyError::Code(error.code)),
         ClientError::Http(error) => error.is_status().then_some(ReplyError::Malformed),
         ClientError::Verification(_) => Some(ReplyError::Malformed),
-        ClientError::StreamClosed => None,
+        ClientError::StreamClosed | ClientError::SlowReply { .. } => None,
     }
 }
 

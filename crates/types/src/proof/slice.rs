@@ -1,6 +1,6 @@
 //! Proofs for byte ranges of a BLAKE3 input.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use blake3::hazmat::{
     ChainingValue, HasherExt, Mode, left_subtree_len, merge_subtrees_non_root, merge_subtrees_root,
@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Domain, InvalidData, decode};
 
 /// The BLAKE3 tree of an input, pruned to the 1 KiB leaves that overlap some byte ranges.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct SliceProof {
     /// Fixes the shape of the tree. A false value cannot move a byte, because each leaf's hash
     /// covers its offset.
@@ -90,6 +90,30 @@ impl SliceProof {
             return Ok(verifier.slices);
         }
         Err(InvalidData::malformed("slice proof", "the tree does not hash to the certified root"))
+    }
+}
+
+/// Follows the tree's shape, so that one-byte parents never outnumber the hashes and leaves by more
+/// than its depth. A list of them would take 40 times its encoded size.
+impl BorshDeserialize for SliceProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (input_length, node_count) = <(u64, u32)>::deserialize_reader(reader)?;
+        let create_error = || {
+            io::Error::other(format!("the nodes do not fit a tree of input_length {input_length}"))
+        };
+        let mut nodes = Vec::new();
+        let mut stack =
+            Vec::from([Range { start: 0, end: input_length.min(Self::MAX_INPUT_LENGTH) as usize }]);
+        for _ in 0..node_count {
+            let subtree = stack.pop().ok_or_else(create_error)?;
+            let node = Node::deserialize_reader(reader)?;
+            if node == Node::Parent {
+                let [left, right] = split_subtree(&subtree).ok_or_else(create_error)?;
+                stack.extend([right, left]);
+            }
+            nodes.push(node);
+        }
+        Ok(Self { input_length, nodes })
     }
 }
 

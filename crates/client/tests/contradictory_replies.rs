@@ -1,0 +1,177 @@
+//! Replies that contradict themselves, their request, a certificate or the client's clock.
+
+mod support;
+
+use std::time::Duration;
+
+use axum::{
+    Json, Router,
+    routing::{get, post},
+};
+use quorumsync_client::{ClientError, Subscription, api::*};
+use quorumsync_types::{testing::TestLedger, *};
+use support::{create_checkpoint_reply, create_transfer, prove_updates, start_mirror};
+
+const NUMBER: CheckpointNumber = CheckpointNumber(9);
+const TIMESTAMP_MS: u64 = 1_000;
+
+fn create_ledger() -> TestLedger {
+    TestLedger::new(1, 4, 2)
+}
+
+/// Reads `id` from a mirror that reports it as expired, in a reply that `alter_reply` has changed.
+async fn read_update(
+    id: UpdateId,
+    consistency: Consistency,
+    alter_reply: impl FnOnce(&mut UpdateReply),
+) -> Result<UpdateStatus, ClientError> {
+    let ledger = create_ledger();
+    let header = CheckpointHeader {
+        number: NUMBER,
+        timestamp_ms: TIMESTAMP_MS,
+        ..ledger.genesis.to_header()
+    };
+    let checkpoint = create_checkpoint_reply(&ledger, header, Vec::new());
+    let context = ReadContext::new(&checkpoint.header, consistency.label());
+    let mut reply =
+        UpdateReply { context, status: UpdateStatus::Expired, update: None, proof: None };
+    alter_reply(&mut reply);
+    let router = Router::new()
+        .route("/v1/updates/{id}", get(Json(reply)))
+        .route("/v1/checkpoints/{number}", get(Json(checkpoint)));
+    let mirror = start_mirror(router).await;
+    Ok(mirror.get_verified_update(id, consistency, &ledger.committee).await?.status)
+}
+
+fn create_id(expires_at_ms: u64) -> UpdateId {
+    UpdateId { expires_at_ms, payer: AccountId(1), nonce: 0 }
+}
+
+#[track_caller]
+fn assert_rejected(result: Result<impl std::fmt::Debug, ClientError>) {
+    assert!(matches!(result, Err(ClientError::Verification(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn expired_needs_a_certified_timestamp_at_or_after_the_expiry() {
+    let (expired_id, pending_id) = (create_id(TIMESTAMP_MS), create_id(TIMESTAMP_MS + 1));
+    let status = read_update(expired_id, Consistency::Current, |_| {}).await.unwrap();
+    assert_eq!(status, UpdateStatus::Expired);
+    let alterations: [fn(&mut UpdateReply); 3] = [
+        |_| {},
+        |reply| reply.context.timestamp_ms = u64::MAX,
+        |reply| {
+            reply.context.timestamp_ms = u64::MAX;
+            reply.context.checkpoint = CheckpointNumber(8);
+            reply.context.oldest_checkpoint = Some(NUMBER);
+        },
+    ];
+    for alter_reply in alterations {
+        assert_rejected(read_update(pending_id, Consistency::Current, alter_reply).await);
+    }
+}
+
+#[tokio::test]
+async fn expired_at_a_pruned_checkpoint_rests_on_the_next_certificate() {
+    let pruned_through = CheckpointNumber(8);
+    let status = read_update(create_id(1), Consistency::AsOf(pruned_through), |reply| {
+        reply.context.checkpoint = pruned_through;
+        reply.context.oldest_checkpoint = Some(NUMBER);
+    });
+    assert_eq!(status.await.unwrap(), UpdateStatus::Expired);
+}
+
+#[tokio::test]
+async fn only_the_status_saved_may_have_an_update_or_a_proof() {
+    let ledger = create_ledger();
+    let update = create_transfer(&ledger, 0, 1);
+    let record = UpdateRecord::new(update.view(), CheckpointNumber(7), Outcome::Applied);
+    let proof = Base64::from_value(&prove_updates(&ledger, &[update]));
+    let read_reply = async |status, has_update: bool| {
+        read_update(record.id, Consistency::Current, |reply| {
+            (reply.status, reply.proof) = (status, Some(proof.clone()));
+            reply.update = has_update.then(|| record.clone());
+        })
+        .await
+    };
+    assert_eq!(read_reply(UpdateStatus::Saved, true).await.unwrap(), UpdateStatus::Saved);
+    for status in [UpdateStatus::Expired, UpdateStatus::NotFound] {
+        assert_rejected(read_reply(status, true).await);
+        assert_rejected(read_reply(status, false).await);
+    }
+}
+
+#[tokio::test]
+async fn an_absence_must_have_the_requested_consistency() {
+    let id = create_id(1);
+    for consistency in [Consistency::AtLeast(NUMBER.next()), Consistency::AsOf(NUMBER.next())] {
+        assert_rejected(read_update(id, consistency, |_| {}).await);
+    }
+    let relabel_reply =
+        |reply: &mut UpdateReply| reply.context.consistency = ConsistencyLabel::Current;
+    assert_rejected(read_update(id, Consistency::AtLeast(NUMBER), relabel_reply).await);
+}
+
+async fn read_balance(age_ms: u64, consistency: Consistency) -> Result<(), Option<ErrorCode>> {
+    let ledger = create_ledger();
+    let (balances_root, keys_digest) = (compute_balances_root(&[5]), Digest([0; 32]));
+    let header = CheckpointHeader {
+        number: NUMBER,
+        timestamp_ms: read_unix_ms() - age_ms,
+        state_root: compute_state_root(balances_root, keys_digest),
+        ..ledger.genesis.to_header()
+    };
+    let proof = BalanceProof {
+        checkpoint: CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) },
+        balances_root,
+        keys_digest,
+        balances: SliceProof::build(Domain::BALANCES, &5_u64.to_le_bytes(), &[]),
+    };
+    let reply = BalancesReply {
+        context: ReadContext::new(&header, consistency.label()),
+        balances: vec![AccountBalance { account: AccountId(0), balance: Some(Amount(5)) }],
+        proof: Some(Base64::from_value(&proof)),
+    };
+    let mirror = start_mirror(Router::new().route("/v1/balances", post(Json(reply)))).await;
+    let result =
+        mirror.get_verified_balances(&[AccountId(0)], consistency, &ledger.committee).await;
+    result.map(drop).map_err(|error| error.code())
+}
+
+#[tokio::test]
+async fn a_replayed_balance_is_behind() {
+    let create_bound = |seconds| Consistency::Bounded(Duration::from_secs(seconds));
+    for (age_ms, consistency, expected) in [
+        (0, Consistency::Current, Ok(())),
+        (15_000, Consistency::Current, Err(Some(ErrorCode::Behind))),
+        (15_000, create_bound(1), Err(Some(ErrorCode::Behind))),
+        (15_000, create_bound(u64::MAX), Ok(())),
+        (15_000, Consistency::AtLeast(NUMBER), Ok(())),
+    ] {
+        assert_eq!(read_balance(age_ms, consistency).await, expected, "{age_ms} {consistency:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_stream_line_must_list_its_proven_updates_and_only_those_of_its_accounts() {
+    let ledger = create_ledger();
+    let update = create_transfer(&ledger, 0, 1);
+    let record = UpdateRecord::new(update.view(), CheckpointNumber(7), Outcome::Applied);
+    let proof = prove_updates(&ledger, &[update]);
+    let read_line = async |account, updates| {
+        let event = StreamEvent::Checkpoint(CheckpointUpdates {
+            context: ReadContext::new(proof.checkpoint.get_header(), ConsistencyLabel::AsOf),
+            updates,
+            proof: Some(Base64::from_value(&proof)),
+        });
+        let line = serde_json::to_string(&event).unwrap() + "\n";
+        let mirror = start_mirror(Router::new().route("/v1/checkpoints/stream", get(line))).await;
+        let accounts = Some(AccountList(vec![AccountId(account)]));
+        let query = StreamQuery { from: 7, accounts, proof: true };
+        Subscription::new(mirror, ledger.committee.clone(), query).receive_checkpoint().await
+    };
+    read_line(0, vec![record.clone()]).await.unwrap();
+    read_line(1, vec![record.clone()]).await.unwrap();
+    assert_rejected(read_line(2, vec![record]).await);
+    assert_rejected(read_line(1, Vec::new()).await);
+}

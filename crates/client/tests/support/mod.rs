@@ -1,0 +1,57 @@
+//! Mock nodes and proofs. Each test binary uses only some of them.
+#![allow(dead_code)]
+
+use axum::Router;
+use quorumsync_client::{NodeClient, api::*};
+use quorumsync_types::{testing::TestLedger, *};
+use tokio::net::TcpListener;
+
+pub async fn start_mirror(router: Router) -> NodeClient {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    NodeClient::new(url.parse().unwrap()).unwrap()
+}
+
+pub fn create_transfer(ledger: &TestLedger, nonce: u64, amount: u64) -> Update {
+    let id = UpdateId { expires_at_ms: 1, payer: AccountId(1), nonce };
+    ledger.sign_update(id, Operation::Transfer { payee: AccountId(0), amount }, b"")
+}
+
+pub fn prove_updates(ledger: &TestLedger, updates: &[Update]) -> InclusionProof {
+    let chunks = pack_chunks(updates);
+    let (descriptors, outcomes) = (describe_chunks(&chunks), vec![Outcome::Applied; updates.len()]);
+    let header = CheckpointHeader {
+        number: CheckpointNumber(7),
+        chunk_list_root: compute_chunk_list_root(&descriptors),
+        outcomes_root: compute_outcomes_root(&outcomes),
+        ..ledger.genesis.to_header()
+    };
+    let position = ChunkPosition { checkpoint: header.number, index: 0 };
+    let chunk = VerifiedChunk::new(position, &descriptors[0], chunks[0].clone()).unwrap();
+    let slice = ChunkSlice::build(&chunk, (0..updates.len() as u32).collect());
+    let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) };
+    InclusionProof::build(checkpoint, &descriptors, &outcomes, vec![slice])
+}
+
+/// Certifies `header` with the roots of `chunks` and of an empty cut.
+pub fn create_checkpoint_reply(
+    ledger: &TestLedger,
+    header: CheckpointHeader,
+    chunks: Vec<ChunkDescriptor>,
+) -> CheckpointReply {
+    let cut = Cut::default();
+    let header = CheckpointHeader {
+        chunk_list_root: compute_chunk_list_root(&chunks),
+        cut_digest: cut.compute_digest(),
+        ..header
+    };
+    let proof = CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) };
+    CheckpointReply {
+        digest: header.compute_digest(),
+        header,
+        chunks,
+        cut: Base64::from_value(&cut),
+        proof: Base64::from_value(&proof),
+    }
+}
