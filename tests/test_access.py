@@ -6,11 +6,16 @@ import signal
 import ssl
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import datetime
 from itertools import islice
 from pathlib import Path
 
 import httpx
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.rsa import RSAPrivateKey
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from support import MIRROR, TIMEOUT_S, Cluster, run_command, start_process, wait_until
 
@@ -94,3 +99,22 @@ def test_removing_a_token_ends_its_stream(mirror: SecuredMirror) -> None:
         mirror.reload_tokens(NEW_TOKEN, "reloaded tokens")
         *_, last_event = islice(events, 200)
     assert last_event.get("code") == "unauthorized"
+
+
+def test_reload_refuses_an_expired_certificate(mirror: SecuredMirror) -> None:
+    path, name = mirror.directory / "tls.crt", x509.Name.from_rfc4514_string("CN=mirror")
+    key = load_pem_private_key(path.with_suffix(".key").read_text("utf-8-sig").encode(), None)
+    assert isinstance(key, RSAPrivateKey)
+    builder = (
+        x509.CertificateBuilder()
+        .issuer_name(name)
+        .subject_name(name)
+        .public_key(key.public_key())
+        .serial_number(1)
+        .not_valid_before(datetime(2000, 1, 1))
+        .not_valid_after(datetime(2001, 1, 1))
+    )
+    path.write_bytes(builder.sign(key, SHA256()).public_bytes(Encoding.PEM))
+    mirror.reload_tokens(NEW_TOKEN, "reload")
+    assert "certificate expired" in (mirror.directory / "node.log").read_text()
+    assert mirror.fetch_status_code("/v1/status", OLD_TOKEN) == 200

@@ -1,13 +1,19 @@
 //! Who may connect to a node: the files that an operator can change while it runs.
 
-use std::{collections::HashSet, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashSet},
+    path::Path,
+    sync::Arc,
+};
 
 use quorumsync_transport::Transport;
 use quorumsync_types::{Committee, Domain, MirrorId, Revocation};
 use rustls::{
-    ServerConfig,
+    CertificateError, RootCertStore, ServerConfig,
+    client::verify_server_cert_signed_by_trust_anchor,
     crypto::aws_lc_rs::default_provider,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::ParsedCertificate,
 };
 use tokio::{signal::unix::Signal, sync::watch};
 use tokio_rustls::TlsAcceptor;
@@ -25,16 +31,34 @@ pub(crate) struct AccessPolicy {
     pub tls: Option<TlsAcceptor>,
     /// `None` admits every client. A look-up by digest leaks nothing through its timing.
     pub token_digests: Option<HashSet<[u8; 32]>>,
-    revoked_mirrors: Vec<MirrorId>,
+    revoked_mirrors: BTreeSet<MirrorId>,
 }
 
+/// Decides about a file that parses but would lock out every client.
+type DefectHandler = fn(NodeError) -> Result<(), NodeError>;
+
 impl AccessPolicy {
+    /// A node starts even if no client can use it, since its peers may need it.
     pub fn load(settings: &Settings, committee: &Committee) -> Result<Self, NodeError> {
+        Self::load_with(settings, committee, |defect| {
+            tracing::error!("no client can use this node: {defect}");
+            Ok(())
+        })
+    }
+
+    fn load_with(
+        settings: &Settings,
+        committee: &Committee,
+        handle_defect: DefectHandler,
+    ) -> Result<Self, NodeError> {
         let revoked_mirrors =
             settings.revocations.as_deref().map(|path| read_revoked_mirrors(path, committee));
+        let tls = settings.http.tls.as_ref().map(|tls| load_tls_acceptor(tls, handle_defect));
+        let token_digests =
+            settings.http.tokens.as_deref().map(|path| read_token_digests(path, handle_defect));
         Ok(Self {
-            tls: settings.http.tls.as_ref().map(load_tls_acceptor).transpose()?,
-            token_digests: settings.http.tokens.as_deref().map(read_token_digests).transpose()?,
+            tls: tls.transpose()?,
+            token_digests: token_digests.transpose()?,
             revoked_mirrors: revoked_mirrors.transpose()?.unwrap_or_default(),
         })
     }
@@ -55,9 +79,16 @@ pub(crate) async fn reload_policy(
     transport: Arc<Transport>,
     current: watch::Sender<AccessPolicy>,
 ) {
+    let mut revoked_mirrors = current.borrow().revoked_mirrors.clone();
     while signals.recv().await.is_some() {
-        match AccessPolicy::load(&context.settings, &context.committee) {
+        match load_edited_policy(&context) {
             Ok(policy) => {
+                for mirror in revoked_mirrors.difference(&policy.revoked_mirrors) {
+                    tracing::warn!(
+                        "mirror-{mirror} stays revoked until a restart, although it is not listed"
+                    );
+                }
+                revoked_mirrors.extend(&policy.revoked_mirrors);
                 policy.apply_revocations(&transport);
                 current.send_replace(policy);
                 tracing::info!("reloaded tokens, TLS certificate and revocations");
@@ -67,14 +98,40 @@ pub(crate) async fn reload_policy(
     }
 }
 
+fn load_edited_policy(context: &NodeContext) -> Result<AccessPolicy, NodeError> {
+    let edited = Settings::load(&context.settings.path)?;
+    let settings = context.settings.with_access_settings(&edited)?;
+    if settings != edited {
+        let path = settings.path.display();
+        tracing::warn!("{path}: changes outside `revocations` and `[http]` need a restart");
+    }
+    AccessPolicy::load_with(&settings, &context.committee, Err)
+}
+
+/// rustls checks the validity period before it looks for an issuer, which only the clients know.
+fn check_validity_period(certificate: &CertificateDer) -> Result<(), rustls::Error> {
+    let (certificate, roots) = (ParsedCertificate::try_from(certificate)?, RootCertStore::empty());
+    match verify_server_cert_signed_by_trust_anchor(&certificate, &roots, &[], UnixTime::now(), &[])
+    {
+        result @ Err(rustls::Error::InvalidCertificate(
+            CertificateError::Expired
+            | CertificateError::ExpiredContext { .. }
+            | CertificateError::NotValidYetContext { .. },
+        )) => result,
+        _ => Ok(()),
+    }
+}
+
 fn load_tls_acceptor(
     TlsSettings { certificate, key }: &TlsSettings,
+    handle_defect: DefectHandler,
 ) -> Result<TlsAcceptor, NodeError> {
     let chain = access_file(certificate, || {
         let chain = CertificateDer::pem_slice_iter(read_text(certificate)?.as_bytes())
             .collect::<Result<Vec<_>, _>>()?;
         if chain.is_empty() { Err("the file has no PEM certificate".into()) } else { Ok(chain) }
     })?;
+    access_file(certificate, || Ok(check_validity_period(&chain[0])?)).or_else(handle_defect)?;
     access_file(key, || {
         let key = PrivateKeyDer::from_pem_slice(read_secret(key)?.as_bytes())
             .map_err(|error| format!("expected an unencrypted PEM private key: {error}"))?;
@@ -88,9 +145,12 @@ fn load_tls_acceptor(
 }
 
 /// Reads one token per line. Text from `#` on is a comment.
-fn read_token_digests(path: &Path) -> Result<HashSet<[u8; 32]>, NodeError> {
-    access_file(path, || {
-        let text = read_secret(path)?;
+fn read_token_digests(
+    path: &Path,
+    handle_defect: DefectHandler,
+) -> Result<HashSet<[u8; 32]>, NodeError> {
+    let text = access_file(path, || Ok(read_secret(path)?))?;
+    let digests: HashSet<_> = access_file(path, || {
         let tokens = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
         let to_digest = |(token, line_number): (&str, usize)| {
             if token.len() < MIN_TOKEN_BYTES
@@ -107,10 +167,21 @@ fn read_token_digests(path: &Path) -> Result<HashSet<[u8; 32]>, NodeError> {
             Ok(hash_token(token))
         };
         tokens.zip(1..).filter(|(token, _)| !token.is_empty()).map(to_digest).collect()
-    })
+    })?;
+    // A failed write leaves an empty file, but removing the last token must stay possible.
+    if text.trim().is_empty() {
+        let detail = "the file is empty; to admit no client, leave a comment line in it";
+        access_file(path, || Err(detail.into())).or_else(handle_defect)?;
+    } else if digests.is_empty() {
+        tracing::warn!("{} holds no token, so every client is refused", path.display());
+    }
+    Ok(digests)
 }
 
-fn read_revoked_mirrors(path: &Path, committee: &Committee) -> Result<Vec<MirrorId>, NodeError> {
+fn read_revoked_mirrors(
+    path: &Path,
+    committee: &Committee,
+) -> Result<BTreeSet<MirrorId>, NodeError> {
     let revocations: Vec<Revocation> = read_json(path)?;
     access_file(path, || {
         revocations.iter().map(|revocation| Ok(revocation.verify(committee)?)).collect()

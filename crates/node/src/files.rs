@@ -4,7 +4,7 @@ use std::{
     error::Error,
     fs::{self, File},
     io::Write,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -127,6 +127,12 @@ pub fn edit_json<T: Serialize + DeserializeOwned>(
         edit(&mut value);
         let temporary_path = path.with_added_extension("tmp");
         let mut file = File::create(&temporary_path)?;
+        let metadata = fs::metadata(&path)?;
+        file.set_permissions(metadata.permissions())?;
+        fchown(&file, Some(metadata.uid()), Some(metadata.gid())).map_err(|error| {
+            let _ = fs::remove_file(&temporary_path);
+            format!("cannot keep owner {} and group {}: {error}", metadata.uid(), metadata.gid())
+        })?;
         serialize_json(&mut file, &value)?;
         file.sync_all()?;
         fs::rename(temporary_path, path)?;

@@ -21,6 +21,9 @@ const MAX_ADDRESS_BYTES: usize = 255;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
+    /// The file from which these settings were loaded.
+    #[serde(skip)]
+    pub path: PathBuf,
     pub genesis: PathBuf,
     /// The genesis accounts file.
     pub accounts: PathBuf,
@@ -70,6 +73,7 @@ pub struct TlsSettings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            path: PathBuf::new(),
             genesis: "genesis.json".into(),
             accounts: "accounts.bin".into(),
             key: "node.key".into(),
@@ -96,8 +100,15 @@ impl Settings {
             let mut settings: Self = toml::from_str(&read_text(path)?)?;
             settings.validate()?;
             settings.resolve_paths(path.parent().unwrap_or(path));
-            Ok(settings)
+            Ok(Self { path: path.to_owned(), ..settings })
         })
+    }
+
+    /// Returns these settings with those of `edited` that a running node can change.
+    pub(crate) fn with_access_settings(&self, edited: &Self) -> Result<Self, NodeError> {
+        let Self { revocations, http, .. } = edited.clone();
+        let settings = Self { revocations, http, ..self.clone() };
+        access_file(&self.path, || Ok(settings.validate().map(|()| settings)?))
     }
 
     /// The `host:port` that this node tells its peers.

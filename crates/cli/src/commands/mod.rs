@@ -94,8 +94,8 @@ impl Command {
             Self::Genesis(arguments) => arguments.run(),
             Self::Certificate(command) => command.run(),
             Self::Init(arguments) => arguments.initialize(),
-            Self::Authority(arguments) => arguments.run(node::Role::Authority).await,
-            Self::Mirror(arguments) => arguments.run(node::Role::Mirror).await,
+            Self::Authority(arguments) => run_node(arguments, node::Role::Authority).await,
+            Self::Mirror(arguments) => run_node(arguments, node::Role::Mirror).await,
             Self::Unfence(arguments) => arguments.unfence(),
         }
     }
@@ -103,6 +103,17 @@ impl Command {
 
 fn print_json(value: &impl serde::Serialize) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(value)?)?)
+}
+
+/// Handles signals before it reads any file. A start can block for long, so it gets its own thread.
+async fn run_node(arguments: node::Arguments, role: node::Role) -> Result<()> {
+    let _hangup = signal(SignalKind::hangup())?;
+    let runtime = tokio::runtime::Handle::current();
+    run_until_signal(async move {
+        let task = tokio::task::spawn_blocking(move || runtime.block_on(arguments.run(role)));
+        task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    })
+    .await
 }
 
 /// Runs `task` until it ends, or until SIGINT or SIGTERM, which count as success.

@@ -37,12 +37,13 @@ pub(super) fn authenticate_request<B>(
     }
 }
 
-/// Fails if the token of `client` was removed after its request began.
+/// Fails if the token of `client` was removed, or one became required, after its request began.
 pub(super) fn reauthenticate_client(policy: &AccessPolicy, client: ClientId) -> HttpResult<()> {
     match (client, &policy.token_digests) {
         (ClientId::Token(digest), Some(digests)) if !digests.contains(&digest) => {
             Err(create_token_error())
         }
+        (ClientId::Address(_), Some(_)) => Err(create_token_error()),
         _ => Ok(()),
     }
 }

@@ -115,6 +115,7 @@ impl HttpServer {
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
+            .half_close(true)
             .max_buf_size(MAX_BUFFER_BYTES)
             // A copy of a reply would outlive the permit that its bytes hold.
             .writev(true)

@@ -1,0 +1,14 @@
+# Chunked requests got 429, and half-closed ones no reply
+
+**Found by** a code review (by a model). One client could have only 21 small chunked requests in progress. A client that
+shut down its sending side got no reply.
+
+**Cause.** A body without a declared length was charged as the largest, 6 MB. By default, hyper takes the end of input
+for a closed connection.
+
+**Fix.** A chunked body is charged as its buffer grows, and the server allows half-closed connections.
+
+**Test.** `crates/cli/tests/cli/http_framing.rs`, whose two tests failed before.
+
+**Cost.** The request of a client that has disconnected runs until its reply is written, and counts against that client
+meanwhile.

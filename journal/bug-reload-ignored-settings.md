@@ -1,0 +1,20 @@
+# A reload reported revocations that it had not read
+
+**Found by** an independent tester (a model). An operator added the `revocations` setting and sent SIGHUP. The log
+reported success, and the revoked mirror stayed connected. A code review (by a model) had noted that an empty tokens
+file and an expired certificate also reloaded silently.
+
+**Cause.** The reload used the paths from the start, and checked only that the files parse.
+
+**Fix.** It reads the settings again and applies `revocations` and `[http]`. It warns of other changes, and of a mirror
+that stays revoked although the list has dropped it. It refuses an empty tokens file and a certificate outside its
+validity period.
+
+Refusing every file without a token would keep the last token valid after a leak, so a file of only comments is applied,
+with a warning. A start only logs both defects: an expired HTTP certificate must not keep an authority from voting after
+a reboot.
+
+**Test.** The two reload tests in `crates/cli/tests/cli/signals.rs`, and `test_reload_refuses_an_expired_certificate` in
+`tests/test_access.py`.
+
+**Cost.** An invalid settings file now fails a reload.

@@ -1,0 +1,11 @@
+# `certificate revoke` changed the owner and mode of the list
+
+**Found by** an independent tester (a model). A node could then be unable to read its revocations.
+
+**Cause.** The command replaced the list by a new file with the defaults of the calling user.
+
+**Fix.** The new file gets the owner, group and mode of the old one.
+
+**Test.** `editing_a_list_keeps_its_owner_and_mode` in `crates/cli/tests/cli/signals.rs`, which failed before.
+
+**Cost.** A user who cannot assign that owner gets an error, and the list stays as it was.
