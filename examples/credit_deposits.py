@@ -1,29 +1,30 @@
 """Credits each deposit to an account exactly once, without trusting the mirror.
 
 Each round gets a proven balance, replays the account's proven transfers up to that checkpoint, and
-commits only if they add up to that balance. The deposits and the cursor commit in one SQLite
-transaction, so a round that fails for any reason can be repeated, with any mirror.
+commits only if they add up to that balance. The certified chunks show that no withdrawal is
+omitted. The deposits and the cursor commit in one SQLite transaction, so a round that fails for any
+reason can be repeated, with any mirror.
 """
 
 import argparse
+import asyncio
 import json
 import logging
 import sqlite3
 import sys
 import time
-from base64 import b64decode
-from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import httpx
 
+from bounded_http import BoundedClient
 from encoding import VerificationError, require
-from proofs import Header, Transfer, Verifier
+from mirror import Mirror
+from proofs import Transfer, Verifier
 
 POLL_INTERVAL_S = 0.5
-REQUEST_TIMEOUT_S = 10
 MAX_CHECKPOINT_AGE_S = 60
 
 # Amounts are text, because a u64 can exceed SQLite's integers.
@@ -35,6 +36,7 @@ CREATE TABLE IF NOT EXISTS cursor (
 CREATE TABLE IF NOT EXISTS deposits (
     update_id TEXT PRIMARY KEY, checkpoint INTEGER, payer INTEGER, amount TEXT, memo BLOB
 );
+CREATE TEMPORARY TABLE pending AS SELECT * FROM deposits LIMIT 0;
 """
 
 logger = logging.getLogger("deposits")
@@ -49,87 +51,75 @@ class Cursor(NamedTuple):
     balance: int
 
 
-class Mirror:
-    """Reads from a mirror, and returns only what its proofs show."""
+class Replay:
+    """Collects deposits in the table `pending`, which takes no lock and outlives a round."""
 
-    def __init__(self, url: httpx.URL, verifier: Verifier) -> None:
-        self._verifier = verifier
-        self._http = httpx.Client(
-            base_url=url.copy_with(userinfo=b""),
-            headers={"Authorization": f"Bearer {url.username}"} if url.username else {},
-            params={"proof": True},
-            timeout=REQUEST_TIMEOUT_S,
-        )
+    def __init__(self, database: sqlite3.Connection, opening: Cursor) -> None:
+        self._database = database
+        self._opening = opening
+        self._start = self._position = read_cursor(database, opening)
 
-    def get_balance(self, account: int) -> tuple[Header, int]:
-        reply = check_status(self._http.get(f"/v1/accounts/{account}/balance")).json()
-        return self._verifier.verify_balance(b64decode(reply["proof"]), account)
-
-    def stream_transfers(self, account: int, checkpoints: range) -> Iterator[tuple[int, Transfer]]:
-        """Yield the applied transfers of `account` in `checkpoints`, each with its checkpoint."""
-        query = {"from": checkpoints.start, "accounts": account}
-        with self._http.stream("GET", "/v1/checkpoints/stream", params=query) as response:
-            events = map(json.loads, check_status(response).iter_lines())
-            for checkpoint in checkpoints:
-                event = next(events, None)
-                if event is None or event["type"] == "error":
-                    raise ConnectionError(f"the stream ended at checkpoint {checkpoint}: {event}")
-                if event["updates"]:
-                    header, transfers = self._verifier.verify_transfers(b64decode(event["proof"]))
-                    require(
-                        header.number == checkpoint,
-                        f"expected a proof of checkpoint {checkpoint}, found {header.number}",
-                    )
-                    yield from ((checkpoint, item) for item in transfers if item.is_applied)
-
-
-def check_status(response: httpx.Response) -> httpx.Response:
-    """Raise ConnectionError for a failure that is worth a retry, and ValueError for any other."""
-    if response.is_success:
-        return response
-    response.read()
-    message = f"the mirror answered {response.status_code}: {response.text!r}"
-    is_transient = response.is_server_error or response.status_code == 429
-    raise ConnectionError(message) if is_transient else ValueError(message)
-
-
-def credit_deposits(database: sqlite3.Connection, mirror: Mirror, opening: Cursor) -> None:
-    """Credit all deposits from the cursor through the mirror's latest checkpoint, or none."""
-    account = opening.account
-    header, proven_balance = mirror.get_balance(account)
-    age_s = time.time() - header.timestamp_ms / 1000
-    if age_s > MAX_CHECKPOINT_AGE_S:
-        raise ConnectionError(f"the mirror's checkpoint {header.number} is {age_s:.0f} s old")
-
-    with database:
-        # The write lock precedes the read, so that a second process cannot use the same cursor.
-        database.execute("BEGIN IMMEDIATE")
-        cursor = read_cursor(database, opening)
-        checkpoints, balance = range(cursor.checkpoint + 1, header.number + 1), cursor.balance
-        if not checkpoints:
+    async def credit_deposits(self, mirror: Mirror) -> None:
+        """Credit all deposits from the cursor through the mirror's latest checkpoint, or none."""
+        header, proven_balance = await mirror.get_balance()
+        age_s = time.time() - header.timestamp_ms / 1000
+        if age_s > MAX_CHECKPOINT_AGE_S:
+            raise ConnectionError(f"the mirror's checkpoint {header.number} is {age_s:.0f} s old")
+        cursor = read_cursor(self._database, self._opening)
+        if cursor != self._start or header.number < self._position.checkpoint:
+            self._database.execute("DELETE FROM pending")
+            self._start = self._position = cursor
+        if header.number <= cursor.checkpoint:
             return
-        deposit_count = 0
-        for checkpoint, item in mirror.stream_transfers(account, checkpoints):
-            if item.payer == account != item.payee:
-                balance -= item.amount
-            elif item.payee == account != item.payer:
-                balance += item.amount
-                deposit_count += 1
-                database.execute(
-                    "INSERT INTO deposits VALUES (?, ?, ?, ?, ?)",
-                    (item.update_id, checkpoint, item.payer, str(item.amount), item.memo),
-                )
+
+        checkpoints = range(self._position.checkpoint + 1, header.number + 1)
+        async with aclosing(mirror.stream_transfers(checkpoints)) as stream:
+            async for transfers in stream:
+                self._apply_checkpoint(transfers)
+        balance = self._position.balance
         require(
             balance == proven_balance,
             f"the transfers through checkpoint {header.number} give balance {balance}, but "
             f"{proven_balance} is proven: the mirror omitted one, or --opening-balance is wrong",
         )
-        database.execute(
-            "REPLACE INTO cursor VALUES (0, ?, ?, ?, ?)",
-            (opening.ledger_id, account, header.number, str(balance)),
-        )
-    if deposit_count:
-        logger.info("credited %d deposit(s) through checkpoint %d", deposit_count, header.number)
+        if deposit_count := self._commit_deposits():
+            logger.info(
+                "credited %d deposit(s) through checkpoint %d", deposit_count, header.number
+            )
+
+    def _apply_checkpoint(self, transfers: list[Transfer]) -> None:
+        ledger_id, account, previous, balance = self._position
+        for item in transfers:
+            if item.payer == account != item.payee:
+                balance -= item.amount
+            elif item.payee == account != item.payer:
+                balance += item.amount
+                self._database.execute(
+                    "INSERT INTO pending VALUES (?, ?, ?, ?, ?)",
+                    (item.update_id, previous + 1, item.payer, str(item.amount), item.memo),
+                )
+        self._position = Cursor(ledger_id, account, previous + 1, balance)
+
+    def _commit_deposits(self) -> int:
+        """Return the number of deposits that no other process has credited meanwhile."""
+        with self._database as database:
+            # The write lock precedes the read, so that a second process cannot use the same cursor.
+            database.execute("BEGIN IMMEDIATE")
+            credited_through = read_cursor(database, self._opening).checkpoint
+            if credited_through < self._start.checkpoint:
+                raise ValueError(
+                    "another process uses --database with an earlier --opening-checkpoint"
+                )
+            if credited_through >= self._position.checkpoint:
+                return 0
+            database.execute(
+                "REPLACE INTO cursor VALUES (0, ?, ?, ?, ?)",
+                (*self._position[:3], str(self._position.balance)),
+            )
+            return database.execute(
+                "INSERT INTO deposits SELECT * FROM pending WHERE checkpoint > ? ORDER BY rowid",
+                (credited_through,),
+            ).rowcount
 
 
 def read_cursor(database: sqlite3.Connection, opening: Cursor) -> Cursor:
@@ -148,15 +138,20 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--account", type=int, required=True, help="the deposit account")
     parser.add_argument("--database", default="deposits.db", help="default: %(default)s")
     parser.add_argument("--once", action="store_true", help="exit after one successful round")
+    parser.add_argument(
+        "--trust-withdrawals",
+        action="store_true",
+        help="trust the mirror to list every withdrawal, instead of downloading all updates",
+    )
     opening = parser.add_argument_group("where to start; ignored once a round has succeeded")
     opening.add_argument("--opening-checkpoint", type=int, default=0, help="default: 0, genesis")
     opening.add_argument("--opening-balance", type=int, default=0, help="the balance at that point")
     return parser.parse_args()
 
 
-def follow_account(arguments: argparse.Namespace) -> None:
+async def follow_account(arguments: argparse.Namespace) -> None:
     verifier = Verifier(json.loads(arguments.genesis.read_bytes()))
-    mirror = Mirror(arguments.mirror, verifier)
+    mirror = Mirror(arguments.mirror, verifier, arguments.account, not arguments.trust_withdrawals)
     opening = Cursor(
         verifier.ledger_id,
         arguments.account,
@@ -165,14 +160,15 @@ def follow_account(arguments: argparse.Namespace) -> None:
     )
     database = sqlite3.connect(arguments.database, timeout=60, isolation_level=None)
     database.executescript(SCHEMA)
+    replay = Replay(database, opening)
     while True:
         try:
-            credit_deposits(database, mirror, opening)
+            await replay.credit_deposits(mirror)
             if arguments.once:
                 return
-        except (httpx.TransportError, ConnectionError) as error:
-            logger.warning("retrying: %s", error)
-        time.sleep(POLL_INTERVAL_S)
+        except BoundedClient.TRANSIENT_ERRORS as error:
+            logger.warning("retrying: %.600s", str(error) or repr(error))
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 if __name__ == "__main__":
@@ -180,6 +176,6 @@ if __name__ == "__main__":
     logger.setLevel(logging.INFO)
     try:
         with suppress(KeyboardInterrupt):
-            follow_account(parse_arguments())
+            asyncio.run(follow_account(parse_arguments()))
     except (VerificationError, ValueError, OSError, sqlite3.Error) as error:
         sys.exit(f"error: {error}")

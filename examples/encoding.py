@@ -39,8 +39,10 @@ class Reader:
     def read_uint(self, bit_count: int) -> int:
         return int.from_bytes(self.read_bytes(bit_count // 8), "little")
 
-    def read_list(self, read_item: Callable[[], T]) -> list[T]:
-        return [read_item() for _ in range(self.read_uint(32))]
+    def read_list(self, read_item: Callable[[], T], max_count: int) -> list[T]:
+        count = self.read_uint(32)
+        require(count <= max_count, f"a list has {count} items, expected at most {max_count}")
+        return [read_item() for _ in range(count)]
 
     def expect_end(self) -> None:
         require(not self._rest, f"{len(self._rest)} trailing bytes")

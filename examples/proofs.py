@@ -1,6 +1,7 @@
 """Verifies balance and inclusion proofs against genesis alone, as docs/formats.md specifies."""
 
 import struct
+from collections.abc import Mapping
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any, NamedTuple
@@ -14,6 +15,9 @@ CHUNK_DESCRIPTOR = struct.Struct("<32s I I I")
 UPDATE_PREFIX = struct.Struct("<Q Q Q 32x B")
 TRANSFER_TAG = 0
 APPLIED_OUTCOME = b"\0"
+MAX_ANCESTORS = 255
+MAX_CHUNK_BYTES = 256 << 10
+MAX_CHECKPOINT_BYTES = 256 << 20
 
 
 class Header(NamedTuple):
@@ -50,6 +54,8 @@ class Verifier:
         self.ledger_id = hash_bytes("genesis", encode_genesis(genesis))
         self._keys = [bytes.fromhex(key) for key in genesis["authority_keys"]]
         self._quorum = len(self._keys) - (len(self._keys) - 1) // 3
+        byte_rate: int = len(self._keys) * genesis["parameters"]["stream_byte_rate"]
+        self.max_checkpoint_bytes = min(byte_rate, MAX_CHECKPOINT_BYTES)
 
     def verify_balance(self, data: bytes, account: int) -> tuple[Header, int]:
         """Return the checkpoint of a BalanceProof, and the balance of `account` there."""
@@ -58,38 +64,55 @@ class Verifier:
         balances_root, keys_digest = proof.read_bytes(32), proof.read_bytes(32)
         state_root = hash_bytes("state", balances_root + keys_digest)
         require(state_root == header.state_root, "the state root does not match")
-        balances = verify_slice(proof, "balances", balances_root)
+        balances = verify_slice(proof, "balances", balances_root, 8 * header.account_count)
         proof.expect_end()
         require(account < header.account_count, f"account {account} does not exist")
         return header, int.from_bytes(balances.get_bytes(8 * account, 8), "little")
 
-    def verify_transfers(self, data: bytes) -> tuple[Header, list[Transfer]]:
-        """Return the checkpoint of an InclusionProof, and the transfers among its updates."""
+    def verify_chunk_list(
+        self, data: bytes, descriptors: list[dict[str, Any]]
+    ) -> tuple[Header, list[bytes]]:
+        """Return the checkpoint of a CheckpointProof, and the digests of all its `descriptors`."""
         proof = Reader(data)
         header = self._verify_checkpoint(proof)
-        chunk_list = verify_slice(proof, "chunk-list", header.chunk_list_root)
-        outcomes = verify_slice(proof, "outcomes", header.outcomes_root)
+        proof.expect_end()
+        root = hash_bytes("chunk-list", b"".join(map(encode_descriptor, descriptors)))
+        require(root == header.chunk_list_root, "the chunk-list root does not match")
+        return header, [bytes.fromhex(item["digest"]) for item in descriptors]
+
+    def verify_transfers(
+        self, data: bytes, known_chunks: Mapping[bytes, bytes] = {}
+    ) -> tuple[Header, list[Transfer]]:
+        """Return the checkpoint of an InclusionProof, and the transfers among its updates.
+
+        `known_chunks` maps digests that the caller has computed to their chunks.
+        """
+        proof = Reader(data)
+        header = self._verify_checkpoint(proof)
+        max_list_bytes = CHUNK_DESCRIPTOR.size * header.update_count
+        chunk_list = verify_slice(proof, "chunk-list", header.chunk_list_root, max_list_bytes)
+        outcomes = verify_slice(proof, "outcomes", header.outcomes_root, header.update_count)
         chunk_indexes, transfers = [], []
         for _ in range(proof.read_uint(32)):
             chunk_indexes.append(proof.read_uint(32))
+            require_ascending("chunk", chunk_indexes[-2:])
             offset = CHUNK_DESCRIPTOR.size * chunk_indexes[-1]
             descriptor = chunk_list.get_bytes(offset, CHUNK_DESCRIPTOR.size)
             digest, _, first_update_index, update_count = CHUNK_DESCRIPTOR.unpack(descriptor)
-            update_indexes = proof.read_list(lambda: proof.read_uint(32))
+            update_indexes = proof.read_list(lambda: proof.read_uint(32), update_count)
             require_ascending("update", update_indexes)
-            chunk = verify_slice(proof, "chunk", digest)
+            chunk = verify_slice(proof, "chunk", digest, MAX_CHUNK_BYTES, known_chunks.get(digest))
             for index in update_indexes:
                 require(index < update_count, f"update index {index} is outside its chunk")
                 start, end = struct.unpack("<II", chunk.get_bytes(4 * index, 8))
                 outcome = outcomes.get_bytes(first_update_index + index, 1)
                 if transfer := decode_transfer(chunk.get_bytes(start, end - start), outcome):
                     transfers.append(transfer)
-        require_ascending("chunk", chunk_indexes)
         proof.expect_end()
         return header, transfers
 
     def _verify_checkpoint(self, proof: Reader) -> Header:
-        ancestors = proof.read_list(lambda: read_header(proof))
+        ancestors = proof.read_list(lambda: read_header(proof), MAX_ANCESTORS)
         headers = [*ancestors, self._verify_certificate(proof)]
         for parent, child in pairwise(headers):
             is_parent = hash_header(parent) == child.parent_digest
@@ -99,7 +122,9 @@ class Verifier:
     def _verify_certificate(self, proof: Reader) -> Header:
         header = read_header(proof)
         require(header.ledger_id == self.ledger_id, "the ledger ID differs from that of genesis")
-        votes = proof.read_list(lambda: (proof.read_uint(16), proof.read_bytes(64)))
+        votes = proof.read_list(
+            lambda: (proof.read_uint(16), proof.read_bytes(64)), len(self._keys)
+        )
         require(len(votes) >= self._quorum, f"{len(votes)} signatures are not a quorum")
         require_ascending("authority", [index for index, _ in votes])
         vote = struct.pack("<Q", header.number) + hash_header(header)
@@ -135,6 +160,23 @@ def decode_transfer(update: bytes, outcome: bytes) -> Transfer | None:
         amount=reader.read_uint(64),
         memo=reader.read_bytes(reader.read_uint(32)),
         is_applied=outcome == APPLIED_OUTCOME,
+    )
+
+
+def count_withdrawals(chunk: bytes, account: int) -> int:
+    """Count the transfers of a certified `chunk` that `account` paid, with any outcome."""
+    table_end = int.from_bytes(chunk[:4], "little")
+    offsets = struct.iter_unpack("<I", chunk[: table_end - 4])
+    prefixes = (UPDATE_PREFIX.unpack_from(chunk, offset) for (offset,) in offsets)
+    return sum(payer == account and tag == TRANSFER_TAG for _, payer, _, tag in prefixes)
+
+
+def encode_descriptor(item: dict[str, Any]) -> bytes:
+    return CHUNK_DESCRIPTOR.pack(
+        bytes.fromhex(item["digest"]),
+        item["byte_count"],
+        item["first_update_index"],
+        item["update_count"],
     )
 
 

@@ -32,12 +32,18 @@ class ProvenBytes:
         return data[:length]
 
 
-def verify_slice(proof: Reader, domain: str, root: bytes) -> ProvenBytes:
-    """Consume a SliceProof, and return what it reveals of the array whose hash is `root`."""
+def verify_slice(
+    proof: Reader, domain: str, root: bytes, max_length: int, known_array: bytes | None = None
+) -> ProvenBytes:
+    """Consume a SliceProof, and return what it reveals of the array whose hash is `root`.
+
+    If that is `known_array`, the leaves are compared with it instead of hashed.
+    """
     key = derive_key(domain)
     input_length, unread_node_count = proof.read_uint(64), proof.read_uint(32)
-    require(input_length <= 2**48, f"input_length {input_length} exceeds 2^48")
+    require(input_length <= max_length, f"input_length {input_length} exceeds {max_length}")
     leaves = {}
+    mismatch_message = f"the {domain} root does not match"
 
     def hash_node(offset: int, length: int, root_flag: int = 0) -> bytes:
         nonlocal unread_node_count
@@ -46,16 +52,21 @@ def verify_slice(proof: Reader, domain: str, root: bytes) -> ProvenBytes:
         if tag == PARENT_TAG and length > LEAF_SIZE:
             left = 1 << ((length - 1).bit_length() - 1)
             children = hash_node(offset, left) + hash_node(offset + left, length - left)
+            if known_array:
+                return root
             return compress_block(key, children, 0, KEYED_HASH | PARENT | root_flag)
         if tag == PRUNED_TAG and not root_flag:
             return proof.read_bytes(32)
         if tag == LEAF_TAG and proof.read_uint(32) == length <= LEAF_SIZE:
             index = offset // LEAF_SIZE
             leaves[index] = proof.read_bytes(length)
+            if known_array:
+                require(known_array.startswith(leaves[index], offset), mismatch_message)
+                return root
             return hash_leaf(key, leaves[index], index, root_flag)
         raise VerificationError(f"the node at offset {offset} does not fit the {domain} tree")
 
-    require(hash_node(0, input_length, ROOT) == root, f"the {domain} root does not match")
+    require(hash_node(0, input_length, ROOT) == root, mismatch_message)
     require(unread_node_count == 0, f"the {domain} tree has the wrong node count")
     return ProvenBytes(leaves)
 

@@ -7,7 +7,9 @@ import time
 import tomllib
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Thread
 from typing import Any, TypeVar
 
 import httpx
@@ -48,6 +50,21 @@ def start_process(*command: object, **options: Any) -> Iterator[subprocess.Popen
 def run_command(*command: object, **options: Any) -> None:
     with start_process(*command, **options) as process:
         assert process.wait(TIMEOUT_S) == 0, f"{command} failed"
+
+
+@contextmanager
+def start_server(handler: type[BaseHTTPRequestHandler]) -> Iterator[str]:
+    """Yield the URL of a mock HTTP server."""
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 128
+
+    with Server(("127.0.0.1", 0), handler) as server:
+        Thread(target=server.serve_forever, args=[0.05]).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
 
 
 class Cluster:

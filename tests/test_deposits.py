@@ -6,17 +6,25 @@ import subprocess
 import sys
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, suppress
 from dataclasses import dataclass
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
-from threading import Thread
 from typing import Any
 
 import httpx
 import pytest
 
-from support import MIRROR, REPOSITORY, TIMEOUT_S, Cluster, run_command, start_process, wait_until
+from support import (
+    MIRROR,
+    REPOSITORY,
+    TIMEOUT_S,
+    Cluster,
+    run_command,
+    start_process,
+    start_server,
+    wait_until,
+)
 
 GENESIS_BALANCE = 1_000_000_000
 
@@ -56,27 +64,25 @@ class Exchange:
         wait_until(lambda: amount in self.read_amounts(), f"amount {amount} is credited")
 
 
-@contextmanager
-def start_proxy(mirror_url: str, alter_stream: Callable[[Events], Events]) -> Iterator[str]:
+def start_proxy(
+    mirror_url: str, alter_stream: Callable[[Events], Events]
+) -> AbstractContextManager[str]:
     """Yield the URL of a mirror whose checkpoint stream passes through `alter_stream`."""
+
+    http = httpx.Client(base_url=mirror_url, limits=httpx.Limits(max_keepalive_connections=0))
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            with httpx.stream("GET", mirror_url + self.path) as reply, suppress(ConnectionError):
+            with http.stream("GET", self.path) as reply, suppress(ConnectionError):
                 self.send_response_only(reply.status_code)
                 self.end_headers()
-                events: Events = map(json.loads, reply.iter_lines())
-                if reply.is_success and "/stream" in self.path:
-                    events = alter_stream(events)
-                for event in events:
+                if not (reply.is_success and "/stream" in self.path):
+                    self.wfile.write(reply.read())
+                    return
+                for event in alter_stream(map(json.loads, reply.iter_lines())):
                     self.wfile.write(f"{json.dumps(event)}\n".encode())
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+    return start_server(Handler)
 
 
 def test_deposits_are_credited_once_through_restarts(cluster: Cluster, tmp_path: Path) -> None:
@@ -182,3 +188,39 @@ def test_byzantine_mirror_is_detected_and_nothing_is_lost(
 
     run_command(*exchange.build_command(), "--once")
     assert exchange.read_amounts() == [7, 7]
+
+
+def test_omitted_deposit_and_withdrawal_do_not_cancel(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = Exchange(cluster, 8, tmp_path / "deposits.db")
+    exchange.send_deposit(7)
+    cluster.submit_transfer(8, 0, 7)
+
+    def omit_all_transfers(events: Events) -> Events:
+        return (event | {"updates": []} for event in events)
+
+    with start_proxy(cluster.get_url(MIRROR), omit_all_transfers) as url:
+        command = [*exchange.build_command(url), "--once"]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert "1 withdrawal(s), and the mirror omitted one" in result.stderr
+    run_command(*exchange.build_command(), "--once", "--trust-withdrawals")
+    assert exchange.read_amounts() == [7]
+
+
+def test_database_is_unlocked_while_the_mirror_sends(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = Exchange(cluster, 9, tmp_path / "deposits.db")
+    exchange.send_deposit(1)
+    errors = []
+
+    def run_second_process(events: Events) -> Events:
+        try:
+            with closing(sqlite3.connect(exchange.database_path, timeout=0)) as database:
+                database.execute("BEGIN IMMEDIATE")
+        except sqlite3.OperationalError as error:
+            errors.append(error)
+        run_command(*exchange.build_command(), "--once")
+        return events
+
+    with start_proxy(cluster.get_url(MIRROR), run_second_process) as url:
+        run_command(*exchange.build_command(url), "--once")
+    assert errors == []
+    assert exchange.read_amounts() == [1]

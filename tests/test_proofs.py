@@ -1,6 +1,7 @@
 """The example's verifier agrees with docs/test-vectors.json, and rejects altered proofs."""
 
 import json
+import struct
 from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha512
@@ -11,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from encoding import Reader, VerificationError, hash_bytes
 from proofs import HEADER, Transfer, Verifier, decode_transfer, hash_header, read_header
 from signatures import ENCODED_BASE_POINT, GROUP_ORDER
+from slice_proof import verify_slice
 from support import REPOSITORY
 
 VECTORS = json.loads((REPOSITORY / "docs/test-vectors.json").read_bytes())
@@ -101,3 +103,15 @@ def test_certificate_with_a_signature_that_only_zip215_accepts_is_valid() -> Non
     for index, signature in enumerate(signatures):
         proof += index.to_bytes(2, "little") + signature
     assert verifier.verify_balance(proof + BALANCE_PROOF[certificate_end:], 1)[0] == header
+
+
+def test_known_chunk_is_compared_and_not_hashed(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delattr("slice_proof.compress_block")
+    chunk = bytes(1024) + b"leaf"
+    root = hash_bytes("chunk", chunk)
+    # A parent, a pruned left child, and the length of the right leaf.
+    prefix = struct.pack("<QI B B32x BI", len(chunk), 3, 0, 1, 2, 4)
+    proven = verify_slice(Reader(prefix + b"leaf"), "chunk", root, len(chunk), chunk)
+    assert proven.get_bytes(1024, 4) == b"leaf"
+    with pytest.raises(VerificationError, match="root does not match"):
+        verify_slice(Reader(prefix + b"fake"), "chunk", root, len(chunk), chunk)
