@@ -14,7 +14,7 @@ pub(crate) type FileKind = [u8; 4];
 
 impl DataDirectory {
     pub(crate) fn encode_envelope(&self, kind: FileKind, value: &impl BorshSerialize) -> Vec<u8> {
-        let mut bytes = encode(&(kind, FORMAT_VERSION, self.get_ledger_id(), value));
+        let mut bytes = encode(&(kind, self.format_version, self.get_ledger_id(), value));
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes
     }
@@ -30,11 +30,11 @@ impl DataDirectory {
         let Some((version, ledger_id, value)) = split_envelope(kind, bytes) else {
             return Ok(None);
         };
-        if version != FORMAT_VERSION {
+        if !(FORMAT_VERSION..=self.format_version).contains(&version) {
             let path = self.describe_path(path);
             return Err(StorageError::UnsupportedVersion {
                 path,
-                supported: FORMAT_VERSION,
+                supported: self.format_version,
                 found: version,
             });
         }

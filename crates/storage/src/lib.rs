@@ -7,6 +7,7 @@
 //! Every call blocks, starts no thread and reads no clock. All I/O goes through a [`FileSystem`],
 //! so the same code runs on a disk and in a seeded simulation.
 
+mod anchor;
 mod directory;
 mod envelope;
 mod error;
@@ -18,12 +19,13 @@ mod state_file;
 mod store;
 mod wal;
 
+pub use anchor::Anchor;
 pub use directory::DataDirectory;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, MAX_PROOFS_PER_OFFENDER, StoredEvidence};
 pub use file_system::{
-    CompletedSync, Corruption, DiskActivity, DiskFileSystem, DiskMonitor, Fault, FileSystem,
-    MemoryFileSystem, PendingOperation, TimedFileSystem,
+    CompletedSync, Corruption, DiskActivity, DiskFileSystem, DiskMonitor, Fault, FileIdentity,
+    FileSystem, MemoryFileSystem, PendingOperation, TimedFileSystem,
 };
 pub use state_file::{StateFile, Stored};
 pub use store::{

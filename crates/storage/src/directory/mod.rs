@@ -2,6 +2,7 @@
 
 mod damage;
 mod file;
+mod set_aside;
 
 use std::{
     collections::BTreeSet,
@@ -16,12 +17,12 @@ pub(crate) use file::{
     DIRECT_WRITE_BYTES, DataFile, FileContent, Replacement, SyncQueue, UnsyncedFiles,
 };
 use parking_lot::Mutex;
-use quorumsync_types::LedgerId;
+use quorumsync_types::{FORMAT_VERSION, LedgerId};
 
 use crate::{
     StateFile, StorageError, Stored,
     error::{Result, ignore_disk_full},
-    file_system::{FileSystem, LockGuard, OpenMode, get_parent},
+    file_system::{FileIdentity, FileSystem, LockGuard, OpenMode, get_parent},
 };
 
 /// An empty envelope, which holds the ledger ID and the format version.
@@ -41,6 +42,8 @@ const LOST_DATA_ERROR_CODES: &[i32] = &[
 #[derive(Clone)]
 pub struct DataDirectory {
     shared: Arc<Shared>,
+    /// The version of the envelopes that this handle writes, and the newest that it reads.
+    pub(crate) format_version: u16,
 }
 
 struct Shared {
@@ -96,7 +99,13 @@ impl DataDirectory {
             damaged_paths: Mutex::default(),
             _lock: lock.ok_or(StorageError::Locked { path })?,
         };
-        Ok(Self { shared: Arc::new(shared) })
+        Ok(Self { shared: Arc::new(shared), format_version: FORMAT_VERSION })
+    }
+
+    /// Returns a handle for files whose encoding has changed since [`FORMAT_VERSION`]. A release
+    /// that does not know `format_version` refuses them.
+    pub fn with_format_version(&self, format_version: u16) -> Self {
+        Self { format_version, ..self.clone() }
     }
 
     pub fn get_ledger_id(&self) -> LedgerId {
@@ -196,9 +205,18 @@ impl DataDirectory {
 
     /// Durably renames a file within one subdirectory.
     pub(crate) fn rename_file(&self, from: &str, to: &str) -> Result<()> {
-        self.check_io(to, self.shared.file_system.rename_file(from, to))?;
+        self.rename_without_sync(from, to)?;
         self.clear_damage(to);
         self.sync_directory(get_parent(to))
+    }
+
+    pub(crate) fn rename_without_sync(&self, from: &str, to: &str) -> Result<()> {
+        self.check_io(to, self.shared.file_system.rename_file(from, to))
+    }
+
+    /// Returns `None` if `path` is missing or its metadata is unreadable.
+    pub(crate) fn read_identity(&self, path: &str) -> Result<Option<FileIdentity>> {
+        self.check_read(path, self.shared.file_system.read_identity(path))
     }
 
     pub(crate) fn list_directory(&self, path: &str) -> Result<Vec<String>> {

@@ -4,9 +4,10 @@ use std::{
     fmt,
     fs::{self, OpenOptions, TryLockError},
     io::{self, IoSlice, Seek, SeekFrom, Write},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
+    time::UNIX_EPOCH,
 };
 
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use rustix::{
     io::{pread, retry_on_intr},
 };
 
-use super::{File, FileSystem, LockGuard, OpenMode, get_parent};
+use super::{File, FileIdentity, FileSystem, LockGuard, OpenMode, get_parent};
 
 /// A [`FileSystem`] rooted at a real directory.
 pub struct DiskFileSystem {
@@ -76,6 +77,14 @@ impl FileSystem for DiskFileSystem {
             self.open_in_directory(parent, || options.open(&path))?
         };
         Ok(Arc::new(DiskFile { path, buffered, direct: OnceLock::new() }))
+    }
+
+    fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
+        let metadata = fs::metadata(self.root.join(path))?;
+        let birth_time =
+            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let birth_time_ns = birth_time.map(|time| time.as_nanos() as u64);
+        Ok(FileIdentity { inode: metadata.ino(), birth_time_ns })
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {

@@ -9,6 +9,7 @@ mod timed;
 use std::{any::Any, fmt, io, sync::Arc};
 
 pub(crate) use aligned::{BounceBuffer, PaddedPart};
+use borsh::{BorshDeserialize, BorshSerialize};
 pub use disk::DiskFileSystem;
 pub use memory::{Corruption, Fault, MemoryFileSystem};
 pub use quorumsync_types::BLOCK_SIZE;
@@ -29,6 +30,22 @@ pub enum OpenMode {
     Truncate,
 }
 
+/// The attributes of a file that a rename and a reboot keep, and that a copy does not. The device
+/// number is not among them, because it can change at a reboot.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FileIdentity {
+    pub inode: u64,
+    /// `None` where the file system or the kernel does not report it.
+    pub birth_time_ns: Option<u64>,
+}
+
+impl FileIdentity {
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        let birth_times = self.birth_time_ns.zip(other.birth_time_ns);
+        self.inode == other.inode && birth_times.is_none_or(|(first, second)| first == second)
+    }
+}
+
 /// One node's data directory. `Display` prints its location for error messages.
 ///
 /// Paths are relative to the root and separated by `/`; the root itself is `""`. File content is
@@ -39,6 +56,8 @@ pub trait FileSystem: fmt::Display + Send + Sync {
     fn try_lock(&self) -> io::Result<Option<LockGuard>>;
 
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn File>>;
+
+    fn read_identity(&self, path: &str) -> io::Result<FileIdentity>;
 
     /// Atomically replaces `to` with `from`. Both are in one directory.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;

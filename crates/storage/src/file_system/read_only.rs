@@ -2,7 +2,7 @@
 
 use std::{fmt, io, path::Path, sync::Arc};
 
-use super::{DiskFileSystem, File, FileSystem, LockGuard, OpenMode};
+use super::{DiskFileSystem, File, FileIdentity, FileSystem, LockGuard, OpenMode};
 
 /// A real directory that is neither written nor locked, so it can be on read-only media or belong
 /// to a running node. The clean-up that opening a log implies is skipped, and a write fails.
@@ -32,6 +32,10 @@ impl FileSystem for ReadOnlyFileSystem {
             OpenMode::Read => Ok(Arc::new(ReadOnlyFile(self.0.open_file(path, mode)?))),
             _ => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
         }
+    }
+
+    fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
+        self.0.read_identity(path)
     }
 
     fn rename_file(&self, _from: &str, _to: &str) -> io::Result<()> {

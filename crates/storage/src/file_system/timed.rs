@@ -9,7 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{File, FileSystem, LockGuard, OpenMode};
+use super::{File, FileIdentity, FileSystem, LockGuard, OpenMode};
 
 const MAX_RECENT_SYNCS: usize = 64;
 const SYNC: &str = "fsync";
@@ -93,6 +93,10 @@ impl<F: FileSystem> FileSystem for TimedFileSystem<F> {
         let inner =
             monitor.time_operation("open", path.clone(), || self.inner.open_file(&path, mode))?;
         Ok(Arc::new(TimedFile { inner, path, monitor }))
+    }
+
+    fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
+        self.monitor.time_operation("stat", path, || self.inner.read_identity(path))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {

@@ -29,6 +29,8 @@ pub struct WalRecovery {
     pub records: Vec<WalRecord>,
     /// Synced bytes are lost. Every later start reports this too, until their segment is pruned.
     pub is_damaged: bool,
+    /// Some of the lost bytes follow the last of `records`, so it may not be the newest.
+    pub is_tail_damaged: bool,
 }
 
 /// Returns the records, the log's true extent, and the numbers of its segments.
@@ -90,6 +92,7 @@ impl WalRecovery {
     ) -> usize {
         let Some(codec) = codec else {
             self.is_damaged |= synced_length > 0;
+            self.is_tail_damaged |= synced_length > 0;
             return synced_length;
         };
         let records: Vec<_> = codec.scan_records(bytes, SEGMENT_HEADER_SIZE).collect();
@@ -104,10 +107,12 @@ impl WalRecovery {
                 self.is_damaged = true;
             }
             end = record.range.end;
+            self.is_tail_damaged = false;
             self.records
                 .push(WalRecord { segment, payload: Bytes::copy_from_slice(record.payload) });
         }
         self.is_damaged |= end < synced_length;
+        self.is_tail_damaged |= end < synced_length;
         end.max(synced_length)
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{BLOCK_SIZE, File, FileSystem, LockGuard, OpenMode, get_parent};
+use super::{BLOCK_SIZE, File, FileIdentity, FileSystem, LockGuard, OpenMode, get_parent};
 
 /// What [`MemoryFileSystem::fail_after`] injects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +53,8 @@ struct Disk {
     /// Each directory's versions since it was last synced, oldest first; never empty. A power
     /// loss keeps any one of them.
     directories: BTreeMap<String, Vec<Entries>>,
+    /// The file-level copies that led to this disk. It stands for the identity of every file.
+    copy_count: u64,
     lock: Weak<()>,
     mutation_count: u64,
     scheduled_fault: Option<(u64, Fault)>,
@@ -66,6 +68,7 @@ impl MemoryFileSystem {
         Self::from_disk(Disk {
             random: ChaCha8Rng::seed_from_u64(seed),
             directories: BTreeMap::from([(String::new(), vec![Entries::new()])]),
+            copy_count: 0,
             lock: Weak::new(),
             mutation_count: 0,
             scheduled_fault: None,
@@ -97,12 +100,19 @@ impl MemoryFileSystem {
         disk.has_crashed = false;
     }
 
-    /// Returns an independent, crash-consistent copy of the disk.
+    /// Returns an independent, crash-consistent, block-level copy of the disk.
     pub fn create_backup(&self) -> Self {
         let backup = Self::from_disk(self.disk.lock().clone());
         backup.lose_power();
         backup.clear_faults();
         backup
+    }
+
+    /// Like [`Self::create_backup`], but every file gets another [`FileIdentity`].
+    pub fn copy_files(&self) -> Self {
+        let copy = self.create_backup();
+        copy.disk.lock().copy_count += 1;
+        copy
     }
 
     /// Injects `fault` after `mutation_count` more writes, syncs, creations, renames or removals.
@@ -269,6 +279,11 @@ impl FileSystem for MemoryFileSystem {
             (Err(_), _) => disk.create_inode(path)?,
         };
         Ok(Arc::new(MemoryFile { disk: self.disk.clone(), inode }))
+    }
+
+    fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
+        let disk = self.disk.lock();
+        disk.get_inode(path).map(|_| FileIdentity { inode: disk.copy_count, birth_time_ns: None })
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
