@@ -5,7 +5,7 @@ use std::{mem, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{
     AuthorityIndex, CheckpointNumber, CommitmentBatch, ConsensusFloor, Cut, CutDigest,
-    Finalization, encoded_len,
+    Finalization, VerifiedCertificate, encoded_len,
 };
 
 /// The log is compacted when it has grown to this multiple of its last snapshot.
@@ -97,11 +97,15 @@ impl SigningState {
 /// What an authority found on disk at start-up.
 #[derive(Clone, Debug, Default)]
 pub struct RecoveredState {
-    /// `None` if it is missing or damaged.
+    /// `None` if it is missing, damaged, copied or another authority's.
     pub signing_state: Option<SigningState>,
+    /// The authorities for which the start check after `unfence` does not wait.
+    pub absent_authorities: Vec<AuthorityIndex>,
     /// The readable records, oldest first.
     pub records: Vec<LogRecord>,
     pub stored_through: CheckpointNumber,
+    /// The newest in the store, which may lack its updates.
+    pub certificate: Option<VerifiedCertificate>,
 }
 
 /// Numbers the writes of one process in order.

@@ -15,6 +15,7 @@ mod chain;
 mod check;
 mod client;
 mod clock;
+mod continuity;
 mod cut_rules;
 mod durable;
 mod ingress;
@@ -43,4 +44,6 @@ pub use durable::{
 pub use intake::{SubmissionId, SubmissionResults};
 pub use leaders::compute_leader_schedule;
 pub use limits::{Limits, MAX_CUT_ENTRIES};
-pub use machine::{Authority, AuthorityConfig, INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
+pub use machine::{
+    Authority, AuthorityConfig, CERTIFICATE_TIMEOUT, INCLUSION_GRACE_PERIOD, OVERDUE_AGE,
+};

@@ -56,6 +56,10 @@ impl StartCheck {
         }
     }
 
+    pub fn has_reply_from(&self, index: AuthorityIndex) -> bool {
+        self.incarnations.contains_key(&index)
+    }
+
     /// Whether a new request would be the first that a quorum can answer.
     pub fn is_request_due(&self) -> bool {
         self.incarnations.len() >= self.quorum

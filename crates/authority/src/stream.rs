@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{Commitment, CommitmentBatch};
+use quorumsync_types::{Commitment, CommitmentBatch, Domain};
 
 use crate::{
     Limits,
@@ -90,7 +90,13 @@ impl OwnStream {
         self.next_close_time = next_close_time;
         let Commitment { incarnation, sequence, .. } = self.open_commitment;
         let next = create_empty_commitment(incarnation, sequence + 1);
-        (mem::replace(&mut self.open_commitment, next), mem::take(&mut self.open_updates))
+        let mut commitment = mem::replace(&mut self.open_commitment, next);
+        // A memory image repeats sequence numbers before it can know that it is old. Other content
+        // then gets another position, and is no proof against this authority.
+        let hash = const { Domain::new("stream-position") }
+            .hash_value(&(incarnation, &commitment.update_digests));
+        commitment.incarnation = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
+        (commitment, mem::take(&mut self.open_updates))
     }
 
     /// Lets the updates of an ordered or expired `batch` enter the stream again.

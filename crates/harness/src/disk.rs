@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use quorumsync_storage::Anchor;
 use rand::prelude::*;
 use walkdir::WalkDir;
 
@@ -30,7 +31,8 @@ pub fn clear_directory(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)
 }
 
-/// Replaces the content of `target` with a copy of `source`.
+/// Replaces the content of `target` with a copy of `source`. As in a block-level copy, an anchor
+/// keeps its identity, so a restored authority cannot tell that its disk is old.
 pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
     clear_directory(target)?;
     for entry in fs::read_dir(source)? {
@@ -38,6 +40,8 @@ pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
         let target_path = target.join(entry.file_name());
         if entry.file_type()?.is_dir() {
             copy_directory(&entry.path(), &target_path)?;
+        } else if target_path.extension() == Some(Anchor::EXTENSION.as_ref()) {
+            fs::hard_link(entry.path(), target_path)?;
         } else {
             fs::copy(entry.path(), target_path)?;
         }

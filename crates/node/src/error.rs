@@ -24,6 +24,8 @@ pub enum NodeError {
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(transparent)]
+    Unfence(#[from] crate::authority::UnfenceError),
+    #[error(transparent)]
     Ordering(#[from] OrderingError),
     #[error(transparent)]
     Transport(#[from] quorumsync_transport::TransportError),

@@ -15,6 +15,7 @@ mod health;
 mod http;
 pub mod log_queue;
 mod middleware;
+mod newest_certificate;
 mod node;
 mod process_limits;
 mod routing;

@@ -74,9 +74,15 @@ impl Node {
         Ok(())
     }
 
-    /// Opens and locks the data directory.
-    pub fn open_data_directory(&self) -> Result<DataDirectory, NodeError> {
-        self.open_monitored_directory(DiskMonitor::default())
+    /// See [`authority::unfence`]. Panics on a mirror.
+    pub fn unfence(&self, options: authority::UnfenceOptions) -> Result<(), NodeError> {
+        let Self { settings, genesis, committee, identity } = self;
+        let index = identity.node_id().as_authority().expect("identity must be an authority's");
+        let directory = self.open_monitored_directory(DiskMonitor::default())?;
+        let load_balances = files::create_balance_loader(&settings.accounts, genesis);
+        let (_, store) =
+            open_store(&directory, genesis, load_balances, settings.storage.to_options())?;
+        Ok(authority::unfence(&directory, &store, committee, index, options)?)
     }
 
     fn open_monitored_directory(&self, monitor: DiskMonitor) -> Result<DataDirectory, NodeError> {

@@ -2,10 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumsync_node::{NodeError, authority::unfence};
-use quorumsync_storage::{
-    Corruption, DataDirectory, Fault, FileSystem, MemoryFileSystem, file_system::OpenMode,
+use quorumsync_node::{
+    NodeError,
+    authority::{UnfenceError, UnfenceOptions, initialize, unfence},
 };
+use quorumsync_storage::{
+    Anchor, Corruption, DataDirectory, Fault, FileSystem, MemoryFileSystem, StoreOptions,
+    file_system::OpenMode, open_store,
+};
+use quorumsync_types::AuthorityIndex;
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
@@ -90,17 +95,13 @@ impl<W: Workload> Simulation<W> {
                 host.resources.stall_disk(self.scheduler.now + duration)
             }
             HostAction::WipeDisk => host.disk = MemoryFileSystem::new(rng.random()),
-            HostAction::Unfence => {
-                let file_system = Arc::new(host.disk.clone());
-                let directory = DataDirectory::open(file_system, self.ledger.committee.ledger_id());
-                let authority = self.plan.hosts[index]
-                    .node
-                    .as_authority()
-                    .expect("only an authority has a fence");
-                unfence(&directory.expect("the host is stopped"), authority)
-                    .expect("the disk has no fault");
-                self.workload.observe_unfence(index);
+            HostAction::Initialize => {
+                let (directory, authority) = self.open_stopped_authority(index);
+                initialize(&directory, authority).expect("the disk has no fault");
             }
+            HostAction::Unfence => self.unfence_authority(index, None),
+            HostAction::UnfenceWithout { absent } => self.unfence_authority(index, Some(absent)),
+            HostAction::RewriteFiles => host.disk = host.disk.copy_files(),
             HostAction::BackUpDisk => host.backup = Some(host.disk.create_backup()),
             HostAction::RestoreDisk => {
                 host.disk = host.backup.as_ref().unwrap_or(&host.disk).create_backup()
@@ -143,6 +144,32 @@ impl<W: Workload> Simulation<W> {
             }
         }
         Ok(())
+    }
+
+    fn open_stopped_authority(&self, index: HostIndex) -> (DataDirectory, AuthorityIndex) {
+        let file_system = Arc::new(self.hosts[index].disk.clone());
+        let directory = DataDirectory::open(file_system, self.ledger.committee.ledger_id());
+        let authority = self.plan.hosts[index].node.as_authority();
+        (directory.expect("the host is stopped"), authority.expect("the host is an authority"))
+    }
+
+    fn unfence_authority(&mut self, index: HostIndex, absent: Option<HostIndex>) {
+        let ((directory, authority), ledger) = (self.open_stopped_authority(index), &self.ledger);
+        let balances = ledger.create_accounts().balances;
+        let load_balances = move || Ok(balances.clone());
+        let (_, store) =
+            open_store(&directory, &ledger.genesis, load_balances, StoreOptions::default())
+                .expect("the disk has no fault");
+        let absent_authorities =
+            Vec::from_iter(absent.and_then(|host| self.plan.hosts[host].node.as_authority()));
+        let head = store.get_stored_header().to_vote();
+        let options =
+            UnfenceOptions { checkpoint: head.number, digest: head.digest, absent_authorities };
+        match unfence(&directory, &store, &ledger.committee, authority, options) {
+            Ok(()) => self.workload.observe_unfence(index),
+            Err(error @ UnfenceError::LaterCertificate { .. }) => tracing::info!("{error}"),
+            Err(error) => panic!("unfence failed: {error}"),
+        }
     }
 
     fn begin_start_up(&mut self, index: HostIndex) -> Result<(), Violation> {
@@ -255,6 +282,14 @@ fn restore_directories(
 }
 
 fn truncate_vote_logs(disk: &MemoryFileSystem) {
+    // A power loss can undo every rename of the anchor, whose name would reveal the truncation.
+    for path in disk.list_files().iter().filter(|path| path.starts_with("signing/")) {
+        if path.ends_with(Anchor::EXTENSION) {
+            let first_path = format!("signing/{:012}.{}", 0, Anchor::EXTENSION);
+            // An injected fault only leaves the truncation detectable.
+            let _ = disk.rename_file(path, &first_path);
+        }
+    }
     for log in ["signing/", "consensus/"] {
         let paths = disk.list_files().into_iter().filter(|path| path.starts_with(log));
         let (heads, segments): (Vec<_>, Vec<_>) = paths.partition(|path| path.contains("/head"));

@@ -105,7 +105,7 @@ fn add_isolated_actions(plan: &mut Plan, hosts: &[usize], actions: &[HostAction]
 
 #[test]
 fn wiped_quorum_without_a_fence_contradicts_its_votes() {
-    use HostAction::{Start, Unfence, WipeDisk};
+    use HostAction::{Start, Unfence, UnfenceWithout, WipeDisk};
     // Without a mirror there is no probe, so only the consensus votes show the missing fence.
     for (host_count, expected) in
         [(MIRROR, "lost its votes"), (MIRROR + 1, "reported height 0, but checkpoint")]
@@ -114,6 +114,10 @@ fn wiped_quorum_without_a_fence_contradicts_its_votes() {
             let report = run_plan(|plan| {
                 plan.hosts.truncate(host_count);
                 plan.load.interval = Duration::from_millis(20);
+                // The mirror's certificates would otherwise stop the quorum.
+                for action in [WipeDisk, Start].into_iter().filter(|_| host_count > MIRROR) {
+                    plan.faults.push((Duration::from_secs(5), FaultAction::Host(MIRROR, action)));
+                }
                 add_isolated_actions(plan, hosts, actions);
             });
             report.violation
@@ -121,7 +125,8 @@ fn wiped_quorum_without_a_fence_contradicts_its_votes() {
         assert_eq!(find_violation(&[0], &[WipeDisk, Start]), None);
         assert_eq!(find_violation(&[0], &[WipeDisk, Unfence, Start]), None);
         let violation =
-            find_violation(&[0, 2, 3], &[WipeDisk, Unfence, Start]).expect("the run must fail");
+            find_violation(&[0, 2, 3], &[WipeDisk, UnfenceWithout { absent: 1 }, Start])
+                .expect("the run must fail");
         assert!(violation.detail.contains(expected), "{violation}");
     }
 }

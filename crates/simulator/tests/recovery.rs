@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use quorumsync_authority::CERTIFICATE_TIMEOUT;
 use quorumsync_simulator::{
     FaultAction,
     HostAction::{self, *},
@@ -13,6 +14,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const SEED_COUNT: u64 = 16;
+/// Delays the faults that aim at the steps after a start check.
+const CERTIFICATE_TIMEOUT_MS: u64 = CERTIFICATE_TIMEOUT.as_millis() as u64;
 const LONG_LINK_DELAY_MS: u64 = 50;
 
 fn run_plan(plan: &Plan) -> Report {
@@ -76,11 +79,20 @@ fn assert_rollbacks_are_safe(action: HostAction) -> Vec<Plan> {
 
 #[test]
 fn restores_of_one_authority_after_another_keep_every_promise() {
+    // A mirror's certificates stop a rolled-back quorum too.
+    let stop_mirrors = |mut plan: Plan| {
+        let mirrors = usize::from(plan.count_authorities())..plan.hosts.len();
+        for host in mirrors.filter(|&host| !plan.hosts[host].node.is_authority()) {
+            plan.faults.push((Duration::from_millis(500), FaultAction::Host(host, Kill)));
+        }
+        plan
+    };
     let is_unsafe_without_waiting = |plan: Plan| {
+        assert_converges(&plan);
         let violation = run_plan(&Plan { max_recovering_count: None, ..plan }).violation;
         violation.is_some_and(|violation| violation.property != Property::Liveness)
     };
-    let mut plans = assert_rollbacks_are_safe(RestoreDisk).into_iter();
+    let mut plans = assert_rollbacks_are_safe(RestoreDisk).into_iter().map(stop_mirrors);
     assert!(plans.any(is_unsafe_without_waiting), "no plan depends on waiting for readiness");
 }
 
@@ -146,21 +158,28 @@ fn run_unfencing(seed: u64, add_faults: impl Fn(&mut Plan, u64)) -> Option<Viola
     run_plan(&plan).violation
 }
 
-/// Requires the ledger to resume without a violation. At most `max_lost_count` seeds may lose a
-/// checkpoint that a quorum signed and no remaining disk stored. Returns those seeds.
-fn assert_ledger_resumes(max_lost_count: usize, add_faults: impl Fn(&mut Plan, u64)) -> Vec<u64> {
-    let mut lost_seeds = Vec::new();
+fn assert_ledger_resumes(add_faults: impl Fn(&mut Plan, u64)) {
+    for seed in 0..SEED_COUNT {
+        assert_eq!(run_unfencing(seed, &add_faults), None, "seed {seed}");
+    }
+}
+
+/// For faults that delete every copy of a checkpoint whose signatures are in flight. That window
+/// is at most one link delay and a few disk and thread latencies, so a seed that hits it must resume
+/// without any loss on both sides of it.
+fn assert_ledger_resumes_outside_signature_window(add_faults: impl Fn(&mut Plan, u64)) {
+    let window_ms = LONG_LINK_DELAY_MS as i64 + 10;
     for seed in 0..SEED_COUNT {
         let Some(violation) = run_unfencing(seed, &add_faults) else { continue };
-        assert_eq!(violation.property, Property::UnstoredCheckpoint, "seed {seed}: {violation}");
-        println!("seed {seed}: {violation}");
-        lost_seeds.push(seed);
+        println!("seed {seed}, faults at {} ms: {violation}", compute_fault_time_ms(seed));
+        assert_eq!(violation.property, Property::UnstoredCheckpoint, "seed {seed}");
+        for offset_ms in [-window_ms, window_ms] {
+            let violation = run_unfencing(seed, |plan, time_ms| {
+                add_faults(plan, time_ms.saturating_add_signed(offset_ms))
+            });
+            assert_eq!(violation, None, "seed {seed}, offset {offset_ms} ms");
+        }
     }
-    assert!(
-        lost_seeds.len() <= max_lost_count,
-        "seeds {lost_seeds:?} lost an unstored checkpoint; the limit is {max_lost_count}"
-    );
-    lost_seeds
 }
 
 /// Follows the runbook: starts all, waits for equal stores, then unfences `unfenced_hosts`.
@@ -171,7 +190,7 @@ fn add_unfencing(plan: &mut Plan, time_ms: u64, unfenced_hosts: Range<usize>) {
 
 #[test]
 fn ledger_resumes_after_every_signing_state_is_deleted() {
-    assert_ledger_resumes(0, |plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         if plan.seed % 4 < 2 {
             // The penalty of this leader ends epoch 0.
             add_actions(plan, 1_500, 0..1, &[Kill]);
@@ -190,29 +209,32 @@ fn add_long_links(plan: &mut Plan) {
     }
 }
 
+fn add_loss_of_every_unstored_cut(plan: &mut Plan, time_ms: u64) {
+    add_long_links(plan);
+    add_actions(plan, time_ms, 0..4, &["signing/", "pending/", "retained/"].map(DeleteFiles));
+    add_unfencing(plan, time_ms, 0..4);
+}
+
 #[test]
 fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
-    let add_faults = |plan: &mut Plan, time_ms| {
-        add_long_links(plan);
-        add_actions(plan, time_ms, 0..4, &["signing/", "pending/", "retained/"].map(DeleteFiles));
-        add_unfencing(plan, time_ms, 0..4);
-    };
-    // These faults delete every copy of a checkpoint whose signatures are in flight, and no other.
-    // That window is one link delay, and a few disk and thread latencies of 1 ms.
-    let window_ms = LONG_LINK_DELAY_MS as i64 + 10;
-    for seed in assert_ledger_resumes(2, add_faults) {
-        for offset_ms in [-1, 1].map(|sign| sign * window_ms) {
-            let violation = run_unfencing(seed, |plan, time_ms| {
-                add_faults(plan, time_ms.saturating_add_signed(offset_ms))
-            });
-            assert!(violation.is_none(), "seed {seed}, offset {offset_ms} ms: {violation:?}");
-        }
+    assert_ledger_resumes_outside_signature_window(add_loss_of_every_unstored_cut);
+}
+
+/// An expected failure: see journal/bug-unfence-replaces-receipt.md.
+#[test]
+#[should_panic(expected = "UnstoredCheckpoint")]
+fn checkpoint_whose_signatures_are_in_flight_survives_the_loss_of_every_log() {
+    for offset_ms in (0..500).step_by(LONG_LINK_DELAY_MS as usize / 2) {
+        let violation = run_unfencing(0, |plan, time_ms| {
+            add_loss_of_every_unstored_cut(plan, time_ms + offset_ms)
+        });
+        assert_eq!(violation, None);
     }
 }
 
 #[test]
 fn ledger_resumes_from_stores_alone() {
-    assert_ledger_resumes(0, |plan, time_ms| {
+    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
         let deletions = ["signing/", "pending/", "retained/", "consensus/"].map(DeleteFiles);
         add_actions(plan, time_ms, 0..4, &deletions);
         add_unfencing(plan, time_ms, 0..4);
@@ -233,31 +255,72 @@ fn add_loss_of_quorum(plan: &mut Plan, time_ms: u64) -> u64 {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
-    assert_ledger_resumes(0, |plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         let time_ms = add_loss_of_quorum(plan, time_ms);
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
     });
 }
 
+/// Requires a halt in which no promise broke, and no authority voted below a certified checkpoint.
+#[track_caller]
+fn assert_halted(seed: u64, violation: Option<Violation>) {
+    let violation = violation.unwrap_or_else(|| panic!("seed {seed}: the ledger resumed"));
+    assert_eq!(violation.property, Property::Liveness, "seed {seed}: {violation}");
+    assert!(!violation.detail.contains("VoteConsistency"), "seed {seed}: {violation}");
+}
+
 #[test]
-fn unfencing_below_the_height_of_a_mirror_forks_the_ledger() {
+fn unfencing_below_the_height_of_a_mirror_keeps_the_ledger_halted() {
     // On seed 3, a quorum has also signed a checkpoint that no node stored.
     for (seed, unfenced_hosts) in [(0, 1..4), (3, 0..4)] {
         let violation = run_unfencing(seed, |plan, time_ms| {
             let time_ms = add_loss_of_quorum(plan, time_ms);
             add_unfencing(plan, time_ms, unfenced_hosts.clone());
         });
-        let violation = violation.expect("the run must fail");
-        assert_eq!(violation.property, Property::Durability, "seed {seed}: {violation}");
-        // The exemption for unfenced authorities must not cover votes below a stored checkpoint.
-        assert!(violation.detail.contains("VoteConsistency"), "seed {seed}: {violation}");
+        assert_halted(seed, violation);
     }
 }
 
+/// Stops all hosts, applies `actions` to `hosts`, whose backups are old, and starts those. The
+/// mirror keeps its disk, and starts only if `starts_mirror`.
+fn run_rollback(
+    hosts: Range<usize>,
+    actions: &[HostAction],
+    starts_mirror: bool,
+) -> Option<Violation> {
+    let mut plan = Plan::generate_fault_free(0, 4, 1);
+    add_actions(&mut plan, 2_000, 0..4, &[BackUpDisk]);
+    add_actions(&mut plan, 6_000, 0..5, &[Kill]);
+    add_actions(&mut plan, 6_000, hosts, &[actions, &[Start]].concat());
+    add_actions(&mut plan, 7_000, 4..4 + usize::from(starts_mirror), &[Start]);
+    run_plan(&plan).violation
+}
+
+#[test]
+fn quorum_on_old_disks_or_after_a_second_init_stays_halted_below_a_mirror() {
+    for actions in [&[RestoreDisk][..], &[WipeDisk, Initialize]] {
+        for hosts in [0..3, 0..4] {
+            assert_halted(0, run_rollback(hosts, actions, true));
+        }
+    }
+}
+
+#[test]
+fn quorum_on_copied_files_stays_halted_although_every_newer_node_is_down() {
+    assert_halted(0, run_rollback(0..3, &[RestoreDisk, RewriteFiles], false));
+}
+
+/// An expected failure: see journal/bug-quorum-on-old-backups.md.
+#[test]
+#[should_panic(expected = "two different checkpoints")]
+fn quorum_on_block_level_copies_stays_halted_although_every_newer_node_is_down() {
+    assert_halted(0, run_rollback(0..3, &[RestoreDisk], false));
+}
+
 /// Wipes all authorities but the first while they certify checkpoints. Returns the time of the loss.
-fn add_loss_of_quorum_under_load(plan: &mut Plan) -> u64 {
-    let time_ms = 2_000 + plan.seed * 53 % 3_000;
+fn add_loss_of_quorum_under_load(plan: &mut Plan, offset_ms: i64) -> u64 {
+    let time_ms = (2_000 + plan.seed * 53 % 3_000).saturating_add_signed(offset_ms);
     add_fault(plan, time_ms - 600, FaultAction::CutLinks(vec![[0, 1], [0, 2]]));
     add_actions(plan, time_ms, 1..4, &[WipeDisk]);
     add_fault(plan, time_ms, FaultAction::CutLinks(Vec::new()));
@@ -266,18 +329,19 @@ fn add_loss_of_quorum_under_load(plan: &mut Plan) -> u64 {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load() {
-    assert_ledger_resumes(1, |plan, _| {
-        let time_ms = add_loss_of_quorum_under_load(plan) + 2_000;
+    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
+        let offset_ms = time_ms as i64 - compute_fault_time_ms(plan.seed) as i64;
+        let time_ms = add_loss_of_quorum_under_load(plan, offset_ms) + 2_000;
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 0..4);
     });
 }
 
 #[test]
-fn unfencing_without_an_import_replaces_a_stored_checkpoint() {
+fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
     let find_violation = |seed, imports_store| {
         run_unfencing(seed, |plan, _| {
-            let time_ms = add_loss_of_quorum_under_load(plan);
+            let time_ms = add_loss_of_quorum_under_load(plan, 0);
             // The surviving authority would otherwise fetch the last checkpoints from the fourth.
             add_fault(plan, time_ms - 600, FaultAction::Partition(vec![0]));
             add_fault(plan, time_ms, FaultAction::Partition(Vec::new()));
@@ -287,18 +351,18 @@ fn unfencing_without_an_import_replaces_a_stored_checkpoint() {
             add_unfencing(plan, time_ms + 2_000, 0..4);
         })
     };
-    let mut prevented_fork_count = 0;
+    let mut resumed_count = 0;
     for seed in 0..SEED_COUNT {
         let Some(violation) = find_violation(seed, false) else { continue };
         if violation.property == Property::UnstoredCheckpoint {
             continue;
         }
-        assert_eq!(violation.property, Property::Durability, "seed {seed}: {violation}");
+        assert_halted(seed, Some(violation));
         match find_violation(seed, true) {
-            None => prevented_fork_count += 1,
+            None => resumed_count += 1,
             // The store has a certificate whose updates no node holds, so no authority may vote.
             Some(Violation { property: Property::Liveness, detail })
-                if detail.matches("Starting, Some(CatchingUp)").count() == 4 => {}
+                if detail.matches("Some(CatchingUp)").count() == 4 => {}
             Some(violation) => {
                 assert_eq!(
                     violation.property,
@@ -308,12 +372,12 @@ fn unfencing_without_an_import_replaces_a_stored_checkpoint() {
             }
         }
     }
-    assert!(prevented_fork_count > SEED_COUNT / 2, "the import saved {prevented_fork_count} runs");
+    assert!(resumed_count > SEED_COUNT / 2, "the import saved {resumed_count} runs");
 }
 
 #[test]
 fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
-    assert_ledger_resumes(0, |plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         add_actions(plan, time_ms, 1..4, &[BackUpDisk]);
         add_actions(plan, 15_000, 1..4, &[RestoreDisk]);
         // They hear of the newer checkpoints at once, and can fetch them only later.
@@ -327,19 +391,19 @@ fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
 
 #[test]
 fn unfencing_twice_resumes_the_ledger_when_f_authorities_never_return() {
-    assert_ledger_resumes(0, |plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         add_actions(plan, 1_500, 1..2, &[Kill]);
         add_actions(plan, time_ms + 3_000, 0..1, &[Kill]);
         add_actions(plan, time_ms + 3_000, 2..4, &[DeleteFiles("signing/")]);
         add_actions(plan, time_ms + 3_000, 1..4, &[Start]);
-        add_actions(plan, time_ms + 11_000, 2..4, &[Kill, Unfence, Start]);
-        add_actions(plan, time_ms + 15_000, 1..2, &[Kill, Unfence, Start]);
+        add_actions(plan, time_ms + 11_000, 2..4, &[Kill, UnfenceWithout { absent: 0 }, Start]);
+        add_actions(plan, time_ms + 15_000, 1..2, &[Kill, UnfenceWithout { absent: 0 }, Start]);
     });
 }
 
 #[test]
 fn unfencing_intact_authorities_contradicts_no_vote_and_loses_nothing() {
-    assert_ledger_resumes(0, |plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         // Two authorities time out in a view that the others may have voted to finalize.
         add_long_links(plan);
         add_actions(plan, time_ms, 2..4, &[Kill]);
@@ -362,40 +426,56 @@ fn add_unfencing_after_deletion(
 
 #[test]
 fn ledger_resumes_after_a_crash_while_unfenced_authorities_discard_their_journals() {
-    // The deletion loses a checkpoint whose signatures are in flight, with or without a crash.
-    assert_ledger_resumes(2, |plan, time_ms| {
+    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
         let directories = ["signing/", "pending/", "retained/"];
         let time_ms = add_unfencing_after_deletion(plan, time_ms, &directories);
         let crash = FailDisk { after_mutation_count: plan.seed % 8, fault: Fault::Crash };
-        add_actions(plan, time_ms + 300, 0..4, &[crash]);
-        add_actions(plan, time_ms + 6_000, 0..4, &[Kill, RepairDisk, Unfence, Start]);
+        add_actions(plan, time_ms + CERTIFICATE_TIMEOUT_MS + 300, 0..4, &[crash]);
+        add_actions(
+            plan,
+            time_ms + CERTIFICATE_TIMEOUT_MS + 6_000,
+            0..4,
+            &[Kill, RepairDisk, Unfence, Start],
+        );
     });
 }
 
 #[test]
 fn probe_replies_cover_logged_cuts_after_a_restart_between_unfence_and_readiness() {
-    assert_ledger_resumes(0, |plan, time_ms| {
-        let time_ms = add_unfencing_after_deletion(plan, time_ms, &["signing/"]);
+    assert_ledger_resumes(|plan, time_ms| {
+        let time_ms =
+            add_unfencing_after_deletion(plan, time_ms, &["signing/"]) + CERTIFICATE_TIMEOUT_MS;
         add_actions(plan, time_ms + 1_010 + 500 * (plan.seed % 2), 0..4, &[LosePower, Start]);
     });
 }
 
 #[test]
-fn removing_journals_whose_cuts_are_lost_resumes_the_ledger_unless_one_was_signed() {
-    let mut halted_count = 0;
-    for seed in 0..SEED_COUNT {
-        let violation = run_unfencing(seed, |plan, time_ms| {
+fn ledger_resumes_after_removing_the_journals_and_signing_states_whose_cuts_are_lost() {
+    let run_steps = |seed, removes_signing_states| {
+        run_unfencing(seed, |plan, time_ms| {
             let time_ms = add_unfencing_after_deletion(plan, time_ms, &["pending/", "retained/"]);
             add_actions(plan, time_ms + 6_000, 0..4, &[DeleteFiles("consensus/"), Unfence, Start]);
-        });
-        let Some(violation) = violation else { continue };
+            if removes_signing_states {
+                let actions = [DeleteFiles("consensus/"), DeleteFiles("signing/"), Unfence, Start];
+                add_actions(plan, time_ms + 12_000, 0..4, &actions);
+            }
+        })
+    };
+    for seed in 0..SEED_COUNT {
+        let Some(violation) = run_steps(seed, false) else { continue };
         // The start check waits for a signed checkpoint that no authority can build.
-        assert_eq!(violation.property, Property::Liveness, "seed {seed}: {violation}");
         assert!(
             violation.detail.contains("Starting, Some(CatchingUp)"),
             "seed {seed}: {violation}"
         );
-        halted_count += 1;
+        assert_halted(seed, Some(violation));
+        // The operator gives up that checkpoint. A halt would be reported instead of its loss.
+        if let Some(violation) = run_steps(seed, true) {
+            assert_eq!(
+                violation.property,
+                Property::UnstoredCheckpoint,
+                "seed {seed}: {violation}"
+            );
+        }
     }
-    assert!(halted_count <= SEED_COUNT / 4, "{halted_count} runs stayed halted");
 }

@@ -3,6 +3,10 @@
 //! A probe is satisfied once a quorum of authorities have answered it, or a later probe, with
 //! heights that the store has reached. Any certificate formed before the probe was sent shares an
 //! honest signer with that quorum, so the store holds its checkpoint.
+//!
+//! A quorum that has lost its disks reports too little. So the store and at least one reply must
+//! also reach the newest certificate that the mirror knew when it sent the probe. With at most f
+//! faults, that honest signer's reply does.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -29,6 +33,8 @@ struct Probe {
     sent_at: Duration,
     sent_at_unix_ms: u64,
     nonce: u64,
+    /// The newest certificate that was known at `sent_at`.
+    certified_through: CheckpointNumber,
 }
 
 /// One authority's replies.
@@ -47,6 +53,7 @@ struct AuthorityReplies {
 impl AuthorityReplies {
     fn record_reply(&mut self, probe: Probe, height: CheckpointNumber) {
         (self.answered_probe, self.height) = (Some(probe.sent_at), height);
+        let height = height.max(probe.certified_through);
         while self.pending.pop_back_if(|(_, pending)| *pending >= height).is_some() {}
         if self.pending.len() == MAX_PROBES {
             self.pending.pop_front();
@@ -78,6 +85,8 @@ pub(crate) struct Freshness {
     read_interval: Duration,
     /// The send time of the newest probe that a quorum has answered.
     answered_at: Option<Duration>,
+    /// The newest probe whose `certified_through` is reached by a reply to it or to a later one.
+    confirmed_probe: Option<Probe>,
     /// The newest satisfied probe.
     fresh_probe: Option<Probe>,
     has_new_replies: bool,
@@ -98,6 +107,7 @@ impl Freshness {
             unpaced_reads: TokenBucket::new(1000 / TUNING.probe_interval.as_millis() as u64, 5),
             read_interval: TUNING.probe_interval,
             answered_at: None,
+            confirmed_probe: None,
             fresh_probe: None,
             has_new_replies: false,
             evaluated_through: CheckpointNumber::GENESIS,
@@ -147,6 +157,10 @@ impl Freshness {
         match (probe, self.responders.get_mut(authority.as_usize())) {
             (Some(probe), Some(responder)) if Some(probe.sent_at) > responder.answered_probe => {
                 responder.record_reply(*probe, height);
+                let is_confirmed =
+                    |earlier: &&Probe| *earlier <= probe && earlier.certified_through <= height;
+                let confirmed_probe = self.probes.iter().rfind(is_confirmed).copied();
+                self.confirmed_probe = self.confirmed_probe.max(confirmed_probe);
                 self.has_new_replies = true;
                 true
             }
@@ -155,12 +169,17 @@ impl Freshness {
     }
 
     /// Returns when the next probe is due.
-    pub fn advance(&mut self, state: &State, events: &mut Events) -> Duration {
+    pub fn advance(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        certified_through: CheckpointNumber,
+    ) -> Duration {
         if self.has_new_replies || self.evaluated_through != state.progress.stored.number {
             self.evaluate_replies(state, events);
         }
         if self.get_probe_time(state) <= state.clock.reading.monotonic {
-            self.send_probe(state, events);
+            self.send_probe(state, events, certified_through);
         }
         self.get_probe_time(state)
     }
@@ -191,8 +210,9 @@ impl Freshness {
         let committee = &state.config.committee;
         let answered_at =
             self.select_highest(committee.quorum(), |responder| responder.answered_probe);
-        let fresh_probe =
-            self.select_highest(committee.quorum(), |responder| responder.satisfied_probe);
+        let fresh_probe = self
+            .select_highest(committee.quorum(), |responder| responder.satisfied_probe)
+            .min(self.confirmed_probe);
         let [previous_fresh_at, fresh_at] =
             [self.fresh_probe, fresh_probe].map(|probe| Some(probe?.sent_at));
         for (previous, newest, samples) in [
@@ -237,7 +257,12 @@ impl Freshness {
         sent_at + interval
     }
 
-    fn send_probe(&mut self, state: &State, events: &mut Events) {
+    fn send_probe(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        certified_through: CheckpointNumber,
+    ) {
         if self.probes.len() == MAX_PROBES {
             self.probes.pop_front();
         }
@@ -246,7 +271,7 @@ impl Freshness {
         }
         let nonce = self.rng.next_u64();
         let Now { monotonic: sent_at, unix_ms: sent_at_unix_ms } = state.clock.reading;
-        self.probes.push_back(Probe { sent_at, sent_at_unix_ms, nonce });
+        self.probes.push_back(Probe { sent_at, sent_at_unix_ms, nonce, certified_through });
         let authorities = state.config.committee.indexes().map(NodeId::from).collect();
         events.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
         events.counters.probes_sent += 1;

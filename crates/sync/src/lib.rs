@@ -19,6 +19,7 @@
 //! Only verified windows and chunks reach the store. Everything else that a peer says affects just
 //! the choice of whom to ask.
 
+mod certificates;
 mod chunk_set;
 mod clock;
 mod config;

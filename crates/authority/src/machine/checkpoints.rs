@@ -254,18 +254,38 @@ impl Authority {
             return;
         }
         match certificate.verify(&self.committee) {
-            Ok(certificate) => {
-                if certificate.header.number > self.heights.built_through {
-                    self.actions.push_back(Action::ObserveCertificate(certificate.clone()));
-                }
-                self.record_certificate(certificate);
-                self.advance_chain();
-            }
+            Ok(certificate) => self.accept_certificate(certificate),
             Err(error) => self.report_incident(sender, IncidentKind::InvalidMessage, error),
         }
     }
 
-    fn record_certificate(&mut self, certificate: VerifiedCertificate) {
+    /// Takes a certificate that a mirror has sent to sync.
+    pub fn handle_certificate(&mut self, now: Now, certificate: VerifiedCertificate) {
+        self.now = now;
+        if certificate.header.number > self.heights.get_certified_through() {
+            self.accept_certificate(certificate);
+            self.start_jobs();
+        }
+    }
+
+    fn accept_certificate(&mut self, certificate: VerifiedCertificate) {
+        if certificate.header.number > self.heights.built_through {
+            self.actions.push_back(Action::ObserveCertificate(certificate.clone()));
+        }
+        self.record_certificate(certificate);
+        self.advance_chain();
+    }
+
+    /// Whether the finalized chain and `unfinalized`, which extends it, reach the newest certified
+    /// cut. A child of any other chain would use a checkpoint number again.
+    pub(super) fn covers_newest_certificate(&self, unfinalized: &[HashedCut]) -> bool {
+        self.heights.newest_certificate.as_ref().is_none_or(|certificate| {
+            certificate.header.number <= self.chain.get_head().number
+                || unfinalized.iter().any(|cut| cut.digest == certificate.header.cut_digest)
+        })
+    }
+
+    pub(super) fn record_certificate(&mut self, certificate: VerifiedCertificate) {
         if certificate.header.number > self.heights.get_certificate_number() {
             self.raise_certified_time(certificate.header.timestamp_ms);
             self.heights.newest_certificate = Some(certificate);

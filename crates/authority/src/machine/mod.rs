@@ -27,10 +27,13 @@ use quorumsync_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
 use self::{
     checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, haves::HaveQueue,
     proposals::Proposal, receiving::Reception, recovery::Recovery, sending::IntakeSchedule,
+};
+pub use self::{
+    inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE},
+    recovery::CERTIFICATE_TIMEOUT,
 };
 use crate::{
     Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
@@ -54,14 +57,18 @@ use crate::{
 /// The period of everything that is repeated until it takes effect.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+type SeedGenerator = Box<dyn FnMut() -> [u8; 32] + Send>;
+
 pub struct AuthorityConfig {
     pub genesis: Arc<Genesis>,
     /// Must be an authority's.
     pub identity: Arc<Identity>,
     pub verifier: Arc<dyn ConsensusVerifier>,
-    /// Must differ at every start and must not come from the disk: the stream's incarnation and
-    /// the fence nonce derive from it.
-    pub seed: [u8; 32],
+    /// The stream's incarnation and the fence nonce derive from its results, which must not follow
+    /// from the disk or from the memory of the process.
+    pub generate_seed: SeedGenerator,
+    /// [`CERTIFICATE_TIMEOUT`], unless a test knows that no peer holds a newer certificate.
+    pub certificate_timeout: Duration,
 }
 
 /// One authority's part of the protocol. See the [crate documentation](crate) for how to drive it.
@@ -71,6 +78,7 @@ pub struct Authority {
     committee: Committee,
     limits: Limits,
     verifier: Arc<dyn ConsensusVerifier>,
+    generate_seed: SeedGenerator,
     rng: ChaCha20Rng,
     /// The time of the input that is being handled.
     now: Now,
@@ -122,11 +130,12 @@ pub struct Authority {
 impl Authority {
     /// Panics if `config.identity` is a mirror's.
     pub fn new(config: AuthorityConfig, recovered: RecoveredState, now: Now) -> Self {
-        let AuthorityConfig { genesis, identity, verifier, seed } = config;
+        let AuthorityConfig { genesis, identity, verifier, mut generate_seed, certificate_timeout } =
+            config;
         let index = identity.node_id().as_authority().expect("identity must be an authority's");
         let (committee, limits) = (genesis.to_committee(), Limits::new(&genesis));
         let size = committee.size();
-        let mut rng = ChaCha20Rng::from_seed(seed);
+        let mut rng = ChaCha20Rng::from_seed(generate_seed());
         // An authority without signing state is recovering, never new.
         let signing_state =
             recovered.signing_state.unwrap_or(SigningState::new(FenceState::Fenced));
@@ -134,7 +143,12 @@ impl Authority {
         let nonce =
             Signed::new(FenceNonce(rng.random()), index, identity.key(), committee.ledger_id());
         let mut authority = Self {
-            recovery: Recovery::new(nonce),
+            recovery: Recovery::new(
+                nonce,
+                &committee,
+                certificate_timeout,
+                recovered.absent_authorities,
+            ),
             engine: EngineState::default(),
             writes: WriteQueue::new(),
             ingress: Ingress::new(limits, size),
@@ -169,10 +183,14 @@ impl Authority {
             committee,
             limits,
             verifier,
+            generate_seed,
             rng,
             now,
             signing_state,
         };
+        if let Some(certificate) = recovered.certificate {
+            authority.record_certificate(certificate);
+        }
         authority.restore_records(recovered.records);
         authority.advance_chain();
         authority.start_jobs();
@@ -255,6 +273,10 @@ impl Authority {
 
     /// Takes every step from finalization to storage whose inputs are present.
     fn advance_chain(&mut self) {
+        // The engine keeps running during a repeated start check.
+        if !self.is_active() {
+            self.proposal = None;
+        }
         if self.heights.is_builder_loaded() {
             let mut missing = self.extend_finalized_chain();
             missing.extend(self.list_missing_ordered_commitments());

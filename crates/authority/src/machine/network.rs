@@ -21,6 +21,10 @@ impl Authority {
             }
             NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Control } => {
                 self.peers.entry(index).and_modify(|peer| peer.needs_haves = true);
+                self.check_continuity(index, true);
+            }
+            NetworkEvent::Disconnected { peer: NodeId::Authority(index), lane: Lane::Control } => {
+                self.check_continuity(index, false);
             }
             NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Live } => {
                 self.peers.entry(index).and_modify(|peer| peer.delivered_through = now.monotonic);

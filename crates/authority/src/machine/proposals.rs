@@ -264,9 +264,9 @@ impl Authority {
             return Err(Vec::new());
         }
         match self.chain.trace_ancestry(context.parent) {
-            Ancestry::Complete(cuts) => Ok(cuts),
+            Ancestry::Complete(cuts) if self.covers_newest_certificate(&cuts) => Ok(cuts),
             Ancestry::Missing(digest) => Err(vec![MissingItem::for_cut(digest, None)]),
-            Ancestry::Obsolete => Err(Vec::new()),
+            Ancestry::Complete(_) | Ancestry::Obsolete => Err(Vec::new()),
         }
     }
 

@@ -1,24 +1,37 @@
 //! From a start to readiness. No disk can show that it is the newest, so every start treats its
 //! disk as possibly old. docs/protocol.md gives the safety argument.
 
+use std::time::Duration;
+
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, AuthorityPhase, CheckpointNumber, ConsensusCommand,
-    FenceNonce, JournalState, RecoveryStep, Round, Signed,
+    AuthorityIndex, AuthorityMessage, AuthorityPhase, CheckpointNumber, Committee,
+    ConsensusCommand, FenceNonce, JournalState, RecoveryStep, Round, Signed,
 };
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use super::Authority;
 use crate::{
     FenceState, WriteId,
     chain::{Ancestry, HashedCut, collect_commitments},
+    continuity::ContinuityMonitor,
     start_check::{Incarnation, StartCheck},
 };
+
+/// How long a start check waits for certificates while no quorum is running. A mirror dials within
+/// one probe timeout and one back-off, which are 1.75 s together.
+pub const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Recovery {
     phase: Phase,
     /// New at every start, so no vote of an earlier process is in a later round than its cut.
     nonce: Signed<FenceNonce>,
     nonce_state: NonceState,
+    certificate_timeout: Duration,
+    /// Set once a quorum has answered the start check, which shows that the network is up.
+    certificate_deadline: Option<Duration>,
+    absent_authorities: Vec<AuthorityIndex>,
+    continuity: ContinuityMonitor,
 }
 
 enum Phase {
@@ -38,8 +51,21 @@ enum NonceState {
 }
 
 impl Recovery {
-    pub fn new(nonce: Signed<FenceNonce>) -> Self {
-        Self { phase: Phase::OpeningJournal, nonce, nonce_state: NonceState::Unordered }
+    pub fn new(
+        nonce: Signed<FenceNonce>,
+        committee: &Committee,
+        certificate_timeout: Duration,
+        absent_authorities: Vec<AuthorityIndex>,
+    ) -> Self {
+        Self {
+            phase: Phase::OpeningJournal,
+            nonce,
+            nonce_state: NonceState::Unordered,
+            certificate_timeout,
+            certificate_deadline: None,
+            absent_authorities,
+            continuity: ContinuityMonitor::new(committee),
+        }
     }
 
     pub fn get_phase(&self) -> AuthorityPhase {
@@ -80,11 +106,12 @@ impl Authority {
             _ if self.is_ready() => return None,
             (Phase::OpeningJournal, _) => RecoveryStep::AwaitingQuorum,
             (Phase::Checking(check), _) => match self.find_required_height(check) {
-                None => RecoveryStep::AwaitingQuorum,
-                Some(height) if height > self.heights.get_settled_through() => {
+                Err(step) => step,
+                Ok(height) if height > self.heights.get_settled_through() => {
                     RecoveryStep::CatchingUp
                 }
-                Some(_) => RecoveryStep::AwaitingFinalization,
+                Ok(height) if self.has_reached(height) => RecoveryStep::AwaitingNonce,
+                Ok(_) => RecoveryStep::AwaitingFinalization,
             },
             (_, NonceState::Unordered) if self.heights.is_ledger_current() => {
                 RecoveryStep::AwaitingNonce
@@ -93,11 +120,24 @@ impl Authority {
         })
     }
 
-    /// After `unfence`, a whole quorum of replies may be too low, so any certificate counts as well.
-    fn find_required_height(&self, check: &StartCheck) -> Option<CheckpointNumber> {
-        let height = check.find_required_height()?;
-        let certified_through = self.heights.get_certified_through();
-        Some(if self.is_fence_overridden() { height.max(certified_through) } else { height })
+    /// Returns the height that ends the start check, or the step that precedes that knowledge.
+    ///
+    /// An ordered nonce shows that a quorum is running. Until then, a whole quorum of replies may
+    /// come from old disks, so the certificate of any node counts as well.
+    fn find_required_height(&self, check: &StartCheck) -> Result<CheckpointNumber, RecoveryStep> {
+        let height = check.find_required_height().ok_or(RecoveryStep::AwaitingQuorum)?;
+        let Recovery { nonce_state, certificate_deadline, absent_authorities, .. } = &self.recovery;
+        let is_awaited =
+            |index| !check.has_reply_from(index) && !absent_authorities.contains(&index);
+        if !matches!(nonce_state, NonceState::Unordered) {
+            Ok(height)
+        } else if self.is_fence_overridden() && self.committee.indexes().any(is_awaited) {
+            Err(RecoveryStep::AwaitingAuthorities)
+        } else if certificate_deadline.is_none_or(|deadline| self.now.monotonic < deadline) {
+            Err(RecoveryStep::AwaitingCertificates)
+        } else {
+            Ok(height.max(self.heights.get_certified_through()))
+        }
     }
 
     pub(super) fn begin_recovery(&mut self, journal: JournalState) {
@@ -108,7 +148,7 @@ impl Authority {
         let is_journal_newer = self.engine.journal_epoch > self.signing_state.get_epoch();
         match self.signing_state.fence {
             FenceState::Fenced => {
-                self.raise_fence("its signing state is missing, damaged or already fenced")
+                self.raise_fence("its signing state is missing, unusable or already fenced")
             }
             FenceState::Clear | FenceState::Resumed if is_journal_lost => {
                 self.raise_fence("its consensus journal is missing or damaged")
@@ -128,6 +168,25 @@ impl Authority {
     fn begin_start_check(&mut self) {
         let check = StartCheck::new(self.committee.quorum(), self.index, self.recovery.nonce.body);
         self.recovery.phase = Phase::Checking(check);
+        self.recovery.certificate_deadline = None;
+    }
+
+    /// Recovers again, as after a restart, if this process may be an old memory image.
+    pub(super) fn check_continuity(&mut self, peer: AuthorityIndex, is_connected: bool) {
+        if !self.recovery.continuity.record_change(peer, is_connected) {
+            return;
+        }
+        tracing::info!("repeating the start check after losing the connections to the authorities");
+        self.rng = ChaCha20Rng::from_seed((self.generate_seed)());
+        let nonce = FenceNonce(self.rng.random());
+        self.recovery.nonce = self.sign(nonce);
+        self.recovery.nonce_state = NonceState::Unordered;
+        self.fence_requests.insert(self.index, self.recovery.nonce);
+        if matches!(self.recovery.phase, Phase::Checking(_) | Phase::Active) {
+            self.engine.running_epoch = None;
+            self.begin_start_check();
+        }
+        self.send_recovery_requests();
     }
 
     fn raise_fence(&mut self, cause: &str) {
@@ -143,6 +202,10 @@ impl Authority {
             self.broadcast_message(AuthorityMessage::Fence(self.recovery.nonce));
         }
         self.send_start_check();
+        let finalized_round = self.get_finalized_round();
+        for (peer, nonce) in self.recovery.continuity.create_challenges(|| self.rng.random()) {
+            self.send_message(peer, AuthorityMessage::StartCheck { nonce, finalized_round });
+        }
         // Only signing states hold finalizations, so the newest may be lost on every disk.
         if self.is_fence_overridden()
             && self.find_recovery_step() == Some(RecoveryStep::AwaitingFinalization)
@@ -185,6 +248,7 @@ impl Authority {
         incarnation: Incarnation,
         height: CheckpointNumber,
     ) {
+        self.recovery.continuity.record_reply(sender, nonce);
         let Phase::Checking(check) = &mut self.recovery.phase else { return };
         check.record_reply(sender, nonce, incarnation, height);
         if check.is_request_due() {
@@ -224,9 +288,15 @@ impl Authority {
             let write = self.writes.store_signing_state(&self.signing_state);
             self.recovery.nonce_state = NonceState::Stored(write);
         }
+        if let Phase::Checking(check) = &self.recovery.phase
+            && check.find_required_height().is_some()
+        {
+            let deadline = self.now.monotonic + self.recovery.certificate_timeout;
+            self.recovery.certificate_deadline.get_or_insert(deadline);
+        }
         let can_vote = match &self.recovery.phase {
             Phase::Checking(check) => {
-                self.find_required_height(check).is_some_and(|height| self.has_reached(height))
+                self.find_required_height(check).is_ok_and(|height| self.has_reached(height))
             }
             Phase::Fenced => matches!(self.recovery.nonce_state, NonceState::Stored(_)),
             Phase::OpeningJournal | Phase::Active => false,
@@ -280,6 +350,7 @@ impl Authority {
             self.heights.min_probe_height = numbers.max().unwrap_or_default();
         }
         self.recovery.phase = Phase::Active;
+        self.recovery.continuity.start_tracking();
         self.monitor.record_start(self.now.monotonic, self.heights.get_certified_through());
     }
 

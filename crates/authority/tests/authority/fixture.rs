@@ -90,11 +90,16 @@ impl Node {
 
     fn start(peers: Peers, disk: Disk, now: Now) -> Self {
         let TestLedger { genesis, .. } = &peers.ledger;
+        let mut seed_count = 0_u64;
         let config = AuthorityConfig {
             genesis: genesis.clone(),
             identity: Arc::new(peers.ledger.derive_identity(OWN)),
             verifier: Arc::new(FakeVerifier),
-            seed: Domain::new("test-seed").hash_value(&now.monotonic.as_nanos()),
+            generate_seed: Box::new(move || {
+                seed_count += 1;
+                Domain::new("test-seed").hash_value(&(now.monotonic.as_nanos(), seed_count))
+            }),
+            certificate_timeout: Duration::ZERO,
         };
         let mut node = Self {
             machine: Authority::new(config, disk.state.clone(), now),

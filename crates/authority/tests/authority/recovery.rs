@@ -146,6 +146,7 @@ fn fenced_authority_answers_start_checks_from_its_disk() {
 fn operator_override_keeps_the_start_check_and_applies_once() {
     let mut node = Node::new();
     node.disk.state.signing_state = Some(SigningState::new(FenceState::Overridden));
+    node.disk.state.absent_authorities = vec![AuthorityIndex(3)];
     let mut node = node.restart();
     node.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));
     node.answer_start_check(&[(1, 1), (2, 1)]);
@@ -182,6 +183,7 @@ fn journal_of_a_later_epoch_raises_a_fence_although_it_holds_no_vote_of_that_epo
 
 fn restart_unfenced(mut node: Node, newest_vote: Option<Round>) -> Node {
     node.disk.state.signing_state.as_mut().unwrap().fence = FenceState::Overridden;
+    node.disk.state.absent_authorities = vec![AuthorityIndex(3)];
     let mut node = node.restart();
     node.report_event(ConsensusEvent::JournalOpened(JournalState::Intact {
         epoch: 0,
@@ -255,4 +257,73 @@ fn unfenced_authority_does_not_vote_below_the_certificate_in_a_start_check_reply
         assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::CatchingUp));
         assert!(collect_actions!(node, Action::Consensus(command) => command).is_empty());
     }
+}
+
+#[test]
+fn unfenced_authority_waits_for_every_authority_that_is_not_named_as_absent() {
+    let mut node = Node::new();
+    node.disk.state.signing_state.as_mut().unwrap().fence = FenceState::OverriddenWhileClear;
+    let mut node = node.restart();
+    node.pass_start_check();
+    assert_inactive(&mut node, AuthorityPhase::Starting);
+    assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingAuthorities));
+    node.answer_start_check(&[(3, 1)]);
+    assert_eq!(node.get_status().phase, AuthorityPhase::Active);
+}
+
+#[test]
+fn active_authority_accepts_no_cut_below_a_late_certificate_and_reports_its_height() {
+    let (mut node, mut newer_node) = (Node::new(), Node::new());
+    newer_node.advance_ms(50);
+    newer_node.store_checkpoint(&[]);
+    let window = node.peers.ledger.certify_window(vec![newer_node.disk.store[1].0.clone()]);
+    node.machine.handle_certificate(node.now, window.certificate().clone());
+    node.request_verdict(&node.create_cut(&[]));
+    assert_eq!((node.list_verdicts(), node.probe_height()), (Vec::new(), Some(2)));
+}
+
+fn connect_peers(node: &mut Node, indexes: &[u16]) {
+    for &index in indexes {
+        let (peer, lane) = (AuthorityIndex(index).into(), Lane::Control);
+        node.report_network_event(NetworkEvent::Connected { peer, lane });
+    }
+}
+
+#[test]
+fn authority_whose_connections_are_all_replaced_repeats_its_start_check_with_a_new_nonce() {
+    let mut node = Node::new().restart();
+    node.pass_start_check();
+    connect_peers(&mut node, &[1, 2, 3]);
+    // A reply on an earlier connection confirms the third.
+    node.advance_ms(500);
+    node.answer_start_check(&[(1, 1)]);
+    let old_nonce = collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0];
+    node.actions.clear();
+    connect_peers(&mut node, &[1, 2, 1, 2]);
+    assert_eq!(node.get_status().phase, AuthorityPhase::Active);
+
+    connect_peers(&mut node, &[3]);
+    node.request_verdict(&node.create_cut(&[]));
+    node.answer_start_check(&[(1, 1), (2, 2)]);
+    assert_inactive(&mut node, AuthorityPhase::Starting);
+    assert!(node.list_verdicts().is_empty());
+    assert_ne!(collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0], old_nonce);
+    node.finalize_cut(node.create_cut(&[]));
+    assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 2 }, false)]);
+}
+
+#[test]
+fn copies_of_one_process_sign_different_commitments_at_different_positions() {
+    let [first, second] = [1, 2].map(|amount| {
+        let mut node = Node::new();
+        let id =
+            UpdateId { expires_at_ms: node.now.unix_ms + 10_000, payer: AccountId(0), nonce: 0 };
+        let transfer = Operation::Transfer { payee: AccountId(1), amount };
+        node.submit_updates(1, &[node.peers.ledger.sign_update(id, transfer, b"")]);
+        node.advance_ms(200);
+        let sent =
+            collect_sent!(node, AuthorityMessage::Commitment(batch) => &batch.commitment.body);
+        (sent[0].incarnation, sent[0].sequence)
+    });
+    assert_ne!(first, second);
 }

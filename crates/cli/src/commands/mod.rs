@@ -67,7 +67,7 @@ pub enum Command {
     /// Run a mirror
     Mirror(node::Arguments),
     /// Let a stopped, fenced authority vote again, at the risk of contradicting its lost votes
-    Unfence(node::Arguments),
+    Unfence(node::UnfenceArguments),
 }
 
 impl Command {

@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use quorumsync_node::{Node, NodeError, authority};
+use quorumsync_node::{Node, NodeError, authority::UnfenceOptions};
+use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber};
 
 use super::run_until_signal;
 
@@ -50,14 +51,6 @@ impl Arguments {
         run_until_signal(async { Ok(node.run(()).await?) }).await
     }
 
-    pub fn unfence(&self) -> Result<()> {
-        let node = self.load_node(Role::Authority)?;
-        let index = node.identity.node_id().as_authority().expect("the role is checked");
-        authority::unfence(&node.open_data_directory()?, index)?;
-        writeln!(stdout(), "{} votes from its next start", node.identity.node_id())?;
-        Ok(())
-    }
-
     fn load_node(&self, role: Role) -> Result<Node> {
         let node = Node::load(&self.settings)?;
         let id = node.identity.node_id();
@@ -67,5 +60,31 @@ impl Arguments {
             self.settings.display()
         );
         Ok(node)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct UnfenceArguments {
+    #[command(flatten)]
+    node: Arguments,
+    /// The newest checkpoint that any receipt, mirror or authority shows
+    #[arg(long)]
+    checkpoint: CheckpointNumber,
+    /// The digest of that checkpoint, from `GET /v1/checkpoints/N` or `verify` on another node
+    #[arg(long)]
+    digest: CheckpointDigest,
+    /// The indexes of the authorities that will not return. The start waits for all others
+    #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
+    absent: Vec<AuthorityIndex>,
+}
+
+impl UnfenceArguments {
+    pub fn unfence(self) -> Result<()> {
+        let Self { node, checkpoint, digest, absent: absent_authorities } = self;
+        let node = node.load_node(Role::Authority)?;
+        node.unfence(UnfenceOptions { checkpoint, digest, absent_authorities })?;
+        let id = node.identity.node_id();
+        writeln!(stdout(), "{id} votes after checkpoint {checkpoint} from its next start")?;
+        Ok(())
     }
 }

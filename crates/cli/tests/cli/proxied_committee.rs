@@ -11,6 +11,7 @@ use std::{
 use quorumsync::testnet::{Layout, ReservedPorts};
 use quorumsync_client::{Client, NodeClient, Receipt, Url, api::StatusReply};
 use quorumsync_node::Node;
+use quorumsync_storage::Anchor;
 use quorumsync_types::{testing::TestLedger, *};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tempfile::TempDir;
@@ -29,7 +30,7 @@ pub type Groups = Vec<Vec<u16>>;
 
 pub struct ProxiedCommittee {
     processes: Vec<Option<Child>>,
-    layout: Layout,
+    pub layout: Layout,
     urls: Vec<Url>,
     groups: watch::Sender<Groups>,
     _ports: ReservedPorts,
@@ -62,8 +63,15 @@ async fn run_proxy(
     }
 }
 
+/// As in a block-level copy, the anchor keeps its identity, so a restore raises no fence.
 fn copy_directory(source: &Path, destination: &Path) {
     run_command(Command::new("cp").arg("-a").args([source, destination])).unwrap();
+    for entry in fs::read_dir(destination.join("signing")).unwrap().map(Result::unwrap) {
+        if entry.path().extension() == Some(Anchor::EXTENSION.as_ref()) {
+            fs::remove_file(entry.path()).unwrap();
+            fs::hard_link(source.join("signing").join(entry.file_name()), entry.path()).unwrap();
+        }
+    }
 }
 
 impl ProxiedCommittee {
@@ -126,11 +134,6 @@ impl ProxiedCommittee {
         let data_directory = self.get_data_directory(index);
         fs::remove_dir_all(&data_directory).unwrap();
         copy_directory(&data_directory.with_file_name("backup"), &data_directory);
-    }
-
-    pub fn unfence_authority(&self, index: u16) {
-        let settings_path = self.layout.get_settings_path(AuthorityIndex(index).into());
-        run_command(create_command("unfence --settings").arg(settings_path)).unwrap();
     }
 
     pub fn set_groups(&self, groups: Groups) {

@@ -2,12 +2,16 @@
 
 use std::fs;
 
+use quorumsync::testnet::Layout;
 use quorumsync_client::api::StatusReply;
-use quorumsync_types::{AuthorityPhase, CheckpointNumber, Cut, NodeId, Round, testing::TestLedger};
+use quorumsync_types::{
+    AuthorityIndex, AuthorityPhase, CheckpointDigest, CheckpointNumber, Cut, NodeId, Round,
+    testing::TestLedger,
+};
 
 use crate::{
-    fixture::{AUTHORITY, MIRROR, create_command, run_command},
-    processes::{NodeProcesses, replace_directory},
+    fixture::{AUTHORITY, MIRROR, create_command, run_command, wait_for_status},
+    processes::{FENCE_MESSAGE, NodeProcesses, replace_directory},
     proxied_committee::{Groups, ProxiedCommittee},
 };
 
@@ -64,6 +68,16 @@ async fn authorities_restored_one_at_a_time_cannot_fork_the_ledger() {
     statuses_at_first_vote.iter().for_each(|status| assert_has_reached(status, &cut));
 }
 
+fn run_unfence(
+    layout: &Layout,
+    node: NodeId,
+    number: CheckpointNumber,
+    digest: CheckpointDigest,
+) -> Result<String, String> {
+    let arguments = format!("unfence --checkpoint {number} --digest {digest} --settings");
+    run_command(create_command(&arguments).arg(layout.get_settings_path(node)))
+}
+
 #[tokio::test]
 async fn ledger_resumes_after_every_signing_state_is_lost_and_a_quorum_is_unfenced() {
     let indexes = [0, 1, 2, 3];
@@ -85,8 +99,11 @@ async fn ledger_resumes_after_every_signing_state_is_lost_and_a_quorum_is_unfenc
         committee.wait_for_status(index, |status| status.stored_through >= newest).await;
     }
 
+    let digest = committee.connect_to(0).get_checkpoint(newest).await.unwrap().digest;
     committee.stop_authorities(&indexes[1..]).await;
-    indexes[1..].iter().for_each(|&index| committee.unfence_authority(index));
+    for &index in &indexes[1..] {
+        run_unfence(&committee.layout, AuthorityIndex(index).into(), newest, digest).unwrap();
+    }
     committee.start_authorities(&indexes[1..]);
     committee.wait_until_ready(&indexes).await;
     let last_receipt = committee.submit_transfer(0).await;
@@ -130,11 +147,12 @@ async fn ledger_resumes_from_the_store_of_a_mirror_after_every_authority_loses_i
     let newest = processes.connect_to(MIRROR).get_status().await.unwrap().stored_through;
     wait_until_stored(&mut processes, &authorities, newest).await;
 
+    let newest_digest =
+        processes.connect_to(AUTHORITY).get_checkpoint(newest).await.unwrap().digest;
     let quorum = &authorities[1..];
     processes.kill_nodes(quorum).await;
     for &node in quorum {
-        let settings_path = processes.layout.get_settings_path(node);
-        run_command(create_command("unfence --settings").arg(settings_path)).unwrap();
+        run_unfence(&processes.layout, node, newest, newest_digest).unwrap();
     }
     processes.start_nodes(quorum);
     processes.wait_until_active(&authorities).await;
@@ -143,5 +161,63 @@ async fn ledger_resumes_from_the_store_of_a_mirror_after_every_authority_loses_i
     wait_until_stored(&mut processes, &nodes, last).await;
     for node in nodes {
         assert_eq!(processes.connect_to(node).get_checkpoint(saved).await.unwrap().digest, digest);
+    }
+}
+
+/// Returns four authorities and a mirror, all stopped, and a checkpoint that each has stored.
+async fn create_stopped_cluster() -> (NodeProcesses, CheckpointNumber) {
+    let mirrors = [(MIRROR, Default::default())];
+    let mut processes = NodeProcesses::create(TestLedger::new(5, 4, 4), &mirrors);
+    let nodes = processes.list_nodes();
+    processes.initialize_nodes();
+    processes.start_nodes(&nodes);
+    processes.wait_until_active(&processes.list_authorities()).await;
+    let saved = processes.save_transfer(1).await;
+    wait_until_stored(&mut processes, &nodes, saved).await;
+    processes.kill_nodes(&nodes).await;
+    (processes, saved)
+}
+
+#[tokio::test]
+async fn second_init_of_every_authority_halts_below_the_certificate_of_a_mirror() {
+    let (mut processes, saved) = create_stopped_cluster().await;
+    for node in processes.list_authorities() {
+        fs::remove_dir_all(processes.layout.get_data_directory(node)).unwrap();
+        let settings_path = processes.layout.get_settings_path(node);
+        run_command(create_command("init --settings").arg(settings_path)).unwrap();
+    }
+    processes.start_nodes(&[MIRROR]);
+    wait_until_stored(&mut processes, &[MIRROR], saved).await;
+    processes.start_nodes(&processes.list_authorities());
+    for node in processes.list_authorities() {
+        let names_cause = |status: &StatusReply| {
+            let mut details = status.problems.iter().map(|problem| &problem.detail);
+            details.any(|detail| detail.starts_with("starting: catching up from checkpoint 0"))
+        };
+        let status = wait_for_status(&processes.urls[&node], names_cause).await.authority.unwrap();
+        assert!(status.certified_through >= saved && status.signed_through.0 == 0, "{status:?}");
+    }
+}
+
+#[tokio::test]
+async fn copied_data_directory_is_fenced_and_a_renamed_one_is_not() {
+    let (mut processes, _) = create_stopped_cluster().await;
+    let authorities = processes.list_authorities();
+    for &node in &authorities {
+        let path = processes.layout.get_data_directory(node);
+        let backup_path = path.with_file_name("backup");
+        fs::rename(&path, &backup_path).unwrap();
+        if node == AUTHORITY {
+            replace_directory(&backup_path, &path);
+        } else {
+            fs::rename(&backup_path, &path).unwrap();
+        }
+    }
+    processes.start_nodes(&authorities);
+    processes.wait_until_active(&authorities).await;
+    for node in authorities {
+        let log = processes.read_log(node);
+        assert_eq!(log.contains("copied or restored"), node == AUTHORITY, "{node}: {log}");
+        assert_eq!(log.contains(FENCE_MESSAGE), node == AUTHORITY, "{node}: {log}");
     }
 }

@@ -3,7 +3,8 @@
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use quorumsync_authority::{
-    Action, Authority, AuthorityConfig, Completion, SubmissionId, SubmissionResults,
+    Action, Authority, AuthorityConfig, CERTIFICATE_TIMEOUT, Completion, SubmissionId,
+    SubmissionResults,
 };
 use quorumsync_ordering::{
     Consensus, ConsensusConfig, ConsensusHandle, OrderingError, SimplexVerifier,
@@ -12,6 +13,7 @@ use quorumsync_ordering::{
 use quorumsync_storage::StorageError;
 use quorumsync_transport::Outbound;
 use quorumsync_types::{AuthorityPhase, AuthorityStatus, Lease, NodeId, Now};
+use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
@@ -88,7 +90,8 @@ fn create_executor_and_machine(
         genesis: context.genesis.clone(),
         identity: context.identity.clone(),
         verifier: Arc::new(SimplexVerifier::new(context.committee.clone())),
-        seed: rand::random(),
+        generate_seed: Box::new(|| UnwrapErr(SysRng).random()),
+        certificate_timeout: CERTIFICATE_TIMEOUT,
     };
     let (path, genesis) = (context.settings.accounts.clone(), context.genesis.clone());
     AuthorityExecutor::create_with_machine(
@@ -150,6 +153,8 @@ impl Driver {
         let mut stored_through = self.sync.watch_stored_through();
         // Sync may have stored more since the machine read the store.
         stored_through.mark_changed();
+        let mut certificates = self.sync.watch_received_certificate();
+        certificates.mark_changed();
         let (mut events, mut status_timer) = (Vec::new(), create_status_timer());
         self.advance_machine();
         while !self.has_reported_fork {
@@ -177,6 +182,12 @@ impl Driver {
                     now = read_clock();
                     let number = *stored_through.borrow_and_update();
                     machine.handle_stored_through(now, number);
+                }
+                Ok(()) = certificates.changed() => {
+                    now = read_clock();
+                    if let Some(certificate) = certificates.borrow_and_update().clone() {
+                        machine.handle_certificate(now, certificate);
+                    }
                 }
                 _ = status_timer.tick() => {
                     now = read_clock();

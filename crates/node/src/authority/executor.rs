@@ -18,6 +18,7 @@ use super::{
     logs::{PendingLog, SigningLog},
     replay::{advance_builder, read_recent_cuts},
 };
+use crate::newest_certificate::read_newest_certificate;
 
 const PRECONDITION: &str = "checks and builds follow the first replay";
 
@@ -46,10 +47,16 @@ impl AuthorityExecutor {
         let index = config.identity.node_id().as_authority().expect("identity is an authority's");
         let (signing_log, signing_state) = SigningLog::open(directory, index)?;
         let (pending_log, records) = PendingLog::open(directory)?;
-        let recovered =
-            RecoveredState { signing_state, records, stored_through: store.get_stored_through() };
+        let committee = config.genesis.to_committee();
+        let recovered = RecoveredState {
+            signing_state,
+            absent_authorities: signing_log.absent_authorities.clone(),
+            records,
+            stored_through: store.get_stored_through(),
+            certificate: read_newest_certificate(&store, &committee),
+        };
         let executor = Self {
-            committee: config.genesis.to_committee(),
+            committee,
             store,
             load_genesis_keys: Box::new(load_genesis_keys),
             pending_log,

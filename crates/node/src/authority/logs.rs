@@ -3,13 +3,17 @@
 
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
-use quorumsync_authority::{LogRecord, SigningState, WriteBatch, WriteId};
+use quorumsync_authority::{FenceState, LogRecord, SigningState, WriteBatch, WriteId};
 use quorumsync_ordering::adopt_journal;
-use quorumsync_storage::{DataDirectory, StorageError, Wal};
+use quorumsync_storage::{Anchor, DataDirectory, FileIdentity, StorageError, Wal};
 use quorumsync_types::{AuthorityIndex, decode, encode};
 
 const SIGNING_LOG_NAME: &str = "signing";
+/// Raise it with any change to the encoding of [`SigningRecord`] or of the consensus journal. The
+/// signing log is opened first, so an earlier release then refuses both.
+const SIGNING_FORMAT_VERSION: u16 = 2;
 const PENDING_LOG_NAME: &str = "pending";
 const SNAPSHOT_LOG_NAME: &str = "retained";
 const SNAPSHOT_STEP_BYTES: usize = 2 << 20;
@@ -18,75 +22,177 @@ const SIGNING_SEGMENT_BYTES: usize = 1 << 20;
 /// In version 0.1.0, the tag of a pending record that continues with the index of a peer.
 const PEER_VOTES_TAG: u8 = 2;
 
+/// In format version 1, a record ended after `state` or after `owner`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SigningRecord {
+    state: SigningState,
+    owner: AuthorityIndex,
+    anchor: FileIdentity,
+    absent_authorities: Vec<AuthorityIndex>,
+}
+
+/// Why the content of a signing log is not used.
+#[derive(Debug, thiserror::Error)]
+enum Rejection {
+    #[error("its newest record is damaged")]
+    Damaged,
+    #[error("it is not known to belong to this authority")]
+    Foreign,
+    #[error("it was copied or restored, so it may be old")]
+    Copied(Box<SigningState>),
+}
+
 /// The successive values of the [`SigningState`]. An append costs one fsync, where replacing a
 /// file would cost two, and each checkpoint waits for it.
 pub(super) struct SigningLog {
+    directory: DataDirectory,
     wal: Wal,
-    /// Follows the value in each record, except in those of version 0.1.0.
     owner: AuthorityIndex,
+    /// `None` until a record of the current format is accepted or written.
+    anchor: Option<Anchor>,
+    /// The `--absent` of the last `unfence`.
+    pub absent_authorities: Vec<AuthorityIndex>,
     segment_byte_count: usize,
     /// The value of the last record. After a full disk, that record is not yet synced.
     newest: Option<SigningState>,
+    /// Set until the rejected content is set aside.
+    rejection: Option<Rejection>,
     /// Whether the active segment replaces a damaged one that is not pruned yet.
     is_repairing: bool,
 }
 
 impl SigningLog {
-    /// Returns no state if the log is empty, another authority's, or damaged: the newest value may
-    /// be the lost one.
+    /// Returns no state if the log is empty or rejected. Each record is a whole value, so damage
+    /// to an earlier one loses nothing.
     pub fn open(
         directory: &DataDirectory,
         owner: AuthorityIndex,
     ) -> Result<(Self, Option<SigningState>), StorageError> {
-        let (wal, recovery) = Wal::open(directory, SIGNING_LOG_NAME)?;
-        let newest = recovery.records.last().filter(|_| !recovery.is_damaged);
-        let payload = newest.map_or(&[][..], |record| &record.payload);
-        let mut log = Self { wal, owner, segment_byte_count: 0, newest: None, is_repairing: false };
-        if let Ok((state, writer)) = decode::<(SigningState, AuthorityIndex)>(payload) {
-            log.newest = (writer == owner).then_some(state);
-        } else if let Ok(state) = decode(payload)
-            && !has_foreign_pending_log(directory, owner)?
-            && adopt_journal(directory, owner)?
-        {
-            log.store_state(&state)?;
+        let (wal, recovery) =
+            Wal::open(&directory.with_format_version(SIGNING_FORMAT_VERSION), SIGNING_LOG_NAME)?;
+        let mut log = Self {
+            directory: directory.clone(),
+            wal,
+            owner,
+            anchor: None,
+            absent_authorities: Vec::new(),
+            segment_byte_count: 0,
+            newest: None,
+            rejection: None,
+            is_repairing: false,
+        };
+        if recovery.is_tail_damaged {
+            log.rejection = Some(Rejection::Damaged);
+        } else if let Some(record) = recovery.records.last() {
+            log.rejection = log.load_record(&record.payload)?;
         }
-        if newest.is_some() && log.newest.is_none() {
-            let path = directory.describe_path(SIGNING_LOG_NAME);
-            tracing::warn!("ignoring {path}, which is not known to belong to authority {owner}");
+        if let Some(rejection) = &log.rejection {
+            tracing::warn!("ignoring {}: {rejection}", directory.describe_path(SIGNING_LOG_NAME));
         }
         let state = log.newest.clone();
         Ok((log, state))
     }
 
+    fn load_record(&mut self, payload: &[u8]) -> Result<Option<Rejection>, StorageError> {
+        let (state, owner, identity) = if let Ok(record) = decode::<SigningRecord>(payload) {
+            self.absent_authorities = record.absent_authorities;
+            (record.state, Some(record.owner), Some(record.anchor))
+        } else if let Ok((state, owner)) = decode(payload) {
+            (state, Some(owner), None)
+        } else if let Ok(state) = decode(payload) {
+            (state, None, None)
+        } else {
+            return Ok(Some(Rejection::Damaged));
+        };
+        if owner.is_some_and(|owner| owner != self.owner) {
+            return Ok(Some(Rejection::Foreign));
+        }
+        let mut anchors = Anchor::open_all(&self.directory, SIGNING_LOG_NAME)?;
+        let is_original = identity.is_none_or(|identity| {
+            matches!(&anchors[..], [anchor] if anchor.get_identity().is_same_file(&identity))
+        });
+        if !is_original || anchors.iter().any(|anchor| anchor.get_number() > state.signed_through.0)
+        {
+            return Ok(Some(Rejection::Copied(state.into())));
+        }
+        self.anchor = identity.and(anchors.pop());
+        if owner.is_none() {
+            if has_foreign_pending_log(&self.directory, self.owner)?
+                || !adopt_journal(&self.directory, self.owner)?
+            {
+                return Ok(Some(Rejection::Foreign));
+            }
+            self.store_state(&state)?;
+        }
+        self.newest = Some(state);
+        Ok(None)
+    }
+
+    /// Returns the state that [`Self::open`] rejected only because it is a copy.
+    pub fn get_copied_state(&self) -> Option<&SigningState> {
+        match &self.rejection {
+            Some(Rejection::Copied(state)) => Some(state),
+            _ => None,
+        }
+    }
+
     pub fn store_state(&mut self, state: &SigningState) -> Result<(), StorageError> {
+        if self.rejection.is_some() {
+            // The rejected content fences the next start too, and may be of use to its owner.
+            if state.fence == FenceState::Fenced {
+                return Ok(());
+            }
+            let path = self.directory.set_aside_subdirectory(SIGNING_LOG_NAME)?;
+            tracing::warn!("the ignored signing state is kept in {path}");
+            self.rejection = None;
+        }
         // Only the active segment survives the pruning, so it must hold a record.
         if self.segment_byte_count == 0 || self.newest.as_ref() != Some(state) {
-            self.append_state(state.clone(), self.segment_byte_count >= SIGNING_SEGMENT_BYTES);
+            self.append_state(state.clone(), self.segment_byte_count >= SIGNING_SEGMENT_BYTES)?;
         }
-        self.sync_and_prune()
+        self.sync_and_prune()?;
+        self.anchor.iter_mut().try_for_each(|anchor| anchor.set_number(state.signed_through.0))
     }
 
-    /// Verifies a part of the log, and replaces a damaged log by the newest value.
+    /// Verifies the anchor and a part of the log, and replaces what is damaged.
     pub fn scrub_records(&mut self) -> Result<(), StorageError> {
-        if !self.wal.find_damage()? {
+        let Some(state) = self.newest.clone() else { return Ok(()) };
+        if !self.anchor.as_ref().map_or(Ok(false), Anchor::is_intact)? {
+            self.anchor = None;
+        } else if !self.wal.find_damage()? && !self.is_repairing {
             return Ok(());
         }
-        let Some(state) = self.newest.clone() else { return Ok(()) };
-        if !std::mem::replace(&mut self.is_repairing, true) {
-            self.append_state(state, true);
+        if !self.is_repairing || self.anchor.is_none() {
+            self.append_state(state, true)?;
+            self.is_repairing = true;
         }
         self.sync_and_prune()
     }
 
-    fn append_state(&mut self, state: SigningState, starts_segment: bool) {
+    fn append_state(
+        &mut self,
+        state: SigningState,
+        starts_segment: bool,
+    ) -> Result<(), StorageError> {
+        let anchor = match &mut self.anchor {
+            Some(anchor) => anchor,
+            missing => missing.insert(Anchor::create(&self.directory, SIGNING_LOG_NAME, 0)?),
+        };
         if starts_segment {
             self.wal.start_segment();
             self.segment_byte_count = 0;
         }
-        let payload = encode(&(&state, self.owner));
+        let record = SigningRecord {
+            state,
+            owner: self.owner,
+            anchor: anchor.get_identity(),
+            absent_authorities: self.absent_authorities.clone(),
+        };
+        let payload = encode(&record);
         self.wal.append(&payload);
         self.segment_byte_count += payload.len();
-        self.newest = Some(state);
+        self.newest = Some(record.state);
+        Ok(())
     }
 
     fn sync_and_prune(&mut self) -> Result<(), StorageError> {

@@ -8,6 +8,7 @@ mod handle;
 mod id_cache;
 mod logs;
 mod replay;
+mod unfence;
 
 pub(crate) use driver::start;
 pub use executor::AuthorityExecutor;
@@ -16,6 +17,7 @@ use quorumsync_authority::{FenceState, SigningState};
 use quorumsync_ordering::Consensus;
 use quorumsync_storage::{DataDirectory, StorageError};
 use quorumsync_types::AuthorityIndex;
+pub use unfence::{UnfenceError, UnfenceOptions, unfence};
 
 use self::logs::SigningLog;
 
@@ -23,14 +25,4 @@ use self::logs::SigningLog;
 pub fn initialize(directory: &DataDirectory, index: AuthorityIndex) -> Result<(), StorageError> {
     Consensus::initialize(directory, index)?;
     SigningLog::open(directory, index)?.0.store_state(&SigningState::new(FenceState::Clear))
-}
-
-/// Lifts the fence of a stopped authority, so that the start check alone precedes its next vote.
-///
-/// It may then contradict votes that it has lost, so it counts among the f faulty authorities
-/// until it is ready. An authority that has lost none keeps them.
-pub fn unfence(directory: &DataDirectory, index: AuthorityIndex) -> Result<(), StorageError> {
-    let (mut log, state) = SigningLog::open(directory, index)?;
-    let state = state.unwrap_or(SigningState::new(FenceState::Fenced));
-    log.store_state(&SigningState { fence: state.fence.to_overridden(), ..state })
 }

@@ -12,6 +12,7 @@ use quorumsync_types::{CheckpointNumber, Committee, Message, Now, VerifiedWindow
 use super::{
     conflicts::run_comparison, responder::Responder, skip_recoverable, writer::write_batch,
 };
+use crate::newest_certificate::read_newest_certificate;
 
 /// Bounds the manifests that one damage list keeps in memory.
 const MAX_WINDOWS_PER_DAMAGE_LIST: usize = 4;
@@ -39,6 +40,9 @@ impl SyncExecutor {
         let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
         machine.set_write_ahead_limit(writer.get_write_ahead_limit());
         machine.set_pruned_through(store.get_pruned_through());
+        if let Some(certificate) = read_newest_certificate(&store, &committee) {
+            machine.record_stored_certificate(&certificate);
+        }
         if let Some(record) = evidence.get_recovered_fork() {
             machine.handle_command(now, Command::ReportFork(record.clone()));
         }

@@ -41,6 +41,7 @@ struct Shared {
     forked_at: watch::Sender<Option<CheckpointNumber>>,
     watermark: watch::Sender<Option<CheckpointNumber>>,
     fresh_time: watch::Sender<Option<Now>>,
+    received_certificate: watch::Sender<Option<VerifiedCertificate>>,
     status: Mutex<SyncStatus>,
     monitors: TaskMonitors,
     /// The latest time, in nanoseconds, after which a read needs a probe. One value instead of a
@@ -63,6 +64,7 @@ impl SyncHandle {
             forked_at: watch::Sender::new(machine.get_forked_at()),
             watermark: watch::Sender::new(machine.get_watermark()),
             fresh_time: watch::Sender::new(machine.get_fresh_reading()),
+            received_certificate: watch::Sender::new(None),
             status: Mutex::new(machine.get_status()),
             monitors: TaskMonitors::default(),
             probe_needed_after: AtomicU64::new(0),
@@ -119,6 +121,11 @@ impl SyncHandle {
 
     pub fn watch_stored_through(&self) -> watch::Receiver<CheckpointNumber> {
         self.0.stored_through.subscribe()
+    }
+
+    /// See [`SyncMachine::get_received_certificate`].
+    pub fn watch_received_certificate(&self) -> watch::Receiver<Option<VerifiedCertificate>> {
+        self.0.received_certificate.subscribe()
     }
 
     /// The heights are exact; the other fields may be a tenth of a second old.
@@ -189,6 +196,7 @@ impl SyncHandle {
     pub(super) fn publish_progress(&self, machine: &SyncMachine) {
         publish_value(&self.0.forked_at, machine.get_forked_at());
         publish_value(&self.0.stored_through, machine.get_stored_through());
+        publish_value(&self.0.received_certificate, machine.get_received_certificate().cloned());
         publish_value(&self.0.watermark, machine.get_watermark());
         publish_value(&self.0.fresh_time, machine.get_fresh_reading());
     }
@@ -208,8 +216,8 @@ impl SyncHandle {
     }
 }
 
-fn publish_value<T: PartialEq + Copy>(sender: &watch::Sender<T>, value: T) {
-    sender.send_if_modified(|current| std::mem::replace(current, value) != value);
+fn publish_value<T: PartialEq>(sender: &watch::Sender<T>, value: T) {
+    sender.send_if_modified(|current| std::mem::replace(current, value) != *current);
 }
 
 async fn wait_for_value<T>(sender: &watch::Sender<T>, condition: impl FnMut(&T) -> bool) {

@@ -186,10 +186,20 @@ pub enum HostAction {
     /// Delays every disk operation that starts within this time until its end.
     StallDisk(Duration),
     WipeDisk,
-    /// Runs the operator's `unfence` command on a stopped authority with a working disk.
+    /// Runs `init` on a stopped authority with an empty disk.
+    Initialize,
+    /// Runs `unfence` on a stopped authority with a working disk. The operator consults no other
+    /// node: `--checkpoint` is the last in this store.
     Unfence,
+    /// Like `Unfence`, with `--absent`.
+    UnfenceWithout {
+        absent: HostIndex,
+    },
     BackUpDisk,
+    /// Restores at block level, which keeps the identity of each file.
     RestoreDisk,
+    /// Replaces each file of a stopped host by a copy, as a file-level restore does.
+    RewriteFiles,
     /// Replaces the disk by a copy of another host's.
     CopyDisk {
         source: HostIndex,

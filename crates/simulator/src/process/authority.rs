@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use quorumsync_authority::{
-    Action, Authority, AuthorityConfig, ClientId, Completion, Job, SubmissionId,
+    Action, Authority, AuthorityConfig, CERTIFICATE_TIMEOUT, ClientId, Completion, Job,
+    SubmissionId,
 };
 use quorumsync_node::{NodeError, authority::AuthorityExecutor};
 use quorumsync_ordering::{Consensus, ConsensusConfig, SimplexVerifier};
@@ -14,7 +15,8 @@ use quorumsync_types::{
     CheckpointNumber, ConsensusEvent, FeedBatch, Identity, NetworkEvent, NodeId, Now, encoded_len,
     testing::TestLedger,
 };
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::{Effect, Environment, Input, sync::SyncTask};
 
@@ -47,11 +49,15 @@ impl AuthorityTask {
         store: StoreReader,
     ) -> Result<Self, NodeError> {
         let (committee, rng) = (&ledger.committee, &mut environment.scheduler.rng);
+        let mut seed_rng = ChaCha8Rng::from_seed(rng.random());
+        // The times of a plan count from the first vote, before which no certificate exists.
+        let is_first_start = environment.id.start_count == 1;
         let config = AuthorityConfig {
             genesis: ledger.genesis.clone(),
             identity: identity.clone(),
             verifier: Arc::new(SimplexVerifier::new(committee.clone())),
-            seed: rng.random(),
+            generate_seed: Box::new(move || seed_rng.random()),
+            certificate_timeout: if is_first_start { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
         };
         let keys = ledger.create_accounts().keys;
         let load_keys = move || Ok(keys.clone());

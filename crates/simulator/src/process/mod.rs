@@ -145,6 +145,9 @@ impl Process {
             }
             let stored_through = self.sync.machine.get_stored_through();
             authority.observe_stored_through(environment.now, stored_through);
+            if let Some(certificate) = self.sync.machine.get_received_certificate() {
+                authority.machine.handle_certificate(environment.now, certificate.clone());
+            }
             authority.advance_machines(environment, &mut self.sync)?;
             self.sync.run_machine(environment)?;
         } else if let Some(AuthorityInput::Network(event)) = authority_input {

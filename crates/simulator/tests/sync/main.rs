@@ -13,6 +13,7 @@ mod feed_children;
 mod feed_frames;
 mod fork;
 mod freshness;
+mod known_certificates;
 mod live;
 mod measurements;
 mod proof_sizes;

@@ -30,6 +30,7 @@ impl SyncMachine {
     pub(super) fn extend_manifests(&mut self, window: &VerifiedWindow) -> bool {
         let (now, verified) = (self.state.now(), self.state.progress.verified);
         let next = verified.number.next();
+        self.certificates.record_certificate(window.certificate());
         if self.snapshot.as_ref().is_some_and(|download| !download.has_window_capacity())
             || self.fork.get_forked_at().is_some()
             || !(window.first_number()..=window.last_number()).contains(&next)

@@ -22,6 +22,7 @@ impl SyncMachine {
         let (now, Some(peer)) = (self.state.now(), self.state.peers.get_mut(id)) else { return };
         if lane == Lane::Control {
             peer.record_connect(now);
+            self.certificates.handle_connect(id);
             self.events.emit(Event::Poll { id, follow: peer.is_followed });
             return register_with(&self.state, &mut self.events, id);
         }
@@ -161,6 +162,7 @@ impl SyncMachine {
                 return self.evidence.handle_proof(state, events, peer, *evidence);
             }
             SyncMessage::Checkpoint(checkpoint) => {
+                self.certificates.handle_certificate(state, events, peer, &checkpoint.certificate);
                 return self.fork.handle_checkpoint(state, events, peer, checkpoint);
             }
             SyncMessage::Fork(proof) => self.fork.handle_proof(state, events, peer, proof),
@@ -210,6 +212,7 @@ impl SyncMachine {
         }
         if let Some(head) = reply.head {
             self.fork.handle_head(state, events, id, head);
+            self.certificates.handle_height(state, events, id, head.number);
         }
     }
 

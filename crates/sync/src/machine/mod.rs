@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Message, NetworkEvent, NodeId, Now, SyncMessage,
-    encoded_len,
+    VerifiedCertificate, encoded_len,
 };
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use self::snapshots::SnapshotPolicy;
 use crate::{
     Action, Command, Completion, Job, SyncConfig,
+    certificates::CertificateExchange,
     clock::Clock,
     events::{Event, Events},
     evidence::EvidenceExchange,
@@ -78,6 +79,7 @@ pub struct SyncMachine {
 
     evidence: EvidenceExchange,
     fork: ForkMonitor,
+    certificates: CertificateExchange,
 }
 
 impl SyncMachine {
@@ -112,6 +114,7 @@ impl SyncMachine {
             uploads: UploadScheduler::new(&config, fork_rng()),
             evidence: EvidenceExchange::new(fork_rng()),
             fork: ForkMonitor::default(),
+            certificates: CertificateExchange::default(),
             state: State {
                 config,
                 clock: Clock::new(now),
@@ -133,6 +136,11 @@ impl SyncMachine {
     pub fn set_pruned_through(&mut self, number: CheckpointNumber) {
         self.state.progress.pruned_through = number;
         self.fetcher.missing.remove_checkpoints(CheckpointNumber::GENESIS..=number);
+    }
+
+    /// Takes the store's newest certificate, which may lie beyond its last complete checkpoint.
+    pub fn record_stored_certificate(&mut self, certificate: &VerifiedCertificate) {
+        self.certificates.record_certificate(certificate);
     }
 
     pub fn handle_event(&mut self, now: Now, event: NetworkEvent) {
@@ -299,7 +307,9 @@ impl SyncMachine {
     fn advance_feed(&mut self) {
         let (mut probe_deadline, mut feed_deadline) = (None, None);
         if !self.state.is_authority() {
-            probe_deadline = Some(self.freshness.advance(&self.state, &mut self.events));
+            let certified_through = self.certificates.get_certified_through();
+            probe_deadline =
+                Some(self.freshness.advance(&self.state, &mut self.events, certified_through));
             self.apply_events();
             feed_deadline = self.subscription.advance(&self.state, &mut self.events);
         }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{BehindCause, Bottleneck, CheckpointNumber, Now, SyncStatus};
+use quorumsync_types::{
+    BehindCause, Bottleneck, CheckpointNumber, Now, SyncStatus, VerifiedCertificate,
+};
 
 use super::SyncMachine;
 use crate::{state::State, tuning::TUNING};
@@ -18,9 +20,21 @@ impl SyncMachine {
         self.freshness.fresh_at().filter(|_| self.get_forked_at().is_none())
     }
 
-    /// Like [`Self::get_fresh_time`], on both clocks.
+    /// Like [`Self::get_fresh_time`], on both clocks. They can both miss a pause, so there is no
+    /// reading while the store trails the newest certificate by more than the reading's age.
     pub fn get_fresh_reading(&self) -> Option<Now> {
-        self.freshness.get_fresh_reading().filter(|_| self.get_forked_at().is_none())
+        let reading = self.freshness.get_fresh_reading()?;
+        let age = self.state.clock.reading.monotonic - reading.monotonic;
+        let certified_time_ms =
+            self.certificates.get_newest().map_or(0, |newest| newest.header.timestamp_ms);
+        let lag_ms = certified_time_ms.saturating_sub(self.state.progress.stored.timestamp_ms);
+        let is_plausible = Duration::from_millis(lag_ms) <= age + TUNING.probe_timeout;
+        (is_plausible && self.get_forked_at().is_none()).then_some(reading)
+    }
+
+    /// Returns the newest certificate that a mirror has sent to this authority, for its other machine.
+    pub fn get_received_certificate(&self) -> Option<&VerifiedCertificate> {
+        self.certificates.get_received()
     }
 
     /// Returns a checkpoint of which this replica has met two versions. The node must then answer

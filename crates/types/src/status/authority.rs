@@ -47,7 +47,13 @@ impl AuthorityStatus {
             AuthorityPhase::Fenced => "fenced",
             AuthorityPhase::Active => "recovering",
         };
-        self.recovery_step.map(|step| format!("{state}: {step}"))
+        let Self { certified_through, built_through, .. } = self;
+        self.recovery_step.map(|step| match step {
+            RecoveryStep::CatchingUp if certified_through > built_through => format!(
+                "{state}: {step} from checkpoint {built_through} to the certified {certified_through}"
+            ),
+            _ => format!("{state}: {step}"),
+        })
     }
 }
 
@@ -102,7 +108,7 @@ pub enum AuthorityPhase {
     /// Catches up to the heights that a quorum reports, since its disk may be old.
     #[default]
     Starting,
-    /// Its signing state was missing or damaged. Waits for the others to finalize its nonce.
+    /// Its signing state was missing, damaged or copied. Waits for the others to finalize its nonce.
     Fenced,
     Active,
     /// Stopped for good, because the ledger has forked.
@@ -114,6 +120,8 @@ pub enum AuthorityPhase {
 #[serde(rename_all = "snake_case")]
 pub enum RecoveryStep {
     AwaitingQuorum,
+    AwaitingAuthorities,
+    AwaitingCertificates,
     CatchingUp,
     AwaitingFinalization,
     AwaitingNonce,
@@ -123,6 +131,10 @@ impl fmt::Display for RecoveryStep {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(match self {
             Self::AwaitingQuorum => "fewer than a quorum of authorities answer its start check",
+            Self::AwaitingAuthorities => {
+                "an authority that `unfence --absent` did not name has not answered its start check"
+            }
+            Self::AwaitingCertificates => "waiting briefly for newer certificates from any node",
             Self::CatchingUp => "catching up",
             Self::AwaitingFinalization => {
                 "no peer has sent the finalization of its newest checkpoint"

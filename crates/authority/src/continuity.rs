@@ -1,0 +1,97 @@
+//! Tells when this process may have resumed from an old memory image.
+//!
+//! An image's clocks and generators look right, but its TLS sessions do not: only a faulty peer,
+//! or one that was reverted with it, can continue one. The image is itself among the f faulty
+//! authorities, so f surviving connections show that a process is no image.
+
+use std::collections::BTreeSet;
+
+use quorumsync_types::{AuthorityIndex, Committee};
+
+/// Its sets hold the peers of control connections.
+pub(crate) struct ContinuityMonitor {
+    quorum: usize,
+    min_surviving_count: usize,
+    connected: BTreeSet<AuthorityIndex>,
+    /// Connected since the current start check, or confirmed by a challenge.
+    surviving: BTreeSet<AuthorityIndex>,
+    challenge: Option<Challenge>,
+}
+
+/// Shows that enough old connections were still alive after the `candidates` had opened. An image
+/// may take seconds to close its dead ones.
+struct Challenge {
+    nonce: u64,
+    candidates: BTreeSet<AuthorityIndex>,
+    responders: BTreeSet<AuthorityIndex>,
+}
+
+impl ContinuityMonitor {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            quorum: committee.quorum(),
+            min_surviving_count: committee.max_faulty().max(1),
+            connected: BTreeSet::new(),
+            surviving: BTreeSet::new(),
+            challenge: None,
+        }
+    }
+
+    /// Starts to track the open connections, on which the current start check rests.
+    pub fn start_tracking(&mut self) {
+        if self.surviving.is_empty() {
+            self.surviving.clone_from(&self.connected);
+        }
+    }
+
+    /// Records that the connection to `peer` was closed, opened or replaced. Returns whether too few
+    /// have survived.
+    pub fn record_change(&mut self, peer: AuthorityIndex, is_open: bool) -> bool {
+        let is_broken =
+            self.surviving.remove(&peer) && self.surviving.len() < self.min_surviving_count;
+        if is_broken {
+            (self.surviving, self.challenge) = (BTreeSet::new(), None);
+        } else if let Some(challenge) = &mut self.challenge {
+            challenge.candidates.remove(&peer);
+        }
+        self.connected.remove(&peer);
+        self.connected.extend(is_open.then_some(peer));
+        if self.connected.len() + 1 >= self.quorum {
+            self.start_tracking();
+        }
+        is_broken
+    }
+
+    /// Returns the recipients and the nonce of the requests that would confirm newer connections.
+    pub fn create_challenges(
+        &mut self,
+        generate_nonce: impl FnOnce() -> u64,
+    ) -> Vec<(AuthorityIndex, u64)> {
+        let candidates = &self.connected - &self.surviving;
+        if candidates.is_empty() || self.surviving.is_empty() {
+            self.challenge = None;
+            return Vec::new();
+        }
+        let challenge = self.challenge.get_or_insert_with(|| Challenge {
+            nonce: generate_nonce(),
+            candidates,
+            responders: BTreeSet::new(),
+        });
+        self.surviving
+            .difference(&challenge.responders)
+            .map(|&peer| (peer, challenge.nonce))
+            .collect()
+    }
+
+    pub fn record_reply(&mut self, peer: AuthorityIndex, nonce: u64) {
+        if let Some(challenge) =
+            self.challenge.as_mut().filter(|challenge| challenge.nonce == nonce)
+            && self.surviving.contains(&peer)
+            && challenge.responders.insert(peer)
+            && challenge.responders.len() >= self.min_surviving_count
+        {
+            self.surviving.append(&mut challenge.candidates);
+            self.challenge = None;
+        }
+    }
+}

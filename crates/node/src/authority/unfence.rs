@@ -1,0 +1,109 @@
+//! The operator's override of a fence.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorumsync_authority::{FenceState, LogRecord, SigningState};
+use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
+use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber, Committee, CutDigest};
+
+use super::logs::{PendingLog, SigningLog};
+
+/// What the operator asserts about the halted ledger.
+#[derive(Clone, Debug)]
+pub struct UnfenceOptions {
+    /// The newest checkpoint that any receipt or node shows.
+    pub checkpoint: CheckpointNumber,
+    pub digest: CheckpointDigest,
+    /// The authorities whose replies the start check does not wait for.
+    pub absent_authorities: Vec<AuthorityIndex>,
+}
+
+/// Why [`unfence`] left the fence as it was.
+#[derive(Debug, thiserror::Error)]
+pub enum UnfenceError {
+    #[error(
+        "--checkpoint is {checkpoint}, but this store is complete only through {stored_through}; \
+         let the authority fetch the rest, or import a store that holds it"
+    )]
+    NotStored { checkpoint: CheckpointNumber, stored_through: CheckpointNumber },
+    #[error(
+        "--checkpoint is {checkpoint}, but this store holds the certificate of checkpoint \
+         {certified_through}; the ledger cannot resume below that"
+    )]
+    LaterCertificate { checkpoint: CheckpointNumber, certified_through: CheckpointNumber },
+    #[error("--digest is {expected}, but this store's checkpoint has the digest {stored}")]
+    WrongDigest { expected: CheckpointDigest, stored: CheckpointDigest },
+    #[error("--absent names {0}, which is not the index of another authority")]
+    UnknownAuthority(AuthorityIndex),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// Lifts the fence of a stopped authority, so that the start check alone precedes its next vote.
+///
+/// It may then contradict votes that it has lost, so it counts among the f faulty authorities
+/// until it is ready. An authority that has lost none keeps them.
+pub fn unfence(
+    directory: &DataDirectory,
+    store: &StoreReader,
+    committee: &Committee,
+    index: AuthorityIndex,
+    options: UnfenceOptions,
+) -> Result<(), UnfenceError> {
+    let is_unknown =
+        |other: &&AuthorityIndex| **other == index || other.as_usize() >= committee.size();
+    if let Some(&unknown) = options.absent_authorities.iter().find(is_unknown) {
+        return Err(UnfenceError::UnknownAuthority(unknown));
+    }
+    check_store(store, &options)?;
+    let (mut log, state) = SigningLog::open(directory, index)?;
+    let state = match (state, log.get_copied_state()) {
+        (Some(state), _) => state,
+        (None, Some(copy)) if holds_named_cuts(directory, store, copy)? => {
+            SigningState { fence: FenceState::Fenced, ..copy.clone() }
+        }
+        (None, _) => SigningState::new(FenceState::Fenced),
+    };
+    log.absent_authorities = options.absent_authorities;
+    Ok(log.store_state(&SigningState { fence: state.fence.to_overridden(), ..state })?)
+}
+
+fn check_store(store: &StoreReader, options: &UnfenceOptions) -> Result<(), UnfenceError> {
+    let (checkpoint, stored) = (options.checkpoint, store.get_stored_header().to_vote());
+    let certified_through = store.get_manifests_through();
+    if stored.number < checkpoint {
+        Err(UnfenceError::NotStored { checkpoint, stored_through: stored.number })
+    } else if certified_through > checkpoint {
+        Err(UnfenceError::LaterCertificate { checkpoint, certified_through })
+    } else if stored.digest != options.digest {
+        Err(UnfenceError::WrongDigest { expected: options.digest, stored: stored.digest })
+    } else {
+        Ok(())
+    }
+}
+
+/// Whether the store and the pending log suffice to build every cut that `state` makes final. In
+/// a copy of a running authority, `state` can be newer than both, and would halt every peer.
+fn holds_named_cuts(
+    directory: &DataDirectory,
+    store: &StoreReader,
+    state: &SigningState,
+) -> Result<bool, StorageError> {
+    let (mut cuts, mut commitments) = (BTreeMap::new(), BTreeSet::new());
+    for record in PendingLog::open(directory)?.1 {
+        match record {
+            LogRecord::Cut(cut) => drop(cuts.insert(cut.compute_digest(), cut)),
+            LogRecord::Commitment(batch) => commitments.extend([batch.commitment.compute_digest()]),
+        }
+    }
+    cuts.retain(|_, cut| cut.entries.iter().all(|entry| commitments.contains(&entry.digest)));
+    let stored = store.get_stored_header();
+    let stored_round = store.read_manifest(stored.number)?.map(|manifest| manifest.cut.get_round());
+    let is_buildable = |digest: CutDigest| {
+        std::iter::successors(Some(digest), |digest| Some(cuts.get(digest)?.parent_digest))
+            .any(|digest| digest == stored.cut_digest)
+    };
+    let unstored = state.finalization.as_ref().filter(|newest| Some(newest.round) > stored_round);
+    Ok((state.signed_through <= stored.number || is_buildable(state.signed_cut))
+        && unstored.is_none_or(|finalization| is_buildable(finalization.digest)))
+}

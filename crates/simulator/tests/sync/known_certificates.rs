@@ -1,0 +1,52 @@
+//! What a mirror concludes from a certificate that its store or the authorities' replies lack.
+
+use quorumsync_types::NodeId;
+
+use crate::{Fault, SECOND, authority, cluster::Cluster, mirror};
+
+const MIRROR: NodeId = mirror(0);
+
+#[test]
+fn mirror_is_not_current_while_every_reply_is_below_its_certificate() {
+    let mut cluster = Cluster::start_with_feed(1, 1);
+    cluster.wait_until_current(MIRROR, SECOND);
+    cluster.set_fault((0..4).map(authority), Fault::FalseHeight(1));
+    assert_eq!(cluster.read_current(MIRROR, 3 * SECOND), None);
+}
+
+/// Lets 50 s of certified time pass in 250 ms of the mirror's clocks. The mirror stores none of it.
+fn create_missed_pause(is_partitioned: bool) -> Cluster {
+    let mut cluster = Cluster::start_with_feed(2, 1);
+    cluster.wait_until_current(MIRROR, SECOND);
+    assert!(cluster.get_process(MIRROR).machine.get_fresh_reading().is_some());
+    let replica = cluster.get_replica(MIRROR);
+    (replica.fsync_latency, replica.partition_side) = (60 * SECOND, is_partitioned.into());
+    cluster.create_history(200, 0);
+    cluster.run_for(SECOND);
+    cluster
+}
+
+fn assert_no_bounded_read(cluster: &Cluster) {
+    let reading = cluster.get_process(MIRROR).machine.get_fresh_reading();
+    assert!(reading.is_none(), "a probe from before the pause still counts");
+}
+
+#[test]
+fn quorum_of_low_replies_does_not_make_a_mirror_current_below_its_certificate() {
+    let mut cluster = create_missed_pause(false);
+    let stored_through = cluster.get_status(MIRROR).stored_through;
+    cluster.set_fault((0..3).map(authority), Fault::FalseHeight(stored_through.0));
+    assert_eq!(cluster.read_current(MIRROR, 3 * SECOND), None);
+}
+
+#[test]
+fn certified_time_reveals_a_pause_that_both_clocks_missed() {
+    assert_no_bounded_read(&create_missed_pause(false));
+}
+
+/// An expected failure: see journal/bug-bounded-read-after-missed-pause.md.
+#[test]
+#[should_panic(expected = "a probe from before the pause still counts")]
+fn partitioned_mirror_notices_a_pause_that_both_clocks_missed() {
+    assert_no_bounded_read(&create_missed_pause(true));
+}

@@ -1,0 +1,15 @@
+# The runbook ended in a halt when a checkpoint's updates were on no disk
+
+**Found by** an independent tester (a model), in two ways. The only remaining store had certificates without chunks. Or all authorities
+lost `pending/` and `retained/` while a checkpoint was signed and not certified.
+
+**Cause.** Authorities rightly wait for such a checkpoint, and no step followed.
+
+**Fix.** A checkpoint that was only signed is given up by moving `signing/` away before `unfence`. A certified one cannot be: every later
+state depends on its updates, and its certificate would prove any replacement to be a fork. `unfence` refuses and names it, and the runbook
+continues under a new ledger ID from the exported balances and keys.
+
+**Tests.** The runbook's commands, which pay from an account that the old ledger opened, and
+`ledger_resumes_after_removing_the_journals_and_signing_states_whose_cuts_are_lost`.
+
+**Cost.** A new ledger needs new mirror certificates and a new genesis file at every client.
