@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -22,6 +23,8 @@ use crate::{
 
 /// A commitment that has had a quorum of `Have`s here for this long has one at the leader too.
 const CENSORSHIP_MARGIN: Duration = Duration::from_millis(75);
+/// Covers the delays of a notarization to the next leader, and of its cut to this authority.
+const PACING_MARGIN: Duration = Duration::from_millis(60);
 /// An authority whose signatures trail by more checkpoints than this is faulty or too slow to lead.
 const MAX_UNSIGNED_CHECKPOINTS: u64 = 8;
 
@@ -35,6 +38,8 @@ pub(super) struct LeaderMonitor {
     proposal_times: VecDeque<(CutDigest, Duration)>,
     /// When the pacing for the head's child began.
     pacing_start_time: Option<Duration>,
+    /// When the head was finalized.
+    finalization_time: Duration,
     /// The times between the proposals of consecutive views.
     proposal_intervals: Samples<32>,
     /// When this process began to vote. A peer's silence counts from then.
@@ -93,12 +98,17 @@ impl Authority {
         // The next leader cannot propose before this view has ended.
         let next_start_time = proposal_time.max(now.saturating_sub(CUT_INTERVAL));
         let start_time = self.monitor.pacing_start_time.replace(next_start_time);
+        // The previous leader decides when its successor gets its proposal, and so starts to pace.
+        // Only the end of its view bounds that time.
+        let pacing_end_time = mem::replace(&mut self.monitor.finalization_time, now) + CUT_INTERVAL;
         let is_consecutive = cut.epoch == parent.epoch && cut.view == parent.view + 1;
         let Some(start_time) = start_time.filter(|_| is_consecutive) else { return };
         let duration = proposal_time.saturating_sub(start_time);
         self.monitor.proposal_intervals.add_sample(duration);
         let median = self.monitor.proposal_intervals.compute_percentile(50).max(CUT_INTERVAL);
-        if duration > median * 3 / 2 + self.pacing.get_proposal_tolerance() {
+        if duration > median * 3 / 2 + self.pacing.get_proposal_tolerance()
+            && proposal_time > pacing_end_time + PACING_MARGIN
+        {
             let schedule = compute_leader_schedule(&self.committee, cut.epoch, &parent.penalties);
             self.monitor.faults.insert(get_leader(&schedule, cut.view), parent.number);
         }

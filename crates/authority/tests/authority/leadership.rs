@@ -28,6 +28,14 @@ fn run_view(node: &mut Node, delay_ms: u64) -> Vec<AuthorityIndex> {
     list_accused_leaders(node)
 }
 
+/// Like [`run_view`], for a cut that arrives after `proposal_ms` and is final `voting_ms` later.
+fn run_timed_view(node: &mut Node, proposal_ms: u64, voting_ms: u64) -> Vec<AuthorityIndex> {
+    node.advance_ms(proposal_ms);
+    let timestamp_ms = node.now.unix_ms + voting_ms;
+    node.request_verdict(&node.peers.create_cut(0, timestamp_ms, Vec::new(), Vec::new()));
+    run_view(node, voting_ms)
+}
+
 fn list_accused_leaders(node: &Node) -> Vec<AuthorityIndex> {
     collect_sent!(node, AuthorityMessage::Complaint(signed) => signed.body.leaders.clone()).concat()
 }
@@ -169,6 +177,21 @@ fn slow_votes_cause_no_complaint_about_a_timely_leader() {
     node.advance_ms(250);
     node.request_verdict(&node.create_cut(&[]));
     assert_eq!(run_view(&mut node, 300), []);
+}
+
+#[test]
+fn leader_that_paces_from_a_late_copy_of_the_previous_proposal_causes_no_complaint() {
+    for (pacing_ms, is_accused) in [(250, false), (350, true)] {
+        let mut node = Node::new();
+        (0..8).for_each(|_| drop(run_view(&mut node, 250)));
+        // The next leader gets that proposal 150 ms later, and its vote ends the view.
+        assert_eq!(run_timed_view(&mut node, 250, 150), []);
+        let leader = node.peers.compute_leader(0);
+        assert_eq!(
+            run_timed_view(&mut node, pacing_ms, 10),
+            is_accused.then_some(leader).as_slice()
+        );
+    }
 }
 
 #[test]
