@@ -28,7 +28,8 @@ We weighed these by argument, and built only the chosen ones.
 ## Limits
 
 The consensus library asserts that the certificates of one view agree. If its thread stops, the node therefore waits 10 s
-for sync to find a fork before it exits. No test reaches that assertion.
+for sync to find a fork before it exits. No input has reached that assertion; see
+[bug-conflicting-consensus-certificates.md](bug-conflicting-consensus-certificates.md).
 
 Two finalized chains of which only one is certified halt just the authorities on the other. Mirrors cannot verify
 finalizations, and no answer was wrong.

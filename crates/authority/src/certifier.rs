@@ -15,7 +15,7 @@ const RETAINED_TALLIES: u64 = 32;
 /// A checkpoint's votes are compared with its certified header this many checkpoints later.
 const AUDIT_DELAY: u64 = 2;
 
-/// The first vote of each authority at one number. Signatures are checked once they form a quorum.
+/// One vote of each authority at one number. Signatures are checked once they form a quorum.
 #[derive(Default)]
 struct Tally {
     /// The vote for the header that this authority built, until the audit.
@@ -26,6 +26,24 @@ struct Tally {
 }
 
 impl Tally {
+    /// A badly signed vote gives way to a valid one, with which a third may then conflict.
+    fn add_vote(&mut self, vote: Signed<CheckpointVote>, committee: &Committee) {
+        let signer = vote.signer;
+        let recorded = self.votes.entry(signer).or_insert(vote);
+        if *recorded == vote || self.valid_signers.contains(signer) {
+            return;
+        }
+        if !self.invalid_signers.contains(signer) && recorded.verify(committee).is_ok() {
+            self.valid_signers.insert(signer);
+        } else if vote.verify(committee).is_ok() {
+            *recorded = vote;
+            self.invalid_signers.remove(signer);
+            self.valid_signers.insert(signer);
+        } else {
+            self.invalid_signers.insert(signer);
+        }
+    }
+
     fn iter_supporting(&self) -> impl Iterator<Item = &Signed<CheckpointVote>> {
         self.votes.values().filter(|vote| {
             Some(vote.body) == self.expected && !self.invalid_signers.contains(vote.signer)
@@ -81,17 +99,12 @@ impl Certifier {
     }
 
     /// Records a vote that came from its signer, unless its number is far from the store's.
-    pub fn add_vote(&mut self, vote: Signed<CheckpointVote>) {
+    pub fn add_vote(&mut self, vote: Signed<CheckpointVote>, committee: &Committee) {
         let stored_through = self.stored_through.0;
         let numbers =
             stored_through.saturating_sub(RETAINED_TALLIES)..=stored_through + MAX_UNSTORED_CUTS;
         if numbers.contains(&vote.body.number.0) {
-            self.tallies
-                .entry(vote.body.number)
-                .or_default()
-                .votes
-                .entry(vote.signer)
-                .or_insert(vote);
+            self.tallies.entry(vote.body.number).or_default().add_vote(vote, committee);
         }
     }
 

@@ -11,7 +11,7 @@ use quorumsync_types::{
 };
 
 use crate::{
-    Limits, MAX_CUT_ENTRIES,
+    Limits,
     leaders::{collect_accused_leaders, compute_penalties},
 };
 
@@ -57,8 +57,8 @@ pub enum InvalidCut {
     CommitmentSize(CommitmentDigest),
     #[error("entries overdraw the allowance of authority {0}")]
     Overdrawn(AuthorityIndex),
-    #[error("cut exceeds {MAX_CUT_ENTRIES} entries or {max_cut_bytes} update bytes")]
-    TooLarge { max_cut_bytes: u64 },
+    #[error("cut exceeds {max_cut_entries} entries or {max_cut_bytes} update bytes")]
+    TooLarge { max_cut_entries: usize, max_cut_bytes: u64 },
     #[error("commitment {0} contradicts its entry")]
     WrongEntry(CommitmentDigest),
     #[error("the complaint of authority {0} is not recent or names too many leaders")]
@@ -198,10 +198,11 @@ impl CutRules<'_> {
             byte_count: cut.entries.iter().map(|entry| u64::from(entry.byte_count)).sum(),
             digests: cut.entries.iter().map(|entry| entry.digest).collect(),
         };
+        let max_cut_entries = self.limits.compute_max_cut_entries(self.committee.size());
         let has_capacity = |owner: AuthorityIndex| {
             let entry_count = cut.entries.iter().filter(|entry| entry.owner == owner).count();
             usage.byte_count + self.limits.max_commitment_bytes <= self.limits.max_cut_bytes
-                && entry_count < MAX_CUT_ENTRIES / self.committee.size()
+                && entry_count < max_cut_entries / self.committee.size()
                 && (usage.allowances.get(owner.as_usize()))
                     .is_some_and(|allowance| self.limits.covers_any_commitment(allowance))
         };
@@ -263,9 +264,10 @@ impl CutRules<'_> {
     /// Leaves `usage` unchanged on failure.
     fn charge_entry(&self, usage: &mut Usage, entry: &CutEntry) -> Result<(), InvalidCut> {
         let max_cut_bytes = self.limits.max_cut_bytes;
+        let max_cut_entries = self.limits.compute_max_cut_entries(self.committee.size());
         let cut_byte_count = usage.byte_count + u64::from(entry.byte_count);
-        if usage.digests.len() == MAX_CUT_ENTRIES || cut_byte_count > max_cut_bytes {
-            return Err(InvalidCut::TooLarge { max_cut_bytes });
+        if usage.digests.len() == max_cut_entries || cut_byte_count > max_cut_bytes {
+            return Err(InvalidCut::TooLarge { max_cut_entries, max_cut_bytes });
         }
         let allowance = usage
             .allowances

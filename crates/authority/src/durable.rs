@@ -8,6 +8,10 @@ use quorumsync_types::{
     Finalization, VerifiedCertificate, encoded_len,
 };
 
+use crate::Limits;
+
+/// The least limit on the bytes of records that wait behind the batch in flight.
+const MIN_BACKLOG_LIMIT_BYTES: u64 = 32 << 20;
 /// The log is compacted when it has grown to this multiple of its last snapshot.
 const COMPACTION_FACTOR: usize = 5;
 const MIN_COMPACTION_BYTES: usize = 4 << 20;
@@ -126,6 +130,8 @@ pub struct WriteBatch {
 /// Collects writes while one batch is in flight. Batches become durable in order.
 pub(crate) struct WriteQueue {
     open_batch: WriteBatch,
+    /// The encoded size of the records of `open_batch`.
+    open_byte_count: u64,
     batch_in_flight: Option<Arc<WriteBatch>>,
     /// When to retry `batch_in_flight` after it found the disk full.
     retry_time: Option<Duration>,
@@ -150,6 +156,7 @@ impl WriteQueue {
     pub fn new() -> Self {
         Self {
             open_batch: create_empty_batch(WriteId(1)),
+            open_byte_count: 0,
             batch_in_flight: None,
             retry_time: None,
             is_disk_full: false,
@@ -164,14 +171,20 @@ impl WriteQueue {
         self.is_disk_full
     }
 
+    /// Whether the batch in flight has taken so long that no further records should queue behind it.
+    pub fn is_backlogged(&self, limits: &Limits) -> bool {
+        self.open_byte_count >= MIN_BACKLOG_LIMIT_BYTES.max(2 * limits.max_cut_bytes)
+    }
+
     /// Whether the write `id`, and so every earlier one, is durable.
     pub fn is_durable(&self, id: WriteId) -> bool {
         id <= self.durable_through
     }
 
     pub fn append_record(&mut self, record: LogRecord) -> WriteId {
-        self.bytes_until_compaction =
-            self.bytes_until_compaction.saturating_sub(encoded_len(&record));
+        let byte_count = encoded_len(&record);
+        self.open_byte_count += byte_count as u64;
+        self.bytes_until_compaction = self.bytes_until_compaction.saturating_sub(byte_count);
         self.open_batch.records.push(record);
         self.open_batch.id
     }
@@ -226,6 +239,7 @@ impl WriteQueue {
         let batch = &self.open_batch;
         if !batch.records.is_empty() || batch.starts_generation || batch.signing_state.is_some() {
             let next_batch = create_empty_batch(WriteId(batch.id.0 + 1));
+            self.open_byte_count = 0;
             self.batch_in_flight = Some(Arc::new(mem::replace(&mut self.open_batch, next_batch)));
         }
         self.batch_in_flight.clone()

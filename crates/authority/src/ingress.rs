@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
     AuthorityMessage, ConsensusChannel, Envelope, MAX_HAVE_DIGESTS, Message, NodeId,
+    compute_control_message_rate,
 };
 
 use crate::{
@@ -23,8 +24,6 @@ const RECEIVER_RATE_PERCENT: u64 = 125;
 const SIGNED_MESSAGE_WEIGHT: u64 = 50;
 /// The same for a message after which the authority scans its open cuts for missing data.
 const CHAIN_SCAN_WEIGHT: u64 = 4;
-/// An honest peer relays about ten certificates a second.
-const CERTIFICATES_PER_SECOND: u64 = 25;
 /// The same for a checkpoint vote, which takes two checks if it conflicts with a recorded one.
 const CHECKPOINT_VOTE_WEIGHT: u64 = 10;
 /// Delayed messages keep their leases, so the transport stops reading from their sender well
@@ -169,7 +168,7 @@ fn create_budget(class: TrafficClass, limits: &Limits, authority_count: u64) -> 
             let digest_count =
                 4 * authority_count * stream_rate.message_count + MAX_HAVE_DIGESTS as u64;
             let byte_count = (256 << 10) + 32 * digest_count;
-            let message_count = (CERTIFICATES_PER_SECOND * authority_count).max(1000);
+            let message_count = compute_control_message_rate(authority_count);
             Budget::new(Cost { message_count, digest_count, byte_count }, 4)
         }
         TrafficClass::Stream => Budget::new(stream_rate, RECEIVER_BACKLOG_SECONDS),

@@ -22,6 +22,7 @@ mod ingress;
 mod intake;
 mod leaders;
 mod limits;
+mod local_clock;
 mod machine;
 mod overdue;
 mod pacing;
@@ -37,6 +38,7 @@ mod window;
 pub use action::{Action, BuildJob, Completion, Job};
 pub use check::{CheckedCommitments, CheckedSubmissions, CommitmentCheck, SubmissionCheck};
 pub use client::{ClientId, Rejection};
+pub use clock::MAX_CLOCK_OFFSET_MS;
 pub use cut_rules::{CutRules, InvalidCut};
 pub use durable::{
     EpochStart, FenceState, LogRecord, RecoveredState, SigningState, WriteBatch, WriteId,

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use quorumsync_types::{Allowance, CutEntry, Genesis, MAX_COMMITMENT_UPDATES};
 
-use crate::budget::Cost;
+use crate::{budget::Cost, pull::PULL_RATE_MULTIPLE};
 
-/// The most entries in a cut.
+/// The most entries in a cut of any ledger.
 pub const MAX_CUT_ENTRIES: usize = 1024;
 
 /// The seconds of its rate that an owner may have sent and not yet seen ordered.
@@ -60,6 +60,13 @@ impl Limits {
             + update_count.div_ceil(self.max_commitment_updates)
             + (2 * byte_count).div_ceil(self.max_commitment_bytes);
         Cost { message_count, digest_count: update_count, byte_count }
+    }
+
+    /// The most entries in a cut: no more than one peer serves to pulls in a burst. Allowances alone
+    /// would admit far more commitments of one update each.
+    pub(crate) fn compute_max_cut_entries(&self, authority_count: usize) -> usize {
+        let per_stream = PULL_RATE_MULTIPLE * self.compute_stream_cost().message_count;
+        MAX_CUT_ENTRIES.min(per_stream as usize * authority_count)
     }
 
     /// Whether the commitment of `entry` has a size that an honest owner can produce.

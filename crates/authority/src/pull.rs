@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, CutDigest, CutEntry, PullTarget};
+use quorumsync_types::{
+    AuthorityIndex, CutDigest, CutEntry, MIN_CONTROL_MESSAGES_PER_SECOND, PullTarget, TokenBucket,
+};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::authority_set::AuthoritySet;
@@ -21,6 +23,12 @@ const MAX_FAN_OUT: u32 = 4;
 /// The most bytes that are being requested at once. An authority that lacks much is usually behind
 /// a congested link, on which the data is already queued.
 const WINDOW_BYTES: u64 = 2 << 20;
+/// The requests to one peer. A faulty leader chooses the number of targets, and the peer charges
+/// requests and votes to one budget, so requests get an eighth of it.
+const REQUESTS_PER_SECOND: u64 = MIN_CONTROL_MESSAGES_PER_SECOND / 8;
+const REQUEST_BURST: u64 = 2 * REQUESTS_PER_SECOND;
+/// The wait of a request whose recipients have no budget left.
+const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(40);
 
 pub(crate) struct MissingItem {
     pub target: PullTarget,
@@ -59,6 +67,8 @@ struct Pull {
     holders: AuthoritySet,
     leader: Option<AuthorityIndex>,
     is_in_window: bool,
+    /// The lowest is the most urgent.
+    priority: usize,
     attempt_count: u32,
     deadline: Duration,
 }
@@ -69,6 +79,7 @@ pub(crate) struct Puller {
     pulls: BTreeMap<PullTarget, Pull>,
     /// When each peer last failed to supply in time what it claimed to hold.
     failure_times: BTreeMap<AuthorityIndex, Duration>,
+    request_budgets: BTreeMap<AuthorityIndex, TokenBucket>,
 }
 
 impl Puller {
@@ -90,7 +101,8 @@ impl Puller {
     ) {
         let mut previous = std::mem::take(&mut self.pulls);
         let mut window_byte_count = 0;
-        for MissingItem { target, holders, leader, byte_count } in items {
+        for (index, MissingItem { target, holders, leader, byte_count }) in (1..).zip(items) {
+            let priority = if matches!(target, PullTarget::Cut(_)) { 0 } else { index };
             let is_in_window =
                 !has_arrived(target) && (byte_count == 0 || window_byte_count < WINDOW_BYTES);
             if is_in_window {
@@ -101,11 +113,13 @@ impl Puller {
                 holders,
                 leader,
                 is_in_window,
+                priority,
                 attempt_count: 0,
                 deadline: now + FIRST_PULL_DELAY,
             };
             let pull = previous.remove(&target).map_or(new_pull, |pull| Pull {
                 is_in_window,
+                priority,
                 holders,
                 ..pull
             });
@@ -126,31 +140,48 @@ impl Puller {
         peers: &[AuthorityIndex],
         rng: &mut impl Rng,
     ) -> Vec<(AuthorityIndex, PullTarget)> {
+        let is_due = |pull: &Pull| pull.is_in_window && pull.deadline <= now;
+        let mut due_pulls: Vec<_> =
+            self.pulls.iter_mut().filter(|(_, pull)| is_due(pull)).collect();
+        due_pulls.sort_by_key(|(_, pull)| pull.priority);
         let mut requests = Vec::new();
-        for (&target, pull) in
-            self.pulls.iter_mut().filter(|(_, pull)| pull.is_in_window && pull.deadline <= now)
-        {
-            pull.attempt_count = pull.attempt_count.saturating_add(1);
-            pull.deadline = now + (RETRY_STEP * pull.attempt_count).min(MAX_RETRY_DELAY);
-            self.failure_times.extend(pull.asked_holder.map(|holder| (holder, now)));
+        for (&target, pull) in due_pulls {
+            let attempt_count = pull.attempt_count.saturating_add(1);
+            self.failure_times.extend(pull.asked_holder.take().map(|holder| (holder, now)));
             let has_failed_recently = |peer: &AuthorityIndex| {
                 self.failure_times.get(peer).is_some_and(|&time| now < time + FAILURE_RETENTION)
             };
+            let has_budget = |peer: &AuthorityIndex| {
+                self.request_budgets.get(peer).is_none_or(|budget| budget.is_ready(now))
+            };
             let mut holders: Vec<_> =
                 peers.iter().copied().filter(|&peer| pull.holders.contains(peer)).collect();
-            holders.sort_by_cached_key(|peer| (has_failed_recently(peer), rng.next_u32()));
-            pull.asked_holder = holders.first().copied().filter(|_| pull.attempt_count == 1);
-            let take_leader = || pull.leader.take().filter(|leader| peers.contains(leader));
-            let recipients = match pull.asked_holder.or_else(take_leader) {
-                Some(peer) => vec![peer],
-                None if pull.attempt_count == 2 && holders.len() > 1 => {
-                    holders.into_iter().take(MAX_FAN_OUT as usize).collect()
-                }
-                None => {
-                    let fan_out = pull.attempt_count.clamp(2, MAX_FAN_OUT) as usize;
-                    peers.sample(rng, fan_out).copied().collect()
-                }
-            };
+            holders.sort_by_cached_key(|peer| {
+                (!has_budget(peer), has_failed_recently(peer), rng.next_u32())
+            });
+            let holder = holders.first().copied().filter(|_| attempt_count == 1);
+            let mut recipients =
+                match holder.or(pull.leader.filter(|leader| peers.contains(leader))) {
+                    Some(peer) => vec![peer],
+                    None if attempt_count == 2 && holders.len() > 1 => {
+                        holders.into_iter().take(MAX_FAN_OUT as usize).collect()
+                    }
+                    None => {
+                        let fan_out = attempt_count.clamp(2, MAX_FAN_OUT) as usize;
+                        peers.sample(rng, fan_out).copied().collect()
+                    }
+                };
+            recipients.retain(|&peer| {
+                let create_budget = || TokenBucket::new(REQUESTS_PER_SECOND, REQUEST_BURST);
+                self.request_budgets.entry(peer).or_insert_with(create_budget).try_charge(now, 1)
+            });
+            if recipients.is_empty() && !peers.is_empty() {
+                pull.deadline = now + BUDGET_RETRY_DELAY;
+                continue;
+            }
+            (pull.attempt_count, pull.asked_holder) = (attempt_count, holder);
+            pull.leader = holder.and(pull.leader);
+            pull.deadline = now + (RETRY_STEP * attempt_count).min(MAX_RETRY_DELAY);
             requests.extend(recipients.into_iter().map(|peer| (peer, target)));
         }
         requests

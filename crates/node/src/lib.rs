@@ -30,6 +30,7 @@ pub use event_queues::{EventReceiver, EventSender, create_event_queues};
 pub use middleware::Middleware;
 pub use node::Node;
 pub use process_limits::raise_open_file_limit;
+pub use quorumsync_authority::MAX_CLOCK_OFFSET_MS;
 pub use routing::{RoutedEvent, route_event};
 pub use settings::{HttpSettings, Settings, TlsSettings};
 pub use storage_settings::StorageSettings;

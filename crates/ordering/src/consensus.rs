@@ -18,6 +18,7 @@ use crate::{
     early_messages::EarlyMessages,
     engine::Engine,
     journal::{Journal, Record},
+    request_limit::RequestLimit,
     runtime::Runtime,
     scheme::VoteScheme,
     slowdown::SlowdownEstimator,
@@ -49,6 +50,7 @@ pub struct Consensus {
     engine: Option<Engine>,
     early_messages: EarlyMessages,
     blocked_until: BTreeMap<AuthorityIndex, Duration>,
+    request_limit: RequestLimit,
     timeouts: TimeoutPolicy,
     slowdown: SlowdownEstimator,
     view_deadline: ViewDeadline,
@@ -82,6 +84,7 @@ impl Consensus {
         let journal = Journal::open(directory, index)?;
         Ok(Self {
             index,
+            request_limit: RequestLimit::new(committee.size() as u64),
             timeouts: TimeoutPolicy::new(committee.max_faulty()),
             slowdown: SlowdownEstimator::new(committee.max_faulty()),
             view_deadline: ViewDeadline::new(committee.max_faulty()),
@@ -305,7 +308,7 @@ impl Consensus {
                 {
                     self.journal.lock().append_record(Record::Vote(round));
                 }
-                Some(event)
+                self.request_limit.admit_event(self.now, &event).then_some(event)
             }
             Output::Propose(context, reply) => {
                 self.pending_proposal = Some((context.round, reply));

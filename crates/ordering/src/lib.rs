@@ -14,6 +14,7 @@ mod error;
 mod journal;
 mod network;
 mod peer;
+mod request_limit;
 mod runtime;
 mod scheme;
 mod slowdown;

@@ -75,7 +75,7 @@ pub struct Allowance {
     pub byte_count: u64,
 }
 
-/// One authority's wall clock.
+/// One authority's time: its wall clock, unless that is slow or has stepped forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockReading {
     pub unix_ms: u64,

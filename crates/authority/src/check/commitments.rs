@@ -76,7 +76,16 @@ fn check_batch(
     while checks.len() < SIGNATURE_BATCH_SIZE
         && let Some(received) = commitments.next()
     {
-        let verdict = parse_commitment(&received, committee, &mut checks);
+        // A fault without a proof must not hide one that has a proof.
+        let verdict = parse_commitment(&received, committee, &mut checks).map_err(|fault| {
+            if let Fault::Unproven(..) = fault
+                && let Err(proven @ Fault::Proven(_)) =
+                    verify_signatures_singly(&received.batch, committee)
+            {
+                return proven;
+            }
+            fault
+        });
         verdicts.push((received, verdict));
     }
     if verify_batch(&checks).is_err() {
@@ -99,10 +108,7 @@ fn parse_commitment(
     let CommitmentBatch { commitment, bodies } = &*received.batch;
     let to_invalid_message = |error| Fault::Unproven(IncidentKind::InvalidMessage, error);
     let parsed: Result<Vec<_>, _> = bodies.iter().cloned().map(Update::parse).collect();
-    let updates = parsed.or_else(|error| {
-        verify_signatures_singly(&received.batch, committee)?;
-        Err(to_invalid_message(error))
-    })?;
+    let updates = parsed.map_err(to_invalid_message)?;
     check_totals(&received.entry, &updates).map_err(to_invalid_message)?;
     checks.push(commitment.to_signature_check(committee).map_err(to_invalid_message)?);
     if !received.is_attested {
@@ -147,16 +153,18 @@ fn check_totals(entry: &CutEntry, updates: &[Update]) -> Result<(), InvalidData>
     Err(InvalidData::malformed("commitment", detail))
 }
 
-/// Finds an invalid signature of the owner, or a body with an invalid encoding or signature.
+/// Finds an invalid signature of the owner, or a committed body with an invalid encoding or signature.
 fn verify_signatures_singly(batch: &CommitmentBatch, committee: &Committee) -> Result<(), Fault> {
     let to_unsigned_garbage = |error| Fault::Unproven(IncidentKind::UnsignedGarbage, error);
     batch.commitment.verify(committee).map_err(to_unsigned_garbage)?;
-    let invalid_body = batch.bodies.iter().find(|body| {
-        UpdateView::parse(body)
-            .and_then(|view| view.to_signature_check(committee.ledger_id()).verify())
-            .is_err()
-    });
-    let Some(body) = invalid_body else { return Ok(()) };
+    let invalid_body =
+        batch.bodies.iter().zip(&batch.commitment.body.update_digests).find(|(body, digest)| {
+            UpdateDigest::compute(body) == **digest
+                && UpdateView::parse(body)
+                    .and_then(|view| view.to_signature_check(committee.ledger_id()).verify())
+                    .is_err()
+        });
+    let Some((body, _)) = invalid_body else { return Ok(()) };
     let evidence =
         Evidence::InvalidUpdate { commitment: batch.commitment.clone(), body: body.clone() };
     Err(evidence.verify(committee).map_or_else(to_unsigned_garbage, Fault::Proven))

@@ -136,7 +136,9 @@ impl Authority {
         {
             self.heights.activity = BuilderActivity::Replaying;
             self.actions.push_back(Action::Execute(Job::Replay));
-        } else if let Some(job) = self.create_build_job() {
+        } else if !self.writes.is_backlogged(&self.limits)
+            && let Some(job) = self.create_build_job()
+        {
             self.heights.activity = BuilderActivity::Building;
             if !self.voted_cuts.contains(&job.cut.digest) {
                 self.writes.append_record(LogRecord::Cut(job.cut.cut.clone()));
@@ -224,7 +226,7 @@ impl Authority {
             self.heights.voted_through = vote.number;
             self.heights.signed_through = self.heights.signed_through.max(vote.number);
             let vote = self.sign(vote);
-            self.certifier.add_vote(vote);
+            self.certifier.add_vote(vote, &self.committee);
             self.broadcast_message(AuthorityMessage::CheckpointVote(vote));
         }
     }
@@ -242,7 +244,7 @@ impl Authority {
             self.peers
                 .entry(sender)
                 .and_modify(|peer| peer.signed_through = peer.signed_through.max(vote.body.number));
-            self.certifier.add_vote(vote);
+            self.certifier.add_vote(vote, &self.committee);
             if self.certify_checkpoints() {
                 self.advance_chain();
             }

@@ -80,7 +80,7 @@ impl Authority {
         self.peers
             .entry(sender)
             .and_modify(|peer| peer.last_report = Some((self.now.monotonic, have.progress)));
-        self.clock_readings.record_reading(self.now.unix_ms, have.clock);
+        self.clock_readings.record_reading(self.now, have.clock);
         for digest in have.digests {
             if let Some(held) = self.pool.get(&digest).filter(|held| held.entry.owner == self.index)
                 && let Some(peer) = self.peers.get_mut(&sender)
@@ -119,6 +119,9 @@ impl Authority {
         self.haves.last_have_time = self.now.monotonic;
         let digest_count = self.haves.unannounced.len().min(MAX_HAVE_DIGESTS);
         let digests = self.haves.unannounced.drain(..digest_count).collect();
+        if self.compute_clock_reading() != self.now.unix_ms {
+            self.broadcast_message(AuthorityMessage::WallClock { unix_ms: self.now.unix_ms });
+        }
         let have = self.create_have(digests);
         self.broadcast_message(have);
     }
@@ -145,10 +148,15 @@ impl Authority {
         }
     }
 
+    fn compute_clock_reading(&mut self) -> u64 {
+        let time_ms = self.chain.get_head().timestamp_ms;
+        self.clock_readings.compute_own_reading(self.now, &self.committee, self.index, time_ms)
+    }
+
     fn create_have(&mut self, digests: Vec<CommitmentDigest>) -> AuthorityMessage {
-        let clock = self
-            .sign(ClockReading { unix_ms: self.now.unix_ms, number: self.chain.get_head().number });
-        self.clock_readings.record_reading(self.now.unix_ms, clock);
+        let unix_ms = self.compute_clock_reading();
+        let clock = self.sign(ClockReading { unix_ms, number: self.chain.get_head().number });
+        self.clock_readings.record_reading(self.now, clock);
         AuthorityMessage::Have(Have { digests, clock, progress: self.get_progress() })
     }
 

@@ -70,6 +70,9 @@ impl Authority {
                 self.receive_commitment(sender, batch, Some(claim), lease)
             }
             AuthorityMessage::Have(have) => self.receive_have(sender, have),
+            AuthorityMessage::WallClock { unix_ms } => {
+                self.clock_readings.record_wall_clock(self.now, sender, unix_ms)
+            }
             AuthorityMessage::Overdue(entries) => self.receive_overdue_report(sender, entries),
             AuthorityMessage::Cut(cut) => self.receive_cut(sender, cut),
             AuthorityMessage::Pull(target) => self.serve_pull(sender, target),

@@ -117,6 +117,7 @@ impl Authority {
 
     /// Moves the head toward the newest finalization. Returns the cut that it lacks for that.
     pub(super) fn extend_finalized_chain(&mut self) -> MissingData {
+        self.chain.prune_candidates(self.heights.get_certified_through());
         // After a restart, the log may lack the cuts between the signed one and the finalization.
         let mut missing = Vec::new();
         if self.signing_state.signed_through > self.chain.get_head().number {
@@ -175,7 +176,6 @@ impl Authority {
 
     /// Releases what no unstored cut can need any more.
     pub(super) fn prune_history(&mut self) {
-        self.chain.prune_candidates(self.heights.get_certified_through());
         let settled_through = self.heights.get_settled_through();
         let Some(settled_cut) = self.chain.get_finalized(settled_through) else { return };
         // Every later cut has a later timestamp, so none names a commitment that has expired by then.

@@ -244,7 +244,7 @@ impl Authority {
             return Step::Reject(cut.digest, InvalidCut::WrongEntry(entry.digest));
         }
         let missing = self.list_missing_commitments(cut, Some(leader));
-        if !missing.is_empty() || self.writes.is_disk_full() {
+        if !missing.is_empty() || !self.can_append_records() {
             return Step::Wait(missing);
         }
         let write = self.writes.append_record(LogRecord::Cut(cut.cut.clone()));

@@ -38,9 +38,9 @@ impl Authority {
         let now = self.now.monotonic;
         let responsive =
             self.peers.iter().filter(|(_, peer)| peer.get_recent_progress(now).is_some());
-        // With a full disk the replies would be dropped.
+        // With a full or hung disk the replies would be dropped.
         let peers: Vec<_> =
-            responsive.map(|(&index, _)| index).filter(|_| !self.writes.is_disk_full()).collect();
+            responsive.map(|(&index, _)| index).filter(|_| self.can_append_records()).collect();
         for (recipient, target) in self.puller.collect_due_requests(now, &peers, &mut self.rng) {
             self.counters.pulls_sent += 1;
             self.send_message(recipient, AuthorityMessage::Pull(target));

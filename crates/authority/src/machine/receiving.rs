@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, CommitmentBatch, CutEntry, Evidence, FairQueue, FairQueueLimits, Lease,
-    PullTarget, SignedClaim,
+    PullTarget, SignedClaim, UpdateView,
 };
 
 use super::Authority;
@@ -62,6 +62,13 @@ fn count_signatures(entry: &CutEntry) -> u64 {
     u64::from(entry.update_count) + 1
 }
 
+fn has_understated_expiry(batch: &CommitmentBatch) -> bool {
+    let expires_at_ms = batch.commitment.body.expires_at_ms;
+    !batch.bodies.iter().all(|body| {
+        UpdateView::parse(body).is_ok_and(|view| view.id.expires_at_ms <= expires_at_ms)
+    })
+}
+
 impl Authority {
     /// Queues a commitment from its owner's stream or, with `claim`, from a pull.
     pub(super) fn receive_commitment(
@@ -85,9 +92,16 @@ impl Authority {
         let is_expected =
             if is_pulled { self.puller.is_missing(target) } else { entry.owner == sender };
         // While no check can run, a queued commitment's lease would block its whole lane.
-        let can_check = self.heights.is_builder_loaded() && !self.writes.is_disk_full();
-        let is_valid_size =
-            self.limits.allows_commitment(&entry) && self.committee.get_key(entry.owner).is_ok();
+        let can_check = self.heights.is_builder_loaded() && self.can_append_records();
+        let body_byte_count: usize = batch.bodies.iter().map(|body| body.len()).sum();
+        let byte_count = body_byte_count.min(entry.byte_count as usize) as u32;
+        let is_valid_size = self.limits.allows_commitment(&CutEntry { byte_count, ..entry })
+            && self.committee.get_key(entry.owner).is_ok();
+        // Neither a full cap nor a false `byte_count` or `expires_at_ms` may prevent a proof.
+        let may_be_evidence = byte_count < entry.byte_count
+            || self.pool.find_conflict(&batch.commitment).is_some()
+            || (entry.expires_at_ms <= self.heights.certified_time_ms
+                && has_understated_expiry(&batch));
         let is_suspect = self.reception.suspects.contains(sender);
         let received =
             ReceivedCommitment { sender, entry, batch, claim, is_suspect, is_attested: false };
@@ -95,7 +109,7 @@ impl Authority {
             && can_check
             && is_valid_size
             && !self.reception.is_awaiting_check(target)
-            && self.choose_retention(&entry).is_some()
+            && (may_be_evidence || self.choose_retention(&entry).is_some())
             && (self.reception.unchecked)
                 .push((sender, is_pulled), count_signatures(&entry), (received, lease))
                 .is_ok();
@@ -103,6 +117,11 @@ impl Authority {
             self.reception.awaiting_check.insert(target);
         }
         self.counters.commitments_dropped += u64::from(!is_queued);
+    }
+
+    /// False on a full or hung disk, where every new record would stay in memory.
+    pub(super) fn can_append_records(&self) -> bool {
+        !self.writes.is_disk_full() && !self.writes.is_backlogged(&self.limits)
     }
 
     /// Returns `None` for a commitment that is already held, already built, or over its owner's cap

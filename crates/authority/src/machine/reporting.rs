@@ -6,21 +6,30 @@ use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, AuthorityStatus, BusyTimes, CheckpointNumber, CheckpointVote,
     Cut, Evidence, ForkRecord, Incident, IncidentKind, Signed, VerifiedEvidence,
 };
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 
 use super::Authority;
-use crate::{Action, timings::Milestone};
+use crate::{Action, MAX_CLOCK_OFFSET_MS, timings::Milestone};
 
-const MAX_CLOCK_OFFSET_MS: u64 = 5000;
+/// Certified time may lag by `max_ttl_ms` over this divisor: half of what default expiries allow.
+const CERTIFIED_TIME_LAG_DIVISOR: u64 = 6;
 /// The least time between incidents about one peer, each of which is a disk write.
 const INCIDENT_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Authority {
     pub fn get_status(&self) -> AuthorityStatus {
-        let clock_offset_ms = self.clock_readings.compute_offset_ms();
+        let clock_offset_ms = self.clock_readings.compute_offset_ms(self.now);
         let unordered_costs =
             self.committee.indexes().map(|owner| self.pool.compute_unordered_cost(owner));
         let head = self.chain.get_head();
+        let certified_time_offset_ms = (self.clock_readings)
+            .compute_certified_time_offset_ms(self.now, &self.committee, head.timestamp_ms)
+            .unwrap_or(0);
+        // Time that is ahead stands still, and so refills no stream's allowance.
+        let max_offset_ms = match certified_time_offset_ms {
+            0.. => MAX_CLOCK_OFFSET_MS,
+            _ => MAX_CLOCK_OFFSET_MS.max(self.limits.max_ttl_ms / CERTIFIED_TIME_LAG_DIVISOR),
+        };
         let suspensions = head.penalties.iter().filter(|penalty| penalty.is_suspended);
         AuthorityStatus {
             phase: self.recovery.get_phase(),
@@ -36,6 +45,9 @@ impl Authority {
             is_disk_full: self.writes.is_disk_full(),
             clock_offset_ms,
             is_clock_skewed: clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS,
+            ignored_clock_step_ms: self.clock_readings.get_ignored_step_ms(),
+            certified_time_offset_ms,
+            is_certified_time_skewed: certified_time_offset_ms.unsigned_abs() > max_offset_ms,
             latencies: self.timings.compute_latencies(),
             // Only the driver can measure these.
             busy_ms: BusyTimes::default(),
@@ -126,16 +138,17 @@ impl Authority {
                     .is_some_and(|peer| peer.next_relay_time <= self.now.monotonic)
         };
         votes.retain(is_due);
-        let Some(vote) = votes.into_iter().choose(&mut self.rng) else {
-            return;
-        };
-        self.peers
-            .entry(vote.signer)
-            .and_modify(|peer| peer.next_relay_time = self.now.monotonic + INCIDENT_INTERVAL);
-        let detail = format!("vote for an uncertified header of checkpoint {}", vote.body.number);
-        self.report_incident(vote.signer, IncidentKind::ConflictingVotes, detail);
-        if vote.verify(&self.committee).is_ok() {
-            self.broadcast_message(AuthorityMessage::CheckpointVote(vote));
+        votes.shuffle(&mut self.rng);
+        for vote in votes {
+            let detail =
+                format!("vote for an uncertified header of checkpoint {}", vote.body.number);
+            self.report_incident(vote.signer, IncidentKind::ConflictingVotes, detail);
+            if vote.verify(&self.committee).is_ok() {
+                self.peers.entry(vote.signer).and_modify(|peer| {
+                    peer.next_relay_time = self.now.monotonic + INCIDENT_INTERVAL
+                });
+                return self.broadcast_message(AuthorityMessage::CheckpointVote(vote));
+            }
         }
     }
 }

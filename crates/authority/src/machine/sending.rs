@@ -55,7 +55,7 @@ impl Authority {
     }
 
     fn is_intake_available(&self) -> bool {
-        self.is_active() && self.heights.is_ledger_current() && !self.writes.is_disk_full()
+        self.is_active() && self.heights.is_ledger_current() && self.can_append_records()
     }
 
     pub(super) fn poll_submission_answer(&mut self) -> Option<Action> {

@@ -115,3 +115,72 @@ fn only_a_quorum_of_acknowledgements_replaces_the_check_of_update_signatures() {
     assert_eq!(node.get_status().counters.commitments_attested, 3);
     assert_eq!(list_proofs(&node), [(1, "invalid_update")]);
 }
+
+#[test]
+fn forged_update_is_proof_whatever_else_is_wrong_with_its_commitment() {
+    let alterations: [fn(&mut Commitment); 5] = [
+        |commitment| commitment.byte_count += 1,
+        |commitment| commitment.byte_count = u32::MAX,
+        |commitment| commitment.expires_at_ms += 1,
+        |commitment| commitment.expires_at_ms = 0,
+        |commitment| commitment.update_digests[0] = UpdateDigest::compute(b"another body"),
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut node = Node::new();
+        let updates = [(); 2].map(|()| node.peers.create_forged_update());
+        let mut batch = Arc::unwrap_or_clone(node.peers.commit_updates(1, &updates));
+        alter(&mut batch.commitment.body);
+        batch.commitment = node.peers.sign(1, batch.commitment.body);
+        node.receive_commitment(&Arc::new(batch));
+        assert_eq!(list_proofs(&node), [(1, "invalid_update")], "alteration {index}");
+    }
+}
+
+#[test]
+fn side_of_a_forked_stream_that_exceeds_the_cap_is_proof() {
+    let mut node = Node::new();
+    let batches = [(); 9].map(|()| node.peers.create_commitment(1, STREAM_RATE));
+    batches[..8].iter().for_each(|batch| node.receive_commitment(batch));
+    let (mut batch, sequence) = ((*batches[8]).clone(), batches[0].commitment.body.sequence);
+    batch.commitment = node.peers.sign(1, Commitment { sequence, ..batch.commitment.body });
+    node.receive_commitment(&Arc::new(batch));
+    assert_eq!(list_proofs(&node), [(1, "conflicting_commitments")]);
+    assert_eq!(node.get_status().counters.commitments_accepted, 8);
+}
+
+#[test]
+fn badly_signed_vote_does_not_prevent_the_proof_of_two_headers() {
+    for unsigned_index in 0..3 {
+        let mut node = Node::new();
+        let number = node.peers.head.number;
+        let votes =
+            [1, 2, 3].map(|byte| CheckpointVote { number, digest: CheckpointDigest([byte; 32]) });
+        let mut unsigned = node.peers.sign(3, votes[unsigned_index]);
+        for byte in [0xfe, 0xff] {
+            unsigned.signature = Signature([byte; 64]);
+            node.receive_from(3, AuthorityMessage::CheckpointVote(unsigned));
+        }
+        node.receive_vote(3, votes[0]);
+        node.receive_from(3, AuthorityMessage::CheckpointVote(unsigned));
+        assert_eq!(list_proofs(&node), []);
+        node.receive_vote(3, votes[1]);
+        assert_eq!(list_proofs(&node), [(3, "conflicting_headers")]);
+    }
+}
+
+#[test]
+fn badly_signed_vote_does_not_delay_the_relay_of_a_signed_one() {
+    let mut node = Node::new();
+    let [mut unsigned, signed] = [1, 2].map(|number| {
+        let (number, digest) = (CheckpointNumber(number), CheckpointDigest([7; 32]));
+        node.peers.sign(3, CheckpointVote { number, digest })
+    });
+    unsigned.signature = signed.signature;
+    for vote in [unsigned, signed] {
+        node.receive_from(3, AuthorityMessage::CheckpointVote(vote));
+    }
+    (0..3).for_each(|_| node.store_checkpoint(&[]));
+    let mut relayed = collect_sent!(node, AuthorityMessage::CheckpointVote(vote) => *vote);
+    relayed.retain(|vote| vote.signer != OWN);
+    assert_eq!(relayed, [signed]);
+}

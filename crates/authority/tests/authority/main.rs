@@ -1,14 +1,17 @@
 //! Tests of one authority, for which the test plays the peers, consensus, the disk and the clock.
 
 mod certification;
+mod clocks;
 mod cut_rules;
 mod evidence;
 mod fixture;
 mod fork;
+mod hung_disks;
 mod inclusion;
 mod intake;
 mod leadership;
 mod peers;
+mod pulls;
 mod rate_limits;
 mod recovery;
 mod voting;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use quorumsync_node::files;
+use quorumsync_node::{MAX_CLOCK_OFFSET_MS, files};
 use quorumsync_types::{AccountId, Genesis, Parameters, PublicKey, read_unix_ms};
 
 use crate::{accounts_csv::read_accounts_csv, public_key::parse_public_key};
@@ -85,6 +85,19 @@ impl Arguments {
         )?;
         Ok(())
     }
+}
+
+/// Certified time starts at the genesis and never decreases, so a ledger with a genesis from the
+/// future would refuse every update as expired.
+pub(super) fn check_genesis_time(genesis: &Genesis) -> Result<()> {
+    let offset_ms = genesis.timestamp_ms.saturating_sub(read_unix_ms());
+    ensure!(
+        offset_ms <= MAX_CLOCK_OFFSET_MS,
+        "timestamp_ms {} of the genesis is {offset_ms} ms ahead of this machine's clock; correct \
+         this clock, or run `genesis` again on a machine with a correct one",
+        genesis.timestamp_ms
+    );
+    Ok(())
 }
 
 fn parse_delimiter(text: &str) -> Result<u8> {

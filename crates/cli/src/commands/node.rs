@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use quorumsync_node::{Node, NodeError, authority::UnfenceOptions};
 use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber};
 
-use super::run_until_signal;
+use super::{genesis::check_genesis_time, run_until_signal};
 
 /// `EX_IOERR`, after which the systemd unit does not restart a node.
 const SYNC_FAILURE_EXIT_CODE: u8 = 74;
@@ -36,6 +36,7 @@ pub enum Role {
 impl Arguments {
     pub fn initialize(&self) -> Result<()> {
         let node = Node::load(&self.settings)?;
+        check_genesis_time(&node.genesis)?;
         node.initialize()?;
         writeln!(
             stdout(),

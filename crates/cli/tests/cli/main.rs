@@ -1,6 +1,7 @@
 mod audit;
 mod bad_input;
 mod blocked_log;
+mod certified_time;
 mod client_environment;
 mod client_limits;
 mod clock_step;

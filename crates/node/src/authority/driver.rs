@@ -134,7 +134,7 @@ impl Driver {
         // This stops consensus, and refuses messages and submissions.
         drop(self);
         match result {
-            // The engine asserts that certificates agree, so it may meet a fork before sync does.
+            // The library promises nothing beyond f faults, so a fork may be the cause.
             Err(error @ NodeError::Ordering(OrderingError::Stopped)) => {
                 timeout(FORK_DETECTION_TIMEOUT, sync.wait_until_forked()).await.or(Err(error))?
             }

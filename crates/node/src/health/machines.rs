@@ -30,7 +30,21 @@ pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
         if let Some(cause) = authority.describe_inactivity() {
             add_problem(ProblemKind::NotVoting, cause);
         }
-        if authority.is_clock_skewed {
+        if authority.is_certified_time_skewed {
+            let offset_ms = authority.certified_time_offset_ms;
+            let detail = format!(
+                "certified time is {} ms {} the median of the authorities' clocks",
+                offset_ms.unsigned_abs(),
+                if offset_ms > 0 { "ahead of" } else { "behind" }
+            );
+            add_problem(ProblemKind::CertifiedTimeSkewed, detail);
+        }
+        if let step_ms @ 1.. = authority.ignored_clock_step_ms {
+            let detail = format!(
+                "ignoring a forward step of the clock by {step_ms} ms; restart if the clock is right"
+            );
+            add_problem(ProblemKind::ClockSkewed, detail);
+        } else if authority.is_clock_skewed {
             let detail = format!("the clock is off by {} ms", authority.clock_offset_ms);
             add_problem(ProblemKind::ClockSkewed, detail);
         }

@@ -10,8 +10,8 @@ use std::{
 use quorumsync_ordering::{Consensus, ConsensusConfig, VoteBody, decode_vote};
 use quorumsync_storage::{DataDirectory, MemoryFileSystem};
 use quorumsync_types::{
-    AuthorityIndex, ConsensusCommand, ConsensusEvent, ConsensusFloor, CutDigest, Domain,
-    Finalization, JournalState, Round, testing::TestLedger,
+    AuthorityIndex, ConsensusCommand, ConsensusEvent, ConsensusFloor, ConsensusMessage, CutDigest,
+    Domain, Finalization, JournalState, Round, testing::TestLedger,
 };
 
 pub const GENESIS: ConsensusFloor =
@@ -25,6 +25,7 @@ pub struct Node {
     pub finalized_round: Round,
     /// Every vote that the node has sent, across restarts.
     pub votes: BTreeSet<VoteBody>,
+    pub sent_messages: Vec<ConsensusMessage>,
 }
 
 pub struct Cluster {
@@ -61,6 +62,7 @@ impl Cluster {
             journal_state: None,
             finalized_round: Round::default(),
             votes: BTreeSet::new(),
+            sent_messages: Vec::new(),
         };
         let mut cluster = Self {
             nodes: (0..size.into()).map(create_node).collect(),
@@ -132,6 +134,10 @@ impl Cluster {
         self.run_until(|cluster| cluster.nodes.iter().all(is_done));
     }
 
+    pub fn run_due_commands(&mut self) {
+        self.run_until(|cluster| cluster.commands.keys().all(|&(time, _)| time > cluster.now));
+    }
+
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.now + duration;
         self.run_until(|cluster| cluster.now >= end);
@@ -199,6 +205,7 @@ impl Cluster {
                 assert_eq!(first.digest, finalization.digest);
             }
             ConsensusEvent::Send { recipient, message } => {
+                node.sent_messages.push(message.clone());
                 if let Some(vote) = decode_vote(&message) {
                     assert_eq!(node.votes.iter().find(|other| vote.conflicts_with(other)), None);
                     node.votes.insert(vote);

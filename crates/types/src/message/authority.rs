@@ -12,6 +12,16 @@ use crate::{
 
 /// The most digests in one [`Have`].
 pub const MAX_HAVE_DIGESTS: usize = 512;
+/// The least that [`compute_control_message_rate`] returns.
+pub const MIN_CONTROL_MESSAGES_PER_SECOND: u64 = 1000;
+/// An honest peer relays about ten certificates a second.
+const CERTIFICATES_PER_SECOND: u64 = 25;
+
+/// Returns how many votes, requests and other control messages an authority admits from each peer
+/// per second. A certificate counts as `authority_count` messages.
+pub fn compute_control_message_rate(authority_count: u64) -> u64 {
+    (CERTIFICATES_PER_SECOND * authority_count).max(MIN_CONTROL_MESSAGES_PER_SECOND)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AuthorityMessage {
@@ -51,6 +61,10 @@ pub enum AuthorityMessage {
     Complaint(Signed<Complaint>),
     /// Commitments that the sender holds, that a quorum has acknowledged, and that leaders omit.
     Overdue(Vec<CutEntry>),
+    /// Precedes each broadcast [`Have`] whose reading is not the sender's wall clock.
+    WallClock {
+        unix_ms: u64,
+    },
 }
 
 impl AuthorityMessage {

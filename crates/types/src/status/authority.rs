@@ -32,6 +32,16 @@ pub struct AuthorityStatus {
     pub clock_offset_ms: i64,
     /// A warning that `clock_offset_ms` exceeds five seconds in either direction.
     pub is_clock_skewed: bool,
+    /// A forward step of this node's wall clock that its signed readings do not follow yet.
+    #[serde(default)]
+    pub ignored_clock_step_ms: u64,
+    /// The time of the next checkpoint minus the median of the committee's wall clocks; 0 while
+    /// fewer than a quorum report theirs.
+    #[serde(default)]
+    pub certified_time_offset_ms: i64,
+    /// Whether `certified_time_offset_ms` is so large that updates are refused, or soon will be.
+    #[serde(default)]
+    pub is_certified_time_skewed: bool,
     pub latencies: StageLatencies,
     pub busy_ms: BusyTimes,
     pub counters: AuthorityCounters,

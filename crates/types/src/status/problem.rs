@@ -43,6 +43,8 @@ pub enum ProblemKind {
     Behind,
     /// This node has learned of no new certificate for seconds.
     LedgerStalled,
+    /// The time of checkpoints is so far from the authorities' clocks that updates are refused.
+    CertifiedTimeSkewed,
     /// Most recent fsyncs were slow, or one large file is.
     DiskSlow,
     DamagedData,
@@ -71,7 +73,8 @@ impl ProblemKind {
             | Self::TaskStalled
             | Self::NotVoting
             | Self::Behind
-            | Self::LedgerStalled => true,
+            | Self::LedgerStalled
+            | Self::CertifiedTimeSkewed => true,
             Self::DiskSlow
             | Self::DamagedData
             | Self::ConnectionRejected

@@ -1,0 +1,133 @@
+//! The clock readings that an authority signs, and what it reports about wrong clocks.
+
+use quorumsync_types::*;
+
+use crate::fixture::*;
+
+const DAY_MS: u64 = 86_400_000;
+
+fn receive_reading(node: &mut Node, sender: u16, unix_ms: u64) {
+    let clock = node.peers.sign(sender, ClockReading { unix_ms, number: node.peers.head.number });
+    let have = Have { digests: Vec::new(), clock, progress: AuthorityProgress::default() };
+    node.receive_from(sender, AuthorityMessage::Have(have));
+}
+
+/// Returns the last reading that `node` signs within `duration_ms`. Meanwhile authority `i + 1`
+/// sends readings that start at `start_times_ms[i]`.
+fn exchange_readings(node: &mut Node, start_times_ms: &[u64], duration_ms: u64) -> u64 {
+    for elapsed_ms in (0..duration_ms).step_by(250) {
+        for (sender, start_ms) in (1..).zip(start_times_ms) {
+            receive_reading(node, sender, start_ms.saturating_add(elapsed_ms));
+        }
+        node.advance_ms(250);
+    }
+    collect_sent!(node, AuthorityMessage::Have(have) => have.clock.body.unix_ms).pop().unwrap()
+}
+
+#[track_caller]
+fn assert_near(actual_ms: u64, expected_ms: u64) {
+    let error_ms = actual_ms as i64 - expected_ms as i64;
+    assert!(error_ms.abs() <= 1000, "the reading is off by {error_ms} ms");
+}
+
+#[test]
+fn slow_clock_does_not_freeze_time_beside_a_stopped_authority() {
+    let mut node = Node::new();
+    let true_ms = node.now.unix_ms;
+    node.now.unix_ms -= 600_000;
+    assert_near(exchange_readings(&mut node, &[true_ms; 2], 70_000), true_ms + 70_000);
+}
+
+#[test]
+fn peers_cannot_raise_a_reading_beyond_the_elapsed_time() {
+    let mut node = Node::new();
+    for _ in 0..20 {
+        let reading_ms = exchange_readings(&mut node, &[u64::MAX; 3], 500);
+        assert!(reading_ms <= node.now.unix_ms);
+        node.finalize_cut(node.peers.create_cut(0, reading_ms, Vec::new(), Vec::new()));
+    }
+}
+
+#[test]
+fn transient_forward_step_of_all_clocks_is_not_signed() {
+    let mut node = Node::new();
+    let true_ms = node.now.unix_ms + 1000;
+    node.advance_ms(1000);
+    node.now.unix_ms += DAY_MS;
+    assert_near(exchange_readings(&mut node, &[true_ms + DAY_MS; 3], 6000), true_ms + 6000);
+    node.now.unix_ms -= DAY_MS;
+    assert_near(exchange_readings(&mut node, &[], 1000), true_ms + 7000);
+}
+
+#[test]
+fn forward_step_is_signed_once_it_has_lasted_for_its_own_length() {
+    let mut node = Node::new();
+    node.advance_ms(1000);
+    node.now.unix_ms += 20_000;
+    assert_near(exchange_readings(&mut node, &[], 19_000), node.now.unix_ms - 20_000);
+    assert_near(exchange_readings(&mut node, &[], 2000), node.now.unix_ms);
+}
+
+#[test]
+fn correction_of_a_clock_that_started_behind_certified_time_is_signed_at_once() {
+    let mut node = Node::new();
+    node.now.unix_ms -= DAY_MS;
+    let mut node = node.restart();
+    node.advance_ms(1000);
+    node.now.unix_ms += DAY_MS + 600_000;
+    assert_near(exchange_readings(&mut node, &[], 500), node.now.unix_ms);
+}
+
+#[test]
+fn last_reading_of_a_stopped_authority_does_not_hide_skew() {
+    let mut node = Node::new();
+    let true_ms = node.now.unix_ms;
+    exchange_readings(&mut node, &[true_ms; 3], 1000);
+    assert!(!node.get_status().is_clock_skewed);
+    node.now.unix_ms -= 600_000;
+    exchange_readings(&mut node, &[true_ms + 1000; 2], 5000);
+    assert!(node.get_status().is_clock_skewed);
+}
+
+#[test]
+fn certified_time_is_reported_as_skewed_only_if_most_clocks_disagree_with_it() {
+    const HOUR_MS: i64 = 3_600_000;
+    // The offsets from the newest checkpoint of this authority's clock, and of its peers'.
+    for (own_offset_ms, peer_offsets_ms, expected_ms) in [
+        (-HOUR_MS, &[-HOUR_MS; 3][..], HOUR_MS),
+        (-HOUR_MS, &[-HOUR_MS, 0], HOUR_MS),
+        (HOUR_MS, &[HOUR_MS, 0], -HOUR_MS),
+        (HOUR_MS, &[HOUR_MS, 0, 0], -HOUR_MS),
+        // A halt of an hour.
+        (HOUR_MS, &[HOUR_MS; 2], 0),
+        (HOUR_MS, &[0; 2], 0),
+        (-HOUR_MS, &[0; 2], 0),
+        (0, &[0, HOUR_MS, i64::MAX], 0),
+        (0, &[0, -HOUR_MS, i64::MIN], 0),
+        (-HOUR_MS, &[i64::MIN], 0),
+    ] {
+        let mut node = Node::new();
+        let certified_ms = node.now.unix_ms;
+        let to_time = |&offset_ms: &i64| certified_ms.saturating_add_signed(offset_ms);
+        node.now.unix_ms = certified_ms.saturating_add_signed(own_offset_ms);
+        let mut node = node.restart();
+        exchange_readings(&mut node, &Vec::from_iter(peer_offsets_ms.iter().map(to_time)), 750);
+        let status = node.get_status();
+        let context = format!("{own_offset_ms}, {peer_offsets_ms:?}");
+        assert!((status.certified_time_offset_ms - expected_ms).abs() < 1000, "{context}");
+        assert_eq!(status.is_certified_time_skewed, expected_ms != 0, "{context}");
+    }
+}
+
+#[test]
+fn substituted_readings_do_not_sustain_each_other() {
+    let mut node = Node::new();
+    let certified_ms = node.now.unix_ms;
+    node.now.unix_ms -= DAY_MS;
+    assert_near(exchange_readings(&mut node, &[certified_ms; 3], 500), certified_ms);
+    let unix_ms = collect_sent!(node, AuthorityMessage::WallClock { unix_ms } => *unix_ms)[0];
+    assert_near(unix_ms, node.now.unix_ms);
+    (1..=3).for_each(|sender| node.receive_from(sender, AuthorityMessage::WallClock { unix_ms }));
+    assert_near(exchange_readings(&mut node, &[certified_ms; 3], 500), node.now.unix_ms);
+    assert!(node.get_status().is_certified_time_skewed);
+}

@@ -1,0 +1,58 @@
+//! The requests and replies that a faulty leader's cuts cause.
+
+use quorumsync_authority::*;
+use quorumsync_types::*;
+
+use crate::{fixture::*, peers::*};
+
+fn create_unknown_entry(id: u64) -> CutEntry {
+    CutEntry {
+        digest: CommitmentDigest(Domain::new("test-entry").hash_value(&id)),
+        owner: AuthorityIndex(3),
+        update_count: 1,
+        byte_count: 0,
+        expires_at_ms: EXPIRY_MS,
+    }
+}
+
+#[test]
+fn pulls_for_nonexistent_commitments_stay_within_what_a_peer_admits() {
+    let [mut victim, mut receiver] =
+        [(); 2].map(|()| Node::with_peers(Peers::with_stream_rate(4, 1000)));
+    let mut entries = (0..).map(create_unknown_entry);
+    for _ in 0..20 {
+        let entries = entries.by_ref().take(MAX_CUT_ENTRIES).collect();
+        (2..=3).for_each(|sender| victim.receive_have(sender, &[]));
+        victim.request_verdict(&victim.peers.create_cut(0, START_MS, Vec::new(), entries));
+        victim.advance_ms(200);
+        for action in victim.actions.drain(..) {
+            if let Action::Send(NodeId::Authority(AuthorityIndex(2)), message) = action {
+                receiver.receive_message(AuthorityIndex(1), message);
+            }
+        }
+        receiver.advance_ms(200);
+    }
+    assert!(victim.get_status().counters.pulls_sent > 1000);
+    assert_eq!(receiver.get_status().counters.messages_throttled, 0);
+}
+
+#[test]
+fn one_peer_serves_the_largest_cut_of_tiny_commitments_at_once() {
+    let [mut server, mut requester] =
+        [(); 2].map(|()| Node::with_peers(Peers::with_stream_rate(4, 1000)));
+    let batches =
+        Vec::from_iter((0..MAX_CUT_ENTRIES).map(|_| server.peers.create_commitment(3, 1)));
+    server.disk.state.records.extend(batches.iter().cloned().map(LogRecord::Commitment));
+    let mut server = server.restart();
+    requester.receive_have(1, &[]);
+    requester.finalize_cut(requester.create_cut(&batches));
+    requester.advance_ms(100);
+    for target in collect_sent!(requester, AuthorityMessage::Pull(target) => *target) {
+        server.receive_from(1, AuthorityMessage::Pull(target));
+    }
+    for reply in collect_sent!(server, reply @ AuthorityMessage::PulledCommitment { .. } => reply) {
+        requester.receive_from(1, reply.clone());
+    }
+    requester.advance_ms(100);
+    assert_eq!(requester.get_status().built_through, requester.peers.head.number);
+}
