@@ -131,3 +131,25 @@ fn substituted_readings_do_not_sustain_each_other() {
     assert_near(exchange_readings(&mut node, &[certified_ms; 3], 500), node.now.unix_ms);
     assert!(node.get_status().is_certified_time_skewed);
 }
+
+/// An expected failure: see journal/bug-slow-clock-freezes-time.md.
+#[test]
+#[should_panic(expected = "the reading is off by -")]
+fn slow_clock_does_not_hold_time_back_after_a_halt_beside_a_stopped_authority() {
+    let mut node = Node::new();
+    let true_ms = node.now.unix_ms + 300_000;
+    node.now.unix_ms = true_ms - 600_000;
+    assert_near(exchange_readings(&mut node.restart(), &[true_ms; 2], 30_000), true_ms + 30_000);
+}
+
+/// An expected failure: see journal/bug-certified-time-ahead.md.
+#[test]
+#[should_panic(expected = "Expired")]
+fn updates_are_accepted_once_clocks_that_were_ahead_from_the_start_are_corrected() {
+    let mut node = Node::new();
+    node.now.unix_ms -= DAY_MS;
+    node.store_checkpoint(&[]);
+    let update = node.peers.create_update(1, node.now.unix_ms + 120_000);
+    let id = node.submit_updates(1, &[update]);
+    assert_eq!(node.wait_for_results(id), [Ok(())]);
+}
