@@ -5,7 +5,7 @@ use std::ops::Range;
 use borsh::BorshDeserialize;
 
 /// Marker (1 byte), payload length (4), tag (8), payload checksum (4), header checksum (4).
-const HEADER_SIZE: usize = 21;
+pub(crate) const HEADER_SIZE: usize = 21;
 const MARKER: u8 = 0xd5;
 
 /// An intact record.

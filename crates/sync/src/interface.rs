@@ -154,6 +154,8 @@ pub struct StoreReport {
     pub is_commit_due: bool,
     pub has_more_maintenance: bool,
     pub damaged_item_count: usize,
+    /// Whether the store has established, since the start, that it lacks nothing through `stored`.
+    pub is_history_complete: bool,
     /// The CPU time of the batch, if the driver measures it. It only names the bottleneck.
     pub cpu_time: Duration,
 }

@@ -14,6 +14,7 @@ mod genesis;
 mod health;
 mod history;
 mod http_framing;
+mod incomplete_copy;
 mod legacy_root;
 mod partition;
 mod peer_connections;

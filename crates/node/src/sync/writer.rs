@@ -65,7 +65,8 @@ pub(super) fn write_batch(
         has_uncommitted: writer.has_uncommitted(),
         is_commit_due: writer.is_commit_due(),
         has_more_maintenance,
-        damaged_item_count: store.list_damage().len(),
+        damaged_item_count: writer.count_damaged_items(),
+        is_history_complete: writer.is_history_complete(),
         cpu_time: Default::default(),
     })
 }

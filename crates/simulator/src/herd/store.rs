@@ -141,6 +141,7 @@ impl SizeOnlyStore {
             is_commit_due: false,
             has_more_maintenance: false,
             damaged_item_count: 0,
+            is_history_complete: true,
             cpu_time: Default::default(),
         }
     }

@@ -98,6 +98,14 @@ impl DataFile {
     pub(crate) fn sync(&self) -> Result<()> {
         self.directory.check_sync(&self.path, self.file.sync())
     }
+
+    /// Syncs what a crashed process or a copy left unsynced. It then evicts the cached pages, since
+    /// those of a failed fsync count as clean although the device lacks them.
+    pub(crate) fn adopt_content(&self) -> Result<()> {
+        self.sync()?;
+        self.file.evict_cached_range(0, self.get_length()? as usize);
+        Ok(())
+    }
 }
 
 /// A complete file under a temporary name. The next start removes it unless it is installed.

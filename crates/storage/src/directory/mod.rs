@@ -253,9 +253,9 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Syncs the content of `path` if it exists.
-    pub(crate) fn sync_file(&self, path: &str) -> Result<()> {
-        self.open_readable(path)?.map_or(Ok(()), |file| file.sync())
+    /// Ensures that later reads of `path`, which another process wrote, return only durable bytes.
+    pub(crate) fn adopt_file(&self, path: &str) -> Result<()> {
+        self.open_readable(path)?.map_or(Ok(()), |file| file.adopt_content())
     }
 
     pub(crate) fn sync_directory(&self, path: &str) -> Result<()> {

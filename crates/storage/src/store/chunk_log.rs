@@ -7,8 +7,12 @@
 //! This node relies only on chunks that match their certified digest. The checksum that follows a
 //! chunk serves peers, which compare the digest themselves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_types::{
@@ -23,7 +27,7 @@ use crate::{
         DIRECT_WRITE_BYTES, DataFile, SyncQueue, UnsyncedFiles, format_numbered_path,
         parse_numbered_names,
     },
-    envelope::FileKind,
+    envelope::{ENVELOPE_OVERHEAD, FileKind},
     error::Result,
     file_system::{BLOCK_SIZE, BounceBuffer, OpenMode, PaddedPart},
 };
@@ -33,6 +37,7 @@ const EXTENSION: &str = "chunks";
 const KIND: FileKind = *b"QSCH";
 /// A chunk belongs to the 64 MiB segment in which it starts, and may extend past its end.
 const BLOCKS_PER_SEGMENT: u64 = 16_384;
+const MIN_FULL_SEGMENT_BYTES: u64 = (1 + BLOCKS_PER_SEGMENT) * BLOCK_SIZE as u64;
 /// The staged bytes at which a flush is due.
 const WRITE_BYTES: usize = DIRECT_WRITE_BYTES;
 /// A flusher that shares a CPU waits for it after each write, so with a backlog it writes more at
@@ -40,6 +45,28 @@ const WRITE_BYTES: usize = DIRECT_WRITE_BYTES;
 const MAX_WRITE_BLOCKS: u64 = 4096;
 /// Enough to keep the disk busy while a commit hashes the state and sorts a run.
 const MAX_STAGED_BYTES: usize = 12 * WRITE_BYTES;
+
+const SEAL_KIND: FileKind = *b"QSCS";
+/// The seal is in the header block, in another sector than the envelope.
+const SEAL_OFFSET: usize = 512;
+const SEAL_SIZE: usize = ENVELOPE_OVERHEAD + 36;
+/// Exceeds the padding of a chunk, which is shorter than two blocks.
+const SEALED_TAIL_BYTES: u64 = 3 * BLOCK_SIZE as u64;
+
+/// States that a segment held all its chunks of the checkpoints after `base` through `last`.
+///
+/// Chunks are written in any order, so the seal precedes them in the file: a sequential copy that
+/// has it read every chunk later. The copy may still end early, or be padded with zeros.
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct Seal {
+    segment: u64,
+    base: CheckpointNumber,
+    /// The maximum value once the segment is full.
+    last: CheckpointNumber,
+    length: u64,
+    /// The CRC-32 of the [`SEALED_TAIL_BYTES`] before `length`.
+    tail_checksum: u32,
+}
 
 /// The blocks of the log that are reserved for one chunk.
 #[derive(Clone, Copy)]
@@ -70,7 +97,7 @@ impl ChunkSlot {
         )
     }
 
-    fn get_segment(&self) -> u64 {
+    pub(super) fn get_segment(&self) -> u64 {
         self.start_block / BLOCKS_PER_SEGMENT
     }
 
@@ -180,8 +207,7 @@ impl ChunkLog {
     pub(super) fn remove_through(&self, base: &CheckpointHeader) -> Result<()> {
         // A repaired chunk is pending until the next commit.
         self.mark_published(base.number);
-        let first = compute_start_block(base.cumulative_byte_count, base.cumulative_chunk_count)
-            / BLOCKS_PER_SEGMENT;
+        let first = get_next_segment(base);
         self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
     }
 
@@ -200,12 +226,72 @@ impl ChunkLog {
 
     /// Removes the chunks of all checkpoints after `last`. None of them may be pending.
     pub(super) fn remove_after(&self, last: &CheckpointHeader) -> Result<()> {
-        let end_block =
-            compute_start_block(last.cumulative_byte_count, last.cumulative_chunk_count);
+        let end_block = compute_end_block(last);
         let last_segment = end_block / BLOCKS_PER_SEGMENT;
         self.directory
             .remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment > last_segment)?;
         self.directory.truncate_file(&format_path(last_segment), compute_file_offset(end_block))
+    }
+
+    /// See [`DataDirectory::adopt_file`].
+    pub(super) fn adopt_segment(&self, segment: u64) -> Result<()> {
+        self.directory.adopt_file(&format_path(segment))
+    }
+
+    /// Returns the checkpoint through which the seal of `segment` covers the chunks after `base`,
+    /// or `base` if there is no valid seal.
+    pub(super) fn read_sealed_through(
+        &self,
+        segment: u64,
+        base: CheckpointNumber,
+    ) -> Result<CheckpointNumber> {
+        if let Some(file) = self.directory.open_readable(&format_path(segment))?
+            && let Some(seal) = self.read_seal(&file, segment)?
+            && seal.base <= base
+            && compute_tail_checksum(&file, seal.length)? == Some(seal.tail_checksum)
+        {
+            return Ok(seal.last.max(base));
+        }
+        Ok(base)
+    }
+
+    /// Seals `segment`, whose chunks after `base` through `stored` are durable. The seal is not
+    /// synced, since its loss only makes the next start verify the segment.
+    pub(super) fn write_seal(
+        &self,
+        segment: u64,
+        base: CheckpointNumber,
+        stored: &CheckpointHeader,
+    ) -> Result<()> {
+        let (_output_guard, path) = (self.output.lock(), format_path(segment));
+        let Some(file) = self.directory.open_readable(&path)? else { return Ok(()) };
+        let (last, length) = if segment < get_next_segment(stored) {
+            (CheckpointNumber(u64::MAX), file.get_length()?.max(MIN_FULL_SEGMENT_BYTES))
+        } else {
+            (stored.number, compute_file_offset(compute_end_block(stored)))
+        };
+        let Some(tail_checksum) = compute_tail_checksum(&file, length)? else { return Ok(()) };
+        let seal = Some(Seal { segment, base, last, length, tail_checksum });
+        if self.read_seal(&file, segment)? == seal {
+            return Ok(());
+        }
+        self.write_header(&self.directory.open_writable(&path, OpenMode::Write)?, segment, seal)
+    }
+
+    fn read_seal(&self, file: &DataFile, segment: u64) -> Result<Option<Seal>> {
+        let bytes = file.read_range(SEAL_OFFSET as u64, SEAL_SIZE)?.unwrap_or_default();
+        let seal = self.directory.decode_envelope(SEAL_KIND, &format_path(segment), &bytes)?;
+        Ok(seal.filter(|seal: &Seal| seal.segment == segment))
+    }
+
+    fn write_header(&self, file: &DataFile, segment: u64, seal: Option<Seal>) -> Result<()> {
+        let mut bytes = self.directory.encode_envelope(KIND, &segment);
+        if let Some(seal) = seal {
+            bytes.resize(SEAL_OFFSET, 0);
+            bytes.extend(self.directory.encode_envelope(SEAL_KIND, &seal));
+        }
+        let part = PaddedPart { bytes: &bytes, trailer: &[], padded_length: BLOCK_SIZE };
+        file.write_blocks_at(0, &BounceBuffer::default().align_parts(&[part]))
     }
 
     pub(super) fn is_pending(&self, position: ChunkPosition) -> bool {
@@ -251,7 +337,7 @@ impl ChunkLog {
         if length.is_none()
             && let Some(file) = self.directory.open_readable(&format_path(segment))?
         {
-            file.sync()?;
+            file.adopt_content()?;
             *length = Some(file.get_length()?);
         }
         Ok(length.unwrap_or(0))
@@ -337,6 +423,12 @@ impl ChunkLog {
         let batch = self.staging.lock().get_oldest_batch();
         let Some(StagedChunk { slot: first_slot, .. }) = batch.first() else { return Ok(false) };
         let file = self.open_for_writing(output, first_slot.get_segment())?;
+        let seal = self.read_seal(&file, first_slot.get_segment())?;
+        if seal.is_some_and(|seal| first_slot.position.checkpoint <= seal.last) {
+            // The repair of the file's end would make the seal valid, whatever else is missing.
+            self.write_header(&file, first_slot.get_segment(), None)?;
+            file.sync()?;
+        }
         let parts: Vec<_> = batch
             .iter()
             .map(|StagedChunk { slot, chunk, checksum }| PaddedPart {
@@ -372,11 +464,33 @@ impl ChunkLog {
         let stored_header = file.read_range(0, header.len())?.unwrap_or_default();
         if self.directory.decode_envelope(KIND, &path, &stored_header)? != Some(segment) {
             output.unsynced.mark_directory_changed();
-            let part = PaddedPart { bytes: &header, trailer: &[], padded_length: BLOCK_SIZE };
-            file.write_blocks_at(0, &output.buffer.align_parts(&[part]))?;
+            self.write_header(&file, segment, None)?;
         }
         Ok(file)
     }
+}
+
+/// Lists the segments over which the chunks after `base` through `last` extend.
+pub(super) fn list_segments(base: &CheckpointHeader, last: &CheckpointHeader) -> Range<u64> {
+    if last.cumulative_chunk_count <= base.cumulative_chunk_count {
+        return Range::default();
+    }
+    get_next_segment(base)..compute_end_block(last).div_ceil(BLOCKS_PER_SEGMENT)
+}
+
+/// Returns the segment of the first chunk after checkpoint `header`.
+pub(super) fn get_next_segment(header: &CheckpointHeader) -> u64 {
+    compute_end_block(header) / BLOCKS_PER_SEGMENT
+}
+
+/// Returns `None` if `file` is shorter than `length` or unreadable.
+fn compute_tail_checksum(file: &DataFile, length: u64) -> Result<Option<u32>> {
+    let byte_count = length.saturating_sub(BLOCK_SIZE as u64).min(SEALED_TAIL_BYTES);
+    Ok(file.read_range(length - byte_count, byte_count as usize)?.as_deref().map(crc32fast::hash))
+}
+
+fn compute_end_block(header: &CheckpointHeader) -> u64 {
+    compute_start_block(header.cumulative_byte_count, header.cumulative_chunk_count)
 }
 
 fn compute_start_block(earlier_byte_count: u64, earlier_chunk_count: u64) -> u64 {

@@ -14,31 +14,56 @@ use crate::{
 
 const PATH: &str = "committed";
 const KIND: FileKind = *b"QSCM";
+const SCRUB_KIND: FileKind = *b"QSSC";
+const ENVELOPE_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<CheckpointNumber>();
 
-pub(super) fn write_commit_marker(
-    directory: &DataDirectory,
-    number: CheckpointNumber,
-) -> Result<()> {
-    let mut block = directory.encode_envelope(KIND, &number);
-    // Only a write of the whole block succeeds if the block is unreadable.
-    block.resize(BLOCK_SIZE, 0);
-    let file = directory.open_writable(PATH, OpenMode::Write);
-    ignore_disk_full(file.and_then(|file| file.write_at(0, &block)))
+/// The content of the file: one envelope for each field.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct CommitMarker {
+    /// It never falls, so an audit also fails while a store lacks what it once held.
+    pub(super) committed_through: CheckpointNumber,
+    /// The scrub resumes after this checkpoint.
+    pub(super) scrubbed_through: CheckpointNumber,
 }
 
-/// Writes the marker again unless it holds `number`.
-pub(super) fn restore_commit_marker(
-    directory: &DataDirectory,
-    number: CheckpointNumber,
-) -> Result<()> {
-    if read_commit_marker(directory)? == Some(number) {
-        return Ok(());
+impl CommitMarker {
+    /// A missing or damaged field reads as genesis.
+    pub(super) fn read(directory: &DataDirectory) -> Result<Self> {
+        Ok(Self {
+            committed_through: read_commit_marker(directory)?.unwrap_or_default(),
+            scrubbed_through: read_number(directory, SCRUB_KIND, ENVELOPE_SIZE)?
+                .unwrap_or_default(),
+        })
     }
-    write_commit_marker(directory, number)
+
+    pub(super) fn write_file(self, directory: &DataDirectory) -> Result<()> {
+        let mut block = directory.encode_envelope(KIND, &self.committed_through);
+        block.extend(directory.encode_envelope(SCRUB_KIND, &self.scrubbed_through));
+        // Only a write of the whole block succeeds if the block is unreadable.
+        block.resize(BLOCK_SIZE, 0);
+        let file = directory.open_writable(PATH, OpenMode::Write);
+        ignore_disk_full(file.and_then(|file| file.write_at(0, &block)))
+    }
+
+    /// Writes the file again unless it holds `committed_through`.
+    pub(super) fn restore_file(self, directory: &DataDirectory) -> Result<()> {
+        if read_commit_marker(directory)? == Some(self.committed_through) {
+            return Ok(());
+        }
+        self.write_file(directory)
+    }
 }
 
-/// Returns `None` if the file is missing or damaged.
+/// Returns the last committed checkpoint; `None` if the file is missing or damaged.
 pub(super) fn read_commit_marker(directory: &DataDirectory) -> Result<Option<CheckpointNumber>> {
-    let bytes = directory.read_range(PATH, 0, ENVELOPE_OVERHEAD + size_of::<CheckpointNumber>())?;
-    directory.decode_envelope(KIND, PATH, &bytes.unwrap_or_default())
+    read_number(directory, KIND, 0)
+}
+
+fn read_number(
+    directory: &DataDirectory,
+    kind: FileKind,
+    offset: usize,
+) -> Result<Option<CheckpointNumber>> {
+    let bytes = directory.read_range(PATH, offset as u64, ENVELOPE_SIZE)?;
+    directory.decode_envelope(kind, PATH, &bytes.unwrap_or_default())
 }

@@ -1,14 +1,18 @@
 //! The parts of the logs that must be fetched from peers again.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicUsize, Ordering},
+};
 
 use parking_lot::Mutex;
 use quorumsync_types::{CheckpointNumber, ChunkPosition};
 
 use crate::StorageError;
 
-/// Beyond this many reports the last in order is dropped; a later read or scrub repeats it.
-const MAX_REPORT_COUNT: usize = 16_384;
+/// Beyond this many reports the last one of a stored checkpoint is dropped, which a later read or
+/// scrub repeats. Nothing would repeat one of a later checkpoint, and the reorder window bounds those.
+pub(super) const MAX_REPORT_COUNT: usize = 16_384;
 
 /// Data that this node once stored and can no longer read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,19 +24,37 @@ pub enum Damage {
     Chunk(ChunkPosition),
 }
 
+impl Damage {
+    pub(super) fn get_checkpoint(self) -> CheckpointNumber {
+        match self {
+            Self::Manifest(number) => number,
+            Self::Chunk(position) => position.checkpoint,
+        }
+    }
+}
+
 #[derive(Default)]
-pub(super) struct DamageReports(Mutex<BTreeSet<Damage>>);
+pub(super) struct DamageReports {
+    reports: Mutex<BTreeSet<Damage>>,
+    /// The reports that were removed since the logs were last synced.
+    unsynced_repair_count: AtomicUsize,
+}
 
 impl DamageReports {
     /// Records `damage` and returns the error for the read that found it.
-    pub(super) fn report(&self, damage: Damage) -> StorageError {
-        let mut reports = self.0.lock();
+    pub(super) fn report(&self, damage: Damage, stored_through: CheckpointNumber) -> StorageError {
+        let mut reports = self.reports.lock();
         if reports.is_empty() {
             tracing::warn!(?damage, "the checkpoint log is damaged and needs repair from peers");
         }
         reports.insert(damage);
         if reports.len() > MAX_REPORT_COUNT {
-            reports.pop_last();
+            let next = stored_through.next();
+            let chunks =
+                reports.range(get_first_chunk(CheckpointNumber::GENESIS)..get_first_chunk(next));
+            if let Some(&last) = reports.range(..Damage::Manifest(next)).chain(chunks).next_back() {
+                reports.remove(&last);
+            }
         }
         match damage {
             Damage::Manifest(number) => StorageError::Unavailable { part: "manifest", number },
@@ -42,33 +64,55 @@ impl DamageReports {
         }
     }
 
-    /// Returns `true` if `damage` was reported.
+    /// Records a repair that is not yet durable. Returns `true` if `damage` was reported.
     pub(super) fn remove(&self, damage: Damage) -> bool {
-        self.0.lock().remove(&damage)
+        let was_reported = self.reports.lock().remove(&damage);
+        self.unsynced_repair_count.fetch_add(was_reported.into(), Ordering::Relaxed);
+        was_reported
+    }
+
+    pub(super) fn mark_repairs_synced(&self) {
+        self.unsynced_repair_count.store(0, Ordering::Relaxed);
+    }
+
+    pub(super) fn count_unsynced_repairs(&self) -> usize {
+        self.unsynced_repair_count.load(Ordering::Relaxed)
+    }
+
+    /// Tells whether all reported damage is durably repaired.
+    pub(super) fn is_repaired(&self) -> bool {
+        self.len() + self.count_unsynced_repairs() == 0
+    }
+
+    pub(super) fn find_oldest_checkpoint(&self) -> Option<CheckpointNumber> {
+        let reports = self.reports.lock();
+        let first_chunk = reports.range(get_first_chunk(CheckpointNumber::GENESIS)..).next();
+        reports.first().into_iter().chain(first_chunk).map(|damage| damage.get_checkpoint()).min()
     }
 
     pub(super) fn remove_through(&self, base: CheckpointNumber) {
-        self.0.lock().retain(|damage| match damage {
-            Damage::Manifest(number) => *number > base,
-            Damage::Chunk(position) => position.checkpoint > base,
-        });
+        self.reports.lock().retain(|damage| damage.get_checkpoint() > base);
     }
 
     pub(super) fn contains(&self, damage: Damage) -> bool {
-        self.0.lock().contains(&damage)
+        self.reports.lock().contains(&damage)
     }
 
     pub(super) fn len(&self) -> usize {
-        self.0.lock().len()
+        self.reports.lock().len()
     }
 
     /// Of consecutive damaged manifests only the first is listed, as one window repairs many.
     pub(super) fn to_vec(&self) -> Vec<Damage> {
-        let reports = self.0.lock();
+        let reports = self.reports.lock();
         let is_listed = |damage: &Damage| match damage {
             Damage::Manifest(number) => !reports.contains(&Damage::Manifest(number.previous())),
             Damage::Chunk(_) => true,
         };
         reports.iter().copied().filter(is_listed).collect()
     }
+}
+
+fn get_first_chunk(checkpoint: CheckpointNumber) -> Damage {
+    Damage::Chunk(ChunkPosition { checkpoint, index: 0 })
 }

@@ -3,10 +3,13 @@
 //! A segment is an unordered set of records, and a checkpoint's last intact record counts. So a
 //! repair is an append, and a torn tail is skipped like any other damage. Every record is verified
 //! data, so it does no harm if one that was never synced survives.
+//!
+//! A full segment ends with a seal record. Records never change, so a copy that has the seal has
+//! all of them.
 
 use std::{
     collections::BTreeMap,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -27,7 +30,7 @@ use crate::{
     envelope::{ENVELOPE_OVERHEAD, FileKind},
     error::Result,
     file_system::OpenMode,
-    record::RecordCodec,
+    record::{self, RecordCodec},
 };
 
 pub(super) const DIRECTORY: &str = "manifests";
@@ -37,6 +40,10 @@ const HEADER_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<u32>();
 const CHECKPOINTS_PER_SEGMENT: u64 = 1024;
 const MAX_LOADED_SEGMENTS: usize = 256;
 const ENTRY_CACHE_BYTES: usize = 2 << 20;
+/// The tag of checkpoint 0, which has no manifest.
+const SEAL_TAG: u64 = 0;
+/// The payload of a seal is the base of the store, and the offset of the seal itself.
+const SEAL_SIZE: usize = record::HEADER_SIZE + 2 * size_of::<u64>();
 
 /// One record's payload.
 #[derive(Clone, BorshDeserialize)]
@@ -96,7 +103,7 @@ impl ManifestLog {
         };
         for &segment in segments.iter().rev() {
             // A crashed process may have left records that are readable but not yet durable.
-            directory.sync_file(&format_path(segment))?;
+            directory.adopt_file(&format_path(segment))?;
             if log.get_last_number() == snapshot_number {
                 let last_certified = log.with_table(segment, |table| {
                     Ok(table
@@ -145,6 +152,46 @@ impl ManifestLog {
 
     pub(super) fn sync(&self) -> Result<()> {
         self.unsynced.lock().sync()
+    }
+
+    /// See [`DataDirectory::adopt_file`].
+    pub(super) fn adopt_segment(&self, segment: u64) -> Result<()> {
+        self.directory.adopt_file(&format_path(segment))
+    }
+
+    /// Tells whether `segment` ends with a seal that covers its checkpoints after `base`.
+    pub(super) fn is_sealed(&self, segment: u64, base: CheckpointNumber) -> Result<bool> {
+        let path = format_path(segment);
+        let Some(file) = self.directory.open_readable(&path)? else { return Ok(false) };
+        let header = file.read_range(0, HEADER_SIZE)?.unwrap_or_default();
+        let offset = file.get_length()?.saturating_sub(SEAL_SIZE as u64);
+        let tail = file.read_range(offset, SEAL_SIZE)?.unwrap_or_default();
+        let seal = (self.directory.decode_envelope(KIND, &path, &header)?)
+            .and_then(|salt| RecordCodec { salt }.decode_record(&tail, 0))
+            .filter(|record| record.tag == SEAL_TAG)
+            .and_then(|record| decode::<(CheckpointNumber, u64)>(record.payload).ok());
+        Ok(seal.is_some_and(|(seal_base, seal_offset)| seal_base <= base && seal_offset == offset))
+    }
+
+    /// Seals `segment`, all of whose manifests after `base` are durable.
+    pub(super) fn write_seal(&self, segment: u64, base: CheckpointNumber) -> Result<()> {
+        if self.is_sealed(segment, base)? {
+            return Ok(());
+        }
+        // A new scan shows whether the file has lost records since they were appended.
+        self.tables.lock().remove(&segment);
+        self.with_table(segment, |table| {
+            let (first, last) = get_segment_numbers(segment).into_inner();
+            let mut numbers = (first.max(base.next()).0..=last.0).map(CheckpointNumber);
+            if !numbers.all(|number| table.locations.contains_key(&number)) {
+                return Ok(());
+            }
+            let file = self.open_for_append(segment, table)?;
+            let (offset, mut bytes) = (file.get_length()?, Vec::new());
+            table.codec.encode_record(&mut bytes, SEAL_TAG, &encode(&(base, offset)));
+            self.unsynced.lock().add_file(file.clone());
+            file.write_at(offset, &bytes)
+        })
     }
 
     /// Returns `None` if the record is missing or damaged.
@@ -302,7 +349,17 @@ impl SegmentTable {
     }
 }
 
-fn get_segment(number: CheckpointNumber) -> u64 {
+/// Lists the segments of the checkpoints after `base` through `last`.
+pub(super) fn list_segments(base: CheckpointNumber, last: CheckpointNumber) -> Range<u64> {
+    if last <= base { Range::default() } else { get_segment(base.next())..get_segment(last) + 1 }
+}
+
+pub(super) fn get_segment_numbers(segment: u64) -> RangeInclusive<CheckpointNumber> {
+    let preceding = segment * CHECKPOINTS_PER_SEGMENT;
+    CheckpointNumber(preceding + 1)..=CheckpointNumber(preceding + CHECKPOINTS_PER_SEGMENT)
+}
+
+pub(super) fn get_segment(number: CheckpointNumber) -> u64 {
     number.previous().0 / CHECKPOINTS_PER_SEGMENT
 }
 

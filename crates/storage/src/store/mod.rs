@@ -2,12 +2,13 @@
 //!
 //! The manifest log and the chunk log are the only source of truth. Snapshots and the history
 //! index derive from them, and a start reads no stored watermark: it loads a snapshot and
-//! executes whatever the logs still prove.
+//! executes whatever the logs still prove. It then checks that they hold the earlier history too.
 
 mod archive;
 mod cache;
 mod chunk_log;
 mod commit_marker;
+mod completeness;
 mod damage;
 mod flusher;
 mod history;
@@ -39,6 +40,7 @@ pub use writer::{MaintenanceStatus, StoreWriter};
 
 use self::{
     chunk_log::ChunkLog,
+    commit_marker::CommitMarker,
     damage::DamageReports,
     index::{IndexView, RunFiles},
     manifest_log::ManifestLog,
@@ -77,6 +79,15 @@ struct Shared {
     published: PublishedLock,
 }
 
+impl Shared {
+    fn sync_logs(&self) -> Result<()> {
+        self.chunks.sync()?;
+        self.manifests.sync()?;
+        self.damage.mark_repairs_synced();
+        Ok(())
+    }
+}
+
 /// Opens the store in `directory`, whether it is empty, intact or damaged.
 ///
 /// `load_genesis_balances` is called only when no snapshot can be used: on a young ledger, after
@@ -107,7 +118,7 @@ pub fn open_store(
     let reader = StoreReader { shared };
     pruning::remove_history_through(&reader, base)?;
     space::remove_chunks_written_ahead(&reader)?;
-    let mut writer = StoreWriter::new(reader.clone(), replay);
+    let mut writer = StoreWriter::new(reader.clone(), replay, CommitMarker::read(directory)?);
     writer.recover()?;
     Ok((writer, reader))
 }

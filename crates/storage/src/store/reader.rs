@@ -251,11 +251,10 @@ impl StoreReader {
 
     /// Returns the error for data that a read did not find. Files are removed after the new base is
     /// published, so data that is still retained at this point is damaged.
-    fn report_missing(&self, damage: Damage) -> StorageError {
-        let (Damage::Manifest(number) | Damage::Chunk(ChunkPosition { checkpoint: number, .. })) =
-            damage;
-        let pruned = self.get_index().check_retained(number).err();
-        pruned.unwrap_or_else(|| self.shared.damage.report(damage))
+    pub(super) fn report_missing(&self, damage: Damage) -> StorageError {
+        let index = self.get_index();
+        let pruned = index.check_retained(damage.get_checkpoint()).err();
+        pruned.unwrap_or_else(|| self.shared.damage.report(damage, index.header.number))
     }
 
     pub(super) fn get_index(&self) -> Arc<IndexView> {

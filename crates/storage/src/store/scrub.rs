@@ -7,7 +7,6 @@ use quorumsync_types::CheckpointNumber;
 use super::{
     Damage, MaintenanceStatus, StoreReader,
     chunk_log::ChunkSlot,
-    commit_marker::restore_commit_marker,
     snapshot::{SnapshotFile, SnapshotScan},
 };
 use crate::error::{Result, skip_unavailable};
@@ -22,8 +21,7 @@ const MIN_READ_BYTES: u64 = 4096;
 const SCRUB_PAUSE_STEP_COUNT: usize = 60;
 
 /// Cycles through the stored checkpoints and verifies their manifests, chunks and index runs.
-/// A pass ends with the snapshots, unless the logs need another pass first. Every step also
-/// verifies the identity file and the commit marker.
+/// A pass ends with the snapshots, unless the logs need another pass first.
 #[derive(Default)]
 pub(super) struct Scrubber {
     last_verified: CheckpointNumber,
@@ -33,16 +31,27 @@ pub(super) struct Scrubber {
     has_seen_damage: bool,
     /// The snapshots that this pass has yet to verify; `None` until it reaches the end of the log.
     snapshot_scans: Option<Vec<(Arc<SnapshotFile>, SnapshotScan)>>,
+    /// Whether an earlier process began this pass, in which case no pause follows it.
+    is_resumed: bool,
     remaining_pause_steps: usize,
 }
 
 impl Scrubber {
+    pub(super) fn resume_after(last_verified: CheckpointNumber) -> Self {
+        let is_resumed = last_verified != CheckpointNumber::GENESIS;
+        Self { last_verified, is_resumed, ..Self::default() }
+    }
+
+    /// Returns the checkpoint after which a restart resumes. It precedes all known damage.
+    pub(super) fn get_resume_point(&self, reader: &StoreReader) -> CheckpointNumber {
+        let damaged = reader.shared.damage.find_oldest_checkpoint();
+        damaged.map_or(self.last_verified, |number| number.previous().min(self.last_verified))
+    }
+
     /// Verifies twice as much as the log grew since the previous step, so that a pass ends.
     /// New damage leaves it unfinished, since there is probably more next to it.
     pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<MaintenanceStatus> {
         let index = reader.get_index();
-        reader.shared.directory.restore_identity()?;
-        restore_commit_marker(&reader.shared.directory, index.header.number)?;
         let growth = index.header.cumulative_byte_count - self.log_byte_count;
         self.log_byte_count += growth;
         let mut budget = (MIN_STEP_BYTES + 2 * growth).min(MAX_STEP_BYTES);
@@ -56,7 +65,7 @@ impl Scrubber {
             return Ok(MaintenanceStatus::Paused);
         }
         self.remaining_pause_steps = 0;
-        self.last_verified = self.last_verified.max(index.base.number);
+        self.last_verified = self.last_verified.clamp(index.base.number, index.header.number);
         while budget > 0 && self.last_verified < index.header.number {
             let number = self.last_verified.next();
             budget = budget.saturating_sub(verify_checkpoint(reader, number)?);
@@ -73,9 +82,10 @@ impl Scrubber {
         {
             self.snapshot_scans = None;
             self.last_verified = CheckpointNumber::GENESIS;
-            if !std::mem::take(&mut self.has_seen_damage) {
+            if !self.has_seen_damage && !self.is_resumed {
                 self.remaining_pause_steps = SCRUB_PAUSE_STEP_COUNT;
             }
+            (self.has_seen_damage, self.is_resumed) = (false, false);
         }
         let has_new_damage = reader.shared.damage.len() > report_count;
         Ok(if has_new_damage { MaintenanceStatus::Unfinished } else { MaintenanceStatus::Finished })
@@ -105,14 +115,14 @@ fn verify_checkpoint(reader: &StoreReader, number: CheckpointNumber) -> Result<u
     let shared = &reader.shared;
     shared.manifests.unload_segment_starting_at(number);
     let Some((entry, manifest_byte_count)) = shared.manifests.read_from_disk(number)? else {
-        shared.damage.report(Damage::Manifest(number));
+        reader.report_missing(Damage::Manifest(number));
         return Ok(MIN_READ_BYTES);
     };
     let mut byte_count = MIN_READ_BYTES.max(manifest_byte_count as u64);
     for slot in ChunkSlot::list_slots(&entry.manifest) {
         byte_count += MIN_READ_BYTES.max(slot.descriptor.byte_count.into());
         if shared.chunks.read_uncached(&slot)?.is_none() {
-            shared.damage.report(Damage::Chunk(slot.position));
+            reader.report_missing(Damage::Chunk(slot.position));
         }
     }
     Ok(byte_count)

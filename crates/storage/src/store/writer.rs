@@ -4,14 +4,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use quorumsync_ledger::{LedgerError, LedgerState};
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, DecodedUpdates, Manifest, Snapshot, VerifiedChunk,
-    VerifiedWindow,
+    CheckpointHeader, CheckpointNumber, ChunkPosition, DecodedUpdates, Manifest, Snapshot,
+    VerifiedChunk, VerifiedWindow,
 };
 
 use super::{
     Damage, StoreEditor, StoreFlusher, StoreReader,
     chunk_log::ChunkSlot,
-    commit_marker::write_commit_marker,
+    commit_marker::CommitMarker,
+    completeness::{CompletenessCheck, seal_segments},
     index::{IndexView, Run},
     pruning,
     rebuild::IndexRebuilder,
@@ -57,21 +58,29 @@ pub struct StoreWriter {
     unexecuted: BTreeMap<ChunkPosition, Arc<DecodedUpdates>>,
     has_unsynced: bool,
     write_ahead_limit: u64,
+    /// The last checkpoint that an earlier process committed.
+    previously_committed: CheckpointNumber,
+    completeness: CompletenessCheck,
+    /// The checkpoints after this one may have filled segments that are not sealed yet.
+    sealed: CheckpointHeader,
     scrubber: Scrubber,
     rebuilder: IndexRebuilder,
 }
 
 impl StoreWriter {
     /// `replay` is the published state. Call [`Self::recover`] next.
-    pub(super) fn new(reader: StoreReader, replay: Replay) -> Self {
+    pub(super) fn new(reader: StoreReader, replay: Replay, marker: CommitMarker) -> Self {
         Self {
+            previously_committed: marker.committed_through,
+            completeness: CompletenessCheck::new(&reader.get_index().base, replay.header),
+            sealed: replay.header,
             reader,
             replay,
             unpublished_runs: Vec::new(),
             unexecuted: BTreeMap::new(),
             has_unsynced: false,
             write_ahead_limit: 0,
-            scrubber: Scrubber::default(),
+            scrubber: Scrubber::resume_after(marker.scrubbed_through),
             rebuilder: IndexRebuilder::default(),
         }
     }
@@ -88,7 +97,27 @@ impl StoreWriter {
             self.commit_while(Self::is_waiting_for_commit)?;
         }
         self.commit_while(Self::has_uncommitted)?;
-        write_commit_marker(&self.reader.shared.directory, self.reader.get_stored_through())
+        self.completeness.run_step(&self.reader)?;
+        self.get_marker().write_file(&self.reader.shared.directory)
+    }
+
+    fn get_marker(&self) -> CommitMarker {
+        CommitMarker {
+            committed_through: self.previously_committed.max(self.reader.get_stored_through()),
+            scrubbed_through: self.scrubber.get_resume_point(&self.reader),
+        }
+    }
+
+    /// Tells whether this process has established that the logs hold every checkpoint after the base
+    /// through `stored_through`. Until then [`Self::run_maintenance`] reports what is missing as
+    /// damage. Damage that is found afterwards does not change the result.
+    pub fn is_history_complete(&self) -> bool {
+        self.completeness.is_complete()
+    }
+
+    /// Counts the items of [`StoreReader::list_damage`], and those whose repair is not yet durable.
+    pub fn count_damaged_items(&self) -> usize {
+        self.reader.list_damage().len() + self.reader.shared.damage.count_unsynced_repairs()
     }
 
     /// A full disk does not prevent a start: the driver's later commits continue from here.
@@ -119,7 +148,7 @@ impl StoreWriter {
         let replay = Replay::new(header, state);
         skip::publish_base(&reader, &replay)?;
         // Staged chunks after the snapshot may remain.
-        *self = Self { has_unsynced: true, ..Self::new(reader, replay) };
+        *self = Self { has_unsynced: true, ..Self::new(reader, replay, self.get_marker()) };
         skip::remove_skipped_history(&self.reader, header)?;
         self.recover()
     }
@@ -139,7 +168,7 @@ impl StoreWriter {
             if number > self.replay.header.number && (was_damaged || number > previous_through) {
                 // The caller never learned which chunks a damaged manifest lacks.
                 for position in self.recover_chunks(manifest)?.into_iter().filter(|_| was_damaged) {
-                    self.reader.shared.damage.report(Damage::Chunk(position));
+                    self.reader.report_missing(Damage::Chunk(position));
                 }
             }
         }
@@ -213,26 +242,31 @@ impl StoreWriter {
         let shared = self.reader.shared.clone();
         self.replay.install_runs(&shared.run_files)?;
         // The logs are durable before anything that derives from them is shown.
-        shared.chunks.sync()?;
-        shared.manifests.sync()?;
+        shared.sync_logs()?;
         self.has_unsynced = false;
         let editor = StoreEditor::new(&shared)?;
         if self.has_unpublished() || !self.unpublished_runs.is_empty() {
             self.publish_executed(editor);
-            write_commit_marker(&shared.directory, self.replay.header.number)?;
+            self.get_marker().write_file(&shared.directory)?;
         }
         self.reclaim_space()?;
         self.execute_complete_checkpoints()?;
         Ok(self.reader.get_stored_through())
     }
 
-    /// Prunes, and does one bounded step of index rebuilding or scrubbing. Call it about once a
-    /// second.
+    /// Prunes, and does one bounded step of the completeness check, of index rebuilding or of
+    /// scrubbing. Call it about once a second.
     pub fn run_maintenance(&mut self) -> Result<MaintenanceStatus> {
         self.reclaim_space()?;
-        if self.rebuilder.run_step(&self.reader)? {
+        if self.is_history_complete() && self.reader.shared.damage.is_repaired() {
+            let sealed = seal_segments(&self.reader, &self.sealed);
+            ignore_disk_full(sealed.map(|header| self.sealed = header))?;
+        }
+        if self.completeness.run_step(&self.reader)? || self.rebuilder.run_step(&self.reader)? {
             return Ok(MaintenanceStatus::Unfinished);
         }
+        self.reader.shared.directory.restore_identity()?;
+        self.get_marker().restore_file(&self.reader.shared.directory)?;
         let status = self.scrubber.run_step(&self.reader)?;
         if status != MaintenanceStatus::Unfinished {
             self.reader.shared.snapshots.downloads.advance_step();

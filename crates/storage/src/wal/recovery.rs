@@ -40,12 +40,13 @@ pub(super) fn recover_log(
     scrubber: &mut WalScrubber,
 ) -> Result<(WalRecovery, Head, BTreeSet<u64>)> {
     let numbers = parse_numbered_names(&directory.open_subdirectory(name)?, SEGMENT_EXTENSION);
+    for &number in &numbers {
+        directory.adopt_file(&format_segment_path(name, number))?;
+    }
     let stored_head = read_head(directory, name, &numbers)?;
     let last_segment = stored_head.last_segment.max(numbers.last().copied().unwrap_or(0));
     let mut head = Head { last_segment, ..stored_head };
     let mut recovery = WalRecovery::default();
-    // A crashed process may have left records that are readable but not yet durable.
-    directory.sync_file(&format_segment_path(name, last_segment))?;
 
     for number in head.first_segment..=last_segment {
         let codec =

@@ -1,5 +1,7 @@
 //! A seeded certified history, with the answers that a naive ledger gives for it.
 
+use std::sync::LazyLock;
+
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_storage::{HistoryEntry, SavedUpdate};
 use quorumsync_types::{
@@ -11,6 +13,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const MAX_TTL_MS: u64 = 2_000;
+
+/// Fills one chunk segment and two manifest segments, all before its last snapshot.
+pub static MULTI_SEGMENT_HISTORY: LazyLock<History> = LazyLock::new(|| {
+    let shape =
+        Shape { checkpoint_count: 2_700, max_update_count: 44, window_length: 100, ..Shape::LARGE };
+    History::generate(1, shape)
+});
 
 pub struct Shape {
     pub account_count: u64,

@@ -1,5 +1,6 @@
 //! Storage under power loss, full disks and damaged files, checked against a naive model.
 
+mod copies;
 mod crashes;
 mod damage;
 mod directory;

@@ -119,17 +119,19 @@ impl<'a> Node<'a> {
 
     fn repair_reported_damage(&mut self) -> Result<()> {
         while let Some(&damage) = self.reader.list_damage().first() {
-            match damage {
-                Damage::Manifest(number) => {
-                    let window =
-                        self.history.windows.iter().find(|window| window.last_number() >= number);
-                    self.writer.append_window(window.unwrap())?;
-                }
-                Damage::Chunk(position) => {
-                    self.writer.write_chunk(self.history.get_chunk(position))?
-                }
-            }
+            self.repair_item(damage)?;
         }
         Ok(())
+    }
+
+    pub fn repair_item(&mut self, damage: Damage) -> Result<()> {
+        match damage {
+            Damage::Manifest(number) => {
+                let window =
+                    self.history.windows.iter().find(|window| window.last_number() >= number);
+                self.writer.append_window(window.unwrap())
+            }
+            Damage::Chunk(position) => self.writer.write_chunk(self.history.get_chunk(position)),
+        }
     }
 }

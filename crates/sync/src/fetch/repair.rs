@@ -10,6 +10,8 @@ use crate::{DamageList, Job, events::Events, tuning::TUNING};
 #[derive(Debug, Default)]
 pub(crate) struct Repairer {
     pub damaged_item_count: usize,
+    /// The negation of [`crate::StoreReport::is_history_complete`].
+    pub may_lack_history: bool,
     /// The damaged manifest from which a window is needed.
     pub first_manifest: Option<CheckpointNumber>,
     listed_chunks: Vec<ChunkPosition>,

@@ -114,6 +114,7 @@ impl SyncMachine {
         self.advertiser.handle_report(&report);
         self.set_pruned_through(report.pruned_through);
         self.repairer.damaged_item_count = report.damaged_item_count;
+        self.set_history_complete(report.is_history_complete);
     }
 
     pub(super) fn advance_downloads(&mut self) {

@@ -17,7 +17,7 @@ impl SyncMachine {
     /// Returns a monotonic time before which no checkpoint beyond the stored one was certified: the
     /// send time of the newest satisfied probe. Authorities send no probes.
     pub fn get_fresh_time(&self) -> Option<Duration> {
-        self.freshness.fresh_at().filter(|_| self.get_forked_at().is_none())
+        self.freshness.fresh_at().filter(|_| self.may_answer_reads())
     }
 
     /// Like [`Self::get_fresh_time`], on both clocks. They can both miss a pause, so there is no
@@ -29,12 +29,21 @@ impl SyncMachine {
             self.certificates.get_newest().map_or(0, |newest| newest.header.timestamp_ms);
         let lag_ms = certified_time_ms.saturating_sub(self.state.progress.stored.timestamp_ms);
         let is_plausible = Duration::from_millis(lag_ms) <= age + TUNING.probe_timeout;
-        (is_plausible && self.get_forked_at().is_none()).then_some(reading)
+        (is_plausible && self.may_answer_reads()).then_some(reading)
     }
 
     /// Returns the newest certificate that a mirror has sent to this authority, for its other machine.
     pub fn get_received_certificate(&self) -> Option<&VerifiedCertificate> {
         self.certificates.get_received()
+    }
+
+    fn may_answer_reads(&self) -> bool {
+        self.get_forked_at().is_none() && !self.repairer.may_lack_history
+    }
+
+    /// Sets the [`crate::StoreReport::is_history_complete`] that holds until the next report.
+    pub fn set_history_complete(&mut self, is_complete: bool) {
+        self.repairer.may_lack_history = !is_complete;
     }
 
     /// Returns a checkpoint of which this replica has met two versions. The node must then answer
@@ -111,6 +120,7 @@ impl SyncMachine {
             }
             Some(_) if self.is_next_checkpoint_pruned() => Some(BehindCause::PeersPruned),
             Some(BehindCause::CatchingUp) if !is_gaining() => Some(BehindCause::NotGaining),
+            None if self.repairer.may_lack_history => Some(BehindCause::IncompleteHistory),
             cause => cause,
         }
     }

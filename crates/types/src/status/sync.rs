@@ -69,6 +69,7 @@ pub enum BehindCause {
     DiskFull,
     PeersPruned,
     AwaitingSnapshot,
+    IncompleteHistory,
 }
 
 impl fmt::Display for BehindCause {
@@ -80,6 +81,7 @@ impl fmt::Display for BehindCause {
             Self::DiskFull => "the disk is full",
             Self::PeersPruned => "every reachable peer has pruned the next checkpoint",
             Self::AwaitingSnapshot => "obtaining a snapshot from peers",
+            Self::IncompleteHistory => "checking the stored history and fetching what it lacks",
         })
     }
 }

@@ -160,6 +160,7 @@ impl SnapshotFile {
     /// Returns `None` if the columns are damaged.
     pub(super) fn load_state(&self, genesis: &Genesis) -> Result<Option<Replay>> {
         let Some(file) = self.open_readable()? else { return Ok(None) };
+        file.adopt_content()?;
         let mut balances = vec![0_u64; self.header.account_count as usize];
         let mut keys = vec![PublicKey::default(); self.opened_key_count];
         let [balances_offset, keys_offset, _] = self.get_column_offsets();

@@ -1,0 +1,232 @@
+//! Establishes after each start that the logs hold the history that the start did not replay.
+//!
+//! A copy of a running node has each file from another moment, so no file proves anything about
+//! another one. A log segment therefore carries its own *seal*, which is written once its content
+//! is durable. A start verifies the content of only those segments that lack a valid seal.
+
+use std::collections::VecDeque;
+
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, MAX_WINDOW_MANIFESTS};
+
+use super::{
+    Damage, StoreReader,
+    chunk_log::{self, ChunkSlot},
+    damage::MAX_REPORT_COUNT,
+    manifest_log,
+};
+use crate::{
+    StorageError,
+    error::{Result, ignore_disk_full, skip_unavailable},
+};
+
+/// The manifests, chunks and seals that one step reads or writes. New checkpoints wait for a step.
+const ITEMS_PER_STEP: u64 = 1024;
+/// What opening and syncing a file counts as.
+const ITEMS_PER_FILE: u64 = 16;
+
+#[derive(Clone, Copy)]
+enum Segment {
+    Manifests(u64),
+    Chunks(u64),
+}
+
+/// The verification of one chunk segment, which can take several steps.
+struct ChunkScan {
+    next: CheckpointNumber,
+    is_intact: bool,
+}
+
+pub(super) struct CompletenessCheck {
+    /// The snapshot from which the start replayed.
+    last: CheckpointHeader,
+    unchecked: VecDeque<Segment>,
+    /// Segments with reported damage, which are checked again after its repair.
+    incomplete: Vec<Segment>,
+    /// The progress within the first unchecked segment.
+    chunk_scan: Option<ChunkScan>,
+    step_item_count: u64,
+}
+
+impl CompletenessCheck {
+    pub(super) fn new(base: &CheckpointHeader, last: CheckpointHeader) -> Self {
+        let manifests = manifest_log::list_segments(base.number, last.number);
+        let chunks = chunk_log::list_segments(base, &last);
+        let unchecked = manifests.map(Segment::Manifests).chain(chunks.map(Segment::Chunks));
+        Self {
+            last,
+            unchecked: unchecked.collect(),
+            incomplete: Vec::new(),
+            chunk_scan: None,
+            step_item_count: 0,
+        }
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.unchecked.is_empty() && self.incomplete.is_empty()
+    }
+
+    /// Reports what is missing as damage, and tells whether the next step can follow at once.
+    pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<bool> {
+        let damage = &reader.shared.damage;
+        if damage.is_repaired() {
+            self.unchecked.extend(self.incomplete.drain(..));
+        }
+        self.step_item_count = 0;
+        while damage.len() < MAX_REPORT_COUNT / 2
+            && let Some(&segment) = self.unchecked.front()
+        {
+            let is_intact = match segment {
+                _ if self.step_item_count >= ITEMS_PER_STEP => None,
+                Segment::Manifests(number) => Some(self.check_manifests(reader, number)?),
+                Segment::Chunks(number) => self.check_chunks(reader, number)?,
+            };
+            let Some(is_intact) = is_intact else { return Ok(true) };
+            self.step_item_count += ITEMS_PER_FILE;
+            self.incomplete.extend(self.unchecked.pop_front().filter(|_| !is_intact));
+        }
+        Ok(false)
+    }
+
+    /// Tells whether `segment` holds all its manifests, and the log a certificate for each.
+    fn check_manifests(&mut self, reader: &StoreReader, segment: u64) -> Result<bool> {
+        let (manifests, base) = (&reader.shared.manifests, reader.get_pruned_through());
+        let (first, segment_last) = manifest_log::get_segment_numbers(segment).into_inner();
+        let last = segment_last.min(self.last.number);
+        manifests.adopt_segment(segment)?;
+        if last <= base || manifests.is_sealed(segment, base)? {
+            return Ok(true);
+        }
+        let (mut number, mut is_intact) =
+            (find_window_start(reader, first.max(base.next()))?, true);
+        self.step_item_count += last.0 - number.0;
+        while number <= last {
+            match reader.read_through_certificate(number, reader.read_window_entries(number)) {
+                Ok((window, _)) => number.0 += window.len() as u64,
+                Err(StorageError::Unavailable { number: damaged, .. }) => {
+                    (number, is_intact) = (damaged.next(), false)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if is_intact {
+            sync_repairs(reader)?;
+            if last == segment_last {
+                ignore_disk_full(manifests.write_seal(segment, base))?;
+            }
+        }
+        Ok(is_intact)
+    }
+
+    /// Tells whether `segment` holds all its chunks; `None` if the step ends before that is known.
+    fn check_chunks(&mut self, reader: &StoreReader, segment: u64) -> Result<Option<bool>> {
+        let (chunks, base) = (&reader.shared.chunks, reader.get_index().base);
+        let scan = self.chunk_scan.take();
+        if !chunk_log::list_segments(&base, &self.last).contains(&segment) {
+            return Ok(Some(true));
+        }
+        let mut scan = match scan {
+            Some(scan) => scan,
+            None => {
+                chunks.adopt_segment(segment)?;
+                let sealed_through = chunks.read_sealed_through(segment, base.number)?;
+                if sealed_through >= self.last.number {
+                    return Ok(Some(true));
+                }
+                let first = self.find_first_checkpoint(reader, segment, sealed_through);
+                let Some(next) = skip_unavailable(first)? else { return Ok(Some(false)) };
+                ChunkScan { next, is_intact: true }
+            }
+        };
+        scan.next = scan.next.max(base.number.next());
+        while self.step_item_count < ITEMS_PER_STEP {
+            let Some(manifest) = skip_unavailable(reader.require_manifest(scan.next))? else {
+                return Ok(Some(false));
+            };
+            self.step_item_count += 1 + manifest.chunks.len() as u64;
+            for slot in ChunkSlot::list_slots(&manifest) {
+                if slot.get_segment() == segment && chunks.read_uncached(&slot)?.is_none() {
+                    reader.report_missing(Damage::Chunk(slot.position));
+                    scan.is_intact = false;
+                }
+            }
+            if !chunk_log::list_segments(&manifest.header, &self.last).contains(&segment) {
+                if scan.is_intact {
+                    sync_repairs(reader)?;
+                    if segment < chunk_log::get_next_segment(&self.last) {
+                        ignore_disk_full(chunks.write_seal(segment, base.number, &self.last))?;
+                    }
+                }
+                return Ok(Some(scan.is_intact));
+            }
+            scan.next = scan.next.next();
+        }
+        self.chunk_scan = Some(scan);
+        Ok(None)
+    }
+
+    /// Finds the first checkpoint after `preceding` with which the chunk log reaches `segment`.
+    fn find_first_checkpoint(
+        &self,
+        reader: &StoreReader,
+        segment: u64,
+        mut preceding: CheckpointNumber,
+    ) -> Result<CheckpointNumber> {
+        let mut first = self.last.number;
+        while preceding.next() < first {
+            let middle = CheckpointNumber(preceding.0.midpoint(first.0));
+            if chunk_log::get_next_segment(&reader.read_header(middle)?) >= segment {
+                first = middle;
+            } else {
+                preceding = middle;
+            }
+        }
+        Ok(first)
+    }
+}
+
+/// Returns the checkpoint that follows the last certificate before `number`. The manifests from
+/// there on depend on a later certificate, even if their own segment is sealed.
+fn find_window_start(
+    reader: &StoreReader,
+    mut number: CheckpointNumber,
+) -> Result<CheckpointNumber> {
+    let limit = CheckpointNumber(number.0.saturating_sub(MAX_WINDOW_MANIFESTS as u64));
+    while number.previous() > limit.max(reader.get_pruned_through())
+        && let Some(entry) = skip_unavailable(reader.read_entry(number.previous()))?
+        && entry.to_certificate().is_none()
+    {
+        number = number.previous();
+    }
+    Ok(number)
+}
+
+/// A repair is readable before it is durable.
+fn sync_repairs(reader: &StoreReader) -> Result<()> {
+    if reader.shared.damage.count_unsynced_repairs() > 0 {
+        reader.shared.sync_logs()?;
+    }
+    Ok(())
+}
+
+/// Seals the segments that the checkpoints after `sealed` have filled, and returns the last of
+/// those checkpoints. The store must be complete and without damage.
+pub(super) fn seal_segments(
+    reader: &StoreReader,
+    sealed: &CheckpointHeader,
+) -> Result<CheckpointHeader> {
+    let (shared, index) = (&reader.shared, reader.get_index());
+    let (base, stored) = (&index.base, &index.header);
+    let sealed = if sealed.number < base.number { base } else { sealed };
+    let manifest_segments = manifest_log::get_segment(sealed.number.next())
+        ..manifest_log::get_segment(stored.number.next());
+    // On a quiet ledger one chunk segment spans many manifests, which a start would have to read.
+    let includes_unfilled = !manifest_segments.is_empty();
+    for segment in manifest_segments {
+        shared.manifests.write_seal(segment, base.number)?;
+    }
+    let end_segment = chunk_log::get_next_segment(stored) + u64::from(includes_unfilled);
+    for segment in chunk_log::get_next_segment(sealed)..end_segment {
+        shared.chunks.write_seal(segment, base.number, stored)?;
+    }
+    Ok(*stored)
+}
