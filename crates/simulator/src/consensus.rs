@@ -15,7 +15,7 @@ use quorumsync_types::{
 };
 
 use crate::{
-    ADVERSARY_ACCOUNTS, Effect, HostIndex, Interceptor, InterceptorContext, InterceptorFactory,
+HostAction,    ADVERSARY_ACCOUNTS, Effect, HostIndex, Interceptor, InterceptorContext, InterceptorFactory,
     Plan, Process, Property, Report, Role, Simulation, Violation, Workload, checker::Checker,
     clients::Clients, convergence::Convergence,
 };
@@ -130,8 +130,8 @@ impl Workload for ConsensusWorkload<'_> {
             || self.plan.max_recovering_count.is_none_or(|max_count| other_count < max_count)
     }
 
-    fn observe_data_loss(&mut self, host: HostIndex, is_detectable: bool) {
-        self.checker.allow_data_loss(host, is_detectable);
+    fn observe_data_loss(&mut self, host: HostIndex, action: HostAction) {
+        self.checker.allow_data_loss(host, action);
     }
 
     fn observe_unfence(&mut self, host: HostIndex) {

@@ -62,8 +62,7 @@ impl<W: Workload> Simulation<W> {
             if !self.workload.can_lose_data(index) {
                 return Ok(());
             }
-            // An empty disk is always detected, so its authority must still never vote twice.
-            self.workload.observe_data_loss(index, matches!(action, WipeDisk));
+            self.workload.observe_data_loss(index, action);
             self.statistics.add_count("disks_damaged", 1);
         }
         let (host, rng) = (&mut self.hosts[index], &mut self.scheduler.rng);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumsync_types::{CheckpointNumber, Envelope, Identity, Message, encoded_len};
 
-use crate::{
+use crate::{HostAction, 
     Effect, HostIndex, Interceptor, InterceptorContext, Process, SizeOnlyStore, Violation,
 };
 
@@ -38,7 +38,7 @@ pub trait Workload {
         true
     }
 
-    fn observe_data_loss(&mut self, _host: HostIndex, _is_detectable: bool) {}
+    fn observe_data_loss(&mut self, _host: HostIndex, _action: HostAction) {}
 
     fn observe_unfence(&mut self, _host: HostIndex) {}
 

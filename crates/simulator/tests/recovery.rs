@@ -255,7 +255,7 @@ fn add_loss_of_quorum(plan: &mut Plan, time_ms: u64) -> u64 {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
-    assert_ledger_resumes(|plan, time_ms| {
+    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
         let time_ms = add_loss_of_quorum(plan, time_ms);
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
@@ -377,9 +377,10 @@ fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
 
 #[test]
 fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
-    assert_ledger_resumes(|plan, time_ms| {
+    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
         add_actions(plan, time_ms, 1..4, &[BackUpDisk]);
-        add_actions(plan, 15_000, 1..4, &[RestoreDisk]);
+        let loss_time_ms = 15_000 + time_ms - compute_fault_time_ms(plan.seed);
+        add_actions(plan, loss_time_ms, 1..4, &[RestoreDisk]);
         // They hear of the newer checkpoints at once, and can fetch them only later.
         let streams =
             (1..4).flat_map(|host| [Lane::Live, Lane::Bulk].map(|lane| ([0, host], lane)));

@@ -20,7 +20,7 @@ use quorumsync_types::{
 };
 
 use self::{freshness::FreshnessChecker, replica::ReplicaChecker, votes::VoteChecker};
-use crate::{HostIndex, Plan, Property, Role, Violation, report::ensure};
+use crate::{HostAction, HostIndex, Plan, Property, Role, Violation, report::ensure};
 
 pub(crate) struct Checker {
     pub history: History,
@@ -41,7 +41,7 @@ pub(crate) struct Checker {
 struct HonestHost {
     node: NodeId,
     replica: ReplicaChecker,
-    /// The highest checkpoint that this host has stored since its disk was last wiped.
+    /// The highest checkpoint that this host has stored since its disk was last replaced.
     max_stored_through: CheckpointNumber,
     last_notarize_time: Duration,
     votes: VoteChecker,
@@ -89,15 +89,15 @@ impl Checker {
         self.freshness.get_certified_through()
     }
 
-    pub fn allow_data_loss(&mut self, index: HostIndex, is_detectable: bool) {
+    pub fn allow_data_loss(&mut self, index: HostIndex, action: HostAction) {
         let Some(host) = &mut self.hosts[index] else { return };
         host.replica.allow_data_loss();
-        // Only a wipe is always detectable, and only a wipe is certain to remove the store.
-        if is_detectable {
+        if matches!(action, HostAction::WipeDisk | HostAction::RestoreDisk) {
             host.max_stored_through = CheckpointNumber::GENESIS;
         }
         if host.node.is_authority() {
-            host.votes.record_data_loss(is_detectable);
+            // An empty disk is always detected, so its authority must still never vote twice.
+            host.votes.record_data_loss(matches!(action, HostAction::WipeDisk));
             self.rolled_back_hosts.insert(index);
         }
     }
