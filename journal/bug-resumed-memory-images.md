@@ -13,8 +13,10 @@ the image accepts before it notices.
 **Attempts.** Repeating the check after more than f lost connections would stop an authority that reaches only f peers and votes through them.
 Counting a new connection after 20 s failed `authorities_restored_one_at_a_time_cannot_fork_the_ledger`: soon after a
 start, few connections counted, and a partition stopped six of seven authorities. A new connection now counts once f old ones have answered a later request.
+The tester's case still forked with that: the first image kept its silent connection to the second, and stayed ready until that one resumed.
+So an authority that has lost more than f connections is not ready until f old ones answer.
 
-**Tests.** `authority_whose_connections_are_all_replaced_*` and `copies_of_one_process_*` in `authority/tests/authority/recovery.rs`.
+**Tests.** `authority_whose_connections_are_all_replaced_*`, `authority_that_loses_more_than_f_connections_*` and `copies_of_one_process_*` in `authority/tests/authority/recovery.rs`.
 
 **Cost.** An isolated authority shows `starting` and refuses updates. After all connections of a committee fail, the ledger resumes 3 s later.
 

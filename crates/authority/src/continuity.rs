@@ -4,9 +4,12 @@
 //! or one that was reverted with it, can continue one. The image is itself among the f faulty
 //! authorities, so f surviving connections show that a process is no image.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use quorumsync_types::{AuthorityIndex, Committee};
+
+/// Faulty peers can keep the last old connections open without answering a challenge.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Its sets hold the peers of control connections.
 pub(crate) struct ContinuityMonitor {
@@ -15,6 +18,8 @@ pub(crate) struct ContinuityMonitor {
     connected: BTreeSet<AuthorityIndex>,
     /// Connected since the current start check, or confirmed by a challenge.
     surviving: BTreeSet<AuthorityIndex>,
+    /// Set from the loss of more than f connections until a challenge shows that the rest are alive.
+    confirmation_deadline: Option<Duration>,
     challenge: Option<Challenge>,
 }
 
@@ -33,7 +38,28 @@ impl ContinuityMonitor {
             min_surviving_count: committee.max_faulty().max(1),
             connected: BTreeSet::new(),
             surviving: BTreeSet::new(),
+            confirmation_deadline: None,
             challenge: None,
+        }
+    }
+
+    pub fn is_unconfirmed(&self) -> bool {
+        self.confirmation_deadline.is_some()
+    }
+
+    pub fn has_timed_out(&self, now: Duration) -> bool {
+        self.confirmation_deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    /// Prepares for a new start check.
+    pub fn reset_tracking(&mut self) {
+        (self.surviving, self.confirmation_deadline, self.challenge) = Default::default();
+        self.track_connected_quorum();
+    }
+
+    fn track_connected_quorum(&mut self) {
+        if self.connected.len() + 1 >= self.quorum {
+            self.start_tracking();
         }
     }
 
@@ -46,29 +72,30 @@ impl ContinuityMonitor {
 
     /// Records that the connection to `peer` was closed, opened or replaced. Returns whether too few
     /// have survived.
-    pub fn record_change(&mut self, peer: AuthorityIndex, is_open: bool) -> bool {
-        let is_broken =
-            self.surviving.remove(&peer) && self.surviving.len() < self.min_surviving_count;
-        if is_broken {
-            (self.surviving, self.challenge) = (BTreeSet::new(), None);
+    pub fn record_change(&mut self, now: Duration, peer: AuthorityIndex, is_open: bool) -> bool {
+        self.connected.remove(&peer);
+        self.connected.extend(is_open.then_some(peer));
+        let was_surviving = self.surviving.remove(&peer);
+        if was_surviving && self.surviving.len() < self.min_surviving_count {
+            return true;
+        }
+        if was_surviving && self.surviving.len() + 1 < self.quorum {
+            self.confirmation_deadline.get_or_insert(now + CONFIRMATION_TIMEOUT);
+            self.challenge = None;
         } else if let Some(challenge) = &mut self.challenge {
             challenge.candidates.remove(&peer);
         }
-        self.connected.remove(&peer);
-        self.connected.extend(is_open.then_some(peer));
-        if self.connected.len() + 1 >= self.quorum {
-            self.start_tracking();
-        }
-        is_broken
+        self.track_connected_quorum();
+        false
     }
 
-    /// Returns the recipients and the nonce of the requests that would confirm newer connections.
+    /// Returns the recipients and the nonce of the requests that would confirm the open connections.
     pub fn create_challenges(
         &mut self,
         generate_nonce: impl FnOnce() -> u64,
     ) -> Vec<(AuthorityIndex, u64)> {
         let candidates = &self.connected - &self.surviving;
-        if candidates.is_empty() || self.surviving.is_empty() {
+        if (candidates.is_empty() && !self.is_unconfirmed()) || self.surviving.is_empty() {
             self.challenge = None;
             return Vec::new();
         }
@@ -91,7 +118,7 @@ impl ContinuityMonitor {
             && challenge.responders.len() >= self.min_surviving_count
         {
             self.surviving.append(&mut challenge.candidates);
-            self.challenge = None;
+            (self.confirmation_deadline, self.challenge) = (None, None);
         }
     }
 }

@@ -15,9 +15,9 @@ use quorumsync_types::{
 };
 
 use crate::{
-HostAction,    ADVERSARY_ACCOUNTS, Effect, HostIndex, Interceptor, InterceptorContext, InterceptorFactory,
-    Plan, Process, Property, Report, Role, Simulation, Violation, Workload, checker::Checker,
-    clients::Clients, convergence::Convergence,
+    ADVERSARY_ACCOUNTS, Effect, HostAction, HostIndex, Interceptor, InterceptorContext,
+    InterceptorFactory, Plan, Process, Property, Report, Role, Simulation, Violation, Workload,
+    checker::Checker, clients::Clients, convergence::Convergence,
 };
 
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use quorumsync_types::{CheckpointNumber, Envelope, Identity, Message, encoded_len};
 
-use crate::{HostAction, 
-    Effect, HostIndex, Interceptor, InterceptorContext, Process, SizeOnlyStore, Violation,
+use crate::{
+    Effect, HostAction, HostIndex, Interceptor, InterceptorContext, Process, SizeOnlyStore,
+    Violation,
 };
 
 /// Selects the source of checkpoints, the store and the attackers of a [`crate::Simulation`], and

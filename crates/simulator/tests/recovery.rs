@@ -164,7 +164,7 @@ fn assert_ledger_resumes(add_faults: impl Fn(&mut Plan, u64)) {
     }
 }
 
-/// For faults that delete every copy of a checkpoint whose signatures are in flight. That window
+/// For faults that delete every signer's record of a checkpoint before it is stored. That window
 /// is at most one link delay and a few disk and thread latencies, so a seed that hits it must resume
 /// without any loss on both sides of it.
 fn assert_ledger_resumes_outside_signature_window(add_faults: impl Fn(&mut Plan, u64)) {

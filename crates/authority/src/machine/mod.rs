@@ -262,7 +262,7 @@ impl Authority {
     /// Repairs the effect of any lost message or failed job.
     fn run_retries(&mut self) {
         self.pacing.update_slowdown(self.now.monotonic);
-        self.send_recovery_requests();
+        self.retry_recovery();
         self.recent_updates.remove_expired(self.now.monotonic);
         self.retry_checkpoints();
         if self.heights.is_ledger_current() {

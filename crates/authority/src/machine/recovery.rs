@@ -98,6 +98,7 @@ impl Authority {
     /// Whether this authority has stopped counting among the f faulty ones, however old its disk was.
     pub fn is_ready(&self) -> bool {
         self.is_active()
+            && !self.recovery.continuity.is_unconfirmed()
             && matches!(self.recovery.nonce_state, NonceState::Stored(write) if self.writes.is_durable(write))
     }
 
@@ -113,6 +114,7 @@ impl Authority {
                 Ok(height) if self.has_reached(height) => RecoveryStep::AwaitingNonce,
                 Ok(_) => RecoveryStep::AwaitingFinalization,
             },
+            _ if self.recovery.continuity.is_unconfirmed() => RecoveryStep::AwaitingQuorum,
             (_, NonceState::Unordered) if self.heights.is_ledger_current() => {
                 RecoveryStep::AwaitingNonce
             }
@@ -171,11 +173,27 @@ impl Authority {
         self.recovery.certificate_deadline = None;
     }
 
-    /// Recovers again, as after a restart, if this process may be an old memory image.
     pub(super) fn check_continuity(&mut self, peer: AuthorityIndex, is_connected: bool) {
-        if !self.recovery.continuity.record_change(peer, is_connected) {
-            return;
+        let continuity = &mut self.recovery.continuity;
+        let was_unconfirmed = continuity.is_unconfirmed();
+        if continuity.record_change(self.now.monotonic, peer, is_connected) {
+            self.restart_recovery();
+        } else if continuity.is_unconfirmed() && !was_unconfirmed {
+            self.send_recovery_requests();
         }
+    }
+
+    pub(super) fn retry_recovery(&mut self) {
+        if self.recovery.continuity.has_timed_out(self.now.monotonic) {
+            self.restart_recovery();
+        } else {
+            self.send_recovery_requests();
+        }
+    }
+
+    /// Recovers as after a restart, because this process may be an old memory image.
+    fn restart_recovery(&mut self) {
+        self.recovery.continuity.reset_tracking();
         tracing::info!("repeating the start check after losing the connections to the authorities");
         self.rng = ChaCha20Rng::from_seed((self.generate_seed)());
         let nonce = FenceNonce(self.rng.random());
@@ -197,7 +215,7 @@ impl Authority {
         self.recovery.phase = Phase::Fenced;
     }
 
-    pub(super) fn send_recovery_requests(&mut self) {
+    fn send_recovery_requests(&mut self) {
         if let NonceState::Unordered = self.recovery.nonce_state {
             self.broadcast_message(AuthorityMessage::Fence(self.recovery.nonce));
         }

@@ -307,9 +307,40 @@ fn authority_whose_connections_are_all_replaced_repeats_its_start_check_with_a_n
     node.answer_start_check(&[(1, 1), (2, 2)]);
     assert_inactive(&mut node, AuthorityPhase::Starting);
     assert!(node.list_verdicts().is_empty());
-    assert_ne!(collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0], old_nonce);
+    assert_ne!(
+        collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce).pop().unwrap(),
+        old_nonce
+    );
     node.finalize_cut(node.create_cut(&[]));
     assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 2 }, false)]);
+}
+
+#[test]
+fn authority_that_loses_more_than_f_connections_is_not_ready_until_an_old_one_answers() {
+    let mut node = Node::new().restart();
+    node.pass_start_check();
+    connect_peers(&mut node, &[1, 2, 3]);
+    node.advance_ms(500);
+    node.answer_start_check(&[(1, 1)]);
+    let nonce = collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0];
+    node.finalize_cut(Cut { fences: vec![nonce], ..node.create_cut(&[]) });
+    let vote = node.list_checkpoint_votes().pop().unwrap();
+    (1..=2).for_each(|sender| node.receive_vote(sender, vote));
+    connect_peers(&mut node, &[1, 1]);
+    assert!(node.machine.is_ready());
+
+    connect_peers(&mut node, &[2]);
+    node.answer_start_check(&[(1, 2), (2, 2)]);
+    assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingQuorum));
+    node.answer_start_check(&[(3, 2)]);
+    assert!(node.machine.is_ready());
+
+    // A silent peer on the last old connection only delays a new start check.
+    connect_peers(&mut node, &[1, 2]);
+    node.advance_ms(10_500);
+    assert_eq!(node.get_status().phase, AuthorityPhase::Starting);
+    node.answer_start_check(&[(1, 2), (2, 2)]);
+    assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingNonce));
 }
 
 #[test]
