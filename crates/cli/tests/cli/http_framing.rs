@@ -5,7 +5,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::fixture::{Cluster, MIRROR};
+use crate::fixture::{Cluster, MIRROR, TIMEOUT};
 
 const BODY: &str = r#"{"accounts": [1]}"#;
 const HEADER: &str = "POST /v1/balances?at_least=0 HTTP/1.1\r\n\
@@ -53,4 +53,14 @@ async fn a_client_that_half_closes_gets_its_reply() {
     stream.shutdown().await.unwrap();
     let reply = read_reply(stream).await;
     assert!(reply.contains(r#""code":"behind""#), "{reply:?}");
+}
+
+#[tokio::test]
+async fn a_stream_ends_when_its_client_closes_and_not_at_a_failed_write() {
+    let cluster = Cluster::start();
+    let mut stream = TcpStream::connect(cluster.load_settings(MIRROR).http_address).await.unwrap();
+    stream.write_all(b"GET /v1/checkpoints/stream?from=1 HTTP/1.1\r\n\r\n").await.unwrap();
+    stream.shutdown().await.unwrap();
+    let reply = tokio::time::timeout(TIMEOUT, read_reply(stream)).await.unwrap();
+    assert!(reply.contains(r#""checkpoint":1,"#) && !reply.contains("error"), "{reply}");
 }

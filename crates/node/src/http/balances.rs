@@ -1,11 +1,14 @@
 //! Balance routes.
 
+use std::ops::ControlFlow;
+
 use axum::Json;
 use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
     Consistency, ReadContext, ReadQuery,
 };
-use quorumsync_types::AccountId;
+use quorumsync_storage::Balances;
+use quorumsync_types::{AccountId, CheckpointNumber};
 
 use super::{
     caller::Caller,
@@ -65,10 +68,7 @@ async fn read_balances(
     caller.wait_for_consistency(consistency).await?;
     let requested = accounts.clone();
     let (read, proof) = match consistency {
-        Consistency::AsOf(number) => (
-            caller.read_store(move |store| store.read_balances_as_of(number, &requested)).await?,
-            None,
-        ),
+        Consistency::AsOf(number) => (read_balances_as_of(caller, number, requested).await?, None),
         _ if query.proof => {
             // The store has no certificate of genesis, or of the snapshot that it started from.
             let oldest = caller.context.store.get_pruned_through().next();
@@ -89,4 +89,22 @@ async fn read_balances(
         balances: accounts.into_iter().zip(read.balances).map(to_entry).collect(),
         proof,
     })
+}
+
+/// Each step is a read of its own, so that other clients' reads run in between.
+async fn read_balances_as_of(
+    caller: &Caller,
+    number: CheckpointNumber,
+    accounts: Vec<AccountId>,
+) -> HttpResult<Balances> {
+    let mut step =
+        caller.read_store(move |store| store.start_balance_search(number, &accounts)).await?;
+    loop {
+        match step {
+            ControlFlow::Break(balances) => return Ok(balances),
+            ControlFlow::Continue(search) => {
+                step = caller.read_store(|store| store.continue_balance_search(search)).await?
+            }
+        }
+    }
 }

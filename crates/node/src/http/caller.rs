@@ -1,6 +1,6 @@
 //! Charges the resources that a request uses to its client.
 
-use std::{ops::Deref, sync::Arc};
+use std::{ops::Deref, sync::Arc, time::Duration};
 
 use axum::{
     extract::{FromRef, FromRequestParts},
@@ -17,6 +17,9 @@ use super::{
     limits::MAX_TOTAL_REPLY_BYTES,
     state::ApiState,
 };
+
+/// Ends the wait for a hung disk before the client library's timeout does.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The node's state on behalf of one authenticated client.
 pub(super) struct Caller {
@@ -77,12 +80,15 @@ impl Caller {
         let limits = &self.limits;
         let permit = self.acquire_permit(&limits.queued_reads, 1, "disk reads")?;
         let store = self.context.store.clone();
-        let task = limits.read_pool.start_read(self.connection.client, move || {
+        let task = limits.read_pool.run_read(self.connection.client, READ_TIMEOUT, move || {
             let _permit = permit;
             read(&store)
         });
         task.await
             .map_err(HttpError::from_internal_error)?
+            .ok_or_else(|| {
+                self.create_behind_error(format!("a disk read did not end within {READ_TIMEOUT:?}"))
+            })?
             .map_err(|error| self.convert_storage_error(error))
     }
 

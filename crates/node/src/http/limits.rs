@@ -16,7 +16,8 @@ pub(super) struct ClientLimits {
     pub streams: FairLimit,
     pub read_ahead: FairLimit,
     pub queued_reads: FairLimit,
-    /// One worker per core, which leaves the protocol tasks their share of the processors and the disk.
+    /// One worker per core, which leaves the protocol tasks their share of the processors and the disk,
+    /// and one that the busiest client cannot take.
     pub read_pool: ReadPool,
 }
 
@@ -30,7 +31,7 @@ impl ClientLimits {
             // One client gets half, which with a stream's own read occupies every core.
             read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(core_count - 1)),
             queued_reads: FairLimit::new(MAX_QUEUED_READS),
-            read_pool: ReadPool::new(core_count),
+            read_pool: ReadPool::new(core_count + 1),
         }
     }
 }

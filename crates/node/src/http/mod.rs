@@ -4,6 +4,7 @@ mod authentication;
 mod balances;
 mod caller;
 mod checkpoints;
+mod client_input;
 mod consistency;
 mod error;
 mod extract;

@@ -1,8 +1,10 @@
 //! Runs clients' blocking reads in turn.
 
 use std::{
+    collections::HashMap,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -24,17 +26,36 @@ pub(super) struct ReadPool {
 struct PoolState {
     jobs: FairQueue<ClientId, Job>,
     free_worker_count: usize,
+    /// Holds no zero.
+    running_counts: HashMap<ClientId, usize>,
+    max_running_count: usize,
 }
 
 impl ReadPool {
+    /// Of several workers, one client may occupy all but one.
     pub fn new(worker_count: usize) -> Self {
         let jobs = FairQueue::new(FairQueueLimits { max_items: usize::MAX, max_cost: u64::MAX });
-        let state = Arc::new(Mutex::new(PoolState { jobs, free_worker_count: worker_count }));
+        let state = Arc::new(Mutex::new(PoolState {
+            jobs,
+            free_worker_count: worker_count,
+            running_counts: HashMap::new(),
+            max_running_count: worker_count.max(2) - 1,
+        }));
         Self { state, runtime: Handle::current() }
     }
 
+    /// Returns `None` after `timeout`, which includes the wait for a worker.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        timeout: Duration,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<Option<T>, oneshot::error::RecvError> {
+        tokio::time::timeout(timeout, self.start_read(client, read)).await.ok().transpose()
+    }
+
     /// The receiver fails if `read` panics. Dropping it cancels a read that has not started.
-    pub fn start_read<T: Send + 'static>(
+    fn start_read<T: Send + 'static>(
         &self,
         client: ClientId,
         read: impl FnOnce() -> T + Send + 'static,
@@ -51,8 +72,10 @@ impl ReadPool {
             drop(state);
             let pool = self.clone();
             self.runtime.spawn_blocking(move || {
-                while let Some(job) = pool.take_job() {
+                let mut finished_client = None;
+                while let Some((client, job)) = pool.take_job(finished_client) {
                     drop(catch_unwind(AssertUnwindSafe(job)));
+                    finished_client = Some(client);
                 }
             });
         }
@@ -60,9 +83,18 @@ impl ReadPool {
     }
 
     /// Frees the calling worker if there is no job.
-    fn take_job(&self) -> Option<Job> {
+    fn take_job(&self, finished_client: Option<ClientId>) -> Option<(ClientId, Job)> {
         let mut state = self.state.lock();
-        let job = state.jobs.pop().map(|(_, job)| job);
+        let PoolState { jobs, running_counts, max_running_count, .. } = &mut *state;
+        if let Some(client) = finished_client
+            && let Some(count @ 2..) = running_counts.remove(&client)
+        {
+            running_counts.insert(client, count - 1);
+        }
+        let job = jobs.pop_if(|client, _| running_counts.get(client) < Some(max_running_count));
+        if let Some((client, _)) = &job {
+            *running_counts.entry(*client).or_default() += 1;
+        }
         state.free_worker_count += usize::from(job.is_none());
         job
     }
@@ -70,9 +102,33 @@ impl ReadPool {
 
 #[cfg(test)]
 mod tests {
-    use std::{net::Ipv4Addr, sync::mpsc, time::Duration};
+    use std::{net::Ipv4Addr, sync::mpsc};
 
     use super::*;
+
+    #[tokio::test]
+    async fn read_behind_a_hung_one_times_out() {
+        let (pool, client, timeout) =
+            (ReadPool::new(1), ClientId::Token([0; 32]), Duration::from_millis(10));
+        let (_sender, receiver) = mpsc::channel::<()>();
+        let _hung_read = pool.start_read(client, move || receiver.recv());
+        assert_eq!(pool.run_read(client, timeout, || ()).await, Ok(None));
+    }
+
+    #[tokio::test]
+    async fn one_client_cannot_occupy_every_worker() {
+        let pool = ReadPool::new(2);
+        let (_senders, _blocked_reads): (Vec<_>, Vec<_>) = (0..2)
+            .map(|_| {
+                let (sender, receiver) = mpsc::channel::<()>();
+                (sender, pool.start_read(ClientId::Token([0; 32]), move || receiver.recv()))
+            })
+            .unzip();
+        for _ in 0..3 {
+            let read = pool.start_read(ClientId::Token([1; 32]), || ());
+            tokio::time::timeout(Duration::from_secs(30), read).await.unwrap().unwrap();
+        }
+    }
 
     #[tokio::test]
     async fn clients_take_turns_after_a_panic_while_the_runtime_is_blocked() {

@@ -27,6 +27,7 @@ use tokio_util::{either::Either, task::LocalPoolHandle};
 
 use super::{
     authentication::{authenticate_request, identify_address},
+    client_input::ClientInput,
     count_cores,
     fair_limit::{ClientConnection, FairLimit},
     proxy_headers::forbid_caching,
@@ -92,6 +93,9 @@ impl HttpServer {
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+        let (reader, writer) = stream.into_split();
+        let input = ClientInput::new(reader);
+        let stream = tokio::io::join(input.clone(), writer);
         let tls = self.access_policy.borrow().tls.clone();
         let stream = match tls {
             Some(tls) => Either::Left(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??),
@@ -106,6 +110,7 @@ impl HttpServer {
                     request
                         .extensions_mut()
                         .insert(ClientConnection { client, ..connection.clone() });
+                    request.extensions_mut().insert(input.clone());
                     router.call(request).left_future()
                 }
                 Err(error) => future::ok(error.into_response()).right_future(),

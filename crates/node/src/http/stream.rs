@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{body::Body, http::header::CONTENT_TYPE, response::IntoResponse};
+use axum::{Extension, body::Body, http::header::CONTENT_TYPE, response::IntoResponse};
 use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use quorumsync_client::api::{
@@ -19,8 +19,8 @@ use quorumsync_types::{AccountId, CheckpointNumber};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    caller::Caller, error::HttpResult, extract::Query, fair_limit::Permit,
-    proxy_headers::NO_BUFFERING, updates::create_record,
+    caller::Caller, client_input::ClientInput, error::HttpResult, extract::Query,
+    fair_limit::Permit, proxy_headers::NO_BUFFERING, updates::create_record,
 };
 
 /// With no new checkpoint for about this long, the stream ends with `behind`.
@@ -40,6 +40,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 )]
 pub(super) async fn stream_checkpoints(
     caller: Caller,
+    Extension(input): Extension<ClientInput>,
     Query(query): Query<StreamQuery>,
 ) -> HttpResult<impl IntoResponse> {
     let first = CheckpointNumber(query.from);
@@ -64,7 +65,8 @@ pub(super) async fn stream_checkpoints(
             Err(error) => (encode_line(&StreamEvent::Error(error.0)), None),
         })
     });
-    let lines = stream::once(future::ready(first_line)).chain(later_lines);
+    let lines = stream::once(future::ready(first_line))
+        .chain(later_lines.take_until(input.wait_for_close()));
     Ok((
         [(CONTENT_TYPE, "application/x-ndjson"), NO_BUFFERING],
         Body::from_stream(lines.map(Ok::<_, Infallible>)),

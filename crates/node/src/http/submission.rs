@@ -10,7 +10,7 @@ use quorumsync_client::api::{
     SubmitResult,
 };
 use quorumsync_storage::{SavedUpdate, StoreReader, UpdateLookup};
-use quorumsync_types::{CheckpointNumber, UpdateView};
+use quorumsync_types::{CheckpointNumber, UpdateView, encode};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -57,17 +57,17 @@ pub(super) async fn post_updates(
     let should_wait = query.wait && !verdicts.iter().any(is_refused);
     let mut submission = Submission::new(&authority, bodies, verdicts);
     let deadline = Instant::now() + RECEIPT_TIMEOUT;
-    loop {
-        let searched_through = submission.find_saved_updates(&caller).await?;
-        let next_checkpoint = caller.sync.wait_until_stored(searched_through.next());
-        if !should_wait
-            || submission.unsaved.is_empty()
-            || timeout_at(deadline, next_checkpoint).await.is_err()
-        {
-            caller.check_not_forked()?;
-            return submission.into_reply(&caller).await.map(Json);
-        }
+    let mut searched_through = submission.find_saved_updates(&caller).await?;
+    while should_wait && !submission.unsaved.is_empty() {
+        let search = async {
+            caller.sync.wait_until_stored(searched_through.next()).await;
+            submission.find_saved_updates(&caller).await
+        };
+        let Ok(result) = timeout_at(deadline, search).await else { break };
+        searched_through = result?;
     }
+    caller.check_not_forked()?;
+    submission.into_reply(&caller).await.map(Json)
 }
 
 /// The progress of one request.
@@ -162,15 +162,27 @@ impl Submission {
         {
             return Err(error.clone().into());
         }
-        let mut proofs = Vec::new();
-        for (number, indexes) in saved {
-            let prove = move |store: &StoreReader| {
-                Ok(Base64::from_value(&store.prove_inclusion(number, &indexes)?))
-            };
-            proofs.push(caller.read_store(prove).await?);
-        }
+        let reads = saved.into_iter().map(|(number, indexes)| {
+            caller.read_store(move |store: &StoreReader| {
+                Ok(encode(&store.prove_inclusion(number, &indexes)?))
+            })
+        });
+        let proofs = collect_proofs(reads, |proof| caller.charge_reply(proof)).await?;
         Ok(SubmitReply { ledger_id: caller.context.committee.ledger_id(), results, proofs })
     }
+}
+
+/// Charges each proof before it reads the next, since the proofs can be a hundred times as large as
+/// their request.
+async fn collect_proofs(
+    reads: impl Iterator<Item = impl Future<Output = HttpResult<Vec<u8>>>>,
+    charge_reply: impl Fn(Bytes) -> HttpResult<Bytes>,
+) -> HttpResult<Vec<Base64>> {
+    let mut proofs = Vec::new();
+    for read in reads {
+        proofs.push(Base64(charge_reply(read.await?.into_boxed_slice().into())?));
+    }
+    Ok(proofs)
 }
 
 fn convert_rejection(rejection: &Rejection) -> ApiError {
@@ -185,4 +197,29 @@ fn convert_rejection(rejection: &Rejection) -> ApiError {
         Rejection::Unavailable => (ErrorCode::Unavailable, None),
     };
     ApiError { field: field.map(str::to_owned), ..ApiError::new(code, rejection) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::http::error::HttpError;
+
+    #[tokio::test]
+    async fn no_proof_is_read_beyond_the_share_of_its_client() {
+        let (read_count, free_bytes) = (Cell::new(0), Cell::new(250_usize));
+        let reads = (0..1_000).map(|_| async {
+            read_count.update(|count| count + 1);
+            Ok(vec![0; 100])
+        });
+        let charge_reply = |proof: Bytes| {
+            let remaining = free_bytes.get().checked_sub(proof.len());
+            free_bytes
+                .set(remaining.ok_or_else(|| HttpError::new(ErrorCode::RateLimited, "full"))?);
+            Ok(proof)
+        };
+        assert!(collect_proofs(reads, charge_reply).await.is_err());
+        assert_eq!(read_count.get(), 3);
+    }
 }

@@ -1,6 +1,10 @@
 //! Queries that use the history index: earlier balances, update status and account history.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    sync::Arc,
+};
 
 use quorumsync_ledger::LedgerError;
 use quorumsync_types::{
@@ -16,6 +20,8 @@ use crate::{StorageError, error::Result};
 /// An update is verified by hashing its whole chunk, so this bounds the cost of a page.
 const MAX_CHUNKS_PER_PAGE: usize = 32;
 const MAX_ENTRIES_PER_PAGE: usize = 10_000;
+/// About how many times one step of a [`BalanceSearch`] looks for an account in an index run.
+const MAX_LOOKUPS_PER_STEP: usize = 1_000;
 /// Finding one account in the index costs a tenth of scanning this many bytes of chunks. That bounds
 /// the waste when the accounts occur in every chunk.
 const BYTES_PER_LOOKUP: usize = 32 << 10;
@@ -54,6 +60,17 @@ pub struct HistoryPage {
     pub next: Option<UpdateLocation>,
 }
 
+/// A read of earlier balances. An account without later updates costs one lookup in every later
+/// index run, so the read proceeds in steps of bounded cost.
+pub struct BalanceSearch {
+    /// Has the latest balance of each account in `remaining`.
+    result: Balances,
+    /// The accounts with no later update so far, and their indexes in `result`.
+    remaining: BTreeMap<AccountId, Vec<usize>>,
+    index: Arc<IndexView>,
+    searched_run_count: usize,
+}
+
 impl StoreReader {
     /// Returns the balances at checkpoint `number`, which is at most `stored_through`.
     pub fn read_balances_as_of(
@@ -61,27 +78,77 @@ impl StoreReader {
         number: CheckpointNumber,
         accounts: &[AccountId],
     ) -> Result<Balances> {
-        let (latest, index) = {
+        let mut step = self.start_balance_search(number, accounts)?;
+        loop {
+            match step {
+                ControlFlow::Break(balances) => return Ok(balances),
+                ControlFlow::Continue(search) => step = self.continue_balance_search(search)?,
+            }
+        }
+    }
+
+    /// Takes the first step of [`Self::read_balances_as_of`].
+    pub fn start_balance_search(
+        &self,
+        number: CheckpointNumber,
+        accounts: &[AccountId],
+    ) -> Result<ControlFlow<Balances, BalanceSearch>> {
+        let (mut result, index) = {
             let published = self.shared.published.read();
             (published.get_balances(accounts), published.index.clone())
         };
-        if number == latest.header.number {
-            return Ok(latest);
+        if number == result.header.number {
+            return Ok(ControlFlow::Break(result));
         }
-        if number > latest.header.number {
+        if number > result.header.number {
             return Err(StorageError::NotStored { part: "balances", number });
         }
         index.check_retained(number.next())?;
-        let header = self.read_header(number)?;
-        let does_exist = |account: &AccountId| account.0 < header.account_count;
-        let existing = accounts.iter().copied().filter(does_exist).collect();
-        let earlier = index.find_earlier_balances(&self.shared.run_files, number, existing)?;
-        let select_balance = |(account, latest): (&AccountId, Option<u64>)| {
-            earlier.get(account).copied().or(latest).filter(|_| does_exist(account))
+        result.header = self.read_header(number)?;
+        let mut remaining = BTreeMap::<_, Vec<_>>::new();
+        for (result_index, &account) in accounts.iter().enumerate() {
+            if account.0 < result.header.account_count {
+                remaining.entry(account).or_default().push(result_index);
+            } else {
+                result.balances[result_index] = None;
+            }
+        }
+        self.continue_balance_search(BalanceSearch {
+            result,
+            remaining,
+            index,
+            searched_run_count: 0,
+        })
+    }
+
+    pub fn continue_balance_search(
+        &self,
+        mut search: BalanceSearch,
+    ) -> Result<ControlFlow<Balances, BalanceSearch>> {
+        let BalanceSearch { result, remaining, index, searched_run_count } = &mut search;
+        let number = result.header.number;
+        let runs = &index.get_runs_from(number.next())[*searched_run_count..];
+        let run_count = MAX_LOOKUPS_PER_STEP.div_ceil(remaining.len().max(1)).min(runs.len());
+        let is_last_step = run_count == runs.len();
+        let part = IndexView {
+            runs: runs[..run_count].into(),
+            recent: if is_last_step { index.recent.clone() } else { Vec::new() },
+            ..**index
         };
-        Ok(Balances {
-            header,
-            balances: accounts.iter().zip(latest.balances).map(select_balance).collect(),
+        let accounts = remaining.keys().copied().collect();
+        for (account, balance) in
+            part.find_earlier_balances(&self.shared.run_files, number, accounts)?
+        {
+            for result_index in remaining.remove(&account).into_iter().flatten() {
+                result.balances[result_index] = Some(balance);
+            }
+        }
+        *searched_run_count += run_count;
+        let is_complete = is_last_step || remaining.is_empty();
+        Ok(if is_complete {
+            ControlFlow::Break(search.result)
+        } else {
+            ControlFlow::Continue(search)
         })
     }
 

@@ -1,6 +1,6 @@
 //! A store without faults.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
 use quorumsync_ledger::{CheckpointBuilder, LedgerError};
 use quorumsync_storage::{
@@ -77,6 +77,25 @@ fn chunks_beyond_a_gap_are_served_and_kept_but_not_published() {
     assert_eq!(node.reader.read_chunk(gap).unwrap(), None);
     assert!(positions.iter().all(|&position| node.reader.has_chunk(position)));
     assert_eq!(node.reader.list_damage(), []);
+}
+
+#[test]
+fn earlier_balances_of_dormant_accounts_are_read_in_steps() {
+    let history = History::generate(4, Shape { account_count: 1_000, ..Shape::SMALL });
+    let mut node = Node::open_with_run_percent(&MemoryFileSystem::new(4), &history, 1).unwrap();
+    for window in &history.windows {
+        node.sync_through(window.last_number()).unwrap();
+    }
+    let accounts: Vec<_> = (0..1_000).map(AccountId).collect();
+    let mut step = node.reader.start_balance_search(CheckpointNumber(1), &accounts).unwrap();
+    let mut step_count = 1;
+    while let ControlFlow::Continue(search) = step {
+        step = node.reader.continue_balance_search(search).unwrap();
+        step_count += 1;
+    }
+    let balances = step.break_value().unwrap().balances;
+    assert_eq!(Vec::from_iter(balances.into_iter().flatten()), history.balances[1][..1_000]);
+    assert!(step_count > 1);
 }
 
 #[test]

@@ -1,0 +1,12 @@
+# Resends took over a gigabyte on an authority
+
+**Found by** an independent tester (a model). 300 requests of 48 KB, each with saved updates of 250 checkpoints, added
+1.2 to 1.4 GiB.
+
+**Cause.** A reply was charged to its client only once all its proofs were built.
+
+**Fix.** Each proof is charged before the next is read.
+
+**Test.** `no_proof_is_read_beyond_the_share_of_its_client`, a unit test of the new function.
+
+**Cost.** Such a client gets 429 sooner.
