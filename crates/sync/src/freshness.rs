@@ -26,6 +26,8 @@ use crate::{
 
 /// Bounds the remembered probes, and so each authority's pending replies. The oldest are dropped.
 const MAX_PROBES: usize = 256;
+/// Without reads, probes only keep the status accurate.
+const IDLE_PROBE_INTERVAL: Duration = TUNING.probe_timeout.saturating_mul(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Probe {
@@ -192,7 +194,9 @@ impl Freshness {
             .map(|probe| probe.sent_at)
             .rfind(|&sent_at| sent_at + TUNING.probe_timeout <= now);
         let is_timely = |probe: Option<Duration>| probe.is_some() && probe >= overdue_probe;
-        if is_timely(self.fresh_at()) {
+        // A paused mirror sent no probe that could be overdue.
+        let is_recent = |sent_at| now < sent_at + IDLE_PROBE_INTERVAL + TUNING.probe_timeout;
+        if is_timely(self.fresh_at()) && self.fresh_at().is_some_and(is_recent) {
             None
         } else if !is_timely(self.answered_at) {
             Some(BehindCause::NoQuorum)
@@ -251,8 +255,7 @@ impl Freshness {
         } else if self.fresh_at() < Some(sent_at) {
             TUNING.probe_timeout
         } else {
-            // Without reads, probes only keep the status accurate.
-            2 * TUNING.probe_timeout
+            IDLE_PROBE_INTERVAL
         };
         sent_at + interval
     }
@@ -275,5 +278,23 @@ impl Freshness {
         let authorities = state.config.committee.indexes().map(NodeId::from).collect();
         events.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
         events.counters.probes_sent += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn probe_from_before_a_pause_is_not_timely() {
+        let mut freshness = Freshness::new(1, ChaCha8Rng::seed_from_u64(1));
+        let (sent_at, certified_through) = (Duration::ZERO, CheckpointNumber::GENESIS);
+        let probe = Probe { sent_at, sent_at_unix_ms: 0, nonce: 0, certified_through };
+        freshness.probes.push_back(probe);
+        (freshness.answered_at, freshness.fresh_probe) = (Some(sent_at), Some(probe));
+        let find_cause = |time_ms| freshness.find_behind_cause(Duration::from_millis(time_ms));
+        assert_eq!([2_999, 3_000].map(find_cause), [None, Some(BehindCause::CatchingUp)]);
     }
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{Envelope, Lease, Message, NetworkEvent};
+use quorumsync_types::{Envelope, Lane, Lease, Message, NetworkEvent};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::OwnedSemaphorePermit,
@@ -59,6 +59,12 @@ pub(crate) async fn run_connection(
     if let ConnectionError::Stalled(_) = error {
         endpoint.peers.record_stall(link.peer, connected_at);
         endpoint.peers.record_error(link, &error);
+    } else if link.lane == Lane::Control
+        && matches!(error, ConnectionError::Io(_))
+        && connected_at.elapsed() >= STALL_TIMEOUT - HEARTBEAT_INTERVAL
+    {
+        // If `close_notify` is lost, the sender of a one-way stall sees only this.
+        endpoint.peers.record_stall(link.peer, connected_at);
     }
 }
 

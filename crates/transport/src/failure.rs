@@ -105,7 +105,9 @@ impl FailureTracker {
             let stalls = self.stalls.as_ref()?;
             (stalls.is_repeated && is_recent(stalls.latest_at)).then(|| PeerFailure {
                 kind: FailureKind::Stalled,
-                detail: format!("successive connections delivered nothing for {STALL_TIMEOUT:?}"),
+                detail: format!(
+                    "successive connections were reset or delivered nothing for {STALL_TIMEOUT:?}"
+                ),
             })
         })
     }

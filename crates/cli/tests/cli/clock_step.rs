@@ -7,12 +7,12 @@ use quorumsync_client::{
     NodeClient,
     api::{Consistency, ErrorCode},
 };
-use quorumsync_types::{AccountId, testing::TestLedger};
+use quorumsync_types::{AccountId, ProblemKind, testing::TestLedger};
 use tempfile::TempDir;
 
 use crate::fixture::{
     AUTHORITY, MIRROR, compile_preload_library, create_node_command, initialize_nodes,
-    retry_while_behind, wait_until_ready,
+    retry_while_behind, wait_for_problem, wait_for_status, wait_until_ready,
 };
 
 #[tokio::test]
@@ -42,4 +42,26 @@ async fn bounded_read_needs_a_new_probe_after_a_pause_that_only_the_wall_clock_s
 
     let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
     retry_while_behind(|| read_balance(1)).await;
+}
+
+#[tokio::test]
+async fn mirror_reports_its_wrong_clock_until_it_is_corrected() {
+    let directory = TempDir::new().unwrap();
+    let layout = Layout::create(directory.path(), TestLedger::new(5, 1, 100)).unwrap();
+    let ([_, url], _ports) =
+        initialize_nodes(&layout, [AUTHORITY, MIRROR].map(|node| (node, Default::default())));
+    let trigger_path = directory.path().join("clock-step");
+    fs::write(&trigger_path, "").unwrap();
+    let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
+    let _mirror = create_node_command(&layout, MIRROR)
+        .env("LD_PRELOAD", compile_preload_library("clock_step", directory.path()))
+        .env("CLOCK_STEP_PATH", &trigger_path)
+        .spawn()
+        .unwrap();
+    wait_for_problem(&url, ProblemKind::ClockSkewed).await;
+    fs::remove_file(trigger_path).unwrap();
+    wait_for_status(&url, |status| {
+        status.is_ready() && !status.has_problem(ProblemKind::ClockSkewed)
+    })
+    .await;
 }

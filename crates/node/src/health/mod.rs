@@ -10,6 +10,7 @@ mod fork;
 mod invalid_messages;
 mod log_output;
 mod machines;
+mod mirror_clock;
 mod progress;
 
 use std::time::{Duration, Instant};
@@ -19,7 +20,10 @@ use quorumsync_transport::Transport;
 use quorumsync_types::{AuthorityStatus, Problem, SyncStatus};
 
 pub(crate) use self::fork::describe_fork;
-use self::{invalid_messages::InvalidMessageMonitor, progress::ProgressMonitor};
+use self::{
+    invalid_messages::InvalidMessageMonitor, mirror_clock::MirrorClockMonitor,
+    progress::ProgressMonitor,
+};
 use crate::{NodeContext, clock::read_clock};
 
 /// Above the pause that f faulty leaders cause. A mirror may get the last certificate 2 s late, and
@@ -30,6 +34,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct TaskMonitors {
     pub progress: ProgressMonitor,
+    pub mirror_clock: MirrorClockMonitor,
     pub invalid_messages: InvalidMessageMonitor,
 }
 
@@ -60,6 +65,7 @@ pub(crate) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
     problems.extend(machines::list_problems(inputs));
     problems.extend(inputs.tasks.progress.list_problems(now));
     problems.extend(inputs.tasks.invalid_messages.list_problems(now));
+    problems.extend(inputs.tasks.mirror_clock.find_problem());
     problems.sort_by_key(|problem| problem.kind);
     problems
 }

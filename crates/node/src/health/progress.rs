@@ -36,7 +36,8 @@ impl ProgressMonitor {
         let min_certified_through = status.target.0.saturating_sub(RECENT_CHECKPOINT_COUNT);
         let stages = [
             (Stage::Ledger, status.verified_through.0.max(min_certified_through), true),
-            (Stage::Store, status.stored_through.0, status.target > status.stored_through),
+            // Its time also runs during a stall, after which the node is behind until it stores again.
+            (Stage::Store, status.stored_through.0, true),
         ];
         self.record_stages("sync", now, &stages);
     }
@@ -215,6 +216,23 @@ mod tests {
                 status.stored_through = status.verified_through;
             },
         );
+    }
+
+    #[test]
+    fn node_is_behind_after_a_stall_until_it_stores_a_checkpoint() {
+        let monitor = ProgressMonitor::default();
+        let mut status = SyncStatus::default();
+        let list_kinds = |time_s, status: &SyncStatus| {
+            let now = Duration::from_secs(time_s);
+            monitor.record_sync_status(now, status);
+            Vec::from_iter(monitor.list_problems(now).iter().map(|problem| problem.kind))
+        };
+        assert_eq!(list_kinds(0, &status), []);
+        assert_eq!(list_kinds(10, &status), [ProblemKind::LedgerStalled]);
+        (status.verified_through, status.target) = (STALLED, STALLED);
+        assert_eq!(list_kinds(11, &status), [ProblemKind::Behind]);
+        status.stored_through = STALLED;
+        assert_eq!(list_kinds(12, &status), []);
     }
 
     #[test]

@@ -202,7 +202,11 @@ impl SyncHandle {
     }
 
     pub(super) fn publish_status(&self, status: SyncStatus) {
-        self.0.monitors.progress.record_sync_status(read_clock().monotonic, &status);
+        let (now, is_current) =
+            (read_clock(), status.watermark.is_some() && status.behind.is_none());
+        let timestamp_ms = is_current.then(|| self.0.store.get_stored_header().timestamp_ms);
+        self.0.monitors.mirror_clock.record_checkpoint(now, timestamp_ms);
+        self.0.monitors.progress.record_sync_status(now.monotonic, &status);
         // A mirror that follows the ledger is briefly catching up after every checkpoint.
         let get_fault =
             |status: &SyncStatus| status.behind.filter(|&cause| cause != BehindCause::CatchingUp);

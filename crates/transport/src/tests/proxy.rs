@@ -16,6 +16,10 @@ pub enum Mode {
     Forward,
     /// Also forwards the end of the connection.
     ForwardWithClose,
+    /// Like `ForwardWithClose`, but drops TLS `close_notify`.
+    DropCloseNotify,
+    /// Drops both TLS `close_notify` and the end of the connection.
+    HideClose,
     /// Acknowledges bytes, and forwards none.
     Stall,
     /// Forwards at most 1,000 bytes per second.
@@ -25,7 +29,7 @@ pub enum Mode {
 /// The modes toward the listener and toward the dialer.
 pub type Modes = [Mode; 2];
 
-/// It forwards the end of a connection only in [`Mode::ForwardWithClose`].
+/// It forwards the end of a connection only in the modes that say so.
 pub struct TestProxy {
     pub address: SocketAddr,
     connections: Arc<Mutex<Vec<Modes>>>,
@@ -73,13 +77,21 @@ async fn forward_bytes(
     let mut buffer = [0; 100];
     while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
         match get_mode() {
-            Mode::Forward | Mode::ForwardWithClose => {}
+            Mode::DropCloseNotify | Mode::HideClose if ends_with_alert(&buffer[..byte_count]) => {
+                continue;
+            }
+            Mode::Forward | Mode::ForwardWithClose | Mode::DropCloseNotify | Mode::HideClose => {}
             Mode::Stall => continue,
             Mode::Slow => tokio::time::sleep(Duration::from_millis(100)).await,
         }
         let _ = writer.write_all(&buffer[..byte_count]).await;
     }
-    if get_mode() != Mode::ForwardWithClose {
+    if !matches!(get_mode(), Mode::ForwardWithClose | Mode::DropCloseNotify) {
         std::future::pending().await
     }
+}
+
+/// Only an alert has a record of 19 bytes: its own two, its content type and the authentication tag.
+fn ends_with_alert(bytes: &[u8]) -> bool {
+    bytes.last_chunk::<24>().is_some_and(|record| record.starts_with(&[23, 3, 3, 0, 19]))
 }

@@ -111,7 +111,24 @@ async fn successive_one_way_stalls_are_reported_by_the_sender() {
         }
         client.send_probes_during(client.expect_failure(SERVER, FailureKind::Stalled)).await;
     };
-    tokio::join!(assert_stalls_are_reported(Forward), assert_stalls_are_reported(ForwardWithClose));
+    tokio::join!(
+        assert_stalls_are_reported(Forward),
+        assert_stalls_are_reported(ForwardWithClose),
+        assert_stalls_are_reported(DropCloseNotify)
+    );
+}
+
+/// Status names a stall when it repeats, so a report in time needs each to be noticed in time.
+#[tokio::test]
+#[should_panic(expected = "the sender noticed the stall after")]
+async fn sender_notices_a_one_way_stall_in_time_although_the_close_is_lost() {
+    let started_at = Instant::now();
+    let (mut server, mut client, proxy) = start_proxied_pair(MIRROR, [Forward; 2]).await;
+    exchange_message(&mut client, &mut server, Lane::Control).await;
+    proxy.set_modes([Stall, HideClose]);
+    while !matches!(client.receive_event().await, NetworkEvent::Disconnected { .. }) {}
+    let elapsed = started_at.elapsed();
+    assert!(elapsed < STALL_TIMEOUT * 5 / 4, "the sender noticed the stall after {elapsed:?}");
 }
 
 #[tokio::test]
