@@ -24,10 +24,13 @@ groups:
           runbook: docs/monitoring.md#problems
 
       - alert: QuorumsyncLedgerStalled
-        # Up to f authorities can report a false stall.
+        # Up to f authorities can report a false stall. If more than f are down, one report suffices.
         expr: |
           count(group by (instance) (quorumsync_problem{job="quorumsync-authority",kind="ledger_stalled"} == 1))
             >= count(group by (instance) (up{job="quorumsync-authority"})) / 3
+          or count(group by (instance) (quorumsync_problem{job="quorumsync-authority",kind="ledger_stalled"} == 1))
+            and count(group by (instance) (up{job="quorumsync-authority"} == 0))
+              >= count(group by (instance) (up{job="quorumsync-authority"})) / 3
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} authorities have seen no new checkpoint for 5 s."
@@ -49,6 +52,7 @@ groups:
             count(group by (instance) (
               changes(quorumsync_authority_certified_through{job="quorumsync-authority"}[1m]) > 0
                 unless on (job, instance) quorumsync_problem{kind="ledger_stalled"} == 1
+                unless on (job, instance) up == 0
             )) or vector(0)
           ) < count(group by (instance) (up{job="quorumsync-authority"})) / 3
             or absent(up{job="quorumsync-authority"})
@@ -69,7 +73,8 @@ groups:
           runbook: docs/runbook.md#lost-quorum
 
       - alert: QuorumsyncNodeDown
-        expr: group by (job, instance) (up{job=~"quorumsync-.+"} == 0)
+        # A node in a crash loop answers some scrapes.
+        expr: group by (job, instance) (up{job=~"quorumsync-.+"} == 0 or resets(up{job=~"quorumsync-.+"}[5m]) >= 4)
         for: 1m
         labels: { severity: warning }
         annotations:

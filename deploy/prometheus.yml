@@ -23,7 +23,38 @@ scrape_configs:
     honor_timestamps: false
     body_size_limit: 1MB
     sample_limit: 1000
-    metric_relabel_configs: [{ action: keep, source_labels: [__name__], regex: "quorumsync_.+" }]
+    # Only known series are kept, because each new name or label value takes memory for hours.
+    metric_relabel_configs:
+      # Add any label that you give your targets.
+      - { action: labelkeep, regex: "__name__|job|instance|kind" }
+      - action: keep
+        source_labels: [__name__, kind]
+        regex: "\
+          quorumsync_authority_(built_through|busy_ms_checkpoint_builds|busy_ms_log_writes|busy_ms_signature_checks|\
+          busy_ms_state_machine|certified_through|certified_time_offset_ms|clock_offset_ms|\
+          commitments_accepted_total|commitments_attested_total|commitments_dropped_total|commitments_overdue_total|\
+          commitments_resent_total|cuts_proposed_total|cuts_rejected_total|epoch|finalized_through|finalized_view|\
+          ignored_clock_step_ms|is_active|is_certified_time_skewed|is_clock_skewed|is_disk_full|\
+          latencies_agreement_p(50|99)_ms|latencies_batching_p(50|99)_ms|latencies_certification_p(50|99)_ms|\
+          latencies_proposal_p(50|99)_ms|latencies_replication_p(50|99)_ms|latencies_signing_p(50|99)_ms|\
+          latencies_storage_p(50|99)_ms|latencies_total_p(50|99)_ms|messages_throttled_total|pulls_sent_total|\
+          pulls_served_total|signed_through|suspended_leaders|unordered_bytes|updates_committed_total|\
+          updates_duplicate_total|updates_rate_limited_total|updates_rejected_total);|\
+          quorumsync_sync_(audits_passed_total|banned_peers|behind|bytes_per_second|bytes_served_total|\
+          checkpoints_from_chunks_total|checkpoints_from_feed_total|checkpoints_from_sketch_total|\
+          chunk_requests_overdue_total|chunks_repaired_total|damaged_item_count|extra_updates_in_guess_total|\
+          fallbacks_to_chunks_total|feed_child_count|feed_parents_replaced_total|forked_at|incidents_total|\
+          is_disk_full|largest_sketches_failed_total|messages_rate_limited_total|missing_bytes|oldest_checkpoint|\
+          probe_latencies_answered_p(50|99)_ms|probe_latencies_pacing_p(50|99)_ms|\
+          probe_latencies_satisfied_p(50|99)_ms|probes_sent_total|sketches_decoded_total|sketches_failed_total|\
+          stored_through|target|time_left_s|update_bytes_by_audit_total|update_bytes_by_digest_total|\
+          update_bytes_by_feed_total|update_bytes_by_range_total|update_bytes_from_authorities_total|\
+          update_bytes_from_other_zones_total|update_bytes_total|updates_missing_from_guess_total|\
+          updates_recovered_by_sketch_total|usable_peer_count|verified_through|watermark);|\
+          quorumsync_(dropped_log_line_count|is_ready|lag_ms|problems|stored_through|warnings|watermark);|\
+          quorumsync_problem;(authority_unreachable|behind|certified_time_skewed|clock_skewed|connection_limit|\
+          connection_rejected|damaged_data|disk_full|disk_hung|disk_slow|duplicate_identity|invalid_messages|\
+          ledger_forked|ledger_stalled|log_output_blocked|not_voting|proven_offender|task_stalled)"
 
   - <<: *node
     job_name: authority-1

@@ -147,6 +147,21 @@ def test_faulty_nodes_cannot_silence_alerts_about_others(
     check_alerts(tmp_path, series, expected, "|".join(expected))
 
 
+def test_node_in_a_crash_loop_is_down(tmp_path: Path) -> None:
+    series = create_fleet_series([], {})
+    series[format_series(MIRRORS[0], "up")] = " ".join(["1 0"] * SAMPLE_COUNT)
+    check_alerts(tmp_path, series, ["NodeDown"])
+
+
+def test_stall_is_critical_if_too_few_authorities_remain_to_report_it(tmp_path: Path) -> None:
+    series = create_fleet_series(AUTHORITIES[:2], STALLED)
+    for node in AUTHORITIES[2:]:
+        # These stop 30 s before the evaluation.
+        series[format_series(node, "up")] = "1+0x57 0+0x9"
+        series[format_series(node, "authority_certified_through")] = "0+60x57 stale"
+    check_alerts(tmp_path, series, ["LedgerStalled", "LedgerHalted"], "Ledger.+")
+
+
 def parse_duration_ms(text: str) -> int:
     return int(text[:-2]) if text.endswith("ms") else 1000 * int(text.removesuffix("s"))
 

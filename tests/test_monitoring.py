@@ -12,7 +12,7 @@ import httpx
 import pytest
 import yaml
 
-from support import AUTHORITIES, REPOSITORY, TIMEOUT_S, Cluster, start_process, wait_until
+from support import AUTHORITIES, MIRROR, REPOSITORY, TIMEOUT_S, Cluster, start_process, wait_until
 
 DEPLOY = REPOSITORY / "deploy"
 GROUPS = yaml.safe_load((DEPLOY / "alerts.yml").read_bytes())["groups"]
@@ -121,3 +121,21 @@ def test_every_kind_of_problem_is_documented(prometheus: httpx.Client) -> None:
     manual = (REPOSITORY / "docs/monitoring.md").read_text().partition("## Problems")[2]
     documented = re.findall(r"^\| `(\w+)` \|", manual.partition("## Metrics")[0], re.MULTILINE)
     assert set(documented) - {"kind"} == set(get_data(prometheus, "label/kind/values"))
+
+
+def test_every_series_of_an_honest_node_is_kept(cluster: Cluster, prometheus: httpx.Client) -> None:
+    text = "".join(
+        httpx.get(f"{cluster.get_url(node)}/metrics").text for node in (AUTHORITIES[0], MIRROR)
+    )
+    for label, pattern in [("__name__", r"^quorumsync_\w+"), ("kind", r'kind="(\w+)"')]:
+        dropped = set(re.findall(pattern, text, re.MULTILINE))
+        dropped -= set(get_data(prometheus, f"label/{label}/values"))
+        assert not dropped, "add these to the list in deploy/prometheus.yml"
+
+
+def test_faulty_node_cannot_invent_series() -> None:
+    for job in yaml.safe_load((DEPLOY / "prometheus.yml").read_bytes())["scrape_configs"]:
+        patterns = {rule["action"]: rule["regex"] for rule in job["metric_relabel_configs"]}
+        # Without wildcards or repetition, a pattern matches only finitely many values.
+        for action in "labelkeep", "keep":
+            assert re.fullmatch(r"[\w|();]+", patterns[action])
