@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import ssl
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import aclosing, asynccontextmanager
 from typing import Any
@@ -30,6 +31,7 @@ class BoundedClient:
             headers=headers,
             limits=httpx.Limits(),
             timeout=None,
+            verify=ssl.create_default_context(),
             # A proxy from the environment would see the token of an http URL.
             trust_env=url.scheme == "https",
         )

@@ -6,9 +6,9 @@ file and an expired certificate also reloaded silently.
 
 **Cause.** The reload used the paths from the start, and checked only that the files parse.
 
-**Fix.** It reads the settings again and applies `revocations` and `[http]`. It warns of other changes, and of a mirror
-that stays revoked although the list has dropped it. It refuses an empty tokens file and a certificate outside its
-validity period.
+**Fix.** It reads the settings again, applies `revocations`, `http.tokens` and `http.tls`, and warns of other changes.
+It readmits a mirror that the list has dropped, which another tester had found to stay revoked. It refuses an empty
+tokens file and a certificate outside its validity period.
 
 Refusing every file without a token would keep the last token valid after a leak, so a file of only comments is applied,
 with a warning. A start only logs both defects: an expired HTTP certificate must not keep an authority from voting after
@@ -18,3 +18,7 @@ a reboot.
 `tests/test_access.py`.
 
 **Cost.** An invalid settings file now fails a reload.
+
+**A failed attempt.** The first fix also applied the removal of a setting. A tester (a model) showed that a truncated
+settings file then turned off authentication. A removal now needs a restart, which the test of the tokens setting
+checks.

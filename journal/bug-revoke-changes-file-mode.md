@@ -8,4 +8,6 @@
 
 **Test.** `editing_a_list_keeps_its_owner_and_mode` in `crates/cli/tests/cli/signals.rs`, which failed before.
 
-**Cost.** A user who cannot assign that owner gets an error, and the list stays as it was.
+**Cost.** None. The first fix failed if it could not assign the owner, and a tester (a model) showed that a second
+administrator could then revoke nothing. That case now keeps the mode and the group, and warns; see
+`a_list_can_be_edited_without_owning_it`.

@@ -10,3 +10,6 @@ and printed a verified result.
 **Test.** `errors_escape_and_truncate_the_text_of_a_node` in `crates/client/tests/reply_limits.rs`, which failed before.
 
 **Cost.** Longer messages are cut.
+
+A later tester (a model) found that `--json` still printed the control characters above ASCII. It now prints only ASCII;
+see `json_output_escapes_control_characters_beyond_ascii`.

@@ -1,6 +1,7 @@
 """A mirror chooses neither the time nor the memory of the example's requests."""
 
 import asyncio
+import ssl
 import time
 from collections.abc import Iterable
 from contextlib import AbstractContextManager, suppress
@@ -75,3 +76,10 @@ def test_token_goes_only_to_the_mirror(userinfo: str, monkeypatch: pytest.Monkey
         monkeypatch.setenv("http_proxy", proxy_url)
         monkeypatch.setenv("no_proxy", "")
         assert fetch_body(url.replace("//", f"//{userinfo}@")) == b"Bearer token"
+
+
+def test_system_certificates_are_trusted(monkeypatch: pytest.MonkeyPatch) -> None:
+    purposes: list[ssl.Purpose] = []
+    monkeypatch.setattr("ssl.SSLContext.load_default_certs", purposes.append)
+    BoundedClient(httpx.URL("https://localhost"))
+    assert purposes == [ssl.Purpose.SERVER_AUTH]

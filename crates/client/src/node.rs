@@ -42,7 +42,8 @@ pub fn create_http_builder() -> reqwest::ClientBuilder {
     create_proxy_aware_builder().no_proxy()
 }
 
-fn create_proxy_aware_builder() -> reqwest::ClientBuilder {
+/// Like [`create_http_builder`], but with the environment's proxy. Use it only for `https` URLs.
+pub fn create_proxy_aware_builder() -> reqwest::ClientBuilder {
     reqwest::Client::builder()
         .connect_timeout(CONNECT_TIMEOUT)
         .read_timeout(READ_TIMEOUT)

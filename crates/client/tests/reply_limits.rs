@@ -41,6 +41,15 @@ fn a_slice_proof_of_only_parent_nodes_does_not_decode() {
     assert!(decode::<SliceProof>(&bytes).is_err());
 }
 
+#[test]
+fn an_inclusion_proof_with_more_chunks_than_any_manifest_does_not_decode() {
+    let ledger = create_ledger();
+    let mut proof = prove_updates(&ledger, &[create_transfer(&ledger, 0, 1)]);
+    let bytes = SliceProof::build(Domain::CHUNK, &[], &[]);
+    proof.chunks = vec![ChunkSlice { chunk_index: 0, update_indexes: Vec::new(), bytes }; 100_000];
+    assert!(decode::<InclusionProof>(&encode(&proof)).is_err());
+}
+
 #[tokio::test]
 async fn no_proof_is_verified_after_an_unrelated_or_repeated_one() {
     let ledger = create_ledger();

@@ -79,16 +79,15 @@ pub(crate) async fn reload_policy(
     transport: Arc<Transport>,
     current: watch::Sender<AccessPolicy>,
 ) {
-    let mut revoked_mirrors = current.borrow().revoked_mirrors.clone();
+    let mut settings = context.settings.clone();
     while signals.recv().await.is_some() {
-        match load_edited_policy(&context) {
+        match load_edited_policy(&mut settings, &context.committee) {
             Ok(policy) => {
-                for mirror in revoked_mirrors.difference(&policy.revoked_mirrors) {
-                    tracing::warn!(
-                        "mirror-{mirror} stays revoked until a restart, although it is not listed"
-                    );
+                for &mirror in current.borrow().revoked_mirrors.difference(&policy.revoked_mirrors)
+                {
+                    transport.readmit_mirror(mirror);
+                    tracing::warn!("mirror-{mirror} is no longer revoked");
                 }
-                revoked_mirrors.extend(&policy.revoked_mirrors);
                 policy.apply_revocations(&transport);
                 current.send_replace(policy);
                 tracing::info!("reloaded tokens, TLS certificate and revocations");
@@ -98,14 +97,23 @@ pub(crate) async fn reload_policy(
     }
 }
 
-fn load_edited_policy(context: &NodeContext) -> Result<AccessPolicy, NodeError> {
-    let edited = Settings::load(&context.settings.path)?;
-    let settings = context.settings.with_access_settings(&edited)?;
+/// Changes `applied` only on success.
+fn load_edited_policy(
+    applied: &mut Settings,
+    committee: &Committee,
+) -> Result<AccessPolicy, NodeError> {
+    let edited = Settings::load(&applied.path)?;
+    let settings = applied.with_access_settings(&edited);
     if settings != edited {
-        let path = settings.path.display();
-        tracing::warn!("{path}: changes outside `revocations` and `[http]` need a restart");
+        tracing::warn!(
+            "{}: a reload only sets revocations, http.tokens and http.tls; \
+             their removal and other changes need a restart",
+            settings.path.display()
+        );
     }
-    AccessPolicy::load_with(&settings, &context.committee, Err)
+    let policy = AccessPolicy::load_with(&settings, committee, Err)?;
+    *applied = settings;
+    Ok(policy)
 }
 
 /// rustls checks the validity period before it looks for an issuer, which only the clients know.

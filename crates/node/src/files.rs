@@ -129,10 +129,14 @@ pub fn edit_json<T: Serialize + DeserializeOwned>(
         let mut file = File::create(&temporary_path)?;
         let metadata = fs::metadata(&path)?;
         file.set_permissions(metadata.permissions())?;
-        fchown(&file, Some(metadata.uid()), Some(metadata.gid())).map_err(|error| {
-            let _ = fs::remove_file(&temporary_path);
-            format!("cannot keep owner {} and group {}: {error}", metadata.uid(), metadata.gid())
-        })?;
+        // Only root can change the owner, but any member can set the group.
+        let (owner, group) = (metadata.uid(), metadata.gid());
+        if let Err(error) = fchown(&file, None, Some(group)).and(fchown(&file, Some(owner), None)) {
+            tracing::warn!(
+                "{}: cannot keep owner {owner} and group {group}: {error}",
+                path.display()
+            );
+        }
         serialize_json(&mut file, &value)?;
         file.sync_all()?;
         fs::rename(temporary_path, path)?;

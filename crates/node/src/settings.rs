@@ -104,11 +104,14 @@ impl Settings {
         })
     }
 
-    /// Returns these settings with those of `edited` that a running node can change.
-    pub(crate) fn with_access_settings(&self, edited: &Self) -> Result<Self, NodeError> {
-        let Self { revocations, http, .. } = edited.clone();
-        let settings = Self { revocations, http, ..self.clone() };
-        access_file(&self.path, || Ok(settings.validate().map(|()| settings)?))
+    /// Returns these settings with those of `edited` that a running node can change. It removes none,
+    /// since a truncated file would then admit everyone.
+    pub(crate) fn with_access_settings(&self, edited: &Self) -> Self {
+        let (mut settings, edited) = (self.clone(), edited.clone());
+        settings.revocations = edited.revocations.or(settings.revocations);
+        settings.http.tokens = edited.http.tokens.or(settings.http.tokens);
+        settings.http.tls = edited.http.tls.or(settings.http.tls);
+        settings
     }
 
     /// The `host:port` that this node tells its peers.

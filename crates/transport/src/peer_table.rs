@@ -47,6 +47,17 @@ impl PeerTable {
         self.insert_entry(peer, true)
     }
 
+    /// Replaces the closed links of `peer` by open ones with the same address.
+    pub fn reopen_links(&self, peer: NodeId) {
+        let mut entries = self.entries.lock();
+        let Some(entry) = entries.get_mut(&peer) else { return };
+        for link in entry.links.iter_mut().filter(|link| link.is_closed()) {
+            let open_link = Link::new(self.local, peer, link.lane);
+            link.get_address().into_iter().for_each(|address| open_link.set_address(address));
+            *link = Arc::new(open_link);
+        }
+    }
+
     /// Removes `peer` and returns its links, unless it is retained.
     pub fn remove_peer(&self, peer: NodeId) -> Option<Links> {
         let mut entries = self.entries.lock();

@@ -76,11 +76,16 @@ impl Transport {
         self.endpoint.descriptors.is_exhausted()
     }
 
-    /// Closes the connections with `mirror`, and never dials or accepts another.
+    /// Closes the connections with `mirror`, and neither dials nor accepts another.
     pub fn revoke_mirror(&self, mirror: MirrorId) {
         for link in self.endpoint.peers.retain_peer(mirror.into()) {
             link.close();
         }
+    }
+
+    /// Undoes [`Self::revoke_mirror`].
+    pub fn readmit_mirror(&self, mirror: MirrorId) {
+        self.endpoint.peers.reopen_links(mirror.into());
     }
 
     fn send_frame(&self, recipient: NodeId, lane: Lane, frame: Frame, lease: Lease) {

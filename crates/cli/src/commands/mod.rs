@@ -101,8 +101,16 @@ impl Command {
     }
 }
 
+/// Prints only ASCII, since JSON allows control characters above it that a terminal would obey.
 fn print_json(value: &impl serde::Serialize) -> Result<()> {
-    Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(value)?)?)
+    let mut text = String::new();
+    for unit in serde_json::to_string_pretty(value)?.encode_utf16() {
+        match u8::try_from(unit) {
+            Ok(byte @ ..0x7f) => text.push(byte.into()),
+            _ => text += &format!("\\u{unit:04x}"),
+        }
+    }
+    Ok(writeln!(std::io::stdout(), "{text}")?)
 }
 
 /// Handles signals before it reads any file. A start can block for long, so it gets its own thread.

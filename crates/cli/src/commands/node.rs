@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use quorumsync_node::{Node, NodeError, authority::UnfenceOptions};
 use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber};
 
-use super::{genesis::check_genesis_time, run_until_signal};
+use super::genesis::check_genesis_time;
 
 /// `EX_IOERR`, after which the systemd unit does not restart a node.
 const SYNC_FAILURE_EXIT_CODE: u8 = 74;
@@ -49,7 +49,7 @@ impl Arguments {
 
     pub async fn run(&self, role: Role) -> Result<()> {
         let node = self.load_node(role)?;
-        run_until_signal(async { Ok(node.run(()).await?) }).await
+        Ok(node.run(()).await?)
     }
 
     fn load_node(&self, role: Role) -> Result<Node> {

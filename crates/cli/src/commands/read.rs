@@ -85,15 +85,29 @@ impl Options {
             Some(committee) => mirror.get_verified_update(id, consistency, committee).await?,
             None => mirror.get_update(id, consistency).await?,
         };
+        let find_account = async {
+            let (Some(committee), Some(update)) = (&committee, &reply.update) else {
+                return Ok(None);
+            };
+            let (OperationRecord::OpenAccount { .. }, Outcome::Applied) =
+                (update.operation, update.outcome)
+            else {
+                return Ok(None);
+            };
+            find_opened_account(&mirror, committee, update.checkpoint, id).await.map(Some)
+        };
         if self.json {
             if self.verify && reply.update.is_none() {
                 eprintln!("note: the update's absence is not verified, since it has no proof");
             }
-            return print_json(&reply);
+            let Some(account) = find_account.await? else { return print_json(&reply) };
+            let mut output = serde_json::to_value(&reply)?;
+            output["opened_account"] = account.0.into();
+            return print_json(&output);
         }
         // The proof covers a saved update, but neither an absence nor the reply's checkpoint.
         print_context(&reply.context, false)?;
-        let Some(update) = reply.update else {
+        let Some(update) = &reply.update else {
             let suffix =
                 if self.verify { " (not verified, since absence has no proof)" } else { "" };
             match reply.status {
@@ -111,10 +125,7 @@ impl Options {
             update.checkpoint,
             update.outcome
         )?;
-        if let (Some(committee), OperationRecord::OpenAccount { .. }, Outcome::Applied) =
-            (committee, update.operation, update.outcome)
-        {
-            let account = find_opened_account(&mirror, &committee, update.checkpoint, id).await?;
+        if let Some(account) = find_account.await? {
             writeln!(stdout(), "opened account {account}")?;
         }
         Ok(())

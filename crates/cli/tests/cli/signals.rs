@@ -159,7 +159,8 @@ async fn reload_applies_a_new_revocations_setting_and_names_what_needs_a_restart
     fs::write(path, "[]").unwrap();
     network.edit_authority_settings(|settings| settings.zone = "other".into());
     let log = authority.reload_files().await;
-    assert!(log.contains("mirror-0 stays revoked") && log.contains("need a restart"), "{log}");
+    assert!(log.contains("need a restart"), "{log}");
+    wait_until_ready(&network.urls[1]).await;
 }
 
 #[tokio::test]
@@ -180,6 +181,10 @@ async fn reload_applies_a_new_tokens_setting_and_refuses_an_empty_file() {
         assert!(log.contains(expected_message), "{log}");
         assert_eq!(fetch_status_code(url, "v1/status").await, Some(expected_code));
     }
+
+    fs::write(network.layout.get_settings_path(AUTHORITY), "").unwrap();
+    assert!(authority.reload_files().await.contains("need a restart"));
+    assert_eq!(fetch_status_code(url, "v1/status").await, Some(401));
 }
 
 #[test]
@@ -199,4 +204,22 @@ fn editing_a_list_keeps_its_owner_and_mode() {
     let expected = read_access();
     edit_json(&path, |list: &mut Vec<u32>| list.push(1)).unwrap();
     assert_eq!(read_access(), expected);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_list_can_be_edited_without_owning_it() {
+    let directory = TempDir::new().unwrap();
+    fs::set_permissions(&directory, Permissions::from_mode(0o777)).unwrap();
+    let path = directory.path().join("revocations.json");
+    fs::write(&path, "[]").unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+    let edit_list = move || {
+        if rustix::process::geteuid().is_root() {
+            rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(1)).unwrap();
+        }
+        edit_json(&path, |list: &mut Vec<u32>| list.push(1)).unwrap();
+        fs::read_to_string(path).unwrap()
+    };
+    assert_eq!(std::thread::spawn(edit_list).join().unwrap(), "[\n  1\n]\n");
 }

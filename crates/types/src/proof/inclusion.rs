@@ -4,9 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointHeader, CheckpointProof, ChunkDescriptor, Committee, Domain, InvalidData, Outcome,
-    SliceProof, Update, VerifiedChunk, get_element_range,
+    CheckpointHeader, CheckpointProof, ChunkDescriptor, Committee, Domain, InvalidData,
+    MAX_WINDOW_BYTES, Outcome, SliceProof, Update, VerifiedChunk, deserialize_bounded_vec,
+    get_element_range,
 };
+
+/// No manifest lists more chunks.
+const MAX_CHUNKS: usize = MAX_WINDOW_BYTES / size_of::<ChunkDescriptor>();
 
 /// Reveals some updates of one checkpoint. They share the certificate and the tree paths.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,6 +18,7 @@ pub struct InclusionProof {
     pub checkpoint: CheckpointProof,
     pub chunk_list: SliceProof,
     pub outcomes: SliceProof,
+    #[borsh(deserialize_with = "deserialize_bounded_vec::<MAX_CHUNKS, _>")]
     pub chunks: Vec<ChunkSlice>,
 }
 
