@@ -11,7 +11,8 @@ import httpx
 
 from encoding import VerificationError, require
 
-# A header gets this long. A body or a line gets one more second for each MIN_BYTES_PER_S.
+# A reply or a line gets this long. Parallel requests share a link, so each MIN_BYTES_PER_S that any
+# of them receives gives one second back to all.
 BASE_TIMEOUT_S = 15.0
 MIN_BYTES_PER_S = 16 << 10
 MAX_PARALLEL_REQUESTS = 32
@@ -36,54 +37,65 @@ class BoundedClient:
             trust_env=url.scheme == "https",
         )
         self._semaphore = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
+        self._timeouts: set[asyncio.Timeout] = set()
 
     async def fetch_body(self, path: str, max_bytes: int) -> bytes:
-        async with self._semaphore, self._open_reply(path) as parts:
-            started_at, body = read_clock(), bytearray()
-            while await receive_part(parts, body, started_at, max_bytes):
+        async with self._semaphore, self._open_reply(path) as parts, self._limit_time():
+            body = bytearray()
+            while await self._receive_part(parts, body, max_bytes):
                 pass
             return bytes(body)
 
     async def stream_lines(self, path: str, max_line_bytes: int) -> AsyncGenerator[bytes, None]:
         """Yield only complete lines: a proxy ends the body normally even if the node crashed."""
         async with self._open_reply(path) as parts:
-            started_at, buffer = read_clock(), bytearray()
-            while part := await receive_part(parts, buffer, started_at, max_line_bytes):
-                if b"\n" in part:
-                    *lines, buffer = buffer.split(b"\n")
-                    for line in lines:
-                        yield bytes(line)
-                    started_at = read_clock()
-        raise ConnectionError("the mirror closed the stream")
+            buffer = bytearray()
+            while True:
+                async with self._limit_time():
+                    while part := await self._receive_part(parts, buffer, max_line_bytes):
+                        if b"\n" in part:
+                            break
+                    else:
+                        raise ConnectionError("the mirror closed the stream")
+                *lines, buffer = buffer.split(b"\n")
+                for line in lines:
+                    yield bytes(line)
 
     @asynccontextmanager
     async def _open_reply(self, path: str) -> AsyncIterator[AsyncIterator[bytes]]:
-        async with asyncio.timeout(BASE_TIMEOUT_S):
+        async with self._limit_time():
             response = await self._http.send(self._http.build_request("GET", path), stream=True)
         async with aclosing(response):
             # Raw, because a compressed part could expand to any size.
             parts, status = response.aiter_raw(), response.status_code
             if not response.is_success:
-                async with asyncio.timeout(BASE_TIMEOUT_S):
+                async with self._limit_time():
                     message = f"the mirror answered {status}: {await anext(parts, b'')!r:.500}"
                 is_transient = response.is_server_error or status == 429
                 raise ConnectionError(message) if is_transient else ValueError(message)
             yield parts
 
+    @asynccontextmanager
+    async def _limit_time(self) -> AsyncIterator[None]:
+        async with asyncio.timeout(BASE_TIMEOUT_S) as timeout:
+            self._timeouts.add(timeout)
+            try:
+                yield
+            finally:
+                self._timeouts.remove(timeout)
 
-def read_clock() -> float:
-    return asyncio.get_running_loop().time()
-
-
-async def receive_part(
-    parts: AsyncIterator[bytes], buffer: bytearray, started_at: float, max_bytes: int
-) -> bytes:
-    """Append the next part of a body to `buffer` and return it; it is empty at the body's end."""
-    require(len(buffer) <= max_bytes, f"the mirror's reply exceeds {max_bytes} bytes")
-    async with asyncio.timeout_at(started_at + BASE_TIMEOUT_S + len(buffer) / MIN_BYTES_PER_S):
+    async def _receive_part(
+        self, parts: AsyncIterator[bytes], buffer: bytearray, max_bytes: int
+    ) -> bytes:
+        """Append the next part of a body to `buffer` and return it; it is empty at the end."""
+        require(len(buffer) <= max_bytes, f"the mirror's reply exceeds {max_bytes} bytes")
         part = await anext(parts, b"")
-    buffer += part
-    return part
+        buffer += part
+        latest_deadline = asyncio.get_running_loop().time() + BASE_TIMEOUT_S
+        for timeout in self._timeouts:
+            if (deadline := timeout.when()) and not timeout.expired():
+                timeout.reschedule(min(deadline + len(part) / MIN_BYTES_PER_S, latest_deadline))
+        return part
 
 
 def decode_json(data: bytes) -> Any:

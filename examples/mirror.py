@@ -4,7 +4,7 @@ import asyncio
 import struct
 from base64 import b64decode
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Collection, Iterator
 from contextlib import aclosing, contextmanager
 from typing import Any
 
@@ -55,9 +55,7 @@ class Mirror:
             while tasks:
                 yield await tasks.popleft()
         finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
+            await cancel_tasks(tasks)
 
     async def _verify_line(self, number: int, proof: bytes) -> list[Transfer]:
         needs_chunks = self._checks_withdrawals or len(proof) > MAX_HASHED_PROOF_BYTES
@@ -83,13 +81,23 @@ class Mirror:
                 b64decode(reply["proof"]), reply["chunks"]
             )
         require_number(header, number)
-        paths = [f"{path}/chunks/{index}" for index in range(len(digests))]
-        chunks = await asyncio.gather(
-            *(self._http.fetch_body(item, MAX_CHUNK_BYTES) for item in paths)
-        )
+        tasks = [
+            asyncio.create_task(self._http.fetch_body(f"{path}/chunks/{index}", MAX_CHUNK_BYTES))
+            for index in range(len(digests))
+        ]
+        try:
+            chunks = await asyncio.gather(*tasks)
+        finally:
+            await cancel_tasks(tasks)
         chunks_by_digest = {hash_bytes("chunk", chunk): chunk for chunk in chunks}
         require(list(chunks_by_digest) == digests, f"a chunk does not match checkpoint {number}")
         return chunks_by_digest
+
+
+async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def read_proof(event: Any) -> bytes:

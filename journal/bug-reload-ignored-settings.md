@@ -22,3 +22,6 @@ a reboot.
 **A failed attempt.** The first fix also applied the removal of a setting. A tester (a model) showed that a truncated
 settings file then turned off authentication. A removal now needs a restart, which the test of the tokens setting
 checks.
+
+That tester also showed that a certificate which expired in use blocked every revocation. Only a new defect now fails a
+reload; see `test_expired_certificate_in_use_stops_neither_a_start_nor_a_reload`.

@@ -10,3 +10,6 @@
 **Test.** `no_proof_is_read_beyond_the_share_of_its_client`, a unit test of the new function.
 
 **Cost.** Such a client gets 429 sooner.
+
+The same load now added 507 MiB (one run, a development build). That is above the 384 MiB that a client can be charged.
+The rest was not traced; the JSON copy of a finished reply, caches and the allocator are not charged.

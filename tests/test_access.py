@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import ssl
 from collections.abc import Iterator
@@ -101,7 +102,7 @@ def test_removing_a_token_ends_its_stream(mirror: SecuredMirror) -> None:
     assert last_event.get("code") == "unauthorized"
 
 
-def test_reload_refuses_an_expired_certificate(mirror: SecuredMirror) -> None:
+def expire_certificate(mirror: SecuredMirror) -> None:
     path, name = mirror.directory / "tls.crt", x509.Name.from_rfc4514_string("CN=mirror")
     key = load_pem_private_key(path.with_suffix(".key").read_text("utf-8-sig").encode(), None)
     assert isinstance(key, RSAPrivateKey)
@@ -115,6 +116,30 @@ def test_reload_refuses_an_expired_certificate(mirror: SecuredMirror) -> None:
         .not_valid_after(datetime(2001, 1, 1))
     )
     path.write_bytes(builder.sign(key, SHA256()).public_bytes(Encoding.PEM))
+
+
+def test_reload_refuses_an_expired_certificate(mirror: SecuredMirror) -> None:
+    expire_certificate(mirror)
     mirror.reload_tokens(NEW_TOKEN, "reload")
     assert "certificate expired" in (mirror.directory / "node.log").read_text()
     assert mirror.fetch_status_code("/v1/status", OLD_TOKEN) == 200
+
+
+def test_expired_certificate_in_use_stops_neither_a_start_nor_a_reload(
+    cluster: Cluster, mirror: SecuredMirror
+) -> None:
+    expire_certificate(mirror)
+    os.kill(mirror.process_id, signal.SIGKILL)
+    os.waitid(os.P_PID, mirror.process_id, os.WEXITED | os.WNOWAIT)
+    settings_path = cluster.get_settings_path(MIRROR).with_name("secured.toml")
+    log_path = mirror.directory / "node.log"
+    with (
+        log_path.open("w") as log,
+        start_process("quorumsync", "mirror", "--settings", settings_path, stderr=log) as process,
+    ):
+        wait_until(lambda: " started " in log_path.read_text(), "the mirror has started")
+        process.send_signal(signal.SIGHUP)
+        result = wait_until(
+            lambda: re.search("reloaded|reload failed", log_path.read_text()), "it reloads"
+        )
+    assert result[0] == "reloaded"

@@ -83,3 +83,15 @@ def test_system_certificates_are_trusted(monkeypatch: pytest.MonkeyPatch) -> Non
     monkeypatch.setattr("ssl.SSLContext.load_default_certs", purposes.append)
     BoundedClient(httpx.URL("https://localhost"))
     assert purposes == [ssl.Purpose.SERVER_AUTH]
+
+
+def test_parallel_requests_share_the_minimum_rate(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("bounded_http.BASE_TIMEOUT_S", 2)
+
+    async def fetch_bodies(url: str) -> list[bytes]:
+        client = BoundedClient(httpx.URL(url))
+        return await asyncio.gather(*(client.fetch_body("/", 1 << 20) for _ in range(32)))
+
+    # Each reply takes 4 s, at a quarter of the minimum rate.
+    with start_mirror([HEADER, *repeat(bytes(200), 80)]) as url:
+        assert asyncio.run(fetch_bodies(url)) == 32 * [bytes(16_000)]

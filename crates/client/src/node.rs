@@ -3,7 +3,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{AccountId, CheckpointNumber, ChunkPosition, MAX_CHUNK_BYTES, UpdateId};
+use quorumsync_types::{AccountId, CheckpointNumber, ChunkPosition, UpdateId};
 use reqwest::{
     Method, RequestBuilder, Response, Url,
     header::{AUTHORIZATION, HeaderValue},
@@ -151,7 +151,7 @@ impl NodeClient {
     pub async fn get_chunk(&self, position: ChunkPosition) -> Result<Bytes, ClientError> {
         let path = format!("v1/checkpoints/{}/chunks/{}", position.checkpoint, position.index);
         let response = send_request(self.build_request(Method::GET, &path)).await?;
-        ReplyLimits::from_max_bytes(MAX_CHUNK_BYTES).read_body(response).await.map(Bytes::from)
+        ReplyLimits::CHUNK.read_body(response).await.map(Bytes::from)
     }
 
     pub async fn get_status(&self) -> Result<StatusReply, ClientError> {

@@ -3,16 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumsync_types::{InvalidData, Manifest};
+use quorumsync_types::{InvalidData, MAX_CHUNK_BYTES, Manifest};
 use reqwest::Response;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{ClientError, escape_node_text};
 
-/// A body or a stream line gets this long, and one more second for each [`MIN_BYTES_PER_SECOND`].
+/// A body or a stream line gets this long, and one more second for each `min_bytes_per_second`.
 const BASE_TIMEOUT: Duration = Duration::from_secs(16);
-const MIN_BYTES_PER_SECOND: usize = 32 << 10;
 
 /// The most that an honest node's reply to a request holds.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +19,7 @@ pub(crate) struct ReplyLimits {
     pub max_bytes: usize,
     /// See [`count_tokens`].
     max_tokens: usize,
+    min_bytes_per_second: usize,
 }
 
 impl ReplyLimits {
@@ -28,6 +28,9 @@ impl ReplyLimits {
     pub const STATUS: Self = Self::from_max_bytes(512 << 10);
     /// Holds the largest manifest or history page.
     pub const PAGE: Self = Self::from_max_bytes(8 << 20);
+    /// Chunks are downloaded in parallel, so they share their link.
+    pub const CHUNK: Self =
+        Self { min_bytes_per_second: 1 << 10, ..Self::from_max_bytes(MAX_CHUNK_BYTES) };
     pub const LARGEST: Self = Self::from_max_bytes(64 << 20);
     /// Holds the longest checkpoint proof with one update of the largest size.
     const PROOF_BYTES: usize = 256 << 10;
@@ -35,7 +38,7 @@ impl ReplyLimits {
     const BALANCE_BYTES: usize = 4 << 10;
 
     pub const fn from_max_bytes(max_bytes: usize) -> Self {
-        Self { max_bytes, max_tokens: 1 << 19 }
+        Self { max_bytes, max_tokens: 1 << 19, min_bytes_per_second: 32 << 10 }
     }
 
     /// Each update may be in a checkpoint of its own.
@@ -59,6 +62,7 @@ impl ReplyLimits {
                 + 3 * manifest.count_chunk_bytes()
                 + RECORD_BYTES * update_count,
             max_tokens: Self::PAGE.max_tokens + RECORD_TOKENS * update_count,
+            ..Self::PAGE
         }
     }
 
@@ -79,23 +83,25 @@ impl ReplyLimits {
 
     pub async fn read_body(self, mut response: Response) -> Result<Vec<u8>, ClientError> {
         let (started_at, mut body) = (Instant::now(), Vec::new());
-        while let Some(bytes) = receive_bytes(&mut response, started_at, body.len()).await? {
+        while let Some(bytes) = self.receive_bytes(&mut response, started_at, body.len()).await? {
             self.check_length(body.len() + bytes.len())?;
             body.extend_from_slice(&bytes);
         }
         Ok(body)
     }
-}
 
-/// Waits for more of a body or line, of which `byte_count` bytes have arrived since `started_at`.
-pub(crate) async fn receive_bytes(
-    response: &mut Response,
-    started_at: Instant,
-    byte_count: usize,
-) -> Result<Option<Bytes>, ClientError> {
-    let timeout = BASE_TIMEOUT + Duration::from_secs((byte_count / MIN_BYTES_PER_SECOND) as u64);
-    let result = timeout_at(started_at + timeout, response.chunk()).await;
-    Ok(result.map_err(|_| ClientError::SlowReply { byte_count, timeout })??)
+    /// Waits for more of a body or line, of which `byte_count` bytes have arrived since `started_at`.
+    pub async fn receive_bytes(
+        self,
+        response: &mut Response,
+        started_at: Instant,
+        byte_count: usize,
+    ) -> Result<Option<Bytes>, ClientError> {
+        let timeout =
+            BASE_TIMEOUT + Duration::from_secs((byte_count / self.min_bytes_per_second) as u64);
+        let result = timeout_at(started_at + timeout, response.chunk()).await;
+        Ok(result.map_err(|_| ClientError::SlowReply { byte_count, timeout })??)
+    }
 }
 
 /// Counts the bytes that can decode to many times their size: those that start a value, which serde

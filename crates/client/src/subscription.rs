@@ -13,7 +13,7 @@ use crate::{
     api::{
         AccountList, CheckpointUpdates, OperationRecord, StreamEvent, StreamQuery, UpdateRecord,
     },
-    reply::{ReplyLimits, receive_bytes},
+    reply::ReplyLimits,
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
@@ -100,7 +100,7 @@ impl Subscription {
                 *certified_limits = None;
                 return Ok(limits.decode_json(&line)?);
             }
-            let bytes = receive_bytes(response, started_at, buffer.len()).await?;
+            let bytes = limits.receive_bytes(response, started_at, buffer.len()).await?;
             buffer.extend_from_slice(&bytes.ok_or(ClientError::StreamClosed)?);
         }
     }

@@ -128,6 +128,19 @@ async fn a_reply_of_one_byte_per_second_times_out() {
 }
 
 #[tokio::test]
+async fn a_chunk_may_share_a_slow_link_with_others() {
+    let send_slowly = async || {
+        Body::from_stream(stream::repeat(vec![0_u8; 4 << 10]).take(20).then(async |bytes| {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            Ok::<_, Infallible>(bytes)
+        }))
+    };
+    let mirror = start_mirror(Router::new().fallback(send_slowly)).await;
+    let position = ChunkPosition { checkpoint: CheckpointNumber(1), index: 0 };
+    assert_eq!(mirror.get_chunk(position).await.unwrap().len(), 80 << 10);
+}
+
+#[tokio::test]
 async fn errors_escape_and_truncate_the_text_of_a_node() {
     let text = format!("\r\x1b[2K\nforged{}", "x".repeat(8_000));
     let collect_messages = async |status, body| {

@@ -29,35 +29,31 @@ const MIN_TOKEN_BYTES: usize = 16;
 pub(crate) struct AccessPolicy {
     /// `None` serves plain HTTP.
     pub tls: Option<TlsAcceptor>,
+    certificate: Option<CertificateDer<'static>>,
     /// `None` admits every client. A look-up by digest leaks nothing through its timing.
     pub token_digests: Option<HashSet<[u8; 32]>>,
     revoked_mirrors: BTreeSet<MirrorId>,
 }
 
-/// Decides about a file that parses but would lock out every client.
-type DefectHandler = fn(NodeError) -> Result<(), NodeError>;
-
 impl AccessPolicy {
-    /// A node starts even if no client can use it, since its peers may need it.
     pub fn load(settings: &Settings, committee: &Committee) -> Result<Self, NodeError> {
-        Self::load_with(settings, committee, |defect| {
-            tracing::error!("no client can use this node: {defect}");
-            Ok(())
-        })
+        Self::load_after(None, settings, committee)
     }
 
-    fn load_with(
+    fn load_after(
+        previous: Option<&Self>,
         settings: &Settings,
         committee: &Committee,
-        handle_defect: DefectHandler,
     ) -> Result<Self, NodeError> {
         let revoked_mirrors =
             settings.revocations.as_deref().map(|path| read_revoked_mirrors(path, committee));
-        let tls = settings.http.tls.as_ref().map(|tls| load_tls_acceptor(tls, handle_defect));
+        let tls = settings.http.tls.as_ref().map(|tls| load_tls_acceptor(tls, previous));
         let token_digests =
-            settings.http.tokens.as_deref().map(|path| read_token_digests(path, handle_defect));
+            settings.http.tokens.as_deref().map(|path| read_token_digests(path, previous));
+        let (tls, certificate) = tls.transpose()?.unzip();
         Ok(Self {
-            tls: tls.transpose()?,
+            tls,
+            certificate,
             token_digests: token_digests.transpose()?,
             revoked_mirrors: revoked_mirrors.transpose()?.unwrap_or_default(),
         })
@@ -81,7 +77,8 @@ pub(crate) async fn reload_policy(
 ) {
     let mut settings = context.settings.clone();
     while signals.recv().await.is_some() {
-        match load_edited_policy(&mut settings, &context.committee) {
+        let result = load_edited_policy(&current.borrow(), &mut settings, &context.committee);
+        match result {
             Ok(policy) => {
                 for &mirror in current.borrow().revoked_mirrors.difference(&policy.revoked_mirrors)
                 {
@@ -99,6 +96,7 @@ pub(crate) async fn reload_policy(
 
 /// Changes `applied` only on success.
 fn load_edited_policy(
+    previous: &AccessPolicy,
     applied: &mut Settings,
     committee: &Committee,
 ) -> Result<AccessPolicy, NodeError> {
@@ -111,9 +109,19 @@ fn load_edited_policy(
             settings.path.display()
         );
     }
-    let policy = AccessPolicy::load_with(&settings, committee, Err)?;
+    let policy = AccessPolicy::load_after(Some(previous), &settings, committee)?;
     *applied = settings;
     Ok(policy)
+}
+
+/// A file that would lock out every client fails only the reload that introduces it. Otherwise it
+/// would keep a node from serving its peers, or from applying a revocation.
+fn refuse_new_defect(check: Result<(), NodeError>, is_new: bool) -> Result<(), NodeError> {
+    if !is_new && let Err(defect) = &check {
+        tracing::error!("no client can use this node: {defect}");
+        return Ok(());
+    }
+    check
 }
 
 /// rustls checks the validity period before it looks for an issuer, which only the clients know.
@@ -132,14 +140,16 @@ fn check_validity_period(certificate: &CertificateDer) -> Result<(), rustls::Err
 
 fn load_tls_acceptor(
     TlsSettings { certificate, key }: &TlsSettings,
-    handle_defect: DefectHandler,
-) -> Result<TlsAcceptor, NodeError> {
+    previous: Option<&AccessPolicy>,
+) -> Result<(TlsAcceptor, CertificateDer<'static>), NodeError> {
     let chain = access_file(certificate, || {
         let chain = CertificateDer::pem_slice_iter(read_text(certificate)?.as_bytes())
             .collect::<Result<Vec<_>, _>>()?;
         if chain.is_empty() { Err("the file has no PEM certificate".into()) } else { Ok(chain) }
     })?;
-    access_file(certificate, || Ok(check_validity_period(&chain[0])?)).or_else(handle_defect)?;
+    let leaf = chain[0].clone();
+    let is_new = previous.is_some_and(|policy| policy.certificate.as_ref() != Some(&leaf));
+    refuse_new_defect(access_file(certificate, || Ok(check_validity_period(&leaf)?)), is_new)?;
     access_file(key, || {
         let key = PrivateKeyDer::from_pem_slice(read_secret(key)?.as_bytes())
             .map_err(|error| format!("expected an unencrypted PEM private key: {error}"))?;
@@ -148,14 +158,14 @@ fn load_tls_acceptor(
             .with_no_client_auth()
             .with_single_cert(chain, key)
             .map_err(|error| format!("unusable with {}: {error}", certificate.display()))?;
-        Ok(Arc::new(config).into())
+        Ok((Arc::new(config).into(), leaf))
     })
 }
 
 /// Reads one token per line. Text from `#` on is a comment.
 fn read_token_digests(
     path: &Path,
-    handle_defect: DefectHandler,
+    previous: Option<&AccessPolicy>,
 ) -> Result<HashSet<[u8; 32]>, NodeError> {
     let text = access_file(path, || Ok(read_secret(path)?))?;
     let digests: HashSet<_> = access_file(path, || {
@@ -179,7 +189,8 @@ fn read_token_digests(
     // A failed write leaves an empty file, but removing the last token must stay possible.
     if text.trim().is_empty() {
         let detail = "the file is empty; to admit no client, leave a comment line in it";
-        access_file(path, || Err(detail.into())).or_else(handle_defect)?;
+        let is_new = previous.is_some_and(|policy| policy.token_digests.as_ref() != Some(&digests));
+        refuse_new_defect(access_file(path, || Err(detail.into())), is_new)?;
     } else if digests.is_empty() {
         tracing::warn!("{} holds no token, so every client is refused", path.display());
     }
