@@ -21,7 +21,7 @@ use crate::{StorageError, error::Result};
 const MAX_CHUNKS_PER_PAGE: usize = 32;
 const MAX_ENTRIES_PER_PAGE: usize = 10_000;
 /// About how many times one step of a [`BalanceSearch`] looks for an account in an index run.
-const MAX_LOOKUPS_PER_STEP: usize = 1_000;
+const MAX_LOOKUPS_PER_STEP: usize = 4_000;
 /// Finding one account in the index costs a tenth of scanning this many bytes of chunks. That bounds
 /// the waste when the accounts occur in every chunk.
 const BYTES_PER_LOOKUP: usize = 32 << 10;
