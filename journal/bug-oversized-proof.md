@@ -10,7 +10,9 @@ offender chose the size of the body in `InvalidUpdate`.
 
 **Fix.** Verification replaces an oversized body by a BLAKE3 slice proof of its byte 4,096, which shows the same offence in
 under 2 KB. A proof that still exceeds 256 KiB, the size at which requests are priced, is invalid: it needs a commitment that
-no honest authority checks. Larger files of earlier releases still load, but are not served. The first proof of each kind is always saved.
+no honest authority checks. Larger files of earlier releases still load. The first proof of each kind is always saved.
+At first such files were never served. A second tester (a model) showed that this left the bug in an upgraded ledger, so they
+are now served in the short form.
 
 **Rejected.** A size limit alone would let an authority commit to an oversized update with no proof.
 

@@ -29,3 +29,8 @@ c4975ef wrote and could not start itself. `storage/tests/storage/legacy_root.rs`
 
 **Cost.** 16 bytes per cut, and peer protocol 5. A snapshot at a legacy root has no checksum of page 0, so it still counts as
 damaged, and a start replays from an earlier one or from genesis.
+
+**Open remainder.** A second tester (a model) showed that a pruned mirror with no other snapshot starts empty and syncs again,
+as it did on the old release. Its disk holds no certified hash of page 0 until a later complete root arrives, so loading the
+snapshot could turn a flipped bit into a wrong balance. A fix would have to withhold all reads until then; none was tried.
+`pruned_mirror_whose_only_snapshot_has_a_legacy_root_keeps_its_history` is expected to fail.

@@ -36,6 +36,8 @@ pub struct StoredEvidence {
 pub struct EvidenceStore {
     directory: DataDirectory,
     proofs: Arc<Mutex<BTreeMap<NodeId, Vec<StoredEvidence>>>>,
+    /// Keeps requests from forcing repeated hashing of a large proof.
+    proofs_for_peers: Arc<Mutex<BTreeMap<NodeId, Evidence>>>,
     incidents: Arc<Mutex<IncidentLog>>,
     recovered_fork: Option<Arc<ForkRecord>>,
     saved_fork: Arc<Mutex<Option<ForkRecord>>>,
@@ -69,6 +71,7 @@ impl EvidenceStore {
             recovered_fork,
             directory: directory.clone(),
             proofs: Arc::new(Mutex::new(proofs)),
+            proofs_for_peers: Arc::default(),
             incidents: Arc::new(Mutex::new(IncidentLog::open(directory)?)),
             scrubbed_proof_count: Arc::default(),
         })
@@ -128,9 +131,17 @@ impl EvidenceStore {
 
     /// Returns a proof against `offender` that a peer accepts. Earlier releases saved larger ones.
     pub fn find_proof_for_peer(&self, offender: NodeId) -> Option<Evidence> {
+        let mut cache = self.proofs_for_peers.lock();
+        if let Some(evidence) = cache.get(&offender) {
+            return Some(evidence.clone());
+        }
         let proofs = self.proofs.lock();
-        let mut saved = proofs.get(&offender)?.iter().map(|stored| &*stored.evidence);
-        saved.find(|evidence| encoded_len(evidence) <= MAX_EVIDENCE_BYTES).cloned()
+        let mut saved = proofs
+            .get(&offender)?
+            .iter()
+            .map(|stored| Evidence::clone(&stored.evidence).into_compact());
+        let evidence = saved.find(|evidence| encoded_len(evidence) <= MAX_EVIDENCE_BYTES)?;
+        Some(cache.entry(offender).or_insert(evidence).clone())
     }
 
     /// Returns every proof, ordered by offender.

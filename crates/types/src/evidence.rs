@@ -126,19 +126,24 @@ impl Evidence {
 
     /// Returns a proof of the same offence in at most [`MAX_EVIDENCE_BYTES`].
     pub fn verify(self, committee: &Committee) -> Result<VerifiedEvidence, InvalidData> {
-        let evidence = match self {
-            Self::InvalidUpdate { commitment, body } if body.len() > MAX_UPDATE_BYTES => {
-                let excess = SliceProof::build(Domain::UPDATE, &body, &[EXCESS_RANGE]);
-                Self::OversizedUpdate { commitment, digest: UpdateDigest::compute(&body), excess }
-            }
-            other => other,
-        };
+        let evidence = self.into_compact();
         let byte_count = encoded_len(&evidence);
         if byte_count > MAX_EVIDENCE_BYTES {
             let detail = format!("{byte_count} bytes exceed the limit of {MAX_EVIDENCE_BYTES}");
             return Err(InvalidData::malformed("evidence", detail));
         }
         evidence.verify_offence(committee)
+    }
+
+    /// Replaces an oversized body by the proof of its size.
+    pub fn into_compact(self) -> Self {
+        match self {
+            Self::InvalidUpdate { commitment, body } if body.len() > MAX_UPDATE_BYTES => {
+                let excess = SliceProof::build(Domain::UPDATE, &body, &[EXCESS_RANGE]);
+                Self::OversizedUpdate { commitment, digest: UpdateDigest::compute(&body), excess }
+            }
+            other => other,
+        }
     }
 
     fn verify_offence(self, committee: &Committee) -> Result<VerifiedEvidence, InvalidData> {

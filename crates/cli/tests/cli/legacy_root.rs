@@ -6,7 +6,9 @@ use quorumsync_node::StorageSettings;
 use quorumsync_types::{testing::*, *};
 
 use crate::{
-    fixture::{MIRROR, create_command, retry_while_behind, run_command, wait_until_ready},
+    fixture::{
+        MIRROR, create_command, retry_while_behind, run_command, wait_for_status, wait_until_ready,
+    },
     processes::NodeProcesses,
     released_data::{PRUNED_MIRROR, extract_archive},
 };
@@ -47,4 +49,19 @@ async fn ledger_with_legacy_roots_verifies_syncs_and_continues() {
     }
     processes.save_transfer(5).await;
     authorities.iter().copied().chain([MIRROR, EMPTY_MIRROR]).for_each(verify_node);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the pruned mirror started empty")]
+async fn pruned_mirror_whose_only_snapshot_has_a_legacy_root_keeps_its_history() {
+    let mirrors = [(PRUNED_MIRROR, StorageSettings::default())];
+    let mut processes = NodeProcesses::create(TestLedger::new(9, 4, 2_047), &mirrors);
+    extract_archive("legacy-root", &processes);
+    // Further pruning leaves a base that holds only its header.
+    let path = processes.directory.path().join("mirror-1/data/snapshots/000000000012.base");
+    let base = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &base[..base.len() - 2_047 * size_of::<u64>()]).unwrap();
+    processes.start_nodes(&[PRUNED_MIRROR]);
+    let status = wait_for_status(&processes.urls[&PRUNED_MIRROR], |_| true).await;
+    assert!(status.sync.stored_through.0 >= 28, "the pruned mirror started empty");
 }

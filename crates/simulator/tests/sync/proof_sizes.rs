@@ -50,7 +50,7 @@ fn proofs_of_one_kind_do_not_displace_another_kind() {
         (cluster.get_process(mirror(0)).evidence, &cluster.chain.ledger.committee);
     // An earlier release could save these.
     for index in 0..4 {
-        let proof = create_own_proof(&cluster, MAX_EVIDENCE_BYTES + index, 1);
+        let proof = create_own_proof(&cluster, 1, MAX_EVIDENCE_BYTES / 32 + index);
         let file = proof.encode_file(committee.ledger_id());
         assert!(store.save_evidence(&Evidence::verify_file(&file, committee).unwrap()).unwrap());
     }
@@ -59,4 +59,15 @@ fn proofs_of_one_kind_do_not_displace_another_kind() {
     };
     assert!(store.save_evidence(&proof.clone().verify(committee).unwrap()).unwrap());
     assert_eq!(store.find_proof_for_peer(OFFENDER), Some(*proof));
+}
+
+#[test]
+fn oversized_proof_of_an_earlier_release_is_served_in_compact_form() {
+    let cluster = Cluster::start(1, 4, 1);
+    let (store, committee) =
+        (cluster.get_process(mirror(0)).evidence, &cluster.chain.ledger.committee);
+    let file = create_own_proof(&cluster, 6_000_000, 1).encode_file(committee.ledger_id());
+    store.save_evidence(&Evidence::verify_file(&file, committee).unwrap()).unwrap();
+    let served = store.find_proof_for_peer(OFFENDER).unwrap();
+    assert!(encoded_len(&served) < 2_000 && served.verify(committee).is_ok());
 }
