@@ -17,6 +17,7 @@ pub mod log_queue;
 mod middleware;
 mod newest_certificate;
 mod node;
+mod preflight;
 mod process_limits;
 mod routing;
 mod settings;

@@ -1,11 +1,12 @@
 //! A node's life cycle: load, initialize, run.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::pending};
 use quorumsync_authority::Limits;
 use quorumsync_storage::{
-    DataDirectory, DiskFileSystem, DiskMonitor, EvidenceStore, TimedFileSystem, open_store,
+    DataDirectory, DiskFileSystem, DiskMonitor, EvidenceStore, StorageError, TimedFileSystem,
+    open_store,
 };
 use quorumsync_transport::{Transport, TransportConfig};
 use quorumsync_types::{Committee, Credential, Genesis, Identity, InvalidData};
@@ -22,11 +23,13 @@ use crate::{
     event_queues::create_event_queues,
     files,
     http::{self, HttpServer},
-    process_limits,
+    preflight, process_limits,
     routing::EventRouter,
     sync,
     task::propagate_panic,
 };
+
+const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node whose settings, genesis and key agree with each other. Its key decides its role.
 #[derive(Clone, Debug)]
@@ -85,9 +88,12 @@ impl Node {
         Ok(authority::unfence(&directory, &store, committee, index, options)?)
     }
 
+    /// Locks the data directory, and refuses it before anything in it changes.
     fn open_monitored_directory(&self, monitor: DiskMonitor) -> Result<DataDirectory, NodeError> {
         let file_system = TimedFileSystem { inner: self.open_file_system()?, monitor };
-        Ok(DataDirectory::open(Arc::new(file_system), self.committee.ledger_id())?)
+        let directory = DataDirectory::open(Arc::new(file_system), self.committee.ledger_id())?;
+        preflight::check_data_directory(self, &directory)?;
+        Ok(directory)
     }
 
     fn open_file_system(&self) -> Result<DiskFileSystem, NodeError> {
@@ -106,8 +112,8 @@ impl Node {
         process_limits::limit_huge_pages(self.genesis.account_count);
         let disk = DiskMonitor::default();
         let directory = self.open_monitored_directory(disk.clone())?;
+        preflight::check_resources(&self)?;
         let Self { settings, genesis, committee, identity } = self;
-        let load_genesis_balances = files::create_balance_loader(&settings.accounts, &genesis);
         let mut options = settings.storage.to_options();
         if identity.node_id().is_authority() {
             // The receipts of one request need most chunks of a checkpoint.
@@ -115,15 +121,15 @@ impl Node {
             options.chunk_cache_byte_count =
                 options.chunk_cache_byte_count.max(checkpoint_byte_count);
         }
-        let (store_writer, store) =
-            open_store(&directory, &genesis, load_genesis_balances, options)?;
-        if identity.node_id().is_authority()
-            && let Some(oldest_checkpoint) = store.get_pruned_through().to_oldest_held()
-        {
-            let path = settings.data_directory;
-            return Err(NodeError::PrunedHistory { path, oldest_checkpoint });
-        }
-        let evidence = EvidenceStore::open(&directory, &committee)?;
+        let open_storage = || {
+            let load_balances = files::create_balance_loader(&settings.accounts, &genesis);
+            let (writer, store) = open_store(&directory, &genesis, load_balances, options)?;
+            if let Some(index) = identity.node_id().as_authority() {
+                authority::prepare_logs(&directory, index)?;
+            }
+            Ok((writer, store, EvidenceStore::open(&directory, &committee)?))
+        };
+        let (store_writer, store, evidence) = retry_while_disk_full(open_storage).await?;
 
         let (sync_sender, sync_events) = create_event_queues();
         let (authority_sender, authority_events) = create_event_queues();
@@ -188,6 +194,24 @@ impl Node {
         tasks.spawn(http_task);
         tasks.spawn(reload_task.map(Ok));
         propagate_panic(tasks.join_next().await.expect("the set is not empty")).await
+    }
+}
+
+/// A first start, and the migration of an earlier release's logs, cannot continue without space.
+async fn retry_while_disk_full<T>(
+    operation: impl Fn() -> Result<T, StorageError>,
+) -> Result<T, StorageError> {
+    let mut is_logged = false;
+    loop {
+        match operation() {
+            Err(error) if error.is_disk_full() => {
+                if !std::mem::replace(&mut is_logged, true) {
+                    tracing::error!(%error, "the disk is full; the start resumes when there is space");
+                }
+            }
+            result => return result,
+        }
+        tokio::time::sleep(DISK_FULL_RETRY_INTERVAL).await;
     }
 }
 

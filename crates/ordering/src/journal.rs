@@ -11,7 +11,7 @@ use quorumsync_types::{AuthorityIndex, JournalState, Round, decode, encode};
 
 use crate::OrderingError;
 
-const SUBDIRECTORY: &str = "consensus";
+pub const SUBDIRECTORY: &str = "consensus";
 /// The log is replaced by a snapshot when it exceeds twice its last snapshot by this much.
 const COMPACTION_BYTES: usize = 256 << 10;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);

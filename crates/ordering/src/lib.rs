@@ -26,6 +26,7 @@ mod votes;
 pub use adoption::adopt_journal;
 pub use consensus::{Consensus, ConsensusConfig};
 pub use error::OrderingError;
+pub use journal::SUBDIRECTORY as JOURNAL_SUBDIRECTORY;
 pub use thread::{ConsensusHandle, spawn_consensus_thread};
 pub use votes::{
     SimplexVerifier, VoteBody, VotedProposal, create_invalid_certificate, decode_vote, sign_vote,

@@ -4,10 +4,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{FORMAT_VERSION, LedgerId, encode};
 
-use crate::{DataDirectory, StorageError, error::Result};
+use crate::{DataDirectory, StorageError, directory::TEMPORARY_SUFFIX, error::Result};
 
 /// The size of an envelope without its value.
 pub(crate) const ENVELOPE_OVERHEAD: usize = 4 + 2 + 32 + 4;
+
+/// No envelope but that of an index run is longer.
+const MAX_ENVELOPE_BYTES: u64 = 1024;
+/// A log's head or anchor may follow its newest segment in name order.
+const CHECKED_FILES_PER_END: usize = 4;
 
 /// The magic number of one kind of file.
 pub(crate) type FileKind = [u8; 4];
@@ -47,6 +52,26 @@ impl DataDirectory {
             });
         }
         Ok(borsh::from_slice(value).ok())
+    }
+
+    /// Fails if the oldest or the newest files of `subdirectory` are of another ledger or format
+    /// version. It writes nothing, whereas opening a log does.
+    pub fn check_envelopes(&self, subdirectory: &str) -> Result<()> {
+        let mut names = self.list_directory(subdirectory)?;
+        names.retain(|name| !name.ends_with(TEMPORARY_SUFFIX));
+        let (oldest, later) = names.split_at(names.len().min(CHECKED_FILES_PER_END));
+        (oldest.iter().chain(later.iter().rev().take(CHECKED_FILES_PER_END)))
+            .try_for_each(|name| self.check_envelope(&format!("{subdirectory}/{name}")))
+    }
+
+    /// Fails if `path` begins with an intact envelope, of any kind, of another ledger or version.
+    pub(crate) fn check_envelope(&self, path: &str) -> Result<()> {
+        let Some(file) = self.open_readable(path)? else { return Ok(()) };
+        let length = file.get_length()?.min(MAX_ENVELOPE_BYTES) as usize;
+        let bytes = file.read_range(0, length)?.unwrap_or_default();
+        let Some(&kind) = bytes.first_chunk() else { return Ok(()) };
+        (ENVELOPE_OVERHEAD..=bytes.len())
+            .try_for_each(|end| self.decode_envelope::<()>(kind, path, &bytes[..end]).map(drop))
     }
 }
 

@@ -45,6 +45,13 @@ pub struct EvidenceStore {
 }
 
 impl EvidenceStore {
+    /// Fails if [`Self::open`] would refuse `directory`. It writes nothing.
+    pub fn check_directory(directory: &DataDirectory) -> Result<()> {
+        [FORK_FILE, crate::incident_log::PATH]
+            .into_iter()
+            .try_for_each(|path| directory.check_envelope(path))
+    }
+
     /// Loads and verifies every proof. A damaged file is skipped and left for the operator.
     pub fn open(directory: &DataDirectory, committee: &Committee) -> Result<Self> {
         let mut proofs = BTreeMap::<_, Vec<_>>::new();

@@ -12,7 +12,7 @@ use crate::{
     file_system::OpenMode,
 };
 
-const PATH: &str = "incidents";
+pub(crate) const PATH: &str = "incidents";
 const KIND: FileKind = *b"QSIN";
 const SLOT_COUNT: usize = 4096;
 const SLOT_SIZE: usize = 512;

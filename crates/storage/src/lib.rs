@@ -31,6 +31,6 @@ pub use state_file::{StateFile, Stored};
 pub use store::{
     Archive, Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, MaintenanceStatus, Payload,
     SavedUpdate, ServedChunk, StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation,
-    UpdateLookup, UpdateSearch, open_store,
+    UpdateLookup, UpdateSearch, inspect_store, open_store,
 };
 pub use wal::{Wal, WalRecord, WalRecovery};

@@ -23,6 +23,8 @@ pub(crate) struct StoreQueue {
     is_disk_full: bool,
     /// See [`StoreReport::write_ahead_limit`]; `None` until it is known.
     pub write_ahead_limit: Option<u64>,
+    /// Whether an earlier process stored checkpoints.
+    pub is_store_used: bool,
     retry_at: Duration,
     commit_at: Option<Duration>,
     uncommitted_bytes: usize,

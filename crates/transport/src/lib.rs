@@ -38,7 +38,7 @@ pub use handshake::HANDSHAKE_TIMEOUT;
 pub use limits::LaneLimits;
 pub use liveness::{HEARTBEAT_INTERVAL, STALL_TIMEOUT};
 use quorumsync_types::{Lease, Message, NetworkEvent, NodeId};
-pub use socket::bind_listener;
+pub use socket::{bind_listener, create_socket};
 pub use transport::{Transport, TransportConfig};
 
 /// The sending side of the network. No method blocks.

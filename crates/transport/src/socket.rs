@@ -34,7 +34,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Creates a socket of the family of `address`. Outgoing sockets set `SO_REUSEADDR` too, so that
 /// one whose ephemeral port is a stopped local node's port does not prevent that node's restart.
-pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     Ok(socket)

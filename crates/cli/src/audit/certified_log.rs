@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressIterator, ProgressStyle};
 use pariter::IteratorExt;
 use quorumsync_node::files::{create_balance_loader, read_genesis};
-use quorumsync_storage::{Archive, Payload, file_system::ReadOnlyFileSystem};
+use quorumsync_storage::{Archive, Payload, StorageError, file_system::ReadOnlyFileSystem};
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Chunk, Committee, Genesis, Manifest, ManifestWindow,
 };
@@ -56,9 +56,12 @@ impl CertifiedLog {
         let load_checkpoint = move |manifest: Result<Manifest>| {
             let manifest = manifest?;
             let number = manifest.header.number;
-            self.read_checkpoint(manifest)
-                .and_then(&prepare)
-                .with_context(|| describe_damage(number))
+            self.read_checkpoint(manifest).and_then(&prepare).map_err(|error| {
+                match error.downcast_ref() {
+                    Some(StorageError::Pruned { .. }) => error,
+                    _ => error.context(describe_damage(number)),
+                }
+            })
         };
         self.read_windows(first)
             .parallel_map_scoped(scope, |window| self.verify_window(window?))

@@ -23,6 +23,7 @@ mod proxied_committee;
 mod proxy_headers;
 mod reads;
 mod recovery;
+mod refused_start;
 mod released_data;
 mod retention;
 mod retryable_errors;

@@ -9,7 +9,7 @@ use quorumsync_ledger::{BuiltCheckpoint, list_decoded};
 use quorumsync_storage::{DataDirectory, StorageError, Wal};
 use quorumsync_types::{CheckpointDigest, CheckpointHeader, UpdateId, decode, encode};
 
-const LOG_NAME: &str = "admitted";
+pub(super) const LOG_NAME: &str = "admitted";
 /// The log is written when this much is buffered.
 const SYNC_BYTES: usize = 1 << 20;
 

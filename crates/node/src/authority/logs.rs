@@ -6,7 +6,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_authority::{FenceState, LogRecord, SigningState, WriteBatch, WriteId};
-use quorumsync_ordering::adopt_journal;
+use quorumsync_ordering::{JOURNAL_SUBDIRECTORY, adopt_journal};
 use quorumsync_storage::{Anchor, DataDirectory, FileIdentity, StorageError, Wal};
 use quorumsync_types::{AuthorityIndex, decode, encode};
 
@@ -16,11 +16,29 @@ const SIGNING_LOG_NAME: &str = "signing";
 const SIGNING_FORMAT_VERSION: u16 = 2;
 const PENDING_LOG_NAME: &str = "pending";
 const SNAPSHOT_LOG_NAME: &str = "retained";
+const OTHER_LOG_NAMES: [&str; 4] =
+    [PENDING_LOG_NAME, SNAPSHOT_LOG_NAME, JOURNAL_SUBDIRECTORY, super::id_cache::LOG_NAME];
 const SNAPSHOT_STEP_BYTES: usize = 2 << 20;
 /// The signing log discards its older values after it has grown by this much.
 const SIGNING_SEGMENT_BYTES: usize = 1 << 20;
 /// In version 0.1.0, the tag of a pending record that continues with the index of a peer.
 const PEER_VOTES_TAG: u8 = 2;
+
+/// Fails if a log is of another ledger or format version. It writes nothing.
+pub(crate) fn check_logs(directory: &DataDirectory) -> Result<(), StorageError> {
+    directory.with_format_version(SIGNING_FORMAT_VERSION).check_envelopes(SIGNING_LOG_NAME)?;
+    OTHER_LOG_NAMES.into_iter().try_for_each(|name| directory.check_envelopes(name))
+}
+
+/// Does the writes without which the logs cannot be opened: it creates their subdirectories, and
+/// migrates those of version 0.1.0.
+pub(crate) fn prepare_logs(
+    directory: &DataDirectory,
+    owner: AuthorityIndex,
+) -> Result<(), StorageError> {
+    OTHER_LOG_NAMES.into_iter().try_for_each(|name| directory.open_subdirectory(name).map(drop))?;
+    SigningLog::load(directory, owner).map(drop)
+}
 
 /// In format version 1, a record ended after `state` or after `owner`.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -68,6 +86,15 @@ impl SigningLog {
         directory: &DataDirectory,
         owner: AuthorityIndex,
     ) -> Result<(Self, Option<SigningState>), StorageError> {
+        let log = Self::load(directory, owner)?;
+        if let Some(rejection) = &log.rejection {
+            tracing::warn!("ignoring {}: {rejection}", directory.describe_path(SIGNING_LOG_NAME));
+        }
+        let state = log.newest.clone();
+        Ok((log, state))
+    }
+
+    fn load(directory: &DataDirectory, owner: AuthorityIndex) -> Result<Self, StorageError> {
         let (wal, recovery) =
             Wal::open(&directory.with_format_version(SIGNING_FORMAT_VERSION), SIGNING_LOG_NAME)?;
         let mut log = Self {
@@ -86,11 +113,7 @@ impl SigningLog {
         } else if let Some(record) = recovery.records.last() {
             log.rejection = log.load_record(&record.payload)?;
         }
-        if let Some(rejection) = &log.rejection {
-            tracing::warn!("ignoring {}: {rejection}", directory.describe_path(SIGNING_LOG_NAME));
-        }
-        let state = log.newest.clone();
-        Ok((log, state))
+        Ok(log)
     }
 
     fn load_record(&mut self, payload: &[u8]) -> Result<Option<Rejection>, StorageError> {

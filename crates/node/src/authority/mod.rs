@@ -13,6 +13,7 @@ mod unfence;
 pub(crate) use driver::start;
 pub use executor::AuthorityExecutor;
 pub use handle::AuthorityHandle;
+pub(crate) use logs::{check_logs, prepare_logs};
 use quorumsync_authority::{FenceState, SigningState};
 use quorumsync_ordering::Consensus;
 use quorumsync_storage::{DataDirectory, StorageError};

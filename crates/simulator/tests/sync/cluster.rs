@@ -177,6 +177,11 @@ impl Cluster {
         self.simulation.apply_fault(FaultAction::Host(self.get_host_index(id), action)).unwrap();
     }
 
+    pub fn stall_disk(&mut self, id: NodeId, duration: Duration) {
+        let action = FaultAction::Host(self.get_host_index(id), HostAction::StallDisk(duration));
+        self.simulation.apply_fault(action).unwrap();
+    }
+
     /// Stops the node but keeps its host reachable, so that a test can send messages in its name.
     pub fn impersonate_node(&mut self, id: NodeId) {
         self.stop_node(id);

@@ -54,6 +54,19 @@ fn full_disk_is_reported_and_sync_resumes_with_space() {
 }
 
 #[test]
+fn hung_disk_stops_the_assembly_of_checkpoints_from_the_feed_at_48_mib() {
+    const UPDATES_PER_MIB: usize = (1 << 20) / crate::chain::UPDATE_BYTES;
+    let mut cluster = Cluster::start_with_feed(6, 1);
+    let count_assembled = |cluster: &Cluster| cluster.get_counters(MIRROR).checkpoints_from_feed;
+    let initial_count = count_assembled(&cluster);
+    cluster.stall_disk(MIRROR, 17 * SECOND);
+    cluster.run_load(64, UPDATES_PER_MIB);
+    let assembled_mib = count_assembled(&cluster) - initial_count;
+    assert!((40..=50).contains(&assembled_mib), "{assembled_mib} MiB await the disk");
+    cluster.wait_until_current(MIRROR, 20 * SECOND);
+}
+
+#[test]
 fn power_loss_at_any_write_of_a_catch_up_is_recovered() {
     let mut cluster = Cluster::start(3, 1, 1);
     cluster.create_history(300, 2);
@@ -116,4 +129,20 @@ fn damage_to_any_file_is_repaired_and_creates_no_evidence() {
         }
     }
     assert!(repaired_count > 0);
+}
+
+#[test]
+fn damage_to_the_first_checkpoint_is_repaired_and_not_skipped_by_a_snapshot() {
+    let mut cluster = Cluster::start(7, 4, 1);
+    cluster.run_load(20, 4);
+    cluster.stop_node(MIRROR);
+    cluster.create_history(800, 4);
+    cluster.run_for(5 * SECOND);
+    let replica = cluster.get_replica(MIRROR);
+    replica.starts_from_snapshot = true;
+    replica.disk.corrupt_file("chunks/000000000000.chunks", Corruption::Delete).unwrap();
+    cluster.start_node(MIRROR);
+    cluster.wait_until_current(MIRROR, 30 * SECOND);
+    assert_eq!(cluster.get_status(MIRROR).oldest_checkpoint, None);
+    assert_store_intact(&cluster, MIRROR);
 }

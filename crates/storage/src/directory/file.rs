@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
+    ops::Range,
     sync::Arc,
 };
 
@@ -89,6 +90,10 @@ impl DataFile {
             buffer.extend_from_slice(part);
         }
         self.write_at(offset, &buffer[start..])
+    }
+
+    pub(crate) fn deallocate_range(&self, range: Range<u64>) -> Result<()> {
+        self.directory.check_io(&self.path, self.file.deallocate_range(range))
     }
 
     pub(crate) fn get_length(&self) -> Result<u64> {

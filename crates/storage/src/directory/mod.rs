@@ -27,7 +27,7 @@ use crate::{
 
 /// An empty envelope, which holds the ledger ID and the format version.
 const IDENTITY_FILE: &str = "identity";
-const TEMPORARY_SUFFIX: &str = ".tmp";
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 /// How a device reports a medium error, and a file system a failed checksum or corrupt metadata.
 const LOST_DATA_ERROR_CODES: &[i32] = &[
     libc::EIO,
@@ -127,7 +127,7 @@ impl DataDirectory {
 
     /// Creates the subdirectory `path` if needed, and returns its file names, sorted. It removes
     /// temporary files and syncs the entries, which a crashed process may have left unsynced.
-    pub(crate) fn open_subdirectory(&self, path: &str) -> Result<Vec<String>> {
+    pub fn open_subdirectory(&self, path: &str) -> Result<Vec<String>> {
         self.check_io(path, self.shared.file_system.create_directory(path))?;
         let mut names = self.list_directory(path)?;
         for name in names.extract_if(.., |name| name.ends_with(TEMPORARY_SUFFIX)) {

@@ -4,6 +4,7 @@ use std::{
     fmt,
     fs::{self, OpenOptions, TryLockError},
     io::{self, IoSlice, Seek, SeekFrom, Write},
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -191,6 +192,23 @@ impl File for DiskFile {
         let length = length.next_multiple_of(rustix::param::page_size()) as u64;
         // After a failure, the read is served from the page cache.
         let _ = fadvise(&self.buffered, offset, length.try_into().ok(), Advice::DontNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match retry_on_intr(|| {
+            fallocate(&self.buffered, flags, range.start, range.end - range.start)
+        }) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn deallocate_range(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {

@@ -6,7 +6,7 @@ mod memory;
 mod read_only;
 mod timed;
 
-use std::{any::Any, fmt, io, sync::Arc};
+use std::{any::Any, fmt, io, ops::Range, sync::Arc};
 
 pub(crate) use aligned::{BounceBuffer, PaddedPart};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -110,6 +110,10 @@ pub trait File: Send + Sync {
 
     /// Shortens the file to `length` bytes.
     fn truncate(&self, length: u64) -> io::Result<()>;
+
+    /// Frees the blocks of `range`, which then read as zeros. It does nothing where that is not
+    /// supported.
+    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
 }

@@ -1,6 +1,6 @@
 //! A data directory that must not change.
 
-use std::{fmt, io, path::Path, sync::Arc};
+use std::{fmt, io, ops::Range, path::Path, sync::Arc};
 
 use super::{DiskFileSystem, File, FileIdentity, FileSystem, LockGuard, OpenMode};
 
@@ -88,6 +88,10 @@ impl File for ReadOnlyFile {
 
     fn get_length(&self) -> io::Result<u64> {
         self.0.get_length()
+    }
+
+    fn deallocate_range(&self, _range: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 
     fn truncate(&self, _length: u64) -> io::Result<()> {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     fmt, io,
+    ops::Range,
     sync::Arc,
     time::Instant,
 };
@@ -167,6 +168,10 @@ impl File for TimedFile {
 
     fn get_length(&self) -> io::Result<u64> {
         self.time_operation("stat", |file| file.get_length())
+    }
+
+    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.time_operation("fallocate", |file| file.deallocate_range(range))
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {

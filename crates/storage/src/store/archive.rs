@@ -11,12 +11,13 @@ use super::{
     chunk_log::{ChunkLog, ChunkSlot},
     commit_marker::read_commit_marker,
     manifest_log::ManifestLog,
-    snapshot::Snapshots,
+    snapshot::{self, Snapshots, find_base_number},
 };
 use crate::{DataDirectory, FileSystem, StorageError, error::Result};
 
 /// What a data directory holds, read from any thread with no recovery, index or repair.
 pub struct Archive {
+    directory: DataDirectory,
     manifests: ManifestLog,
     chunks: ChunkLog,
     snapshots: Snapshots,
@@ -52,6 +53,7 @@ impl Archive {
             snapshots,
             pruned_through,
             committed_through: marker.map(|number| number.max(newest_snapshot)),
+            directory,
         })
     }
 
@@ -73,6 +75,9 @@ impl Archive {
         number: CheckpointNumber,
     ) -> Result<Option<(Arc<Manifest>, Option<Certificate>)>> {
         let entry = self.manifests.read_entry(number)?;
+        if entry.is_none() {
+            self.check_retained(number)?;
+        }
         Ok(entry.map(|entry| (entry.manifest.clone(), entry.to_certificate())))
     }
 
@@ -82,10 +87,23 @@ impl Archive {
         for slot in ChunkSlot::list_slots(manifest) {
             match self.chunks.read_uncached(&slot)? {
                 Some(chunk) => chunks.push(chunk.into_chunk()),
-                None => return Ok(Payload::Damaged(slot.position)),
+                None => {
+                    self.check_retained(slot.position.checkpoint)?;
+                    return Ok(Payload::Damaged(slot.position));
+                }
             }
         }
         Ok(Payload::Intact(chunks))
+    }
+
+    /// Fails if a running node has pruned checkpoint `number` meanwhile.
+    fn check_retained(&self, number: CheckpointNumber) -> Result<()> {
+        match find_base_number(&self.directory.list_directory(snapshot::DIRECTORY)?) {
+            Some(base) if base >= number.0 => {
+                Err(StorageError::Pruned { through: CheckpointNumber(base) })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the newest intact snapshot at or before `number`, or else genesis. The state

@@ -211,6 +211,19 @@ impl ChunkLog {
         self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
     }
 
+    /// Frees the blocks through `base` in the segment that continues after it.
+    pub(super) fn deallocate_through(&self, base: &CheckpointHeader) -> Result<()> {
+        let (_output_guard, segment) = (self.output.lock(), get_next_segment(base));
+        let (path, range) =
+            (format_path(segment), BLOCK_SIZE as u64..compute_file_offset(compute_end_block(base)));
+        if range.is_empty() || self.directory.open_readable(&path)?.is_none() {
+            return Ok(());
+        }
+        let file = self.directory.open_writable(&path, OpenMode::Write)?;
+        self.remove_seal_if(&file, segment, |seal| seal.base < base.number)?;
+        file.deallocate_range(range)
+    }
+
     /// Drops the staged chunks through `base`, whose flush would create removed segments again, and
     /// syncs and closes the written segments.
     pub(super) fn discard_staged_through(&self, base: CheckpointNumber) -> Result<()> {
@@ -282,6 +295,19 @@ impl ChunkLog {
         let bytes = file.read_range(SEAL_OFFSET as u64, SEAL_SIZE)?.unwrap_or_default();
         let seal = self.directory.decode_envelope(SEAL_KIND, &format_path(segment), &bytes)?;
         Ok(seal.filter(|seal: &Seal| seal.segment == segment))
+    }
+
+    fn remove_seal_if(
+        &self,
+        file: &DataFile,
+        segment: u64,
+        condition: impl FnOnce(Seal) -> bool,
+    ) -> Result<()> {
+        if self.read_seal(file, segment)?.is_some_and(condition) {
+            self.write_header(file, segment, None)?;
+            file.sync()?;
+        }
+        Ok(())
     }
 
     fn write_header(&self, file: &DataFile, segment: u64, seal: Option<Seal>) -> Result<()> {
@@ -423,12 +449,9 @@ impl ChunkLog {
         let batch = self.staging.lock().get_oldest_batch();
         let Some(StagedChunk { slot: first_slot, .. }) = batch.first() else { return Ok(false) };
         let file = self.open_for_writing(output, first_slot.get_segment())?;
-        let seal = self.read_seal(&file, first_slot.get_segment())?;
-        if seal.is_some_and(|seal| first_slot.position.checkpoint <= seal.last) {
-            // The repair of the file's end would make the seal valid, whatever else is missing.
-            self.write_header(&file, first_slot.get_segment(), None)?;
-            file.sync()?;
-        }
+        // The repair of the file's end would make the seal valid, whatever else is missing.
+        let is_covered = |seal: Seal| first_slot.position.checkpoint <= seal.last;
+        self.remove_seal_if(&file, first_slot.get_segment(), is_covered)?;
         let parts: Vec<_> = batch
             .iter()
             .map(|StagedChunk { slot, chunk, checksum }| PaddedPart {

@@ -12,7 +12,7 @@ use crate::{
     file_system::OpenMode,
 };
 
-const PATH: &str = "committed";
+pub(super) const PATH: &str = "committed";
 const KIND: FileKind = *b"QSCM";
 const SCRUB_KIND: FileKind = *b"QSSC";
 const ENVELOPE_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<CheckpointNumber>();

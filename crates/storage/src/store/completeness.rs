@@ -13,6 +13,7 @@ use super::{
     chunk_log::{self, ChunkSlot},
     damage::MAX_REPORT_COUNT,
     manifest_log,
+    space::may_deallocate_blocks,
 };
 use crate::{
     StorageError,
@@ -96,18 +97,8 @@ impl CompletenessCheck {
         if last <= base || manifests.is_sealed(segment, base)? {
             return Ok(true);
         }
-        let (mut number, mut is_intact) =
-            (find_window_start(reader, first.max(base.next()))?, true);
-        self.step_item_count += last.0 - number.0;
-        while number <= last {
-            match reader.read_through_certificate(number, reader.read_window_entries(number)) {
-                Ok((window, _)) => number.0 += window.len() as u64,
-                Err(StorageError::Unavailable { number: damaged, .. }) => {
-                    (number, is_intact) = (damaged.next(), false)
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        self.step_item_count += last.0 - first.0;
+        let is_intact = check_certificates(reader, first, last)?;
         if is_intact {
             sync_repairs(reader)?;
             if last == segment_last {
@@ -128,7 +119,12 @@ impl CompletenessCheck {
             Some(scan) => scan,
             None => {
                 chunks.adopt_segment(segment)?;
-                let sealed_through = chunks.read_sealed_through(segment, base.number)?;
+                // A copy can have a seal from before a deallocation, and content from after it.
+                let sealed_through = if may_deallocate_blocks(reader, &base, &self.last) {
+                    base.number
+                } else {
+                    chunks.read_sealed_through(segment, base.number)?
+                };
                 if sealed_through >= self.last.number {
                     return Ok(Some(true));
                 }
@@ -182,6 +178,27 @@ impl CompletenessCheck {
         }
         Ok(first)
     }
+}
+
+/// Reports each checkpoint from `first` through `last` whose manifest is missing, or is more than
+/// one window from the next certificate. Returns `true` if there is none.
+pub(super) fn check_certificates(
+    reader: &StoreReader,
+    first: CheckpointNumber,
+    last: CheckpointNumber,
+) -> Result<bool> {
+    let mut number = find_window_start(reader, first.max(reader.get_pruned_through().next()))?;
+    let mut is_intact = true;
+    while number <= last {
+        match reader.read_through_certificate(number, reader.read_window_entries(number)) {
+            Ok((window, _)) => number.0 += window.len() as u64,
+            Err(StorageError::Unavailable { number: damaged, .. }) => {
+                (number, is_intact) = (damaged.next(), false)
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(is_intact)
 }
 
 /// Returns the checkpoint that follows the last certificate before `number`. The manifests from

@@ -116,3 +116,18 @@ impl DamageReports {
 fn get_first_chunk(checkpoint: CheckpointNumber) -> Damage {
     Damage::Chunk(ChunkPosition { checkpoint, index: 0 })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_drops_no_report_of_an_unstored_checkpoint() {
+        let (reports, stored_through) = (DamageReports::default(), CheckpointNumber(20_000));
+        for number in 1..=stored_through.next().0 {
+            reports.report(get_first_chunk(CheckpointNumber(number)), stored_through);
+        }
+        assert_eq!(reports.len(), MAX_REPORT_COUNT);
+        assert!(reports.contains(get_first_chunk(stored_through.next())));
+    }
+}

@@ -179,7 +179,7 @@ impl ManifestLog {
             return Ok(());
         }
         // A new scan shows whether the file has lost records since they were appended.
-        self.tables.lock().remove(&segment);
+        self.unload_segment(segment);
         self.with_table(segment, |table| {
             let (first, last) = get_segment_numbers(segment).into_inner();
             let mut numbers = (first.max(base.next()).0..=last.0).map(CheckpointNumber);
@@ -238,12 +238,9 @@ impl ManifestLog {
         })
     }
 
-    /// If `number` is the first checkpoint of a segment, makes the next read scan that segment
-    /// again, which also checks its header.
-    pub(super) fn unload_segment_starting_at(&self, number: CheckpointNumber) {
-        if get_segment(number) * CHECKPOINTS_PER_SEGMENT + 1 == number.0 {
-            self.tables.lock().remove(&get_segment(number));
-        }
+    /// Makes the next read scan `segment` again, which also checks its header.
+    pub(super) fn unload_segment(&self, segment: u64) {
+        self.tables.lock().remove(&segment);
     }
 
     fn with_table<T>(

@@ -5,6 +5,7 @@
 //! executes whatever the logs still prove. It then checks that they hold the earlier history too.
 
 mod archive;
+mod base_state;
 mod cache;
 mod chunk_log;
 mod commit_marker;
@@ -34,7 +35,7 @@ pub use damage::Damage;
 pub use flusher::{FlushTarget, StoreFlusher};
 pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
 pub use index::{UpdateLocation, UpdateLookup};
-use quorumsync_types::Genesis;
+use quorumsync_types::{CheckpointNumber, Genesis};
 pub use reader::{Balances, StoreReader};
 pub use writer::{MaintenanceStatus, StoreWriter};
 
@@ -86,6 +87,17 @@ impl Shared {
         self.damage.mark_repairs_synced();
         Ok(())
     }
+}
+
+/// Returns the checkpoint through which the store in `directory` is pruned, and fails if it is of
+/// another ledger or format version. It writes nothing, whereas [`open_store`] also removes files.
+pub fn inspect_store(directory: &DataDirectory) -> Result<CheckpointNumber> {
+    directory.check_envelope(commit_marker::PATH)?;
+    for subdirectory in [snapshot::DIRECTORY, manifest_log::DIRECTORY, chunk_log::DIRECTORY] {
+        directory.check_envelopes(subdirectory)?;
+    }
+    let names = directory.list_directory(snapshot::DIRECTORY)?;
+    Ok(CheckpointNumber(snapshot::find_base_number(&names).unwrap_or(0)))
 }
 
 /// Opens the store in `directory`, whether it is empty, intact or damaged.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{
-    StoreEditor, StoreReader, chunk_log, index, manifest_log,
+    StoreEditor, StoreReader, chunk_log, commit_marker, index, manifest_log,
     snapshot::{SNAPSHOTS_PER_RETENTION, SnapshotFile},
-    space::measure_write_ahead_limit,
+    space::{deallocate_pruned_blocks, measure_write_ahead_limit},
 };
 use crate::{
     DataDirectory,
@@ -69,9 +69,12 @@ fn find_new_base(reader: &StoreReader, retention_ms: u64, is_space_low: bool) ->
     let runs_per_snapshot = snapshots
         .compute_interval_bytes(&index.header)
         .div_ceil(reader.shared.options.run_byte_count.max(1));
-    let is_overdue = expired_run_count as u64 > 2 * runs_per_snapshot
-        && last_expired.max_timestamp_ms - index.base.timestamp_ms
-            > 2 * (retention_ms / SNAPSHOTS_PER_RETENTION);
+    // Snapshots are kept only from one interval after the base on, so earlier runs do not count.
+    let interval_ms = retention_ms / SNAPSHOTS_PER_RETENTION;
+    let early_run_count = index.runs[..expired_run_count]
+        .partition_point(|run| run.span.max_timestamp_ms - index.base.timestamp_ms <= interval_ms);
+    let is_overdue = (expired_run_count - early_run_count) as u64 > 2 * runs_per_snapshot
+        && last_expired.max_timestamp_ms - index.base.timestamp_ms > 2 * interval_ms;
     (!has_base_state || is_overdue || is_space_low)
         .then_some(NewBase::Header(last_expired.last, next_snapshot))
 }
@@ -104,8 +107,26 @@ pub(super) fn prune_through_newest_snapshot(
     newest.map_or(Ok(()), |file| prune_through(reader, editor, file))
 }
 
+/// Prunes through the oldest snapshot or through `last`, whichever is earlier, regardless of the
+/// retention period. Returns `false` if that has to wait for a repair or a new snapshot.
+pub(super) fn prune_through_checkpoint(
+    reader: &StoreReader,
+    editor: &StoreEditor<'_>,
+    last: CheckpointNumber,
+) -> Result<bool> {
+    let files = reader.shared.snapshots.list_files(reader.get_pruned_through().next()..);
+    let Some(oldest) = files.first() else { return Ok(false) };
+    if oldest.header.number <= last {
+        return prune_through(reader, editor, oldest).map(|()| true);
+    }
+    if let Some(header) = skip_unavailable(reader.read_header(last))? {
+        prune_through_header(reader, editor, header)?;
+    }
+    Ok(reader.get_pruned_through() == last)
+}
+
 /// Makes `file` the base if it is intact, and otherwise discards it.
-pub(super) fn prune_through(
+fn prune_through(
     reader: &StoreReader,
     editor: &StoreEditor<'_>,
     file: &SnapshotFile,
@@ -133,6 +154,7 @@ fn remove_chunks_and_index_through(reader: &StoreReader, base: CheckpointHeader)
     }
     shared.damage.remove_through(base.number);
     shared.chunks.remove_through(&base)?;
+    deallocate_pruned_blocks(reader, &base)?;
     shared.run_files.remove_through(base.number)
 }
 
@@ -144,5 +166,6 @@ pub(super) fn remove_all_history(directory: &DataDirectory) -> Result<()> {
         }
         directory.sync_directory(path)?;
     }
-    Ok(())
+    directory.remove_file(commit_marker::PATH)?;
+    directory.sync_directory("")
 }

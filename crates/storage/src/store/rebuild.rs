@@ -11,7 +11,7 @@ use quorumsync_types::CheckpointNumber;
 use super::{
     StoreEditor, StoreReader,
     index::Run,
-    pruning::prune_through,
+    pruning::prune_through_checkpoint,
     replay::{Replay, get_replay_cost},
 };
 use crate::error::{Result, skip_unavailable};
@@ -27,34 +27,37 @@ pub(super) struct IndexRebuilder {
 impl IndexRebuilder {
     /// Works on the oldest damaged run. Returns `false` if there is none, or if the replay has to
     /// wait for a repair of the log.
-    pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<bool> {
+    pub(super) fn run_step(
+        &mut self,
+        reader: &StoreReader,
+        scrubbed_through: CheckpointNumber,
+    ) -> Result<bool> {
         let Some(damaged) = reader.get_index().runs.iter().find(|run| run.is_damaged()).cloned()
         else {
-            self.progress = None;
+            // The scrub finds damaged runs one at a time, so the replay is kept until its pass ends.
+            self.progress.take_if(|(run, _)| scrubbed_through < run.span.first);
             return Ok(false);
         };
         let editor = StoreEditor::new(&reader.shared)?;
         let (first, last) = (damaged.span.first, damaged.span.last);
         let base = reader.get_pruned_through();
+        let snapshots = &reader.shared.snapshots;
+        let newest_snapshot =
+            snapshots.list_files(..first).into_iter().rfind(|file| !file.is_damaged());
+        let useful_numbers = newest_snapshot.map_or(base, |file| file.header.number)..first;
         let replay = match self.progress.take().filter(|(_, replay)| replay.header.number >= base) {
             Some((run, replay)) if Arc::ptr_eq(&run, &damaged) => replay,
-            Some((_, mut replay)) if replay.header.number < first => {
+            Some((_, mut replay)) if useful_numbers.contains(&replay.header.number) => {
                 replay.clear_batch();
                 replay
             }
             _ => {
                 tracing::warn!(%first, %last, "rebuilding a damaged part of the history index");
-                let snapshots = &reader.shared.snapshots;
                 match snapshots.load_newest(..first.max(base.next()))? {
                     Some(replay) => replay,
                     None if base == CheckpointNumber::GENESIS => snapshots.load_genesis()?,
-                    // The base is damaged too, so history has to start at a later snapshot.
-                    None => {
-                        let later = snapshots.list_files(base.next()..);
-                        return later.first().map_or(Ok(false), |file| {
-                            prune_through(reader, &editor, file).map(|()| true)
-                        });
-                    }
+                    // No state precedes the run, and none can be recomputed without it.
+                    None => return prune_through_checkpoint(reader, &editor, last),
                 }
             }
         };

@@ -3,7 +3,7 @@
 use quorumsync_ledger::CheckpointBuilder;
 use quorumsync_types::{CheckpointHeader, PublicKey, UpdateId};
 
-use super::StoreReader;
+use super::{StoreReader, damage::MAX_REPORT_COUNT};
 use crate::error::Result;
 
 impl StoreReader {
@@ -21,9 +21,16 @@ impl StoreReader {
         };
         let mut builder =
             CheckpointBuilder::from_state(&self.shared.genesis, genesis_keys, header, state);
-        let mut damage = None;
+        let (mut damage, mut missing_count) = (None, 0);
         for manifest in self.read_unexpired_manifests(&header) {
-            let manifest = manifest?;
+            // Continuing reports all damage at once instead of one checkpoint per attempt.
+            let manifest = match manifest {
+                Err(error) if !error.is_fatal() && missing_count < MAX_REPORT_COUNT / 4 => {
+                    (damage, missing_count) = (Some(error), missing_count + 1);
+                    continue;
+                }
+                result => result?,
+            };
             if let Some(ids) = find_cached_ids(&manifest.header) {
                 builder.record_admitted_ids(&ids);
                 continue;
@@ -32,7 +39,6 @@ impl StoreReader {
                 Ok(chunks) => {
                     chunks.iter().try_for_each(|chunk| builder.restore_admitted_ids(chunk))?
                 }
-                // Continuing reports all damage at once instead of one checkpoint per attempt.
                 Err(error) if !error.is_fatal() => damage = Some(error),
                 Err(error) => return Err(error),
             }

@@ -7,6 +7,7 @@ use quorumsync_types::CheckpointNumber;
 use super::{
     Damage, MaintenanceStatus, StoreReader,
     chunk_log::ChunkSlot,
+    manifest_log,
     snapshot::{SnapshotFile, SnapshotScan},
 };
 use crate::error::{Result, skip_unavailable};
@@ -16,9 +17,9 @@ const MAX_STEP_BYTES: u64 = 32 << 20;
 /// What a read is charged at least, so that a step over small or missing data is bounded too.
 const MIN_READ_BYTES: u64 = 4096;
 
-/// The maintenance steps that the scrub skips after a pass without damage, so that a short log is
+/// A pause extends a pass without damage to this many maintenance steps, so that a short log is
 /// not read again every second.
-const SCRUB_PAUSE_STEP_COUNT: usize = 60;
+const MIN_STEPS_PER_PASS: usize = 4;
 
 /// Cycles through the stored checkpoints and verifies their manifests, chunks and index runs.
 /// A pass ends with the snapshots, unless the logs need another pass first.
@@ -33,7 +34,10 @@ pub(super) struct Scrubber {
     snapshot_scans: Option<Vec<(Arc<SnapshotFile>, SnapshotScan)>>,
     /// Whether an earlier process began this pass, in which case no pause follows it.
     is_resumed: bool,
+    pass_step_count: usize,
     remaining_pause_steps: usize,
+    /// This pass has found a certificate for the checkpoints through this one.
+    certified_through: CheckpointNumber,
 }
 
 impl Scrubber {
@@ -65,10 +69,15 @@ impl Scrubber {
             return Ok(MaintenanceStatus::Paused);
         }
         self.remaining_pause_steps = 0;
+        self.pass_step_count += 1;
         self.last_verified = self.last_verified.clamp(index.base.number, index.header.number);
         while budget > 0 && self.last_verified < index.header.number {
             let number = self.last_verified.next();
-            budget = budget.saturating_sub(verify_checkpoint(reader, number)?);
+            budget = budget.saturating_sub(verify_checkpoint(
+                reader,
+                number,
+                &mut self.certified_through,
+            )?);
             if let Some(run) =
                 index.get_runs_from(number).first().filter(|run| run.span.first == number)
             {
@@ -83,9 +92,11 @@ impl Scrubber {
             self.snapshot_scans = None;
             self.last_verified = CheckpointNumber::GENESIS;
             if !self.has_seen_damage && !self.is_resumed {
-                self.remaining_pause_steps = SCRUB_PAUSE_STEP_COUNT;
+                self.remaining_pause_steps =
+                    MIN_STEPS_PER_PASS.saturating_sub(self.pass_step_count);
             }
             (self.has_seen_damage, self.is_resumed) = (false, false);
+            (self.pass_step_count, self.certified_through) = Default::default();
         }
         let has_new_damage = reader.shared.damage.len() > report_count;
         Ok(if has_new_damage { MaintenanceStatus::Unfinished } else { MaintenanceStatus::Finished })
@@ -111,13 +122,25 @@ impl Scrubber {
 }
 
 /// Reports the damage in checkpoint `number`, and returns the number of bytes read.
-fn verify_checkpoint(reader: &StoreReader, number: CheckpointNumber) -> Result<u64> {
+fn verify_checkpoint(
+    reader: &StoreReader,
+    number: CheckpointNumber,
+    certified_through: &mut CheckpointNumber,
+) -> Result<u64> {
     let shared = &reader.shared;
-    shared.manifests.unload_segment_starting_at(number);
+    let segment = manifest_log::get_segment(number);
+    let segment_first = *manifest_log::get_segment_numbers(segment).start();
+    if number == segment_first.max(reader.get_pruned_through().next()) {
+        shared.manifests.unload_segment(segment);
+    }
     let Some((entry, manifest_byte_count)) = shared.manifests.read_from_disk(number)? else {
         reader.report_missing(Damage::Manifest(number));
         return Ok(MIN_READ_BYTES);
     };
+    if number > *certified_through && entry.to_certificate().is_none() {
+        let proof = skip_unavailable(reader.prove_checkpoint(number))?;
+        *certified_through = proof.map_or(number, |proof| proof.certificate.header.number);
+    }
     let mut byte_count = MIN_READ_BYTES.max(manifest_byte_count as u64);
     for slot in ChunkSlot::list_slots(&entry.manifest) {
         byte_count += MIN_READ_BYTES.max(slot.descriptor.byte_count.into());

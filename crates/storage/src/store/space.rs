@@ -6,12 +6,39 @@ use super::{
     StoreReader, chunk_log::ChunkSlot, commit_marker::read_commit_marker,
     snapshot::compute_state_bytes,
 };
-use crate::error::Result;
+use crate::error::{Result, ignore_disk_full};
 
 /// Sync writes no chunk further than this beyond the last stored checkpoint.
 const MAX_WRITE_AHEAD_BYTES: u64 = 1 << 30;
 /// The index of the smallest updates is less than a third of their size.
 const MIN_LOG_TO_INDEX_RATIO: u64 = 3;
+/// Twice the size of a chunk segment.
+const LOW_SPACE_BYTES: u64 = 128 << 20;
+/// A volume for a longer history has a reserve of an eighth, which exceeds a segment.
+const MAX_SHORT_HISTORY_BYTES: u64 = 8 * LOW_SPACE_BYTES;
+
+/// Tells whether a store with the history after `base` through `last` frees parts of segments.
+pub(super) fn may_deallocate_blocks(
+    reader: &StoreReader,
+    base: &CheckpointHeader,
+    last: &CheckpointHeader,
+) -> bool {
+    (reader.shared.options.retention_ms.is_some() || base.number != CheckpointNumber::GENESIS)
+        && last.cumulative_byte_count < base.cumulative_byte_count + MAX_SHORT_HISTORY_BYTES
+}
+
+/// If space is low, frees the pruned part of the oldest chunk segment.
+pub(super) fn deallocate_pruned_blocks(
+    reader: &StoreReader,
+    base: &CheckpointHeader,
+) -> Result<()> {
+    if may_deallocate_blocks(reader, base, &reader.get_stored_header())
+        && reader.shared.directory.get_available_bytes() < LOW_SPACE_BYTES
+    {
+        ignore_disk_full(reader.shared.chunks.deallocate_through(base))?;
+    }
+    Ok(())
+}
 
 /// Returns how many bytes of the chunk log after `stored_through` can be written in any order.
 ///

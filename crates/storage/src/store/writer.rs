@@ -10,9 +10,10 @@ use quorumsync_types::{
 
 use super::{
     Damage, StoreEditor, StoreFlusher, StoreReader,
+    base_state::BaseRestorer,
     chunk_log::ChunkSlot,
     commit_marker::CommitMarker,
-    completeness::{CompletenessCheck, seal_segments},
+    completeness::{CompletenessCheck, check_certificates, seal_segments},
     index::{IndexView, Run},
     pruning,
     rebuild::IndexRebuilder,
@@ -64,6 +65,7 @@ pub struct StoreWriter {
     /// The checkpoints after this one may have filled segments that are not sealed yet.
     sealed: CheckpointHeader,
     scrubber: Scrubber,
+    base_restorer: BaseRestorer,
     rebuilder: IndexRebuilder,
 }
 
@@ -81,6 +83,7 @@ impl StoreWriter {
             has_unsynced: false,
             write_ahead_limit: 0,
             scrubber: Scrubber::resume_after(marker.scrubbed_through),
+            base_restorer: BaseRestorer::default(),
             rebuilder: IndexRebuilder::default(),
         }
     }
@@ -113,6 +116,12 @@ impl StoreWriter {
     /// damage. Damage that is found afterwards does not change the result.
     pub fn is_history_complete(&self) -> bool {
         self.completeness.is_complete()
+    }
+
+    /// Tells whether the store holds a checkpoint, or held one that is now damaged.
+    pub fn has_held_checkpoints(&self) -> bool {
+        self.previously_committed.max(self.reader.get_manifests_through())
+            != CheckpointNumber::GENESIS
     }
 
     /// Counts the items of [`StoreReader::list_damage`], and those whose repair is not yet durable.
@@ -162,15 +171,22 @@ impl StoreWriter {
         }
         self.has_unsynced = true;
         self.reader.shared.manifests.append_window(window)?;
+        let mut is_repair = false;
         for manifest in window.manifests() {
             let number = manifest.header.number;
             let was_damaged = self.reader.shared.damage.remove(Damage::Manifest(number));
+            is_repair |= was_damaged;
             if number > self.replay.header.number && (was_damaged || number > previous_through) {
                 // The caller never learned which chunks a damaged manifest lacks.
                 for position in self.recover_chunks(manifest)?.into_iter().filter(|_| was_damaged) {
                     self.reader.report_missing(Damage::Chunk(position));
                 }
             }
+        }
+        if is_repair {
+            // A lost record may have held the certificate on which its neighbors depend.
+            let last = window.last_number().next().min(self.reader.get_manifests_through());
+            check_certificates(&self.reader, window.first_number(), last)?;
         }
         self.execute_complete_checkpoints()
     }
@@ -262,7 +278,10 @@ impl StoreWriter {
             let sealed = seal_segments(&self.reader, &self.sealed);
             ignore_disk_full(sealed.map(|header| self.sealed = header))?;
         }
-        if self.completeness.run_step(&self.reader)? || self.rebuilder.run_step(&self.reader)? {
+        if self.completeness.run_step(&self.reader)?
+            || self.base_restorer.run_step(&self.reader)?
+            || self.rebuilder.run_step(&self.reader, self.get_marker().scrubbed_through)?
+        {
             return Ok(MaintenanceStatus::Unfinished);
         }
         self.reader.shared.directory.restore_identity()?;

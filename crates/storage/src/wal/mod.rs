@@ -59,6 +59,8 @@ pub struct Wal {
     directory: DataDirectory,
     name: String,
     head: Head,
+    /// Whether a full disk kept `head` from being written, so that an older file is no damage.
+    is_head_unwritten: bool,
     unpruned_segments: BTreeSet<u64>,
     /// Segments that were replaced as the active one and still have unsynced records.
     sealed: VecDeque<OpenSegment>,
@@ -76,7 +78,30 @@ impl Wal {
         let active = OpenSegment::new(directory, head.last_segment + 1, head.last_length);
         unpruned_segments.insert(active.number);
         let (directory, name, sealed) = (directory.clone(), name.into(), VecDeque::new());
-        Ok((Self { directory, name, head, unpruned_segments, sealed, active, scrubber }, recovery))
+        let is_head_unwritten = head.last_segment > 0;
+        let mut wal = Self {
+            directory,
+            name,
+            head,
+            is_head_unwritten,
+            unpruned_segments,
+            sealed,
+            active,
+            scrubber,
+        };
+        // The caller acts on the records, so the head must cover them.
+        wal.replace_unwritten_head()?;
+        Ok((wal, recovery))
+    }
+
+    /// A new file also replaces an unreadable one.
+    fn replace_unwritten_head(&mut self) -> Result<()> {
+        if self.is_head_unwritten {
+            let bytes = self.directory.encode_envelope(HEAD_KIND, &self.head);
+            let result = self.directory.replace_file(&format_head_path(&self.name), &[&bytes]);
+            ignore_disk_full(result.map(|()| self.is_head_unwritten = false))?;
+        }
+        Ok(())
     }
 
     /// Buffers a record in memory until [`Wal::sync`]. The caller bounds the unsynced bytes.
@@ -106,7 +131,9 @@ impl Wal {
         }
         if last_length != self.head.last_length {
             self.head = head;
-            ignore_disk_full(self.write_head(head).map(drop))?;
+            let result = self.write_head(head).map(drop);
+            self.is_head_unwritten = result.is_err();
+            ignore_disk_full(result)?;
         }
         Ok(())
     }
@@ -114,8 +141,9 @@ impl Wal {
     /// Repairs the head, verifies up to 1 MiB of the segments, and tells whether any is known to be
     /// damaged. The caller then appends what it needs to a new segment, and prunes the earlier ones.
     pub fn find_damage(&mut self) -> Result<bool> {
+        self.replace_unwritten_head()?;
         let Self { directory, name, head, .. } = self;
-        if head.last_segment > 0 {
+        if head.last_segment > 0 && !self.is_head_unwritten {
             let expected_head = directory.encode_envelope(HEAD_KIND, head);
             directory.scrub_file(&format_head_path(name), &expected_head)?;
         }

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     DataDirectory,
     directory::{FileContent, parse_numbered_names},
-    error::{Result, ignore_disk_full},
+    error::Result,
     record::RecordCodec,
 };
 
@@ -71,12 +71,6 @@ pub(super) fn recover_log(
                 scrubber.add_synced_bytes(number, 0, &bytes[..length.min(bytes.len())]);
             }
         }
-    }
-    if last_segment > 0 {
-        // The caller acts on the records, so the head must cover them. A new file also replaces an
-        // unreadable one.
-        let bytes = directory.encode_envelope(HEAD_KIND, &head);
-        ignore_disk_full(directory.replace_file(&format_head_path(name), &[&bytes]))?;
     }
     Ok((recovery, head, (head.first_segment..=last_segment).chain(numbers).collect()))
 }

@@ -10,6 +10,8 @@ mod legacy_root;
 mod node;
 mod oracle;
 mod pruning;
+mod repairs;
+mod retention_changes;
 mod skipping;
 mod snapshot_downloads;
 mod store;

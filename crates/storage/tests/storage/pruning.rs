@@ -291,8 +291,7 @@ fn a_start_frees_a_disk_that_is_full_of_chunks_written_ahead() {
         node.writer.write_chunk(history.get_chunk(position)).unwrap();
     }
     node.commit_all().unwrap();
-    let capacity_bytes = 80 << 20;
-    disk.set_capacity(capacity_bytes);
+    disk.set_capacity(disk.get_used_bytes());
     assert!(node.sync_all().unwrap_err().is_disk_full());
     let stored_through = node.reader.get_stored_through();
 

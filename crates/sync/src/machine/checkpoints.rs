@@ -299,7 +299,8 @@ impl SyncMachine {
     fn is_in_reorder_window(&self, header: &CheckpointHeader) -> bool {
         let stored = self.state.progress.get_base();
         header.number <= stored.number.next()
-            || (self.store_queue.has_space_through(header, stored)
+            || (!self.store_queue.is_full()
+                && self.store_queue.has_space_through(header, stored)
                 && header.cumulative_byte_count - stored.cumulative_byte_count
                     <= TUNING.reorder_window_bytes
                 && header.cumulative_chunk_count - stored.cumulative_chunk_count

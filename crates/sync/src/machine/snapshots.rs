@@ -28,6 +28,12 @@ impl SyncMachine {
         self.advance_snapshot();
     }
 
+    /// A used store is not empty, even if damage keeps it at genesis. Call it before
+    /// [`Self::start_from_snapshot`].
+    pub fn set_store_used(&mut self, is_used: bool) {
+        self.store_queue.is_store_used = is_used;
+    }
+
     pub(super) fn is_awaiting_snapshot(&self) -> bool {
         self.snapshot.as_ref().is_some_and(|download| download.is_blocking(&self.state))
     }
@@ -115,7 +121,7 @@ impl SyncMachine {
             return;
         };
         let min_timestamp_ms = match policy.retention {
-            _ if stored.number == CheckpointNumber::GENESIS => 0,
+            _ if stored.number == CheckpointNumber::GENESIS && !self.store_queue.is_store_used => 0,
             Some(retention) => stored.timestamp_ms.saturating_add(retention.as_millis() as u64 + 1),
             None => return,
         };

@@ -20,6 +20,8 @@ pub(super) struct Inode {
     pub(super) content: Vec<u8>,
     durable_content: Vec<u8>,
     unsynced: Vec<Modification>,
+    /// The last deallocated range, until a modification touches it.
+    hole: Range<usize>,
     pub(super) unreadable_blocks: BTreeSet<usize>,
 }
 
@@ -37,7 +39,24 @@ impl Inode {
         [range.start, range.end].into_iter().try_for_each(|end| self.check_readable(end..end))
     }
 
+    pub(super) fn get_used_bytes(&self) -> usize {
+        self.content.len().saturating_sub(self.hole.len())
+    }
+
+    pub(super) fn deallocate_range(&mut self, range: Range<usize>) {
+        let hole = range.start..range.end.min(self.content.len());
+        if !hole.is_empty() {
+            self.modify(Modification::Write { offset: hole.start, bytes: vec![0; hole.len()] });
+            self.hole = hole;
+        }
+    }
+
     pub(super) fn modify(&mut self, modification: Modification) {
+        let (Modification::Write { offset, .. } | Modification::Truncate { length: offset }) =
+            modification;
+        if self.hole.contains(&offset) {
+            self.hole.end = offset;
+        }
         self.unreadable_blocks.retain(|block| match &modification {
             Modification::Write { offset, bytes } => {
                 !get_blocks(*offset..offset + bytes.len()).contains(block)

@@ -5,6 +5,7 @@ mod inode;
 use std::{
     collections::BTreeMap,
     fmt, io,
+    ops::Range,
     sync::{Arc, Weak},
 };
 
@@ -138,7 +139,7 @@ impl MemoryFileSystem {
         self.disk.lock().capacity_bytes = Some(capacity_bytes);
     }
 
-    /// Returns the sum of the file lengths.
+    /// Returns the sum of the file lengths, less the deallocated ranges.
     pub fn get_used_bytes(&self) -> u64 {
         self.disk.lock().get_used_bytes()
     }
@@ -213,7 +214,10 @@ impl Disk {
 
     fn get_used_bytes(&self) -> u64 {
         let directories = self.directories.values().filter_map(|versions| versions.last());
-        directories.flat_map(Entries::values).map(|inode| inode.lock().content.len() as u64).sum()
+        directories
+            .flat_map(Entries::values)
+            .map(|inode| inode.lock().get_used_bytes() as u64)
+            .sum()
     }
 
     fn get_unused_capacity(&self) -> Option<u64> {
@@ -314,7 +318,11 @@ impl FileSystem for MemoryFileSystem {
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
         let disk = self.disk.lock();
-        let names = disk.get_entries(path)?.keys().filter_map(|path| path.rsplit('/').next());
+        let names = disk
+            .get_entries(path)
+            .into_iter()
+            .flat_map(Entries::keys)
+            .filter_map(|path| path.rsplit('/').next());
         Ok(names.map(String::from).collect())
     }
 
@@ -375,6 +383,12 @@ impl File for MemoryFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.inode.lock().content.len() as u64)
+    }
+
+    fn deallocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.disk.lock().begin_mutation()?;
+        self.inode.lock().deallocate_range(range.start as usize..range.end as usize);
+        Ok(())
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {

@@ -218,6 +218,26 @@ impl OpenRun<'_> {
         Ok(outcomes.to_vec())
     }
 
+    /// See [`super::RunFiles::revert_balances`].
+    pub(super) fn revert_balances(
+        &self,
+        number: CheckpointNumber,
+        balances: &mut [u64],
+    ) -> Result<()> {
+        let first_sequence = self.get_sequences(number.next()).start as u64;
+        let postings = &self.metadata.postings;
+        let words: Vec<u64> =
+            bytemuck::pod_collect_to_vec(&self.read_blocks(postings, postings.get_all_blocks())?);
+        for &[key, balance_before] in words.as_chunks().0.iter().rev() {
+            if key & MAX_SEQUENCE >= first_sequence
+                && let Some(balance) = balances.get_mut((key >> SEQUENCE_BITS) as usize)
+            {
+                *balance = balance_before;
+            }
+        }
+        Ok(())
+    }
+
     /// Verifies every block.
     pub(super) fn verify_blocks(&self) -> Result<()> {
         for section in [&self.metadata.postings, &self.metadata.ids, &self.metadata.outcomes] {

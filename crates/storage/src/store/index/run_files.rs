@@ -225,6 +225,16 @@ impl RunFiles {
         Ok(OpenRun { run, file, metadata })
     }
 
+    /// Sets each of `balances` that `run` changes after checkpoint `number` to its value at `number`.
+    pub(crate) fn revert_balances(
+        &self,
+        run: &Run,
+        number: CheckpointNumber,
+        balances: &mut [u64],
+    ) -> Result<()> {
+        self.open_run(run)?.revert_balances(number, balances)
+    }
+
     /// Reads and verifies the whole file of `run`.
     pub(crate) fn verify_run(&self, run: &Run) -> Result<()> {
         self.metadata.remove(run.span);

@@ -28,7 +28,7 @@ use crate::{
     error::{Result, ignore_disk_full},
 };
 
-const DIRECTORY: &str = "snapshots";
+pub(super) const DIRECTORY: &str = "snapshots";
 const EXTENSION: &str = "snapshot";
 const BASE_EXTENSION: &str = "base";
 /// Log bytes per snapshot byte. It trades write bandwidth against the replay at a restart.
@@ -58,8 +58,8 @@ impl Snapshots {
         genesis: &Genesis,
         load_genesis_balances: BalanceLoader,
     ) -> Result<(Self, Option<CheckpointNumber>)> {
-        let names = directory.open_subdirectory(DIRECTORY)?;
-        let pruned_through = parse_numbered_names(&names, BASE_EXTENSION).pop();
+        let names = directory.list_directory(DIRECTORY)?;
+        let pruned_through = find_base_number(&names);
         let mut files = BTreeMap::new();
         for extension in [EXTENSION, BASE_EXTENSION] {
             for number in parse_numbered_names(&names, extension) {
@@ -95,19 +95,21 @@ impl Snapshots {
     ) -> Result<(Self, CheckpointHeader, Replay)> {
         let (snapshots, pruned_through) =
             Self::scan_directory(directory, genesis, load_genesis_balances)?;
-        let oldest = snapshots.list_files(..).into_iter().next();
-        let (base, replay) = match (snapshots.load_newest(..)?.zip(oldest), pruned_through) {
+        let newest = snapshots.load_newest(..)?;
+        let oldest = snapshots.list_files(..).into_iter().next().filter(|_| newest.is_some());
+        // Loading genesis can refuse the start, so it precedes every write.
+        let replay = newest.map_or_else(|| snapshots.load_genesis(), Ok)?;
+        directory.open_subdirectory(DIRECTORY)?;
+        let base = match (oldest, pruned_through) {
+            (_, None) => genesis.to_header(),
             // `oldest` is the base already, unless the base's envelope is damaged.
-            (Some((replay, oldest)), Some(_)) => (snapshots.set_base(&oldest)?, replay),
-            (Some((replay, _)), None) => (genesis.to_header(), replay),
-            (None, _) => {
-                if pruned_through.is_some() {
-                    tracing::warn!("every snapshot of a pruned store is damaged; starting empty");
-                    remove_all_history(&snapshots.directory)?;
-                    snapshots.remove_files(|_| true)?;
-                    snapshots.directory.sync_directory(DIRECTORY)?;
-                }
-                (genesis.to_header(), snapshots.load_genesis()?)
+            (Some(oldest), Some(_)) => snapshots.set_base(&oldest)?,
+            (None, Some(_)) => {
+                tracing::warn!("every snapshot of a pruned store is damaged; starting empty");
+                remove_all_history(directory)?;
+                snapshots.remove_files(|_| true)?;
+                directory.sync_directory(DIRECTORY)?;
+                genesis.to_header()
             }
         };
         Ok((snapshots, base, replay))
@@ -220,6 +222,7 @@ impl Snapshots {
     }
 
     /// Lists the base, and the first undamaged snapshot of each fraction of the retention period.
+    /// Without a period, a pruned store keeps its oldest state, from which its history is replayed.
     fn list_pruning_points(&self, options: StoreOptions) -> Vec<CheckpointNumber> {
         let get_interval = |file: &SnapshotFile| {
             Some(
@@ -228,7 +231,9 @@ impl Snapshots {
         };
         let mut files = self.list_files(..);
         let base = files.iter().find(|file| file.get_path().ends_with(BASE_EXTENSION)).cloned();
-        files.retain(|file| options.retention_ms.is_some() && !file.is_damaged());
+        files.retain(|file| {
+            (options.retention_ms.is_some() || base.is_some()) && !file.is_damaged()
+        });
         files.dedup_by_key(|file| get_interval(file));
         files.iter().chain(&base).map(|file| file.header.number).collect()
     }
@@ -262,6 +267,11 @@ impl Snapshots {
             })
         })
     }
+}
+
+/// Returns the number of the base among the file `names` of [`DIRECTORY`].
+pub(super) fn find_base_number(names: &[String]) -> Option<u64> {
+    parse_numbered_names(names, BASE_EXTENSION).pop()
 }
 
 /// Returns the size of the columns of a snapshot at `header`.

@@ -1,0 +1,101 @@
+//! Starts that are refused or have to wait.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::TcpListener,
+    path::{Path, PathBuf},
+};
+
+use quorumsync_node::Settings;
+use quorumsync_storage::{DataDirectory, DiskFileSystem, Wal};
+use quorumsync_types::NodeId;
+
+use crate::{
+    fixture::{AUTHORITY, TIMEOUT, compile_preload_library, create_node_command, wait_for_status},
+    processes::{FENCE_MESSAGE, NodeProcesses, replace_directory},
+    released_data::{PRUNED_MIRROR, extract_released_data},
+};
+
+/// Maps each path under `directory` to its content, or to `None` for a subdirectory.
+fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+    let mut tree = BTreeMap::new();
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            tree.extend(read_tree(&path));
+        }
+        tree.insert(path.clone(), fs::read(path).ok());
+    }
+    tree
+}
+
+async fn assert_refused_without_change(processes: &NodeProcesses, node: NodeId, message: &str) {
+    let data_directory = processes.layout.get_data_directory(node);
+    let expected = read_tree(&data_directory);
+    let output = create_node_command(&processes.layout, node).output();
+    let output = tokio::time::timeout(TIMEOUT, output).await.expect("the node started").unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && log.contains(message), "{log}");
+    assert!(read_tree(&data_directory) == expected, "the data directory changed: {log}");
+}
+
+#[tokio::test]
+async fn an_authority_keeps_its_history_when_it_refuses_a_pruned_mirrors_snapshots() {
+    let processes = extract_released_data();
+    let get_path = |node| processes.layout.get_data_directory(node).join("snapshots");
+    replace_directory(&get_path(PRUNED_MIRROR), &get_path(AUTHORITY));
+    assert_refused_without_change(&processes, AUTHORITY, "holds no history before").await;
+}
+
+#[tokio::test]
+async fn a_log_of_a_later_format_version_is_refused_without_any_change() {
+    for name in ["signing", "consensus", "pending", "retained", "admitted"] {
+        let processes = extract_released_data();
+        {
+            let disk = DiskFileSystem::new(processes.layout.get_data_directory(AUTHORITY)).unwrap();
+            let ledger_id = processes.layout.ledger().committee.ledger_id();
+            let directory = DataDirectory::open(std::sync::Arc::new(disk), ledger_id).unwrap();
+            Wal::open(&directory.with_format_version(99), name).unwrap().0.sync().unwrap();
+        }
+        assert_refused_without_change(&processes, AUTHORITY, "format version 99").await;
+    }
+}
+
+#[tokio::test]
+async fn an_address_in_use_or_a_missing_accounts_file_is_refused_without_any_change() {
+    let processes = extract_released_data();
+    let settings = Settings::load(&processes.layout.get_settings_path(AUTHORITY)).unwrap();
+    for (name, address) in
+        [("peer_address", settings.peer_address), ("http_address", settings.http_address)]
+    {
+        let _listener = TcpListener::bind(address).unwrap();
+        assert_refused_without_change(&processes, AUTHORITY, &format!("listen on {name}")).await;
+    }
+    fs::remove_file(&settings.accounts).unwrap();
+    let snapshots = processes.layout.get_data_directory(PRUNED_MIRROR).join("snapshots");
+    for entry in fs::read_dir(snapshots).unwrap() {
+        fs::write(entry.unwrap().path(), "damaged").unwrap();
+    }
+    for node in [AUTHORITY, PRUNED_MIRROR] {
+        assert_refused_without_change(&processes, node, "accounts.bin").await;
+    }
+}
+
+#[tokio::test]
+async fn the_first_start_after_an_upgrade_waits_for_space_on_a_full_disk() {
+    let mut processes = extract_released_data();
+    let root = processes.directory.path();
+    let trigger_path = root.join("disk-full");
+    fs::write(&trigger_path, "").unwrap();
+    let log = fs::File::create(processes.layout.get_node_directory(AUTHORITY).join("node.log"));
+    let mut command = create_node_command(&processes.layout, AUTHORITY);
+    command.env("LD_PRELOAD", compile_preload_library("full_disk", root)).stderr(log.unwrap());
+    let _process = command.env("DISK_FULL_PATH", &trigger_path).spawn().unwrap();
+    let has_failed =
+        async |processes: &NodeProcesses| processes.read_log(AUTHORITY).contains("no space left");
+    processes.wait_until("a write fails", has_failed).await;
+    assert!(processes.read_log(AUTHORITY).contains("the start resumes"));
+    fs::remove_file(trigger_path).unwrap();
+    wait_for_status(&processes.urls[&AUTHORITY], |_| true).await;
+    assert!(!processes.read_log(AUTHORITY).contains(FENCE_MESSAGE));
+}

@@ -1,0 +1,15 @@
+# Damage to the first checkpoint made a mirror skip its history
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A young mirror with `start_from_snapshot` and one flipped bit in checkpoint 1 downloaded a snapshot,
+and answered 410 for what it had held.
+
+**Cause.** A store counted as empty if its replay ended at genesis.
+
+**Fix.** A store with a manifest or a commit marker beyond genesis is not empty. Emptying a store removes its marker.
+
+**Tests.** `damage_to_the_first_checkpoint_is_repaired_and_not_skipped_by_a_snapshot` in
+`crates/simulator/tests/sync/disks.rs`.
+
+**Cost.** None.
