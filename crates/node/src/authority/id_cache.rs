@@ -16,7 +16,7 @@ const SYNC_BYTES: usize = 1 << 20;
 pub(super) struct IdCache {
     wal: Wal,
     max_ttl_ms: u64,
-    /// Each segment in which this process appended, with the ledger time at which it began to.
+    /// Each segment, with an upper bound on the ledger time of its first record.
     segment_starts: VecDeque<(u64, u64)>,
     unsynced_byte_count: usize,
     /// The encoded IDs that the log held at start-up.
@@ -26,6 +26,12 @@ pub(super) struct IdCache {
 impl IdCache {
     pub fn open(directory: &DataDirectory, max_ttl_ms: u64) -> Result<Self, StorageError> {
         let (wal, recovery) = Wal::open(directory, LOG_NAME)?;
+        // A checkpoint precedes the expiry of each of its updates.
+        let segments = recovery.records.chunk_by(|left, right| left.segment == right.segment);
+        let segment_starts = VecDeque::from_iter(segments.filter_map(|records| {
+            let (_, ids): (CheckpointDigest, Vec<UpdateId>) = decode(&records[0].payload).ok()?;
+            Some((records[0].segment, ids.first()?.expires_at_ms))
+        }));
         let recovered = recovery.records.into_iter().filter_map(|record| {
             let (digest, ids) = record.payload.split_first_chunk()?;
             Some((CheckpointDigest(*digest), record.payload.slice_ref(ids)))
@@ -33,7 +39,7 @@ impl IdCache {
         Ok(Self {
             wal,
             max_ttl_ms,
-            segment_starts: VecDeque::new(),
+            segment_starts,
             unsynced_byte_count: 0,
             recovered: recovered.collect(),
         })
@@ -86,9 +92,9 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn synced_ids_survive_a_power_loss_until_they_expire() {
-        const MAX_TTL_MS: u64 = 300;
+    const MAX_TTL_MS: u64 = 300;
+
+    fn create_checkpoint() -> (BuiltCheckpoint, Vec<UpdateId>) {
         let ledger = TestLedger::new(1, 1, 1);
         let timestamp_ms = ledger.genesis.timestamp_ms;
         let ids = (0..256).map(|nonce| UpdateId {
@@ -100,11 +106,31 @@ mod tests {
         let updates = ids.clone().map(|id| ledger.sign_update(id, operation, b""));
         let mut builder =
             CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
-        let mut checkpoint = builder.build(Cut { timestamp_ms, ..Cut::default() }, updates);
+        (builder.build(Cut { timestamp_ms, ..Cut::default() }, updates), ids.collect())
+    }
+
+    #[test]
+    fn expired_ids_are_pruned_although_no_process_runs_for_max_ttl_ms() {
+        let (mut checkpoint, ids) = create_checkpoint();
+        let (first_header, disk) = (checkpoint.manifest.header, MemoryFileSystem::new(1));
+        for expected in [None, Some(ids.clone()), Some(ids), None] {
+            let directory = DataDirectory::open(Arc::new(disk.clone()), first_header.ledger_id);
+            let mut cache = IdCache::open(&directory.unwrap(), MAX_TTL_MS).unwrap();
+            assert!(cache.find_recovered_ids(&first_header) == expected);
+            for _ in 0..200 {
+                cache.add_checkpoint(&checkpoint).unwrap();
+                checkpoint.manifest.header.timestamp_ms += 1;
+            }
+        }
+    }
+
+    #[test]
+    fn synced_ids_survive_a_power_loss_until_they_expire() {
+        let (mut checkpoint, ids) = create_checkpoint();
         let first_header = checkpoint.manifest.header;
 
         let disk = MemoryFileSystem::new(1);
-        for (expected, checkpoint_count) in [(None, 200), (Some(ids.collect()), 600), (None, 0)] {
+        for (expected, checkpoint_count) in [(None, 200), (Some(ids), 600), (None, 0)] {
             let directory = DataDirectory::open(Arc::new(disk.clone()), first_header.ledger_id);
             let mut cache = IdCache::open(&directory.unwrap(), MAX_TTL_MS).unwrap();
             assert_eq!(cache.find_recovered_ids(&first_header), expected);
