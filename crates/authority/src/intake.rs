@@ -2,15 +2,16 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    iter,
     time::Duration,
 };
 
 use bytes::Bytes;
-use quorumsync_types::{FairQueue, FairQueueLimits, Update};
+use quorumsync_types::{FairQueue, FairQueueLimits, MAX_UPDATE_BYTES, Update};
 
-use crate::{ClientId, Rejection};
+use crate::{ClientId, Limits, Rejection};
 
-const CLIENT_LIMITS: FairQueueLimits = FairQueueLimits { max_items: 16_384, max_cost: 8 << 20 };
+const CLIENT_LIMITS: FairQueueLimits = FairQueueLimits { max_items: 32_768, max_cost: 8 << 20 };
 /// The bound on all clients' queues together. Beyond either bound, an update is rate limited.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// How long an update waits for a full stream. A client below its fair share is served within it.
@@ -43,16 +44,23 @@ struct OpenSubmission {
 
 /// Queues updates per client, and collects each submission's results.
 pub(crate) struct Intake {
-    queue: FairQueue<ClientId, QueuedUpdate>,
+    /// An update costs the greater of its bytes and `base_cost`, which is its share of whichever
+    /// limit of the stream it uses most. A `None` behind it carries the cost beyond `base_cost`, so
+    /// that a large update delays its client's next one, and does not time out itself.
+    queue: FairQueue<ClientId, Option<QueuedUpdate>>,
+    /// The stream's bytes per update.
+    base_cost: u64,
     queued_byte_count: usize,
     open_submissions: BTreeMap<SubmissionId, OpenSubmission>,
     finished_submissions: VecDeque<(SubmissionId, SubmissionResults)>,
 }
 
 impl Intake {
-    pub fn new() -> Self {
+    pub fn new(limits: &Limits) -> Self {
+        let rate = limits.stream_rate;
         Self {
             queue: FairQueue::new(CLIENT_LIMITS),
+            base_cost: rate.byte_count.div_ceil(rate.update_count).min(MAX_UPDATE_BYTES as u64),
             queued_byte_count: 0,
             open_submissions: BTreeMap::new(),
             finished_submissions: VecDeque::new(),
@@ -97,20 +105,30 @@ impl Intake {
         let update = Update::parse(body).map_err(Rejection::Malformed)?;
         // Sustained floods so settle at half of the bound, which leaves capacity for new clients.
         let share = MAX_QUEUED_BYTES / 2 / self.queue.count_senders().max(1);
-        if self.queue.get_total_cost(&client) > share as u64
+        let queued_cost = self.queue.get_total_cost(&client);
+        if queued_cost > share as u64
+            || queued_cost + byte_count as u64 > CLIENT_LIMITS.max_cost
+            || self.queue.count_items(&client) + 2 > CLIENT_LIMITS.max_items
             || self.queued_byte_count + byte_count > MAX_QUEUED_BYTES
         {
             return Err(Rejection::RateLimited);
         }
         let queued = QueuedUpdate { slot, update, deadline: now + QUEUE_TIMEOUT };
-        self.queue.push(client, byte_count as u64, queued).map_err(|_| Rejection::RateLimited)?;
+        self.queue
+            .push(client, self.base_cost, Some(queued))
+            .map_err(|_| Rejection::RateLimited)?;
+        if let excess_cost @ 1.. = (byte_count as u64).saturating_sub(self.base_cost) {
+            // `CLIENT_LIMITS` were checked above.
+            let _ = self.queue.push(client, excess_cost, None);
+        }
         self.queued_byte_count += byte_count;
         Ok(())
     }
 
     /// Dequeues by fair queueing over the clients. The caller must resolve the slot.
     pub fn pop_update(&mut self) -> Option<(ResultSlot, Update)> {
-        let (_, QueuedUpdate { slot, update, .. }) = self.queue.pop()?;
+        let QueuedUpdate { slot, update, .. } =
+            iter::from_fn(|| self.queue.pop()).find_map(|(_, queued)| queued)?;
         self.queued_byte_count -= update.bytes().len();
         Some((slot, update))
     }
@@ -120,8 +138,11 @@ impl Intake {
         let clients: Vec<_> = self.queue.senders().map(|(client, _)| *client).collect();
         let mut overdue_slots = Vec::new();
         for client in clients {
+            let mut is_overdue = false;
             self.queue.retain(&client, |queued| {
-                let is_overdue = queued.deadline <= now;
+                // An excess cost is dropped only with its update.
+                let Some(queued) = queued else { return !is_overdue };
+                is_overdue = queued.deadline <= now;
                 if is_overdue {
                     self.queued_byte_count -= queued.update.bytes().len();
                     overdue_slots.push(queued.slot);

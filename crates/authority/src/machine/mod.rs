@@ -153,7 +153,7 @@ impl Authority {
             writes: WriteQueue::new(),
             ingress: Ingress::new(limits, size),
             peers: others.map(|other| (other, Peer::new(&limits, size))).collect(),
-            intake: Intake::new(),
+            intake: Intake::new(&limits),
             intake_schedule: IntakeSchedule::default(),
             stream: OwnStream::new(limits, rng.random()),
             window: CongestionWindow::default(),

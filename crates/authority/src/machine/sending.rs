@@ -30,6 +30,9 @@ const RESEND_DELAY: Duration = Duration::from_millis(1500);
 pub(super) struct IntakeSchedule {
     /// One check runs at a time, so the stream's budget needs no reservations.
     is_check_running: bool,
+    /// Whether the running check began before a restart had rebuilt the signed checkpoints. It may
+    /// then lack an account for which a client has a receipt.
+    is_check_stale: bool,
     next_check_time: Duration,
     next_rejection_time: Duration,
 }
@@ -106,6 +109,7 @@ impl Authority {
         }
         if !updates.is_empty() {
             schedule.is_check_running = true;
+            schedule.is_check_stale = self.heights.built_through < self.heights.signed_through;
             self.actions
                 .push_back(Action::Execute(Job::CheckSubmissions(SubmissionCheck(updates))));
         }
@@ -151,7 +155,12 @@ impl Authority {
     ) {
         self.intake_schedule.is_check_running = false;
         for (slot, verdict) in verdicts {
-            let result = verdict.and_then(|checked| self.commit_update(checked));
+            let result = match verdict {
+                Err(Rejection::UnknownPayer { .. }) if self.intake_schedule.is_check_stale => {
+                    Err(Rejection::Unavailable)
+                }
+                verdict => verdict.and_then(|checked| self.commit_update(checked)),
+            };
             self.intake.resolve_slot(slot, result);
         }
     }

@@ -244,3 +244,76 @@ fn updates_in_flight_shrink_while_replication_queues_and_grow_when_it_recovers()
     let counts = [150, 600, 600, 150, 150, 150].map(&mut run_round_trip);
     assert!(matches!(counts, [1000, 1000, 600, 512, 513..1000, 1000]), "{counts:?}");
 }
+
+/// Returns the updates that each client gets accepted in 4 s of a stream of 200 a second. Every
+/// 200 ms, client `i` offers `offers[i].0` updates of `offers[i].1` bytes.
+fn count_accepted_updates(offers: &[(usize, usize)]) -> Vec<usize> {
+    let mut node = Node::with_peers(Peers::with_stream_rate(4, 200));
+    let (mut accepted_counts, mut nonces) = (vec![0; offers.len()], 0..);
+    // The first round uses up the stream's burst.
+    for round in 0..=20 {
+        // The pause after the check of this update lets all clients queue.
+        let forged = node.peers.create_forged_update();
+        node.submit_updates(u8::MAX, &[forged]);
+        node.actions.clear();
+        let ids = Vec::from_iter((0..).zip(offers).map(|(client, &(update_count, byte_count))| {
+            let updates = Vec::from_iter(nonces.by_ref().take(update_count).map(|nonce| {
+                let id = UpdateId { expires_at_ms: EXPIRY_MS, payer: AccountId(1), nonce };
+                let operation = Operation::Transfer { payee: AccountId(2), amount: 1 };
+                node.peers.ledger.sign_update(
+                    id,
+                    operation,
+                    &vec![0; byte_count - MIN_UPDATE_BYTES],
+                )
+            }));
+            node.submit_updates(client, &updates)
+        }));
+        node.advance_ms(200);
+        for (id, results) in
+            collect_actions!(node, Action::AnswerSubmission(id, results) => (id, results))
+        {
+            let accepted = results.iter().filter(|result| round > 0 && result.is_ok());
+            accepted_counts[ids.binary_search(id).unwrap()] += accepted.count();
+        }
+        let batches = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.clone());
+        node.store_checkpoint(&batches);
+    }
+    accepted_counts
+}
+
+#[test]
+fn floods_of_small_updates_do_not_displace_a_large_one() {
+    let mut offers = [(100, MIN_UPDATE_BYTES); 5];
+    offers[4] = (1, MAX_UPDATE_BYTES);
+    assert_eq!(count_accepted_updates(&offers)[4], 20);
+}
+
+#[test]
+fn each_of_two_busy_clients_gets_half_of_the_updates_or_of_the_bytes() {
+    for (byte_count, expected_count) in
+        [(512, 400), (MAX_UPDATE_BYTES, 400 * 640 / MAX_UPDATE_BYTES)]
+    {
+        let counts = count_accepted_updates(&[(200, MIN_UPDATE_BYTES), (200, byte_count)]);
+        assert!(
+            counts[0] >= 360 && counts[1] >= expected_count * 9 / 10,
+            "{byte_count}: {counts:?}"
+        );
+    }
+}
+
+#[test]
+fn payer_is_not_reported_as_unknown_until_the_signed_checkpoints_are_built_again() {
+    let mut node = Node::new();
+    let batches = [node.peers.create_commitment(1, 1)];
+    node.receive_commitment(&batches[0]);
+    node.finalize_cut(node.create_cut(&batches));
+    node.disk.state.records.retain(|record| matches!(record, LogRecord::Cut(_)));
+    let mut node = node.restart();
+    node.pass_start_check();
+    let updates = [1, 99].map(|payer| node.peers.create_update(payer, EXPIRY_MS));
+    for expected in [Rejection::Unavailable, Rejection::UnknownPayer { payer: AccountId(99) }] {
+        let id = node.submit_updates(1, &updates);
+        assert_eq!(node.wait_for_results(id), [Ok(()), Err(expected)]);
+        node.receive_commitment(&batches[0]);
+    }
+}
