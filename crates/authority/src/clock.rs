@@ -56,10 +56,17 @@ impl ClockReadings {
         certified_time_ms: u64,
     ) -> u64 {
         self.record_wall_clock(now, own_index, now.unix_ms);
-        let peers = self.iter_wall_clocks(now).filter(|&(index, _)| index != own_index);
-        let peer_time_ms =
-            find_nth_highest(peers.map(|(_, sample)| sample.unix_ms), committee.max_faulty() + 1);
-        self.local_clock.compute_reading(now, certified_time_ms, peer_time_ms.unwrap_or(0))
+        let find_peer_time = |samples: &mut dyn Iterator<Item = (AuthorityIndex, ClockSample)>| {
+            let peers =
+                samples.filter(|(index, sample)| *index != own_index && sample.is_fresh(now));
+            find_nth_highest(peers.map(|(_, sample)| sample.unix_ms), committee.max_faulty() + 1)
+                .unwrap_or(0)
+        };
+        let peer_time_ms = find_peer_time(&mut self.iter_wall_clocks(now));
+        let peer_reading_ms = find_peer_time(
+            &mut self.reading_samples.iter().map(|(&index, &sample)| (index, sample)),
+        );
+        self.local_clock.compute_reading(now, certified_time_ms, peer_time_ms, peer_reading_ms)
     }
 
     pub fn get_ignored_step_ms(&self) -> u64 {

@@ -20,8 +20,15 @@ pub(crate) struct LocalClock {
 }
 
 impl LocalClock {
-    /// Returns the time to sign. f + 1 peers' wall clocks have reached `peer_time_ms`.
-    pub fn compute_reading(&mut self, now: Now, certified_time_ms: u64, peer_time_ms: u64) -> u64 {
+    /// Returns the time to sign. f + 1 peers' wall clocks have reached `peer_time_ms`, and f + 1
+    /// peers' readings `peer_reading_ms`.
+    pub fn compute_reading(
+        &mut self,
+        now: Now,
+        certified_time_ms: u64,
+        peer_time_ms: u64,
+        peer_reading_ms: u64,
+    ) -> u64 {
         let monotonic_ms = now.monotonic.as_millis() as i128;
         let wall_origin_ms = i128::from(now.unix_ms) - monotonic_ms;
         let certified_origin_ms = (i128::from(certified_time_ms) - monotonic_ms)
@@ -33,9 +40,10 @@ impl LocalClock {
         let step_age_ms = monotonic_ms - *self.step_start_ms.get_or_insert(monotonic_ms);
         let tolerance_ms = i128::from(MAX_CLOCK_OFFSET_MS);
         let was_slow = accepted_origin_ms + tolerance_ms < certified_origin_ms;
+        let is_confirmed = now.unix_ms.saturating_sub(peer_reading_ms) <= MAX_CLOCK_OFFSET_MS;
         // Once `step_age_ms` reaches `step_ms`, ignoring a correct step has cost as much as
         // following a wrong one would.
-        if was_slow || step_ms <= tolerance_ms.max(step_age_ms) {
+        if was_slow || is_confirmed || step_ms <= tolerance_ms.max(step_age_ms) {
             self.accepted_origin_ms = Some(accepted_origin_ms.max(wall_origin_ms));
             (self.step_start_ms, self.ignored_step_ms) = (None, 0);
         } else {

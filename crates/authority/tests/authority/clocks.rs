@@ -54,7 +54,16 @@ fn transient_forward_step_of_all_clocks_is_not_signed() {
     let true_ms = node.now.unix_ms + 1000;
     node.advance_ms(1000);
     node.now.unix_ms += DAY_MS;
-    assert_near(exchange_readings(&mut node, &[true_ms + DAY_MS; 3], 6000), true_ms + 6000);
+    for true_ms in (true_ms..true_ms + 6000).step_by(1000) {
+        // Authority 3 is faulty, and signs the stepped time.
+        let unix_ms = true_ms + DAY_MS;
+        (1..=2)
+            .for_each(|sender| node.receive_from(sender, AuthorityMessage::WallClock { unix_ms }));
+        assert_near(
+            exchange_readings(&mut node, &[true_ms, true_ms, unix_ms], 1000),
+            true_ms + 1000,
+        );
+    }
     node.now.unix_ms -= DAY_MS;
     assert_near(exchange_readings(&mut node, &[], 1000), true_ms + 7000);
 }
@@ -76,6 +85,15 @@ fn correction_of_a_clock_that_started_behind_certified_time_is_signed_at_once() 
     node.advance_ms(1000);
     node.now.unix_ms += DAY_MS + 600_000;
     assert_near(exchange_readings(&mut node, &[], 500), node.now.unix_ms);
+}
+
+#[test]
+fn correction_after_a_halt_is_signed_at_once_if_the_peers_readings_confirm_it() {
+    let mut node = Node::new().restart();
+    let true_ms = node.now.unix_ms + 80_000;
+    exchange_readings(&mut node, &[true_ms; 2], 4000);
+    node.now.unix_ms += 80_000;
+    assert_near(exchange_readings(&mut node, &[true_ms + 4000; 2], 500), node.now.unix_ms);
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# An authority ignored the correction of its clock
+
+**Found by.** An independent tester (a model), in the fix of [bug-certified-time-ahead.md](bug-certified-time-ahead.md).
+
+**Symptom.** With 3 of 4 authorities running, one booted with the time of its shutdown and was then corrected by 80 s. Updates stayed refused.
+
+**Cause.** A step counted as a correction only if the clock had been behind certified time, which stood still during the halt.
+
+**Fix.** A step is also followed once f + 1 peers' readings confirm it. Honest peers that step together ignore the step in their readings, so they confirm nothing.
+
+**Tests.** `correction_after_a_halt_is_signed_at_once_if_the_peers_readings_confirm_it`. In `transient_forward_step_of_all_clocks_is_not_signed`, all
+three peers used to sign the stepped time, which is the input of a correction. Now two behave as honest authorities do.
+
+**Cost.** f liars and one authority that started with a fast clock can make another follow a wrong step.
