@@ -5,7 +5,8 @@ use std::sync::Arc;
 use quorumsync_ledger::BuiltCheckpoint;
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, AuthorityProgress, Certificate, CheckpointNumber,
-    CheckpointVote, Cut, IncidentKind, Message, NodeId, Now, Signed, VerifiedCertificate,
+    CheckpointVote, Cut, CutDigest, IncidentKind, Message, NodeId, Now, Signed,
+    VerifiedCertificate,
 };
 
 use super::Authority;
@@ -69,6 +70,10 @@ impl Heights {
 
     pub fn get_certified_through(&self) -> CheckpointNumber {
         self.get_certificate_number().max(self.stored_through)
+    }
+
+    pub fn get_certified_cut(&self) -> Option<CutDigest> {
+        self.newest_certificate.as_ref().map(|certificate| certificate.header.cut_digest)
     }
 
     /// The last checkpoint that both the store and the builder have reached.

@@ -123,6 +123,16 @@ impl Authority {
         if self.signing_state.signed_through > self.chain.get_head().number {
             missing = self.finalize_through(self.signing_state.signed_cut);
         }
+        // After `unfence`, a certificate may be the only remaining proof that a logged cut is final.
+        if let Some(digest) =
+            self.heights.get_certified_cut().filter(|_| self.is_fence_overridden())
+            && self
+                .chain
+                .find_cut(&digest)
+                .is_some_and(|cut| cut.number > self.chain.get_head().number)
+        {
+            missing.extend(self.finalize_through(digest));
+        }
         if let Some(finalization) = &self.signing_state.finalization
             && finalization.round > self.chain.get_head().get_round()
         {
