@@ -20,7 +20,7 @@ fn pulls_for_nonexistent_commitments_stay_within_what_a_peer_admits() {
     let [mut victim, mut receiver] =
         [(); 2].map(|()| Node::with_peers(Peers::with_stream_rate(4, 1000)));
     let mut entries = (0..).map(create_unknown_entry);
-    for _ in 0..20 {
+    for _ in 0..40 {
         let entries = entries.by_ref().take(MAX_CUT_ENTRIES).collect();
         (2..=3).for_each(|sender| victim.receive_have(sender, &[]));
         victim.request_verdict(&victim.peers.create_cut(0, START_MS, Vec::new(), entries));
