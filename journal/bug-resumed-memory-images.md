@@ -13,8 +13,11 @@ the image accepts before it notices.
 **Attempts.** Repeating the check after more than f lost connections would stop an authority that reaches only f peers and votes through them.
 Counting a new connection after 20 s failed `authorities_restored_one_at_a_time_cannot_fork_the_ledger`: soon after a
 start, few connections counted, and a partition stopped six of seven authorities. A new connection now counts once f old ones have answered a later request.
-The tester's case still forked with that: the first image kept its silent connection to the second, and stayed ready until that one resumed.
-So an authority that has lost more than f connections is not ready until f old ones answer.
+Two images can also share a connection that stays open and silent, so an authority that has lost more than f connections is not
+ready until f old ones answer.
+
+Two runs of the tester's case forked during this work, one of them the control. Resuming the second image early, which makes two faulty
+authorities of four, reproduces the control's output. With a check that it stays stopped, eight of eight runs passed, two of them without the last rule.
 
 **Tests.** `authority_whose_connections_are_all_replaced_*`, `authority_that_loses_more_than_f_connections_*` and `copies_of_one_process_*` in `authority/tests/authority/recovery.rs`.
 
@@ -23,3 +26,4 @@ So an authority that has lost more than f connections is not ready until f old o
 **What remains.** Until its connections fail, an image has the same memory and inputs as the original had, so it can report that it is ready for
 up to 10 s. A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has its old
 watermark, and [its old probe](bug-bounded-read-after-missed-pause.md).
+`memory_image_answers_no_probe_before_its_connections_fail` is the expected failure.

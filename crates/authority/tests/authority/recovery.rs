@@ -343,6 +343,18 @@ fn authority_that_loses_more_than_f_connections_is_not_ready_until_an_old_one_an
     assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingNonce));
 }
 
+/// An expected failure: see journal/bug-resumed-memory-images.md.
+#[test]
+#[should_panic(expected = "the image reported a height below its successor's signature")]
+fn memory_image_answers_no_probe_before_its_connections_fail() {
+    let (mut image, mut successor) = (Node::new(), Node::new());
+    successor.store_checkpoint(&[]);
+    assert!(
+        image.probe_height().is_none_or(|height| height >= successor.get_status().signed_through.0),
+        "the image reported a height below its successor's signature"
+    );
+}
+
 #[test]
 fn copies_of_one_process_sign_different_commitments_at_different_positions() {
     let [first, second] = [1, 2].map(|amount| {
