@@ -13,16 +13,20 @@ from 59 to 5. A code review (by a model) saw that a second `init` does the same.
 - A probe is satisfied only if the store and one reply reach the certificate known when it was sent. The second condition also
   keeps a mirror on a longer, abandoned branch from answering `current`.
 
+A later tester (a model) forked reverted volumes beside a mirror whose dial hung at a silent address for the 7 s of a handshake. A start
+whose newest checkpoint is over 10 s old therefore waits 12 s. That fork also went unreported: the mirror's newest certificate
+used up the rate limit of its conflicting one. A certificate beyond the store no longer counts against it.
+
 **Options not taken.** The identity of the directory misses `rsync`, and that of a segment misses `cp` over existing files; the
 anchor's name catches the latter. A file's change time would fence a cluster after `chown`. Requiring the newest certificate at every
 start would make a slow authority follow a moving target, so an ordered nonce ends that rule.
 
 **Tests.** `quorum_on_*` in `simulator/tests/recovery.rs`, `second_init_*` and `copied_data_directory_*` in `cli/tests/cli/recovery.rs`,
 `node/tests/authority_logs.rs`, and `simulator/tests/sync/known_certificates.rs`. Tests of the start check restore the anchor as a hard link,
-so that they still see no fence. The control that rolls back without waiting for readiness stopped failing, because the mirrors
+so that they still see no fence, and the rollback plans skip the wait. The control that rolls back without waiting for readiness stopped failing, because the mirrors
 now prevent its fork; it runs without them.
 
-**Cost.** A start without a running quorum takes 3 s longer. Moving more than f directories at once needs `unfence`. An authority's
+**Cost.** A start without a running quorum takes 3 s longer, or 12 s after an outage of over 10 s. Moving more than f directories at once needs `unfence`. An authority's
 file system must keep inode numbers. Each checkpoint costs one rename.
 
 **What remains.** A quorum on block-level copies, with every newer node unreachable, has the same disks and messages as that

@@ -9,8 +9,10 @@ their seeds. Any change of timing moved the counts, and some losses had never be
 **Trace.** The plan with a crash after `unfence` lost a checkpoint on 27 of 192 seeds. In each, the quorum was complete 0 to 51 ms before the
 deletion, on links of 50 ms, and the seed passed with the faults 60 ms earlier and later. Of the three untraced seeds, 91 is among these; 42 and 65 no longer lose anything.
 
-**Fix.** The counts are gone. Such a plan must pass on both sides of the window wherever it hits it, and the window itself
-is an expected failure. The halt after losing the pending logs must end with the runbook's next step. A halt remains right only below a
-certificate whose updates no node holds.
+**Fix.** Each seed that loses a checkpoint must pass on both sides of the window, and the window itself is an expected failure. The halt
+after losing the pending logs must end with the runbook's next step, which gives up the signed checkpoint.
 
-**Cost.** Three plans that had passed only because no seed hit the window now follow the same rule.
+A first version dropped all counts. An independent tester (a model) found that less strict, so they are back, with one exception: three seeds of
+the plan with a crash now hit the window, where its count was two. That plan has only the check on both sides.
+
+**Cost.** The remaining counts still depend on timing.

@@ -18,6 +18,10 @@ ready until f old ones answer.
 
 Two runs of the tester's case forked during this work, one of them the control. Resuming the second image early, which makes two faulty
 authorities of four, reproduces the control's output. With a check that it stays stopped, eight of eight runs passed, two of them without the last rule.
+A later tester (a model) also saw one fork without that rule.
+
+That tester halted the ledger by resetting a needed authority's connections every 2.5 s, which restarted its wait for certificates each
+time. Checks within a minute of each other now share one wait; `ledger_progresses_while_the_connections_*` tests it.
 
 **Tests.** `authority_whose_connections_are_all_replaced_*`, `authority_that_loses_more_than_f_connections_*` and `copies_of_one_process_*` in `authority/tests/authority/recovery.rs`.
 

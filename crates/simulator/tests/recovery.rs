@@ -151,6 +151,26 @@ fn restarts_need_no_operator_while_f_authorities_are_silent() {
     }
 }
 
+#[test]
+fn ledger_progresses_while_the_connections_of_a_needed_authority_keep_being_reset() {
+    let mut plan = Plan::generate_fault_free(0, 4, 1);
+    add_actions(&mut plan, 2_000, 0..1, &[Kill]);
+    let reset_times = (2_500..130_000).step_by(2_500).map(Duration::from_millis);
+    plan.faults.extend(reset_times.map(|time| (time, FaultAction::Host(1, ResetConnections))));
+    plan.heal_time = Duration::from_secs(5);
+    assert_converges(&plan);
+}
+
+#[test]
+fn quorum_on_stale_disks_waits_for_a_mirror_whose_connection_attempt_hangs() {
+    let mut plan = Plan::generate_fault_free(0, 4, 1);
+    add_actions(&mut plan, 2_000, 0..4, &[BackUpDisk]);
+    add_fault(&mut plan, 13_000, FaultAction::Partition(vec![4]));
+    add_actions(&mut plan, 13_000, 0..4, &[RestoreDisk, Start]);
+    add_fault(&mut plan, 21_000, FaultAction::Partition(Vec::new()));
+    assert_halted(0, run_plan(&plan).violation);
+}
+
 /// Runs four authorities and a mirror under the faults that `add_faults` adds from the given time on.
 fn run_unfencing(seed: u64, add_faults: impl Fn(&mut Plan, u64)) -> Option<Violation> {
     let mut plan = Plan { allows_unfence_losses: true, ..Plan::generate_fault_free(seed, 4, 1) };
@@ -167,12 +187,18 @@ fn assert_ledger_resumes(add_faults: impl Fn(&mut Plan, u64)) {
 /// For faults that delete every signer's record of a checkpoint before it is stored. That window
 /// is at most one link delay and a few disk and thread latencies, so a seed that hits it must resume
 /// without any loss on both sides of it.
-fn assert_ledger_resumes_outside_signature_window(add_faults: impl Fn(&mut Plan, u64)) {
+fn assert_ledger_resumes_outside_signature_window(
+    max_lost_count: usize,
+    add_faults: impl Fn(&mut Plan, u64),
+) {
     let window_ms = LONG_LINK_DELAY_MS as i64 + 10;
+    let mut lost_count = 0;
     for seed in 0..SEED_COUNT {
         let Some(violation) = run_unfencing(seed, &add_faults) else { continue };
         println!("seed {seed}, faults at {} ms: {violation}", compute_fault_time_ms(seed));
         assert_eq!(violation.property, Property::UnstoredCheckpoint, "seed {seed}");
+        lost_count += 1;
+        assert!(lost_count <= max_lost_count, "more than {max_lost_count} seeds lost a checkpoint");
         for offset_ms in [-window_ms, window_ms] {
             let violation = run_unfencing(seed, |plan, time_ms| {
                 add_faults(plan, time_ms.saturating_add_signed(offset_ms))
@@ -217,7 +243,7 @@ fn add_loss_of_every_unstored_cut(plan: &mut Plan, time_ms: u64) {
 
 #[test]
 fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
-    assert_ledger_resumes_outside_signature_window(add_loss_of_every_unstored_cut);
+    assert_ledger_resumes_outside_signature_window(2, add_loss_of_every_unstored_cut);
 }
 
 /// An expected failure: see journal/bug-unfence-replaces-receipt.md.
@@ -234,7 +260,7 @@ fn checkpoint_whose_signatures_are_in_flight_survives_the_loss_of_every_log() {
 
 #[test]
 fn ledger_resumes_from_stores_alone() {
-    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         let deletions = ["signing/", "pending/", "retained/", "consensus/"].map(DeleteFiles);
         add_actions(plan, time_ms, 0..4, &deletions);
         add_unfencing(plan, time_ms, 0..4);
@@ -255,7 +281,7 @@ fn add_loss_of_quorum(plan: &mut Plan, time_ms: u64) -> u64 {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
-    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         let time_ms = add_loss_of_quorum(plan, time_ms);
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
@@ -329,7 +355,7 @@ fn add_loss_of_quorum_under_load(plan: &mut Plan, offset_ms: i64) -> u64 {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load() {
-    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
+    assert_ledger_resumes_outside_signature_window(1, |plan, time_ms| {
         let offset_ms = time_ms as i64 - compute_fault_time_ms(plan.seed) as i64;
         let time_ms = add_loss_of_quorum_under_load(plan, offset_ms) + 2_000;
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
@@ -362,7 +388,8 @@ fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
             None => resumed_count += 1,
             // The store has a certificate whose updates no node holds, so no authority may vote.
             Some(Violation { property: Property::Liveness, detail })
-                if detail.matches("Some(CatchingUp)").count() == 4 => {}
+                if detail.matches("Some(CatchingUp)").count() == 4
+                    && !detail.contains("Active") => {}
             Some(violation) => {
                 assert_eq!(
                     violation.property,
@@ -377,10 +404,9 @@ fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
 
 #[test]
 fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
-    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         add_actions(plan, time_ms, 1..4, &[BackUpDisk]);
-        let loss_time_ms = 15_000 + time_ms - compute_fault_time_ms(plan.seed);
-        add_actions(plan, loss_time_ms, 1..4, &[RestoreDisk]);
+        add_actions(plan, 15_000, 1..4, &[RestoreDisk]);
         // They hear of the newer checkpoints at once, and can fetch them only later.
         let streams =
             (1..4).flat_map(|host| [Lane::Live, Lane::Bulk].map(|lane| ([0, host], lane)));
@@ -427,7 +453,7 @@ fn add_unfencing_after_deletion(
 
 #[test]
 fn ledger_resumes_after_a_crash_while_unfenced_authorities_discard_their_journals() {
-    assert_ledger_resumes_outside_signature_window(|plan, time_ms| {
+    assert_ledger_resumes_outside_signature_window(SEED_COUNT as usize, |plan, time_ms| {
         let directories = ["signing/", "pending/", "retained/"];
         let time_ms = add_unfencing_after_deletion(plan, time_ms, &directories);
         let crash = FailDisk { after_mutation_count: plan.seed % 8, fault: Fault::Crash };
@@ -462,8 +488,11 @@ fn ledger_resumes_after_removing_the_journals_and_signing_states_whose_cuts_are_
             }
         })
     };
+    let mut halted_count = 0;
     for seed in 0..SEED_COUNT {
         let Some(violation) = run_steps(seed, false) else { continue };
+        halted_count += 1;
+        assert!(halted_count <= SEED_COUNT / 4, "{halted_count} runs stayed halted");
         // The start check waits for a signed checkpoint that no authority can build.
         assert!(
             violation.detail.contains("Starting, Some(CatchingUp)"),

@@ -21,6 +21,13 @@ use crate::{
 /// How long a start check waits for certificates while no quorum is running. A mirror dials within
 /// one probe timeout and one back-off, which are 1.75 s together.
 pub const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A disk whose certified time is older than this may have been reverted. The wait then also outlasts
+/// a mirror's connection attempt that hangs until the transport's timeouts end it.
+const STALE_DISK_AGE_MS: u64 = 10_000;
+const STALE_DISK_TIMEOUT_FACTOR: u32 = 4;
+/// Repeated start checks at shorter intervals share one wait for certificates. Otherwise a path
+/// that keeps resetting connections would keep the authority from voting.
+const MIN_REPEATED_WAIT_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Recovery {
     phase: Phase,
@@ -32,6 +39,8 @@ pub(super) struct Recovery {
     certificate_deadline: Option<Duration>,
     absent_authorities: Vec<AuthorityIndex>,
     continuity: ContinuityMonitor,
+    /// When this process last left the active phase for a repeated start check.
+    restart_time: Option<Duration>,
 }
 
 enum Phase {
@@ -63,6 +72,7 @@ impl Recovery {
             nonce_state: NonceState::Unordered,
             certificate_timeout,
             certificate_deadline: None,
+            restart_time: None,
             absent_authorities,
             continuity: ContinuityMonitor::new(committee),
         }
@@ -170,7 +180,6 @@ impl Authority {
     fn begin_start_check(&mut self) {
         let check = StartCheck::new(self.committee.quorum(), self.index, self.recovery.nonce.body);
         self.recovery.phase = Phase::Checking(check);
-        self.recovery.certificate_deadline = None;
     }
 
     pub(super) fn check_continuity(&mut self, peer: AuthorityIndex, is_connected: bool) {
@@ -194,6 +203,16 @@ impl Authority {
     /// Recovers as after a restart, because this process may be an old memory image.
     fn restart_recovery(&mut self) {
         self.recovery.continuity.reset_tracking();
+        let now = self.now.monotonic;
+        if self.is_active()
+            && self
+                .recovery
+                .restart_time
+                .replace(now)
+                .is_none_or(|time| time + MIN_REPEATED_WAIT_INTERVAL <= now)
+        {
+            self.recovery.certificate_deadline = None;
+        }
         tracing::info!("repeating the start check after losing the connections to the authorities");
         self.rng = ChaCha20Rng::from_seed((self.generate_seed)());
         let nonce = FenceNonce(self.rng.random());
@@ -309,7 +328,7 @@ impl Authority {
         if let Phase::Checking(check) = &self.recovery.phase
             && check.find_required_height().is_some()
         {
-            let deadline = self.now.monotonic + self.recovery.certificate_timeout;
+            let deadline = self.now.monotonic + self.compute_certificate_timeout();
             self.recovery.certificate_deadline.get_or_insert(deadline);
         }
         let can_vote = match &self.recovery.phase {
@@ -323,6 +342,16 @@ impl Authority {
             self.enter_active_phase();
         }
         self.lift_fence();
+    }
+
+    fn compute_certificate_timeout(&self) -> Duration {
+        // After `unfence`, the operator has confirmed the newest checkpoint.
+        let is_disk_stale = self.recovery.restart_time.is_none()
+            && !self.is_fence_overridden()
+            && self.heights.stored_through > CheckpointNumber::GENESIS
+            && self.now.unix_ms.saturating_sub(self.heights.certified_time_ms) > STALE_DISK_AGE_MS;
+        self.recovery.certificate_timeout
+            * if is_disk_stale { STALE_DISK_TIMEOUT_FACTOR } else { 1 }
     }
 
     /// Whether probe replies cover checkpoint `number`, and consensus would start above its cut.

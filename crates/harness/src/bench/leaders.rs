@@ -176,6 +176,7 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
         faults: Vec::new(),
         max_recovering_count: None,
         allows_unfence_losses: false,
+        waits_for_certificates: true,
         heal_time: Duration::from_secs(ATTACK_START_S + u64::from(arguments.duration_s)),
     }
 }

@@ -74,6 +74,7 @@ fn create_plan(herd: &HerdPlan) -> Plan {
         faults,
         max_recovering_count: None,
         allows_unfence_losses: false,
+        waits_for_certificates: true,
         heal_time: HERD_WARM_UP,
     }
 }

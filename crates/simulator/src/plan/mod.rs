@@ -41,6 +41,8 @@ pub struct Plan {
     /// Whether the checks allow for the documented effects of `unfence`: the unfenced authority may
     /// contradict lost votes, and [`crate::Property::UnstoredCheckpoint`] is reported separately.
     pub allows_unfence_losses: bool,
+    /// Without this wait in a start check, safety rests on the replies alone.
+    pub waits_for_certificates: bool,
     /// From this time on, the honest hosts that run must converge.
     pub heal_time: Duration,
 }

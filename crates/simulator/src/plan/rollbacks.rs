@@ -44,6 +44,8 @@ pub(super) fn add_rollbacks(rng: &mut ChaCha8Rng, plan: &mut Plan, actions: &[Ho
     // With the minority and the faulty authorities, this many make a quorum.
     authorities.truncate(authority_count - 2 * max_faulty - faulty_count);
     plan.max_recovering_count = Some(1);
+    // The wait would outlast the links that each step opens, and so hide a faulty start check.
+    plan.waits_for_certificates = false;
     let mut schedule = RollbackSchedule { rng, plan, time: Duration::ZERO, targets: authorities };
     schedule.add_steps(&minority, actions);
 }

@@ -51,13 +51,14 @@ impl AuthorityTask {
         let (committee, rng) = (&ledger.committee, &mut environment.scheduler.rng);
         let mut seed_rng = ChaCha8Rng::from_seed(rng.random());
         // The times of a plan count from the first vote, before which no certificate exists.
-        let is_first_start = environment.id.start_count == 1;
+        let skips_wait =
+            environment.id.start_count == 1 || !environment.plan.waits_for_certificates;
         let config = AuthorityConfig {
             genesis: ledger.genesis.clone(),
             identity: identity.clone(),
             verifier: Arc::new(SimplexVerifier::new(committee.clone())),
             generate_seed: Box::new(move || seed_rng.random()),
-            certificate_timeout: if is_first_start { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
+            certificate_timeout: if skips_wait { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
         };
         let keys = ledger.create_accounts().keys;
         let load_keys = move || Ok(keys.clone());

@@ -67,6 +67,15 @@ fn shorter_branch_halts_all_replicas() {
 }
 
 #[test]
+fn only_mirror_halts_authorities_on_a_much_shorter_branch() {
+    let mut cluster = create_branch(&[3], 1);
+    cluster.stop_node(mirror(1));
+    move_mirror_disk(create_branch(&[3, 5], 9), &mut cluster);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_status(authority(0)).forked_at.is_some());
+}
+
+#[test]
 fn double_signers_are_found_at_an_older_common_certificate() {
     assert_all_halt(&[1, 2, 2], &[1, 3, 2], 3);
 }

@@ -163,7 +163,11 @@ impl SyncMachine {
             }
             SyncMessage::Checkpoint(checkpoint) => {
                 self.certificates.handle_certificate(state, events, peer, &checkpoint.certificate);
-                return self.fork.handle_checkpoint(state, events, peer, checkpoint);
+                // A mirror's newest certificate must not use up the rate limit of a conflicting one.
+                let is_beyond_store =
+                    checkpoint.get_header().number > state.progress.verified.number.next();
+                return (state.is_authority() && is_beyond_store)
+                    || self.fork.handle_checkpoint(state, events, peer, checkpoint);
             }
             SyncMessage::Fork(proof) => self.fork.handle_proof(state, events, peer, proof),
         }
