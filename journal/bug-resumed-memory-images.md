@@ -22,6 +22,7 @@ A later tester (a model) also saw one fork without that rule.
 
 That tester halted the ledger by resetting a needed authority's connections every 2.5 s, which restarted its wait for certificates each
 time. Checks within a minute of each other now share one wait; `ledger_progresses_while_the_connections_*` tests it.
+That alone gave 7 checkpoints in 30 s, against 109 without resets. The engine now keeps its messages during the check, and restarts only if it is behind: 90.
 
 **Tests.** `authority_whose_connections_are_all_replaced_*`, `authority_that_loses_more_than_f_connections_*` and `copies_of_one_process_*` in `authority/tests/authority/recovery.rs`.
 

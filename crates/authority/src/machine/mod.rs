@@ -273,10 +273,6 @@ impl Authority {
 
     /// Takes every step from finalization to storage whose inputs are present.
     fn advance_chain(&mut self) {
-        // The engine keeps running during a repeated start check.
-        if !self.is_active() {
-            self.proposal = None;
-        }
         if self.heights.is_builder_loaded() {
             let mut missing = self.extend_finalized_chain();
             missing.extend(self.list_missing_ordered_commitments());

@@ -51,7 +51,7 @@ impl Authority {
     }
 
     fn deliver_consensus_message(&mut self, sender: AuthorityIndex, message: ConsensusMessage) {
-        if self.is_active() || self.is_fence_overridden() {
+        if self.is_active() || self.engine.running_epoch.is_some() || self.is_fence_overridden() {
             self.send_consensus_command(ConsensusCommand::Deliver { sender, message });
         }
     }

@@ -151,7 +151,9 @@ impl Authority {
                 self.validate_proposal(*context, digest, *open_time).unwrap_or_else(Step::Wait)
             }
             Stage::Collecting(ref cut) => self.collect_commitments(context.leader, cut),
-            Stage::Persisting(digest, write) if self.writes.is_durable(write) => {
+            Stage::Persisting(digest, write)
+                if self.is_active() && self.writes.is_durable(write) =>
+            {
                 Step::Accept(digest)
             }
             Stage::Persisting(..) => Step::Wait(Vec::new()),
@@ -159,8 +161,10 @@ impl Authority {
     }
 
     fn is_voting_paused(&self) -> bool {
-        self.chain.get_head().number.0
-            > self.heights.get_certified_through().0 + MAX_UNCERTIFIED_CUTS
+        // The engine keeps running during a repeated start check.
+        !self.is_active()
+            || self.chain.get_head().number.0
+                > self.heights.get_certified_through().0 + MAX_UNCERTIFIED_CUTS
     }
 
     fn create_proposal(&mut self, context: ProposalContext) -> Result<Step, MissingData> {

@@ -220,7 +220,6 @@ impl Authority {
         self.recovery.nonce_state = NonceState::Unordered;
         self.fence_requests.insert(self.index, self.recovery.nonce);
         if matches!(self.recovery.phase, Phase::Checking(_) | Phase::Active) {
-            self.engine.running_epoch = None;
             self.begin_start_check();
         }
         self.send_recovery_requests();
@@ -395,6 +394,10 @@ impl Authority {
         if !matches!(self.signing_state.fence, FenceState::Clear | FenceState::Fenced) {
             let numbers = self.chain.iter_unstored(CheckpointNumber::GENESIS).map(|cut| cut.number);
             self.heights.min_probe_height = numbers.max().unwrap_or_default();
+        }
+        // An engine that ran through a repeated start check must not stay in earlier views.
+        if self.engine.finalized_round < self.get_finalized_round() {
+            (self.engine.running_epoch, self.proposal) = (None, None);
         }
         self.recovery.phase = Phase::Active;
         self.recovery.continuity.start_tracking();

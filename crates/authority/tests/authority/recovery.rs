@@ -311,7 +311,8 @@ fn authority_whose_connections_are_all_replaced_repeats_its_start_check_with_a_n
         collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce).pop().unwrap(),
         old_nonce
     );
-    node.finalize_cut(node.create_cut(&[]));
+    let finalization = node.peers.finalize_cut(node.create_cut(&[]));
+    node.receive_from(1, AuthorityMessage::Finalization(finalization));
     assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 2 }, false)]);
 }
 
