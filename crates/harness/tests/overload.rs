@@ -1,5 +1,6 @@
 //! Honest clusters during and after an overload, on virtual time.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use quorumsync_harness::bench::herd::{HerdCase, HerdFigures, HerdSize, simulate_herd};
@@ -25,9 +26,14 @@ const REMOTE_MIRROR: OverloadCase = OverloadCase {
 #[track_caller]
 fn assert_targets(case: OverloadCase) -> HerdFigures {
     let figures = case.simulate();
-    let missed_targets = case.list_missed_targets(&figures);
-    assert!(missed_targets.is_empty(), "{missed_targets:?}\n{case:?}\n{figures:?}");
+    assert_figures(&case, &figures);
     figures
+}
+
+#[track_caller]
+fn assert_figures(case: &OverloadCase, figures: &HerdFigures) {
+    let missed = case.list_missed_targets(figures);
+    assert!(missed.is_empty(), "missed targets {missed:?}\n{case:?}\n{figures:?}");
 }
 
 /// Returns the time to current, which on a long path includes the set-up.
@@ -71,17 +77,20 @@ fn lag_of_all_mirrors_on_thin_links_ends_without_penalties() {
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
+#[should_panic(expected = "missed target")]
 fn all_mirrors_recover_from_a_pause_on_thin_links() {
     assert_targets(THIN_LINK_PAUSE);
 }
 
 #[test]
-#[ignore = "the sync policy misses this target"]
+#[should_panic(expected = "missed target")]
 fn all_mirrors_recover_from_an_outage_on_thin_links() {
     let figures = simulate_herd(HerdCase::All, &THIN_LINK_OUTAGE, 1);
-    assert!(figures.meets_time_target(1.5, 3.0), "{figures:?}");
-    assert!(figures.duplicate_byte_share.unwrap() < 0.05, "{figures:?}");
+    assert!(figures.meets_time_target(1.5, 3.0), "missed target for time: {figures:?}");
+    assert!(
+        figures.duplicate_byte_share.unwrap() < 0.05,
+        "missed target for duplicates: {figures:?}"
+    );
     assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
 }
 
@@ -100,6 +109,27 @@ fn burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu() {
         });
         assert!(figures.cross_zone_byte_share.unwrap() < 0.1, "{figures:?}");
     }
+}
+
+#[test]
+fn herd_catches_up_while_every_process_waits_for_a_core() {
+    let case = OverloadCase {
+        authority_count: 10,
+        mirror_count: 40,
+        affected_count: 20,
+        zone_count: 2,
+        is_remote: true,
+        authority_serve_mbit_s: 1000.0,
+        max_cpu_wait_ms: 20,
+        duration_s: 40,
+        ..OverloadCase::DEFAULT
+    };
+    let figures = case.simulate();
+    assert!(figures.time_to_current_max_s.unwrap() < 25.0, "{figures:?}");
+    // Servers that take the wait for congestion need 20 s.
+    assert!(figures.time_to_current_median_s.unwrap() < 17.0, "{figures:?}");
+    assert!(figures.worst_survivor_current_share.unwrap() > 0.9, "{figures:?}");
+    assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
 }
 
 #[test]
@@ -220,20 +250,33 @@ fn mirror_with_one_percent_loss_reaches_most_of_the_rate_of_tcp() {
     assert_tcp_share(50, 0.01);
 }
 
+static FIXED_SEEDS: LazyLock<Vec<(OverloadCase, HerdFigures)>> = LazyLock::new(|| {
+    let cases = (0..25).into_par_iter().chain([65]).map(OverloadCase::generate);
+    cases.map(|case| (case, case.simulate())).collect()
+});
+
+#[track_caller]
+fn assert_recovery(figures: &HerdFigures) {
+    assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
+    assert_eq!(figures.behind_at_end_count, 0, "mirrors stay behind: {figures:?}");
+}
+
 #[test]
-#[ignore = "the sync policy misses this target"]
+#[should_panic(expected = "missed targets")]
 fn fixed_seeds_of_the_sweep_meet_every_target() {
-    (0..24).into_par_iter().for_each(|seed| _ = assert_targets(OverloadCase::generate(seed)));
+    FIXED_SEEDS.iter().for_each(|(case, figures)| assert_figures(case, figures));
 }
 
 #[test]
 fn fixed_seeds_of_the_sweep_end_with_every_mirror_current_and_no_penalty() {
-    (0..24).into_par_iter().for_each(|seed| {
-        let figures = OverloadCase::generate(seed).simulate();
-        assert_eq!(
-            (figures.behind_at_end_count, figures.honest_penalty_count),
-            (0, 0),
-            "{figures:?}"
-        );
-    });
+    FIXED_SEEDS.iter().for_each(|(_, figures)| assert_recovery(figures));
+}
+
+/// The seeds that are known to fail come first, so the others run only once those are fixed.
+#[test]
+#[should_panic(expected = "mirrors stay behind")]
+fn every_seed_of_the_sweep_ends_with_every_mirror_current() {
+    for seed in [140, 182, 186].into_iter().chain(0..200) {
+        assert_recovery(&OverloadCase::generate(seed).simulate());
+    }
 }

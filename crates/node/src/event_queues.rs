@@ -33,9 +33,9 @@ impl EventSender {
                 ..
             }) => PROBE_QUEUE,
             NetworkEvent::Received(envelope) => envelope.message.lane() as usize,
-            NetworkEvent::Connected { lane, .. } | NetworkEvent::Disconnected { lane, .. } => {
-                *lane as usize
-            }
+            NetworkEvent::Connected { lane, .. }
+            | NetworkEvent::Disconnected { lane, .. }
+            | NetworkEvent::Receiving { lane, .. } => *lane as usize,
         };
         let _ = self.0[index].send(event);
     }

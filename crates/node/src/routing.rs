@@ -21,6 +21,7 @@ pub fn route_event(event: NetworkEvent) -> RoutedEvent {
         NetworkEvent::Disconnected { peer, lane } => {
             (Some(NetworkEvent::Disconnected { peer, lane }), Some(event))
         }
+        NetworkEvent::Receiving { .. } => (Some(event), None),
         NetworkEvent::Received(ref envelope) => match envelope.message {
             Message::Sync(_) | Message::ProbeReply { .. } => (Some(event), None),
             Message::Consensus(_) | Message::Authority(_) | Message::Probe { .. } => {

@@ -50,7 +50,9 @@ pub(crate) fn estimate_event(event: &NetworkEvent) -> Duration {
     use SyncMessage::{Chunk, Feed, SnapshotPart, Updates, Window};
     let Envelope { message, byte_count, .. } = match event {
         NetworkEvent::Connected { .. } => return Duration::from_nanos(HANDSHAKE),
-        NetworkEvent::Disconnected { .. } => return Duration::from_nanos(MESSAGE),
+        NetworkEvent::Disconnected { .. } | NetworkEvent::Receiving { .. } => {
+            return Duration::from_nanos(MESSAGE);
+        }
         NetworkEvent::Received(envelope) => envelope,
     };
     let (fixed, per_update) = match message {

@@ -138,6 +138,14 @@ impl<W: Workload> Simulation<W> {
                 host.resources.set_disk_rate(bytes_per_second)
             }
             HostAction::SetCpuCores(cores) => host.resources.set_cpu_cores(cores),
+            HostAction::SetMaxCpuWait(duration) => host.max_cpu_wait = duration,
+            HostAction::EndCpuWait => {
+                for (id, input) in std::mem::take(&mut host.waiting_inputs) {
+                    if self.hosts[index].process_id == id {
+                        self.deliver_input(index, input)?;
+                    }
+                }
+            }
             HostAction::ResetConnections => {
                 self.network.reset_connections(&mut self.scheduler, index)
             }

@@ -23,6 +23,9 @@ pub struct Host {
     pub(crate) process_id: ProcessId,
     /// While the process is paused, the inputs that wait for it.
     pub(crate) paused_inputs: Option<Vec<Input>>,
+    pub(crate) max_cpu_wait: Duration,
+    /// While the process waits for a core, its inputs.
+    pub(crate) waiting_inputs: Vec<(ProcessId, Input)>,
     /// The time of the earliest scheduled [`Input::Timer`].
     pub(crate) timer_time: Duration,
     /// Whether a process runs from `timer_time` on: after its start-up, or after a failure.
@@ -42,6 +45,8 @@ impl Host {
             clock_offset_ms: 0,
             process_id: ProcessId { host: index, start_count: 0 },
             paused_inputs: None,
+            max_cpu_wait: Duration::ZERO,
+            waiting_inputs: Vec::new(),
             timer_time: Duration::MAX,
             is_start_pending: false,
             resources: Resources::new(plan),

@@ -13,8 +13,8 @@ use quorumsync_types::{
 use rand::RngExt;
 
 use crate::{
-    Effect, Host, HostIndex, Interceptor, InterceptorOutput, Plan, Role, Statistics, Violation,
-    Workload, cpu_costs,
+    Effect, FaultAction, Host, HostAction, HostIndex, Interceptor, InterceptorOutput, Plan, Role,
+    Statistics, Violation, Workload, cpu_costs,
     network::Network,
     process::{Environment, Input, Process, SyncInput},
     report::ensure,
@@ -63,14 +63,14 @@ impl<W: Workload> Simulation<W> {
             if let NetworkEvent::Received(envelope) = &event {
                 self.workload.observe_delivery(self.scheduler.now, host, envelope);
             }
-            return self.deliver_input(host, Input::Network(event)).map(|()| true);
+            return self.wake_process(host, Input::Network(event)).map(|()| true);
         }
         let Some(event) = self.scheduler.pop_event(limit) else { return Ok(false) };
         self.scheduler.now.hash(&mut self.trace);
         match event {
             Event::Network(step) => self.network.run_step(&mut self.scheduler, step),
             Event::Input(id, input) if self.hosts[id.host].process_id == id => {
-                self.deliver_input(id.host, input)?
+                self.wake_process(id.host, input)?
             }
             Event::Input(..) => {}
             Event::Fault(action) => self.apply_fault(action)?,
@@ -82,6 +82,21 @@ impl<W: Workload> Simulation<W> {
     pub fn schedule_command(&mut self, time: Duration, host: HostIndex, command: Command) {
         let input = Input::Sync(SyncInput::Command(command));
         self.scheduler.schedule_at(time, Event::Input(self.hosts[host].process_id, input));
+    }
+
+    /// Delivers `input` once the host's process has a core.
+    fn wake_process(&mut self, index: HostIndex, input: Input) -> Result<(), Violation> {
+        let host = &mut self.hosts[index];
+        if host.waiting_inputs.is_empty() {
+            if host.max_cpu_wait.is_zero() {
+                return self.deliver_input(index, input);
+            }
+            let time = self.scheduler.now + self.scheduler.draw_delay(host.max_cpu_wait);
+            let action = FaultAction::Host(index, HostAction::EndCpuWait);
+            self.scheduler.schedule_at(time, Event::Fault(action));
+        }
+        host.waiting_inputs.push((host.process_id, input));
+        Ok(())
     }
 
     /// Passes `input` to the host's process, through its interceptor if it has one.

@@ -9,6 +9,13 @@ use quorumsync_types::Now;
 
 use crate::tuning::TUNING;
 
+/// Timers are this late on an idle machine.
+const TIMER_TOLERANCE: Duration = Duration::from_millis(4);
+/// A request and its reply wake about this many tasks, each of which waits for a core.
+const WAKE_UPS_PER_ROUND_TRIP: u32 = 10;
+/// The mean lateness covers about this many timers.
+const LATENESS_SAMPLE_COUNT: u32 = 16;
+
 #[derive(Debug)]
 pub(crate) struct Clock {
     pub reading: Now,
@@ -16,11 +23,21 @@ pub(crate) struct Clock {
     pub paused_time: Duration,
     /// The scheduling time at which the last pause ended.
     pub resumed_at: Duration,
+    /// A moving average of the time from a deadline until the driver called.
+    mean_lateness: Duration,
 }
 
 impl Clock {
     pub fn new(reading: Now) -> Self {
-        Self { reading, paused_time: Duration::ZERO, resumed_at: Duration::ZERO }
+        let [paused_time, resumed_at, mean_lateness] = [Duration::ZERO; 3];
+        Self { reading, paused_time, resumed_at, mean_lateness }
+    }
+
+    /// Returns what waiting for the CPU adds to a round trip. That is latency, like distance: it shows
+    /// no full link, and sending less does not shorten it.
+    pub fn estimate_scheduling_delay(&self) -> Duration {
+        let wait_time = self.mean_lateness.saturating_sub(TIMER_TOLERANCE);
+        (wait_time * WAKE_UPS_PER_ROUND_TRIP).min(TUNING.feed_timeout)
     }
 
     pub fn now(&self) -> Duration {
@@ -32,6 +49,12 @@ impl Clock {
     pub fn set_reading(&mut self, reading: Now, deadline: Duration) {
         let (previous, tolerance) = (self.now(), TUNING.timeout_margin / 2);
         self.reading = reading;
+        if previous < deadline && deadline <= self.now() {
+            // One long pause says little about the next round trip.
+            let lateness = (self.now() - deadline).min(TUNING.timeout_margin);
+            self.mean_lateness = (self.mean_lateness * (LATENESS_SAMPLE_COUNT - 1) + lateness)
+                / LATENESS_SAMPLE_COUNT;
+        }
         if self.now() > deadline.max(previous).saturating_add(tolerance) {
             self.resumed_at = previous + tolerance;
             self.paused_time = reading.monotonic - self.resumed_at;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition,
-    DataRequest, FeedBatch, ForkRecord, Incident, InvalidData, Lane, Message, NodeId, Snapshot,
-    VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    DataRequest, FeedBatch, ForkRecord, Incident, InvalidData, Lane, Message, NodeId, SignedClaim,
+    Snapshot, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 
 use crate::UpdateSet;
@@ -51,6 +51,8 @@ pub struct ReplyTicket {
     pub(crate) cost: u64,
     /// Whether the reply counts against the upload window.
     pub(crate) is_paced: bool,
+    /// Whether the reply counts toward the minimum rate.
+    pub(crate) is_min_rate: bool,
 }
 
 /// Work that needs the disk. Each job yields exactly one [`Completion`].
@@ -66,6 +68,8 @@ pub enum Job {
     LocateChunk {
         chunk_index: u64,
     },
+    /// Compares unverified claims about chunks with the stored manifests.
+    CheckClaims(Vec<SignedClaim>),
     SaveEvidence(VerifiedEvidence),
     SaveIncidents(Vec<Incident>),
     Compare(Comparison),
@@ -104,6 +108,7 @@ pub enum Completion {
     UpdatesCached(CheckpointNumber),
     DamageListed(DamageList),
     ChunkLocated(Option<ExpectedChunk>),
+    ClaimsChecked(Vec<VerifiedEvidence>),
     /// Holds the evidence again if the disk was full.
     EvidenceSaved(Result<NodeId, VerifiedEvidence>),
     IncidentsSaved,

@@ -30,6 +30,7 @@ mod fetch;
 mod fork;
 mod freshness;
 mod interface;
+mod late_claims;
 mod live;
 mod machine;
 mod meter;

@@ -41,8 +41,12 @@ pub(crate) struct Progress {
     pub prefetched: BTreeSet<CheckpointNumber>,
     /// Verified chunk bytes that were missing.
     pub useful_bytes: Meter,
-    /// The growth of the ledger in bytes and in milliseconds, over certified time.
-    ledger_growth: [Meter; 2],
+    /// The growth of the ledger in bytes, in seconds and in checkpoints, over `ledger_time`.
+    ledger_growth: [Meter; 3],
+    /// The verified certified time, continued at the nominal pace wherever that was frozen.
+    ledger_time: Duration,
+    /// The verified checkpoints since certified time last advanced.
+    frozen_count: u64,
     /// The certified time by which deliveries trail the required pace. Only waiting for peers adds to it.
     deficit: Duration,
     /// The last time at which the replica was known to await peers, if it still does.
@@ -62,7 +66,9 @@ impl Progress {
             mode: Mode::Live,
             prefetched: BTreeSet::new(),
             useful_bytes: Meter::new(TUNING.short_period),
-            ledger_growth: [Meter::new(TUNING.long_period); 2],
+            ledger_growth: [Meter::new(TUNING.long_period); 3],
+            ledger_time: Duration::ZERO,
+            frozen_count: 0,
             deficit: Duration::ZERO,
             awaited_peers_at: None,
             delivered_time: Meter::new(TUNING.short_period),
@@ -96,14 +102,20 @@ impl Progress {
         if header.number <= self.verified.number {
             return;
         }
-        // Genesis may be much older than the first checkpoint.
-        let longest_span = CUT_INTERVAL * 8 * (header.number.0 - self.verified.number.0) as u32;
+        let checkpoint_count = header.number.0 - self.verified.number.0;
+        let nominal_span = CUT_INTERVAL * checkpoint_count as u32;
         let span_ms = header.timestamp_ms.saturating_sub(self.verified.timestamp_ms);
-        let [bytes, time] = &mut self.ledger_growth;
-        let certified_time = Duration::from_millis(header.timestamp_ms);
+        self.frozen_count = if span_ms == 0 { self.frozen_count + checkpoint_count } else { 0 };
+        // Faulty leaders can hold the time back too, but not for this many checkpoints in a row.
+        let is_frozen = self.frozen_count > TUNING.feed_horizon;
+        let span = if is_frozen { nominal_span } else { Duration::from_millis(span_ms) };
+        self.ledger_time += span;
         let byte_count = header.cumulative_byte_count - self.verified.cumulative_byte_count;
-        bytes.add_amount(byte_count as f64, certified_time);
-        time.add_amount(span_ms.min(longest_span.as_millis() as u64) as f64, certified_time);
+        let [bytes, seconds, checkpoints] = &mut self.ledger_growth;
+        bytes.add_amount(byte_count as f64, self.ledger_time);
+        // Genesis may be much older than the first checkpoint.
+        seconds.add_amount(span.min(8 * nominal_span).as_secs_f64(), self.ledger_time);
+        checkpoints.add_amount(checkpoint_count as f64, self.ledger_time);
         self.verified = header;
         self.raise_target(header.number);
     }
@@ -123,7 +135,8 @@ impl Progress {
     pub fn record_delivery(&mut self, byte_count: usize, share: f64, now: Duration) {
         self.set_awaiting_peers(self.awaited_peers_at.is_some(), now);
         self.useful_bytes.add_amount(byte_count as f64, now);
-        let time = CUT_INTERVAL.mul_f64(share);
+        // Leaders that do not pace their proposals make checkpoints more frequent.
+        let time = self.compute_mean_interval().min(CUT_INTERVAL).mul_f64(share);
         self.delivered_time.add_amount(time.as_secs_f64(), now);
         self.deficit = self.deficit.saturating_sub(time);
     }
@@ -152,8 +165,17 @@ impl Progress {
 
     /// Returns the ledger's long-term growth in bytes per second of certified time.
     pub fn get_ledger_rate(&self) -> f64 {
-        let [bytes, time_ms] = self.ledger_growth.map(|meter| meter.get_sum(Duration::ZERO));
-        1000.0 * bytes / time_ms.max(1.0)
+        let [bytes, _, checkpoints] = self.ledger_growth.map(|meter| meter.get_sum(Duration::ZERO));
+        bytes / checkpoints.max(1.0) / self.compute_mean_interval().as_secs_f64()
+    }
+
+    /// Returns the certified time per checkpoint. At least a quarter of the leaders are honest and pace
+    /// their proposals, so a lower mean could only come from frozen time.
+    fn compute_mean_interval(&self) -> Duration {
+        let [_, seconds, checkpoints] =
+            self.ledger_growth.map(|meter| meter.get_sum(Duration::ZERO));
+        let mean = Duration::try_from_secs_f64(seconds / checkpoints).unwrap_or(CUT_INTERVAL);
+        mean.max(CUT_INTERVAL / 4)
     }
 
     pub fn estimate_checkpoint_bytes(&self) -> usize {
@@ -163,7 +185,8 @@ impl Progress {
     /// Extrapolates the recent gain on the ledger, if there is any.
     pub fn estimate_time_left_s(&self, now: Duration) -> Option<u64> {
         let gain = self.delivered_time.get_rate(now) - 1.0;
-        let lag_s = (self.target.0 - self.stored.number.0) as f64 * CUT_INTERVAL.as_secs_f64();
+        let interval = self.compute_mean_interval().min(CUT_INTERVAL);
+        let lag_s = (self.target.0 - self.stored.number.0) as f64 * interval.as_secs_f64();
         (self.is_lagging() && gain > 0.0).then(|| (lag_s / gain).ceil() as u64)
     }
 
@@ -186,5 +209,50 @@ impl Progress {
     pub fn estimate_bytes(&self, checkpoint_count: u64) -> u64 {
         let mean_bytes = self.count_pending_bytes() / self.count_pending_checkpoints().max(1);
         mean_bytes.saturating_mul(checkpoint_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumsync_types::testing::TestLedger;
+
+    use super::*;
+
+    const CHECKPOINT_BYTES: u64 = 1000;
+
+    fn verify_checkpoints(progress: &mut Progress, checkpoint_count: u32, interval_ms: u64) {
+        for _ in 0..checkpoint_count {
+            let parent = progress.verified;
+            progress.record_verified(CheckpointHeader {
+                number: parent.number.next(),
+                timestamp_ms: parent.timestamp_ms + interval_ms,
+                cumulative_byte_count: parent.cumulative_byte_count + CHECKPOINT_BYTES,
+                ..parent
+            });
+        }
+    }
+
+    #[test]
+    fn deliveries_that_trail_frequent_checkpoints_cause_a_deficit() {
+        for (interval_ms, has_deficit) in [(250, false), (170, true)] {
+            let mut progress = Progress::new(TestLedger::new(1, 1, 2).genesis.to_header());
+            verify_checkpoints(&mut progress, 1000, interval_ms);
+            progress.set_awaiting_peers(true, Duration::ZERO);
+            for index in 1..=100 {
+                progress.record_delivery(1000, 1.0, Duration::from_millis(190) * index);
+            }
+            assert_eq!(progress.has_deficit(), has_deficit, "interval of {interval_ms} ms");
+        }
+    }
+
+    #[test]
+    fn frozen_certified_time_does_not_inflate_the_ledger_rate() {
+        let mut progress = Progress::new(TestLedger::new(1, 1, 2).genesis.to_header());
+        verify_checkpoints(&mut progress, 1000, 250);
+        for index in 0..2000 {
+            verify_checkpoints(&mut progress, 1, 0);
+            let rate = progress.get_ledger_rate();
+            assert!((3900.0..6000.0).contains(&rate), "{rate} B/s at frozen checkpoint {index}");
+        }
     }
 }

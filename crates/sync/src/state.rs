@@ -9,6 +9,7 @@ use crate::{
     clock::Clock,
     peers::{Peer, PeerTable},
     progress::Progress,
+    tuning::TUNING,
 };
 
 #[derive(Debug)]
@@ -38,8 +39,16 @@ impl State {
         self.peers.iter().filter(move |peer| peer.is_usable(now))
     }
 
-    /// Returns the measured round trip to `id`; zero if there is none.
+    /// Returns the delay that any message may have, as when this node, its peers or a proxy wait for the
+    /// CPU. Only a longer delay of live traffic shows congestion.
+    pub fn estimate_jitter(&self) -> Duration {
+        let delay =
+            (3 * self.peers.get_background_delay()).saturating_sub(TUNING.live_delay_target);
+        delay.min(TUNING.max_feed_delay).max(self.clock.estimate_scheduling_delay())
+    }
+
+    /// See [`PeerTable::get_round_trip`].
     pub fn get_round_trip(&self, id: NodeId) -> Duration {
-        self.peers.get(id).and_then(|peer| peer.round_trip).unwrap_or_default()
+        self.peers.get_round_trip(id)
     }
 }

@@ -47,6 +47,10 @@ impl Timers {
         self.0[timer as usize] = deadline.into().unwrap_or(Duration::MAX);
     }
 
+    pub fn is_running(&self, timer: Timer) -> bool {
+        self.0[timer as usize] < Duration::MAX
+    }
+
     /// Stops `timer` if it has expired, and returns whether it had.
     pub fn take_expired(&mut self, timer: Timer, now: Duration) -> bool {
         let has_expired = self.0[timer as usize] <= now;

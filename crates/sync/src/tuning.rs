@@ -11,8 +11,12 @@ pub(crate) struct Tuning {
     pub timeout_margin: Duration,
     /// A request is overdue after this multiple of the median latency.
     pub timeout_factor: u32,
-    /// Unanswered requests are dropped this long after they became overdue.
+    /// The longest timeout. Unanswered requests are dropped this long after they became overdue.
     pub request_expiry: Duration,
+    /// No deadline allows for a longer round trip, whatever a peer's latency.
+    pub max_round_trip: Duration,
+    /// The longest wait for a reply whose bytes keep arriving.
+    pub max_transfer_time: Duration,
     /// The time constant of recent rates.
     pub short_period: Duration,
     /// The time constant of the ledger's rate and of a peer's record, and the longest back-off.
@@ -131,6 +135,8 @@ pub(crate) const TUNING: Tuning = Tuning {
     timeout_margin: from_ms(150),
     timeout_factor: 3,
     request_expiry: from_ms(8_000),
+    max_round_trip: from_ms(2_000),
+    max_transfer_time: from_ms(120_000),
     short_period: from_ms(2_000),
     long_period: from_ms(60_000),
 

@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     ConnectionError, Inbound,
+    arrival::ArrivalReporter,
     frame::{Frame, read_body, read_length},
     handshake::Stream,
     link::{ConnectionHandle, Direction, Link, QueuedFrame},
@@ -75,9 +76,10 @@ async fn exchange_frames(
     inbound: &dyn Inbound,
 ) -> Result<Infallible, ConnectionError> {
     stream.get_mut().0.configure_for_lane(link.lane)?;
+    let reporter = ArrivalReporter::new(link, inbound, stream.get_ref().0.read_counter.clone());
     let (reader, writer) = tokio::io::split(&mut stream);
     let Err(error) = tokio::select! {
-        result = receive_messages(link, reader, inbound) => result,
+        result = receive_messages(link, reader, inbound, reporter) => result,
         result = send_frames(link, connection, writer) => Ok(result?),
     };
     let ConnectionError::Io(io_error) = &error else { return Err(error) };
@@ -101,11 +103,14 @@ async fn receive_messages(
     link: &Link,
     mut reader: impl AsyncRead + Unpin,
     inbound: &dyn Inbound,
+    mut reporter: ArrivalReporter<'_>,
 ) -> Result<Infallible, ConnectionError> {
     let (limits, mut handoff) = (link.receive_limits, Handoff::default());
     let mut heartbeat_limit = HeartbeatLimit::new();
     loop {
-        let byte_count = read_length(&mut reader, limits.max_message_bytes).await?;
+        reporter.start_frame();
+        let byte_count =
+            reporter.observe_read(read_length(&mut reader, limits.max_message_bytes)).await?;
         if byte_count == 0 {
             heartbeat_limit.charge_heartbeat().await;
             continue;
@@ -116,7 +121,8 @@ async fn receive_messages(
         if Message::is_committee_tag(tag) && !link.is_permanent {
             return Err(ConnectionError::WrongRole { tag });
         }
-        let message = read_body(&mut [tag].chain(&mut reader), byte_count).await?;
+        let message =
+            reporter.observe_read(read_body(&mut [tag].chain(&mut reader), byte_count)).await?;
         if message.lane() != link.lane {
             return Err(ConnectionError::WrongLane { expected: link.lane, actual: message.lane() });
         }

@@ -8,6 +8,7 @@
 //! Delivery is best effort. Messages of one lane arrive in order, except that they may be lost or
 //! reordered around a [`NetworkEvent::Connected`], and are dropped when the send queue is full.
 
+mod arrival;
 mod connection;
 mod descriptors;
 mod dialer;
@@ -30,6 +31,7 @@ mod timer;
 mod tls;
 mod transport;
 
+pub use arrival::ARRIVAL_REPORT_INTERVAL;
 pub use descriptors::DESCRIPTORS_PER_AUTHORITY;
 use error::ConnectionError;
 pub use error::TransportError;

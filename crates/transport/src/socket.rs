@@ -4,6 +4,10 @@ use std::{
     io::{self, IoSlice},
     net::SocketAddr,
     pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -49,6 +53,8 @@ pub(crate) struct Socket {
     read_size: usize,
     /// `None` during the handshake, which has its own timeout.
     stall_detector: Option<StallDetector>,
+    /// Each read after the handshake adds its bytes.
+    pub read_counter: Arc<AtomicUsize>,
 }
 
 impl Socket {
@@ -59,6 +65,7 @@ impl Socket {
             read_buffer: BytesMut::new(),
             read_size: READ_BUFFER_BYTES,
             stall_detector: None,
+            read_counter: Arc::default(),
         })
     }
 
@@ -95,7 +102,7 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { stream, read_buffer, read_size, stall_detector } = &mut *self;
+        let Self { stream, read_buffer, read_size, stall_detector, read_counter } = &mut *self;
         let Some(stall_detector) = stall_detector else {
             return Pin::new(stream).poll_read(context, output);
         };
@@ -110,7 +117,8 @@ impl AsyncRead for Socket {
             if result.is_pending() {
                 *read_buffer = BytesMut::new();
             }
-            ready!(stall_detector.check_read(context, result))?;
+            let byte_count = ready!(stall_detector.check_read(context, result))?;
+            read_counter.fetch_add(byte_count, Ordering::Relaxed);
         }
         let byte_count = output.remaining().min(read_buffer.len());
         output.put_slice(&read_buffer[..byte_count]);

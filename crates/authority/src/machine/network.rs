@@ -29,7 +29,9 @@ impl Authority {
             NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Live } => {
                 self.peers.entry(index).and_modify(|peer| peer.delivered_through = now.monotonic);
             }
-            NetworkEvent::Connected { .. } | NetworkEvent::Disconnected { .. } => {}
+            NetworkEvent::Connected { .. }
+            | NetworkEvent::Disconnected { .. }
+            | NetworkEvent::Receiving { .. } => {}
         }
         self.start_jobs();
     }

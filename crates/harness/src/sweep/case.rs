@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use quorumsync_simulator::{
-    FaultAction, HERD_WARM_UP, HerdHost, HerdPlan, HostAction, HostPlan, run_herd_simulation,
+    FaultAction, HERD_WARM_UP, HerdHost, HerdPlan, HostAction, HostPlan, NetworkConditions,
+    run_herd_simulation,
 };
 use quorumsync_types::{AuthorityIndex, MAX_AUTHORITIES, MAX_CHUNK_BYTES, MirrorId};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ pub struct OverloadCase {
     pub authority_link_mbit_s: f64,
     pub authority_serve_mbit_s: f64,
     pub cpu_cores: f64,
+    /// From the overload on, each process waits up to this long for a core whenever it wakes.
+    pub max_cpu_wait_ms: u64,
     pub account_count: u64,
     pub overload: Overload,
     pub duration_s: u64,
@@ -88,6 +91,7 @@ impl OverloadCase {
         authority_link_mbit_s: 1000.0,
         authority_serve_mbit_s: 100.0,
         cpu_cores: 3.0,
+        max_cpu_wait_ms: 0,
         account_count: 1_000_000,
         overload: Overload::Outage,
         duration_s: 10,
@@ -120,6 +124,7 @@ impl OverloadCase {
             ("authority_link_mbit_s", self.authority_link_mbit_s, live_rate..=1e6),
             ("authority_serve_mbit_s", self.authority_serve_mbit_s, 0.1..=1e6),
             ("cpu_cores", self.cpu_cores, 1e-4..=1024.0),
+            ("max_cpu_wait_ms", self.max_cpu_wait_ms as f64, 0.0..=1000.0),
             ("account_count", self.account_count as f64, 16.0..=1e9),
             ("overload", overload_rate, 1e-4..=1024.0),
             ("duration_s", self.duration_s as f64, min_duration_s..=86_400.0),
@@ -183,7 +188,7 @@ impl OverloadCase {
             account_count: self.account_count,
             max_chunk_bytes: MAX_CHUNK_BYTES,
             outage: if self.is_outage() { duration } else { HERD_WARM_UP },
-            faults: self.list_faults(),
+            faults: self.list_cpu_waits().chain(self.list_faults()).collect(),
             overload_end: (!self.is_outage()).then_some(duration),
             reads_per_second: 2.0,
             // On a longer path, an answered read only shows that the mirror satisfies its probes.
@@ -234,6 +239,17 @@ impl OverloadCase {
             is_affected && matches!(self.overload, Overload::StartFromSnapshot);
         let returns_at = (is_affected && self.is_outage()).then_some(Duration::ZERO);
         HerdHost { plan, returns_at, loses_power_at: None }
+    }
+
+    fn list_cpu_waits(&self) -> impl Iterator<Item = (Duration, FaultAction)> {
+        let max_wait = Duration::from_millis(self.max_cpu_wait_ms);
+        // The tasks of each connection wait too, which a simulated process does not have.
+        let conditions = NetworkConditions { max_jitter: 4 * max_wait, ..Default::default() };
+        let hosts = 0..usize::from(self.authority_count) + self.mirror_count as usize;
+        let waits =
+            hosts.map(move |host| FaultAction::Host(host, HostAction::SetMaxCpuWait(max_wait)));
+        let actions = waits.chain([FaultAction::SetConditions(conditions)]);
+        actions.filter(move |_| !max_wait.is_zero()).map(|action| (Duration::ZERO, action))
     }
 
     fn list_faults(&self) -> Vec<(Duration, FaultAction)> {

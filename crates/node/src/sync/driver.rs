@@ -78,9 +78,7 @@ fn create_config(context: &NodeContext) -> SyncConfig {
             .iter()
             .map(|peer| (peer.id, peer.address.clone()))
             .collect(),
-        served_bytes_per_second: settings
-            .sync
-            .get_served_bytes_per_second(context.identity.node_id()),
+        served_bytes_per_second: settings.sync.get_served_bytes_per_second(),
         seed: rand::random(),
     }
 }

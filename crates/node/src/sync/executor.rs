@@ -10,7 +10,8 @@ use quorumsync_sync::{
 use quorumsync_types::{CheckpointNumber, Committee, Message, Now, VerifiedWindow, encoded_len};
 
 use super::{
-    conflicts::run_comparison, responder::Responder, skip_recoverable, writer::write_batch,
+    claims::check_claims, conflicts::run_comparison, responder::Responder, skip_recoverable,
+    writer::write_batch,
 };
 use crate::newest_certificate::read_newest_certificate;
 
@@ -76,6 +77,9 @@ impl SyncExecutor {
             Job::LocateChunk { chunk_index } => Completion::ChunkLocated(
                 skip_recoverable(self.locate_chunk(chunk_index))?.flatten(),
             ),
+            Job::CheckClaims(claims) => {
+                Completion::ClaimsChecked(check_claims(&self.store, &self.committee, claims)?)
+            }
             Job::SaveEvidence(evidence) => {
                 let saved = skip_recoverable(self.evidence.save_evidence(&evidence))?;
                 Completion::EvidenceSaved(saved.map(|_| evidence.offender()).ok_or(evidence))

@@ -74,6 +74,7 @@ impl SizeOnlyStore {
             Job::LocateChunk { chunk_index } => {
                 Completion::ChunkLocated(self.locate_chunk(chunk_index))
             }
+            Job::CheckClaims(_) => Completion::ClaimsChecked(Vec::new()),
             Job::SaveEvidence(evidence) => {
                 let offender = evidence.offender();
                 self.evidence.insert(offender, evidence);

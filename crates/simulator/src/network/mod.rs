@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use foldhash::{HashMap, HashSet};
 use quorumsync_transport::{HANDSHAKE_TIMEOUT, HEARTBEAT_INTERVAL, LaneLimits, STALL_TIMEOUT};
-use quorumsync_types::{Envelope, Lane, NetworkEvent, NodeId};
+use quorumsync_types::{Envelope, Lane, Lease, NetworkEvent, NodeId};
 use rand::RngExt;
 
 pub use self::tcp::TcpPlan;
@@ -39,6 +39,7 @@ enum StepKind {
     FinishDial { deadline: Duration },
     CheckStall,
     Transmit,
+    ReportArrival { byte_count: usize, elapsed: Duration },
     Arrive(Envelope),
     Read,
 }
@@ -227,6 +228,13 @@ impl Network {
                 return;
             }
             StepKind::Transmit => stream.is_transmit_scheduled = false,
+            StepKind::ReportArrival { byte_count, elapsed } => {
+                let Connection { hosts, lane, .. } = *connection;
+                let (peer, lease) =
+                    (self.topology.get_node(hosts[endpoint.side]), Lease::default());
+                let event = NetworkEvent::Receiving { peer, lane, byte_count, elapsed, lease };
+                return self.deliveries.push_back((hosts[1 - endpoint.side], event));
+            }
             StepKind::Arrive(frame) => stream.buffer_arrival(frame),
             StepKind::Read => stream.is_read_scheduled = false,
         }
@@ -378,6 +386,13 @@ impl Network {
                 };
                 let byte_count = stream.take_segment(max_bytes);
                 stream.record_segment(self.topology.send_segment(scheduler, path, byte_count));
+                if lane != Lane::Control
+                    && let Some((byte_count, elapsed)) = stream.take_arrival_report()
+                {
+                    let time = stream.busy_until + self.topology.get_min_delay(path);
+                    let kind = StepKind::ReportArrival { byte_count, elapsed };
+                    self.schedule_step(scheduler, time, endpoint, kind);
+                }
             }
         }
     }

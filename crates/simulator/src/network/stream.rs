@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_transport::LaneLimits;
+use quorumsync_transport::{ARRIVAL_REPORT_INTERVAL, LaneLimits};
 use quorumsync_types::{Envelope, Lease};
 
 use super::tcp::{CongestionWindow, Segment, TcpPlan};
@@ -31,6 +31,8 @@ pub(super) struct Stream {
     /// When the newest retransmission of a lost packet will have left the sender.
     pub retransmitted_at: Duration,
     pub last_arrival: Duration,
+    /// The time and the `transmitted_bytes` from which the first frame's next report counts.
+    report_start: Option<(Duration, usize)>,
     pub is_transmit_scheduled: bool,
     pub is_read_scheduled: bool,
     socket_buffer: VecDeque<Envelope>,
@@ -51,6 +53,7 @@ impl Stream {
             window: CongestionWindow::new(tcp),
             retransmitted_at: Duration::ZERO,
             last_arrival: Duration::ZERO,
+            report_start: None,
             is_transmit_scheduled: false,
             is_read_scheduled: false,
             socket_buffer: VecDeque::new(),
@@ -92,12 +95,25 @@ impl Stream {
         self.window.add_segment(segment);
     }
 
+    /// Returns the bytes and the duration for a report on an incomplete frame, if the newest segment
+    /// makes one due.
+    pub fn take_arrival_report(&mut self) -> Option<(usize, Duration)> {
+        self.send_queue.front().filter(|frame| self.transmitted_bytes < frame.byte_count)?;
+        let end = (self.busy_until, self.transmitted_bytes);
+        let start = *self.report_start.get_or_insert(end);
+        (start.0 + ARRIVAL_REPORT_INTERVAL <= end.0).then(|| {
+            self.report_start = Some(end);
+            (end.1 - start.1, end.0 - start.0)
+        })
+    }
+
     /// Dequeues the first frame if all of it is transmitted, and releases its sender's lease.
     pub fn take_transmitted_frame(&mut self) -> Option<Envelope> {
         let frame =
             self.send_queue.pop_front_if(|frame| frame.byte_count <= self.transmitted_bytes)?;
         self.send_queue_cost -= LaneLimits::compute_send_cost(frame.byte_count);
         self.transmitted_bytes -= frame.byte_count;
+        self.report_start = None;
         Some(Envelope { lease: Lease::default(), ..frame })
     }
 

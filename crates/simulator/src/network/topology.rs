@@ -109,7 +109,7 @@ impl Topology {
         Segment {
             byte_count,
             sent_at: self.reserve_path(scheduler.now, path, tcp.add_headers(byte_count)),
-            round_trip: 2 * (self.get_base_delay(path) + self.conditions.extra_delay),
+            round_trip: 2 * self.get_min_delay(path),
             has_lost_packet: loss > 0.0
                 && !scheduler.rng.random_bool((1.0 - loss).powi(packet_count)),
         }
@@ -137,6 +137,10 @@ impl Topology {
         let base = self.get_base_delay(hosts);
         let jitter = scheduler.draw_delay(base / 8 + self.conditions.max_jitter);
         base + self.conditions.extra_delay + jitter
+    }
+
+    pub fn get_min_delay(&self, hosts: [HostIndex; 2]) -> Duration {
+        self.get_base_delay(hosts) + self.conditions.extra_delay
     }
 
     fn crosses_zones(&self, [first, second]: [HostIndex; 2]) -> bool {

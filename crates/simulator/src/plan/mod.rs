@@ -78,7 +78,7 @@ impl HostPlan {
             read_latency: Duration::ZERO..=Duration::ZERO,
             write_latency: Duration::ZERO..=Duration::from_millis(10),
             cpu_cores: None,
-            served_bytes_per_second: SyncSettings::default().get_served_bytes_per_second(node),
+            served_bytes_per_second: SyncSettings::default().get_served_bytes_per_second(),
         }
     }
 }
@@ -234,6 +234,10 @@ pub enum HostAction {
         bytes_per_second: u64,
     },
     SetCpuCores(f64),
+    /// Makes the process wait up to this long for a core whenever an input wakes it.
+    SetMaxCpuWait(Duration),
+    /// Ends one such wait. The simulation schedules it.
+    EndCpuWait,
 }
 
 impl Plan {

@@ -50,14 +50,28 @@ pub struct Process<'a> {
 impl Cluster {
     /// Starts all nodes at genesis.
     pub fn start(seed: u64, authority_count: u16, mirror_count: u32) -> Self {
+        Self::start_with_segments(seed, authority_count, mirror_count, 16 << 10)
+    }
+
+    /// Like [`Self::start`]. Connections share a link in units of `segment_bytes`.
+    pub fn start_with_segments(
+        seed: u64,
+        authority_count: u16,
+        mirror_count: u32,
+        segment_bytes: usize,
+    ) -> Self {
         let (chain, mut rng) = (Chain::new(seed, authority_count), ChaCha8Rng::seed_from_u64(seed));
         let ids = (0..authority_count).map(authority).chain((0..mirror_count).map(mirror));
         let replicas: BTreeMap<_, _> =
             ids.clone().map(|id| (id, Replica::new(rng.random()))).collect();
         let mut plan = Plan::generate_fault_free(seed, authority_count, mirror_count);
         plan.hosts = replicas.iter().map(|(&id, replica)| replica.to_host_plan(id)).collect();
-        plan.network =
-            NetworkPlan { local_delay: Duration::ZERO, tcp: TcpPlan::UNLIMITED, ..plan.network };
+        plan.network = NetworkPlan {
+            local_delay: Duration::ZERO,
+            tcp: TcpPlan::UNLIMITED,
+            segment_bytes,
+            ..plan.network
+        };
         plan.driver = DriverPlan {
             max_thread_latency: Duration::ZERO,
             timer_resolution: Duration::from_nanos(1),

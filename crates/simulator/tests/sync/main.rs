@@ -16,12 +16,15 @@ mod freshness;
 mod known_certificates;
 mod live;
 mod measurements;
+mod minimum_rate;
+mod peer_delays;
 mod proof_sizes;
 mod random;
 mod range;
 mod replica;
 mod resumption;
 mod retention;
+mod slow_links;
 mod workload;
 
 use std::time::Duration;

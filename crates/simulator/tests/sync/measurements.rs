@@ -58,45 +58,6 @@ fn prefetch_beats_pulling_chunks() {
     assert!(exact < corrected && corrected < corrected_after_fsync.min(pulled));
 }
 
-/// Returns the time to fetch 10 MB from 40 authorities, over a link that needs 10.4 s for them.
-/// Without a fault, 13 authorities are stopped.
-fn measure_catch_up(seed: u64, fault: Option<Fault>) -> Duration {
-    let mut cluster = Cluster::start(seed, 40, 1);
-    cluster.stop_node(mirror(0));
-    cluster.create_history(200, 100);
-    for id in (0..13).map(authority) {
-        match fault {
-            Some(fault) => cluster.set_fault([id], fault),
-            None => cluster.stop_node(id),
-        }
-    }
-    cluster.get_replica(mirror(0)).downlink_bytes_per_second = Some(1_000_000);
-    cluster.start_node(mirror(0));
-    cluster.wait_until_current(mirror(0), 60 * SECOND)
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn thirteen_faulty_sources_of_forty_cost_less_than_a_tenth() {
-    let faults = [
-        Fault::Silent,
-        Fault::Drip(190 * MILLISECOND),
-        Fault::Drip(SECOND),
-        Fault::Drip(7500 * MILLISECOND),
-        Fault::WrongBytes,
-        Fault::UnsignedGarbage,
-    ];
-    let mut worst_ratio: f64 = 0.0;
-    for seed in 1..=3 {
-        let baseline = measure_catch_up(seed, None);
-        let ratios = faults
-            .map(|fault| (fault, measure_catch_up(seed, Some(fault)).div_duration_f64(baseline)));
-        println!("seed {seed}: baseline {baseline:.2?}, {ratios:.3?}");
-        worst_ratio = ratios.iter().fold(worst_ratio, |worst, (_, ratio)| worst.max(*ratio));
-    }
-    assert!(worst_ratio <= 1.1);
-}
-
 #[test]
 #[ignore = "prints measurements"]
 fn measure_lag_below_a_slow_relay_at_60000_updates_per_second() {

@@ -258,3 +258,43 @@ fn lag_adds_no_polls_and_no_discovery() {
         assert!((1..=current + 1).contains(&lagging), "{lagging} messages instead of {current}");
     }
 }
+
+/// Returns the time to fetch 10 MB from 40 authorities, over a link that needs 10.4 s for them.
+/// Without a fault, 13 authorities are stopped.
+fn measure_download(seed: u64, fault: Option<Fault>) -> Duration {
+    let mut cluster = Cluster::start(seed, 40, 1);
+    cluster.stop_node(mirror(0));
+    cluster.create_history(200, 100);
+    for id in (0..13).map(authority) {
+        match fault {
+            Some(fault) => cluster.set_fault([id], fault),
+            None => cluster.stop_node(id),
+        }
+    }
+    cluster.get_replica(mirror(0)).downlink_bytes_per_second = Some(1_000_000);
+    cluster.start_node(mirror(0));
+    cluster.wait_until_current(mirror(0), 60 * SECOND)
+}
+
+#[test]
+#[should_panic(expected = "missed target")]
+fn thirteen_faulty_sources_of_forty_cost_less_than_a_tenth() {
+    let faults = [
+        Fault::Silent,
+        Fault::Drip(190 * MILLISECOND),
+        Fault::Drip(SECOND),
+        Fault::Drip(7500 * MILLISECOND),
+        Fault::WrongBytes,
+        Fault::UnsignedGarbage,
+    ];
+    for seed in 1..=3 {
+        let baseline = measure_download(seed, None);
+        for fault in faults {
+            let ratio = measure_download(seed, Some(fault)).div_duration_f64(baseline);
+            assert!(
+                ratio <= 1.1,
+                "missed target: {fault:?} costs {ratio:.2} times with seed {seed}"
+            );
+        }
+    }
+}

@@ -9,8 +9,6 @@ use quorumsync_types::{NodeId, testing::GENESIS_TIMESTAMP_MS};
 
 use crate::{Fault, MILLISECOND};
 
-const READ_LATENCY: Duration = Duration::from_micros(100);
-
 pub struct Replica {
     /// Only the name that the node advertises. All paths have the same delay.
     pub zone: &'static str,
@@ -22,6 +20,7 @@ pub struct Replica {
     pub uplink_bytes_per_second: u32,
     pub downlink_bytes_per_second: Option<u32>,
     pub disk_bytes_per_second: u32,
+    pub read_latency: Duration,
     pub fsync_latency: Duration,
     pub served_bytes_per_second: Option<NonZeroU64>,
     pub run_byte_count: u64,
@@ -40,6 +39,7 @@ impl Replica {
             uplink_bytes_per_second: 125_000_000,
             downlink_bytes_per_second: None,
             disk_bytes_per_second: 1_000_000_000,
+            read_latency: Duration::from_micros(100),
             fsync_latency: 5 * MILLISECOND,
             served_bytes_per_second: None,
             run_byte_count: 8 << 20,
@@ -56,7 +56,7 @@ impl Replica {
                 start_from_snapshot: self.starts_from_snapshot,
                 index_run_kib: self.run_byte_count >> 10,
             },
-            read_latency: READ_LATENCY..=READ_LATENCY,
+            read_latency: self.read_latency..=self.read_latency,
             write_latency: self.fsync_latency..=self.fsync_latency,
             served_bytes_per_second: self.served_bytes_per_second,
             ..HostPlan::new(node, zone, self.uplink_bytes_per_second.into())

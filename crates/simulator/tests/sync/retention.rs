@@ -1,7 +1,8 @@
 //! Peers that have pruned history, and mirrors that start from a snapshot.
 
 use quorumsync_types::{
-    BehindCause, CheckpointNumber, IncidentKind, Message, NodeId, SnapshotPart, SyncMessage,
+    BehindCause, CheckpointNumber, CheckpointProof, IncidentKind, Message, NodeId, SnapshotDigests,
+    SnapshotOffer, SnapshotPart, SyncMessage,
 };
 
 use crate::{Fault, SECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, mirror};
@@ -200,6 +201,31 @@ fn a_faulty_peer_with_the_only_snapshot_cannot_stall_a_new_mirror() {
     cluster.wait_until_current(NEW, 30 * SECOND);
     assert!(cluster.get_process(mirror(1)).store.read_snapshot_offer().unwrap().is_some());
     assert_eq!(cluster.get_status(NEW).oldest_checkpoint, None);
+}
+
+#[test]
+fn snapshot_offer_of_genesis_is_ignored() {
+    let mut cluster = Cluster::start(10, 4, 1);
+    cluster.stop_node(NEW);
+    cluster.impersonate_node(authority(0));
+    cluster.create_history(1, 4);
+    let ledger = &cluster.chain.ledger;
+    let offer = SnapshotOffer {
+        checkpoint: CheckpointProof {
+            ancestors: vec![ledger.genesis.to_header()],
+            certificate: ledger.certify(cluster.chain.get_header()),
+        },
+        digests: SnapshotDigests {
+            balance_parts: vec![ledger.genesis.balances_root.0],
+            keys_digest: ledger.genesis.keys_digest,
+        },
+    };
+    cluster.get_replica(NEW).starts_from_snapshot = true;
+    cluster.start_node(NEW);
+    cluster.run_for(SECOND / 10);
+    let message = Message::Sync(SyncMessage::SnapshotOffer(Box::new(offer)));
+    cluster.send_message(authority(0), NEW, message);
+    cluster.wait_until_current(NEW, 3 * SECOND);
 }
 
 #[test]

@@ -47,11 +47,12 @@ impl Fetcher {
         events: &mut Events,
     ) -> Option<Duration> {
         let now = state.now();
+        self.requests.review_arrivals(state);
         let unrequested_count = self.missing.unrequested().view_all().count_positions() as u64;
         let (mut due_ids, mut next_deadline) = (Vec::new(), None);
         for (id, request) in self.requests.iter() {
             let deadlines = self.compute_deadlines(state, id, request, unrequested_count);
-            let times = [deadlines.overdue_at, deadlines.hedge_at, Some(deadlines.expires_at)];
+            let times = [deadlines.overdue_at, deadlines.hedge_at, deadlines.expires_at];
             if times.into_iter().flatten().any(|time| time <= now) {
                 due_ids.push((request.sent_at, id));
             }
@@ -62,7 +63,9 @@ impl Fetcher {
             let Some(request) = self.requests.get(id) else { continue };
             let deadlines = self.compute_deadlines(state, id, request, unrequested_count);
             next_deadline = find_next_deadline(now, [next_deadline, deadlines.overdue_at]);
-            if deadlines.expires_at <= now {
+            if deadlines.expires_at.is_some_and(|time| time <= now) {
+                let expired = request.item.to_request();
+                self.requests.get_source_mut(id).record_expiry(expired);
                 self.requests.record_timeout(events, id, now);
                 self.requests.withdraw_request(events, id);
                 let request = self.requests.abandon_request(id, now);
@@ -88,6 +91,10 @@ impl Fetcher {
         request: &Request,
         unrequested_count: u64,
     ) -> Deadlines {
+        let arrival = self.requests.find_arrival((key, peer), request, state.now());
+        if arrival.is_some_and(|arrival| self.requests.arrivals.is_link_bound(arrival)) {
+            return Deadlines::default();
+        }
         let [mirror_timeout, authority_timeout] = [false, true]
             .map(|is_authority| self.requests.compute_timeout(state, &request.item, is_authority));
         let own_timeout = if peer.is_authority() { authority_timeout } else { mirror_timeout };
@@ -110,21 +117,25 @@ impl Fetcher {
         let other_work = self.requests.link().estimate_duration(other_bytes).unwrap_or_default();
         let budget_factor =
             if is_last || is_urgent || self.retry_budget.is_available(state) { 1 } else { 4 };
-        let start = request.sent_at + 2 * request.path_time;
+        let path_time = request.compute_path_time(state);
+        let start = request.sent_at + 2 * path_time;
         let hedge_at = request.sent_at
-            + request.path_time
-            + hedge_timeout * budget_factor
+            + path_time
+            + (hedge_timeout * budget_factor).min(TUNING.request_expiry)
             + (other_work / 4).min(TUNING.download_queue_time);
         // Other requests become overdue one at a time, like TCP's loss probes (RFC 8985).
         let probe_at = match self.is_delay_remote(state, key, request) {
             true => start,
             false => start.max(self.requests.last_overdue_at),
         };
+        let overdue_at = probe_at + own_timeout.min(TUNING.request_expiry);
+        // An overdue request blocks only its own source, so this limit can be longer.
+        let expires_at = start + own_timeout.min(TUNING.long_period) + TUNING.request_expiry;
         Deadlines {
-            overdue_at: (request.phase == Phase::Pending).then_some(probe_at + own_timeout),
+            overdue_at: (request.phase == Phase::Pending).then_some(overdue_at),
             hedge_at: (request.phase != Phase::Hedged && self.is_needed(&request.item))
                 .then_some(hedge_at),
-            expires_at: start + own_timeout + TUNING.request_expiry,
+            expires_at: arrival.is_none().then_some(expires_at),
         }
     }
 
@@ -186,8 +197,10 @@ impl Fetcher {
     }
 }
 
+/// Those that arriving bytes suspend are computed again at the next tick.
+#[derive(Default)]
 struct Deadlines {
     overdue_at: Option<Duration>,
     hedge_at: Option<Duration>,
-    expires_at: Duration,
+    expires_at: Option<Duration>,
 }

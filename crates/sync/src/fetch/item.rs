@@ -93,7 +93,8 @@ impl Item {
 pub(crate) fn locate_snapshot_part(number: CheckpointNumber, part: SnapshotPart) -> ChunkPosition {
     let index = match part {
         SnapshotPart::Balances(index) => index,
-        SnapshotPart::OpenedKeys(index) => index | SNAPSHOT_FLAGS.1,
+        // Key parts are verified from last to first, so they are requested in that order.
+        SnapshotPart::OpenedKeys(index) => !index | SNAPSHOT_FLAGS.1,
     };
     ChunkPosition { checkpoint: CheckpointNumber(number.0 | SNAPSHOT_FLAGS.0), index }
 }

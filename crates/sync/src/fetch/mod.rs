@@ -5,10 +5,12 @@
 //! | `requests` | one table of requests, whose pipelines and timeouts derive from measurements |
 //! | `source` | one estimator for each peer, and the classes of peers |
 //! | `picker` | which chunk to request from whom, within a byte budget for each class |
+//! | `arrivals` | whether a late reply waits for this replica's own link |
 //! | `hedging` | one rule for requesting an item twice, within a retry budget |
 //!
 //! `windows`, `snapshot` and `repair` only decide what is missing.
 
+mod arrivals;
 mod hedging;
 mod item;
 mod log_cache;
@@ -18,6 +20,8 @@ mod repair;
 mod requests;
 mod snapshot;
 mod source;
+#[cfg(test)]
+mod source_tests;
 #[cfg(test)]
 mod tests;
 mod windows;
@@ -38,6 +42,7 @@ pub(crate) use snapshot::{SnapshotDownload, SnapshotEvent};
 pub(crate) use windows::WindowDemand;
 
 use self::{
+    arrivals::Arrivals,
     hedging::RetryBudget,
     picker::Picker,
     requests::{Phase, Request, RequestTable},
@@ -54,6 +59,9 @@ use crate::{
     tuning::TUNING,
 };
 
+/// The share of a slow link that audits may take.
+const MAX_AUDIT_SHARE: f64 = 0.1;
+
 #[derive(Debug)]
 pub(crate) struct Fetcher {
     pub missing: MissingChunks,
@@ -63,6 +71,8 @@ pub(crate) struct Fetcher {
     /// For new checkpoints, and for damaged ones.
     window_cursors: [WindowCursor; 2],
     window_size: WindowSize,
+    /// Keeps audits within [`MAX_AUDIT_SHARE`].
+    next_audit_at: Duration,
 }
 
 impl Fetcher {
@@ -74,6 +84,7 @@ impl Fetcher {
             picker: Picker::new(rng),
             window_cursors: Default::default(),
             window_size: WindowSize::default(),
+            next_audit_at: Duration::ZERO,
         }
     }
 
@@ -124,9 +135,25 @@ impl Fetcher {
         outstanding.is_some_and(|outstanding| outstanding.item.to_request() == *request)
     }
 
-    /// Tells whether `peer` has requests that are not overdue.
-    pub fn is_using(&self, peer: NodeId) -> bool {
+    /// Returns whether the reply of `peer` for `key` answers an expired request that passes `is_match`.
+    pub fn take_expired_request(
+        &mut self,
+        (key, peer): (Key, NodeId),
+        is_match: impl Fn(&DataRequest) -> bool,
+    ) -> bool {
+        let source = self.requests.find_source_mut((key, peer));
+        source.is_some_and(|source| source.take_expired_request(is_match))
+    }
+
+    /// Tells whether `peer` has requests that are not overdue, or that wait for this replica's link.
+    pub fn is_using(&self, peer: NodeId, now: Duration) -> bool {
         self.requests.get_source(peer, Lane::Bulk).estimator.get_in_flight_bytes() > 0
+            || (self.requests.iter())
+                .any(|(id, request)| id.1 == peer && self.requests.is_link_bound(id, request, now))
+    }
+
+    pub fn arrivals_mut(&mut self) -> &mut Arrivals {
+        &mut self.requests.arrivals
     }
 
     /// Summarizes the requests for a log.
@@ -159,7 +186,17 @@ impl Fetcher {
     /// A current mirror needs no chunks, so it asks an authority and a mirror for one anyway, to find a
     /// faulty server early.
     pub fn request_audit(&mut self, state: &State, events: &mut Events, chunk: &ExpectedChunk) {
-        let key = Key::Chunk(chunk.position());
+        let (now, key) = (state.now(), Key::Chunk(chunk.position()));
+        let is_link_busy = self
+            .requests
+            .iter()
+            .any(|(id, request)| self.requests.find_arrival(id, request, now).is_some());
+        if now < self.next_audit_at || is_link_busy {
+            return;
+        }
+        let byte_count = 2 * u64::from(chunk.descriptor().byte_count);
+        let duration = self.requests.arrivals.estimate_duration(byte_count);
+        self.next_audit_at = now + duration.div_f64(MAX_AUDIT_SHARE);
         for is_authority in [true, false] {
             let peers = state.list_usable_peers().filter(|peer| {
                 let is_auditable = match is_authority {
@@ -174,8 +211,8 @@ impl Fetcher {
         }
     }
 
-    /// Returns the chunk with its description if it is right and was missing. The caller has checked
-    /// that it was requested.
+    /// Returns the chunk with its description if it is right and was missing, even if its request
+    /// has expired.
     pub fn handle_chunk(
         &mut self,
         state: &State,
@@ -184,7 +221,10 @@ impl Fetcher {
         reply: ChunkReply,
     ) -> Option<(VerifiedChunk, ExpectedChunk)> {
         let (position, byte_count) = (reply.position, reply.bytes.len());
-        let (expected, path) = match &self.requests.get((Key::Chunk(position), peer))?.item {
+        let requested =
+            self.requests.get((Key::Chunk(position), peer)).map(|request| &request.item);
+        let item = requested.or_else(|| Some(&self.missing.get(position)?.item))?;
+        let (expected, path) = match item {
             Item::Chunk(expected) => (expected.clone(), DeliveryPath::Range),
             Item::Audit(expected) => (expected.clone(), DeliveryPath::Audit),
             Item::Window(_) | Item::SnapshotPart(..) => return None,
@@ -242,7 +282,7 @@ impl Fetcher {
         let Some(request) = self.requests.get((key, peer)) else { return false };
         // An audit ignores what the authority advertises, and servers delete old snapshots.
         let is_audit = matches!(request.item, Item::Audit(_));
-        if matches!(request.item, Item::Window(_) | Item::Chunk(_)) {
+        if request.is_advertised && matches!(request.item, Item::Window(_) | Item::Chunk(_)) {
             let detail = format_args!("refused {:?}", request.item.to_request());
             events.report_incident(peer, IncidentKind::Refusal, detail);
         }

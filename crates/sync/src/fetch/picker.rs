@@ -278,6 +278,7 @@ impl Picker {
     fn has_budget(&self, round: &Round, class: Class) -> bool {
         let (requests, state) = (&round.requests, round.state);
         if self.limit.is_some_and(|limit| requests.link().get_in_flight_bytes() >= limit.max_bytes)
+            || requests.is_link_overloaded()
         {
             return false;
         }

@@ -1,8 +1,8 @@
 //! The one table of outstanding requests, with their pipelines and timeouts.
 //!
-//! No timeout is absolute: each derives from the median latency of recent useful replies. Slow peers
-//! deliver few of those, so they cannot stretch it by answering just in time, and a slow link of this
-//! replica stretches it for all.
+//! Each timeout derives from the median latency of recent useful replies. Slow peers deliver few of
+//! those, so they stretch it by answering just in time only if no other peer delivers, and a slow link
+//! of this replica stretches it for all.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -11,6 +11,7 @@ use strum::EnumCount;
 
 use super::{
     Item, Key,
+    arrivals::{Arrival, Arrivals},
     source::{Class, REQUEST_UNIT_BYTES, Source},
 };
 use crate::{
@@ -39,12 +40,24 @@ pub(super) struct Request {
     pub class: Class,
     pub sent_at: Duration,
     pub phase: Phase,
-    /// The round trips that it needs at least.
-    pub path_time: Duration,
+    /// Whether the source itself has said that it has the item.
+    pub is_advertised: bool,
+    /// The round trips that it needs at least, and the length of one when it was sent.
+    round_trip_count: u32,
+    round_trip: Duration,
+    /// Bytes that the source sends beyond this [`Arrival::total_bytes`] are no part of the reply.
+    max_arrival_bytes: u64,
     is_withdrawn: bool,
     is_demand_limited: bool,
     source_transfer: Transfer,
     link_transfer: Transfer,
+}
+
+impl Request {
+    /// Returns the time of its round trips. Their limit may have fallen since it was sent.
+    pub fn compute_path_time(&self, state: &State) -> Duration {
+        self.round_trip.min(state.peers.get_max_round_trip()) * self.round_trip_count
+    }
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +76,9 @@ pub(super) struct RequestTable {
     unmeasured_source: Source,
     /// All sources together.
     link: Estimator,
+    pub arrivals: Arrivals,
+    /// The bytes of the overdue requests that still occupy a full link.
+    arriving_overdue_bytes: u64,
     /// The least limit of the link.
     pub min_link_bytes: u64,
     class_bytes: [u64; Class::COUNT],
@@ -108,11 +124,16 @@ impl RequestTable {
         self.sources.entry((id, key.lane())).or_default()
     }
 
+    pub fn find_source_mut(&mut self, (key, id): RequestId) -> Option<&mut Source> {
+        self.sources.get_mut(&(id, key.lane()))
+    }
+
     pub fn open_lane(&mut self, id: NodeId, lane: Lane) {
         self.sources.entry((id, lane)).or_default().is_open = true;
     }
 
     pub fn close_lane(&mut self, id: NodeId, lane: Lane) {
+        self.arrivals.remove_connection((id, lane));
         self.sources
             .entry((id, lane))
             .and_modify(|source| (source.is_open, source.received_bytes) = (false, 0));
@@ -140,6 +161,38 @@ impl RequestTable {
         self.link.get_in_flight_bytes() < self.compute_link_limit()
     }
 
+    /// Decides whether the link is full, and of which replies.
+    pub fn review_arrivals(&mut self, state: &State) {
+        self.arrivals.review_link(state, |peer, lane| {
+            self.sources.get(&(peer, lane)).is_some_and(|source| source.overdue_count > 0)
+        });
+        let arriving = self.iter().filter(|&(id, request)| {
+            request.phase != Phase::Pending && self.is_link_bound(id, request, state.now())
+        });
+        self.arriving_overdue_bytes =
+            arriving.map(|(_, request)| request.link_transfer.byte_count).sum();
+    }
+
+    /// Returns `None` unless the source is sending the reply to `request`, or one that precedes it.
+    pub fn find_arrival(&self, id: RequestId, request: &Request, now: Duration) -> Option<Arrival> {
+        Some(self.arrivals.get_arrival((id.1, id.0.lane()))).filter(|arrival| {
+            now < arrival.active_until.min(request.sent_at + TUNING.max_transfer_time)
+                && arrival.total_bytes <= request.max_arrival_bytes
+        })
+    }
+
+    /// Tells whether `request` waits for this replica's own link, so that no other source is faster.
+    pub fn is_link_bound(&self, id: RequestId, request: &Request, now: Duration) -> bool {
+        let arrival = self.find_arrival(id, request, now);
+        arrival.is_some_and(|arrival| self.arrivals.is_link_bound(arrival))
+    }
+
+    /// Tells whether a full link could not carry one more reply before its request expires.
+    pub fn is_link_overloaded(&self) -> bool {
+        let byte_count = self.link.get_in_flight_bytes() + self.arriving_overdue_bytes;
+        self.arrivals.compute_byte_limit().is_some_and(|limit| byte_count > limit)
+    }
+
     pub fn get_class_bytes(&self, class: Class) -> u64 {
         self.class_bytes[class as usize]
     }
@@ -152,7 +205,8 @@ impl RequestTable {
         let median = own.or(other.filter(|&median| median < TUNING.timeout_margin / 3));
         let timeout =
             median.unwrap_or(TUNING.timeout_margin / 3) * TUNING.timeout_factor * count_units(item)
-                + TUNING.timeout_margin;
+                + TUNING.timeout_margin
+                + state.estimate_jitter();
         // While reads wait, silent peers must not stretch it.
         if state.progress.is_lagging() { timeout * (1 << self.back_off.0) } else { timeout }
     }
@@ -168,7 +222,9 @@ impl RequestTable {
         let link_transfer = self.link.start_transfer(byte_count);
         let is_demand_limited = 2 * self.link.get_in_flight_bytes() < self.compute_link_limit();
         self.class_bytes[class as usize] += byte_count;
+        let arrived_bytes = self.arrivals.get_arrival((peer.id, item.to_key().lane())).total_bytes;
         let source = self.get_source_mut((item.to_key(), peer.id));
+        let source_transfer = source.estimator.start_transfer(byte_count.max(REQUEST_UNIT_BYTES));
         let message = match item.to_request() {
             DataRequest::Chunk(position) if source.is_open => SyncMessage::ChunkRequest(position),
             request => SyncMessage::Request(request),
@@ -179,12 +235,14 @@ impl RequestTable {
             class,
             sent_at: now,
             phase: Phase::Pending,
-            path_time: state.get_round_trip(peer.id)
-                + source.estimate_set_up_time(peer, item.estimate_bytes()),
+            is_advertised: !peer.is_height_inferred,
+            round_trip_count: 1 + source.count_set_up_round_trips(item.estimate_bytes()),
+            round_trip: state.get_round_trip(peer.id),
+            max_arrival_bytes: arrived_bytes + source.estimator.get_in_flight_bytes() * 5 / 4,
             is_withdrawn: false,
             // The set-up of a new connection says nothing about the link.
             is_demand_limited: is_demand_limited || source.received_bytes == 0,
-            source_transfer: source.estimator.start_transfer(byte_count.max(REQUEST_UNIT_BYTES)),
+            source_transfer,
             link_transfer,
             item,
         };
@@ -281,7 +339,10 @@ impl RequestTable {
             latencies.sampled_at = now;
         }
         // The source's next request needs no set-up, but the link's pipeline has to cover those of others.
-        let set_up_time = request.path_time.min(latency).saturating_sub(state.get_round_trip(id.1));
+        let set_up_time = request
+            .compute_path_time(state)
+            .min(latency)
+            .saturating_sub(state.get_round_trip(id.1));
         let source = self.get_source_mut(id);
         source.record_delivery(now);
         source.is_open = true;
@@ -291,7 +352,8 @@ impl RequestTable {
             source.min_latency =
                 Some(source.min_latency.map_or(latency, |known| known.min(latency)));
         }
-        let round_trip = state.get_round_trip(id.1).max(self.find_min_latency());
+        let round_trip = state.get_round_trip(id.1).max(self.find_min_latency())
+            + state.clock.estimate_scheduling_delay();
         let sample =
             Sample { latency: latency - set_up_time, round_trip, is_demand_limited: false };
         let source = self.get_source_mut(id);
@@ -305,7 +367,8 @@ impl RequestTable {
     /// Returns a delay that all sources have. One source's least latency could be due to the queue of
     /// this replica's own link, which a deeper pipeline would only lengthen.
     fn find_min_latency(&self) -> Duration {
-        self.sources.values().filter_map(|source| source.min_latency).min().unwrap_or_default()
+        let latencies = self.sources.values().filter_map(|source| source.min_latency);
+        latencies.min().unwrap_or_default().min(TUNING.max_round_trip)
     }
 }
 

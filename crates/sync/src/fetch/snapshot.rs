@@ -109,9 +109,7 @@ impl SnapshotDownload {
 
     pub fn advance(&mut self, state: &State, events: &mut Events) {
         let now = state.now();
-        // Each failure allows more time, for thin links.
-        let has_stalled =
-            self.active_at + TUNING.request_expiry * (1 + self.failed_round_count) <= now;
+        let has_stalled = self.active_at + self.compute_stall_timeout(state) <= now;
         let has_no_source = self.candidates.values().all(|candidate| candidate.sources.is_empty());
         if self.phase == Phase::Downloading && (has_stalled || has_no_source) {
             for &source in self.candidates.values().flat_map(|candidate| &candidate.sources) {
@@ -130,6 +128,19 @@ impl SnapshotDownload {
             self.active_at = now;
         }
         state.list_usable_peers().for_each(|peer| self.request_offer(events, peer.id));
+    }
+
+    /// Each failure allows more time, for thin links. An honest source delivers or refuses in the end, so
+    /// a new round would only discard the parts.
+    fn compute_stall_timeout(&self, state: &State) -> Duration {
+        let sources = self.candidates.values().flat_map(|candidate| &candidate.sources);
+        let sources = sources.filter(|&&id| {
+            self.has_answered.get(&id) == Some(&true)
+                && state.peers.get(id).is_some_and(|peer| peer.is_usable(state.now()))
+        });
+        let is_vouched = self.phase == Phase::Downloading && includes_honest(state, sources);
+        let unit = if is_vouched { TUNING.max_transfer_time } else { TUNING.request_expiry };
+        unit * (1 + self.failed_round_count)
     }
 
     /// Asks `peer` once in each round.
@@ -159,9 +170,11 @@ impl SnapshotDownload {
     ) -> bool {
         let Some(has_answered @ false) = self.has_answered.get_mut(&peer) else { return false };
         *has_answered = true;
+        self.remove_source(peer);
         let Some(offer) = offer else { return true };
         let header = *offer.checkpoint.get_header();
         if self.phase == Phase::CollectingOffers
+            && header.number > state.progress.stored.number
             && header.timestamp_ms >= self.min_timestamp_ms
             && !self.candidates.contains_key(&header.number)
         {
@@ -208,6 +221,9 @@ impl SnapshotDownload {
         bytes: Bytes,
     ) {
         let Some((&number, candidate)) = self.candidates.iter_mut().next() else { return };
+        if !candidate.assembler.can_verify(part) {
+            self.active_at = state.now();
+        }
         self.unverified.insert(part, (peer, bytes));
         while let Some(&part) =
             self.unverified.keys().find(|&&part| candidate.assembler.can_verify(part))
@@ -262,21 +278,18 @@ impl SnapshotDownload {
     /// newer one and then deliver it slowly. Failing that, prefers the source that has failed least.
     fn choose_snapshot(&mut self, state: &State, has_stalled: bool) {
         let (committee, now) = (&state.config.committee, state.now());
-        let includes_honest = |sources: &mut dyn Iterator<Item = &NodeId>| {
-            sources.filter(|peer| peer.is_authority()).count() > committee.max_faulty()
-        };
         let ranks = self.candidates.iter().map(|(&number, Candidate { sources, .. })| {
             let peers = sources.iter().filter_map(|&id| state.peers.get(id));
             let failure_count = peers.map(|peer| peer.count_failures(now)).min();
-            (includes_honest(&mut sources.iter()), Reverse(failure_count), number)
+            (includes_honest(state, sources.iter()), Reverse(failure_count), number)
         });
         let best = ranks.max();
         let answers = self.has_answered.iter().filter(|&(peer, &done)| peer.is_authority() && done);
         let has_quorum = answers.count() >= committee.quorum()
             && self.active_at + TUNING.short_period / 2 <= now;
         // Faulty peers alone must not keep a young ledger's mirror retrying their snapshots.
-        let mut sources = self.candidates.values().flat_map(|candidate| &candidate.sources);
-        let is_hopeless = self.failed_round_count > 0 && !includes_honest(&mut sources);
+        let sources = self.candidates.values().flat_map(|candidate| &candidate.sources);
+        let is_hopeless = self.failed_round_count > 0 && !includes_honest(state, sources);
         match best {
             _ if has_quorum && (best.is_none() || is_hopeless) => self.phase = Phase::Unnecessary,
             Some((is_vouched, _, number)) if is_vouched || has_quorum || has_stalled => {
@@ -294,6 +307,10 @@ impl SnapshotDownload {
             _ => {}
         }
     }
+}
+
+fn includes_honest<'a>(state: &State, sources: impl Iterator<Item = &'a NodeId>) -> bool {
+    sources.filter(|peer| peer.is_authority()).count() > state.config.committee.max_faulty()
 }
 
 impl Candidate {

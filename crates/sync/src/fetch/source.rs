@@ -1,8 +1,8 @@
 //! What the fetcher has measured of one peer, and how scarce that peer's bandwidth is.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use quorumsync_types::MAX_CHUNK_BYTES;
+use quorumsync_types::{DataRequest, MAX_CHUNK_BYTES};
 use strum::EnumCount;
 
 use crate::{
@@ -76,6 +76,8 @@ pub(super) struct Source {
     /// The refusals since the last delivery.
     refusal_count: u32,
     resume_at: Duration,
+    /// The newest expired requests, whose replies may still arrive.
+    expired_requests: VecDeque<DataRequest>,
 }
 
 impl Source {
@@ -97,9 +99,12 @@ impl Source {
 
     /// Returns what handshakes and TCP's slow start add to a reply of `byte_count` bytes.
     pub fn estimate_set_up_time(&self, peer: &Peer, byte_count: u64) -> Duration {
+        peer.round_trip.unwrap_or_default() * self.count_set_up_round_trips(byte_count)
+    }
+
+    pub fn count_set_up_round_trips(&self, byte_count: u64) -> u32 {
         let window_count = byte_count / (INITIAL_CONGESTION_WINDOW_BYTES + self.received_bytes);
-        let round_trip_count = (window_count + 1).ilog2() + if self.is_open { 0 } else { 3 };
-        peer.round_trip.unwrap_or_default() * round_trip_count
+        (window_count + 1).ilog2() + if self.is_open { 0 } else { 3 }
     }
 
     /// Returns the expected latency of one more request. An idle source's measurement expires, later
@@ -122,6 +127,17 @@ impl Source {
             self.resume_at = now + TUNING.tick * (1 << self.refusal_count.min(4));
             self.refusal_count += 1;
         }
+    }
+
+    pub fn record_expiry(&mut self, request: DataRequest) {
+        self.expired_requests.push_front(request);
+        self.expired_requests.truncate(TUNING.max_queued_requests);
+    }
+
+    /// Forgets one expired request that passes `is_match`, and returns whether there was one.
+    pub fn take_expired_request(&mut self, is_match: impl Fn(&DataRequest) -> bool) -> bool {
+        let index = self.expired_requests.iter().position(is_match);
+        index.and_then(|index| self.expired_requests.remove(index)).is_some()
     }
 
     pub fn record_delivery(&mut self, now: Duration) {

@@ -15,10 +15,10 @@ use crate::{
     state::State,
 };
 
-const NUMBER: CheckpointNumber = CheckpointNumber(1);
+pub(super) const NUMBER: CheckpointNumber = CheckpointNumber(1);
 
 /// Every peer offers all `parts`.
-fn create_state(parts: &[SnapshotPart]) -> State {
+pub(super) fn create_state(parts: &[SnapshotPart]) -> State {
     let (ledger, now) = (TestLedger::new(1, 4, 2), Duration::ZERO);
     let config = SyncConfig {
         committee: ledger.committee.clone(),

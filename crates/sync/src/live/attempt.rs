@@ -133,6 +133,12 @@ impl Attempt {
             .min(certified_count.min(guess_count))
     }
 
+    /// Tells whether the last sketch was too full to be sure to decode, which a wrong guess explains.
+    pub fn is_sketch_overloaded(&self) -> bool {
+        let SummaryKind::Sketch(cell_count) = self.summary_kind else { return false };
+        self.correction.is_none() && 4 * self.estimated_difference_count > cell_count.get()
+    }
+
     /// Tells whether a failed sketch was merely too small, and a digest list would save enough bytes
     /// to justify another round trip.
     pub fn is_list_worthwhile(&self) -> bool {

@@ -29,6 +29,8 @@ pub(super) struct Child {
     /// Unacknowledged, in order of sending.
     markers: VecDeque<Marker>,
     min_latency: Option<Duration>,
+    /// [`State::estimate_jitter`] at the last marker.
+    jitter: Duration,
     is_suspended: bool,
     ack_count: u32,
     /// When its feed was last congested or suspended.
@@ -43,6 +45,7 @@ impl Child {
     }
 
     pub fn create_marker(&mut self, nonce: u64, byte_count: usize, state: &State) -> SyncMessage {
+        self.jitter = state.estimate_jitter();
         self.markers.push_back(Marker { nonce, sent_at: state.now(), byte_count });
         SyncMessage::FeedMarker {
             nonce,
@@ -56,9 +59,10 @@ impl Child {
         let index = self.markers.iter().position(|marker| marker.nonce == nonce)?;
         let marker = self.markers.drain(..=index).next_back()?;
         let latency = now - marker.sent_at;
-        let min_latency = self.min_latency.map_or(latency, |known| known.min(latency));
+        let min_latency = self.min_latency.unwrap_or(TUNING.max_round_trip).min(latency);
         self.min_latency = Some(min_latency);
-        self.late_period = (latency > 2 * min_latency + TUNING.max_feed_delay / 5)
+        let max_latency = 2 * min_latency + self.jitter + TUNING.max_feed_delay / 5;
+        self.late_period = (latency > max_latency)
             .then(|| (self.late_period.map_or(now, |(start, _)| start), now));
         // The least of a few latencies may still include a queue.
         self.ack_count = self.ack_count.saturating_add(1);
@@ -72,7 +76,7 @@ impl Child {
         let age = self.markers.front().map_or(Duration::ZERO, |marker| now - marker.sent_at);
         // A new connection is in TCP's slow start.
         let round_trip_count = if self.ack_count > MIN_SAMPLE_COUNT { 2 } else { 4 };
-        age.saturating_sub(
+        age.saturating_sub(self.jitter).saturating_sub(
             self.min_latency.map_or(TUNING.short_period, |time| time * round_trip_count),
         )
     }

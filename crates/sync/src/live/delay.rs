@@ -116,6 +116,11 @@ impl FeedDelay {
         !(self.is_link_narrow(state) || is_burst && self.is_delayed(state))
     }
 
+    /// Tells whether the link has shown that it reaches the required pace without a feed.
+    pub fn is_link_wide(&self, state: &State) -> bool {
+        state.progress.get_ledger_rate() < NARROW_FEED_SHARE * self.link_rate.get_sum(state.now())
+    }
+
     fn may_exceed_share(&self, state: &State, share: f64) -> bool {
         self.yield_time < 2 * TUNING.long_period
             && state.progress.get_ledger_rate() >= share * self.link_rate.get_sum(state.now())
@@ -124,13 +129,15 @@ impl FeedDelay {
     pub fn is_delayed(&self, state: &State) -> bool {
         let silence =
             state.clock.reading.monotonic.saturating_sub(self.sampled_at.max(self.settled_at));
-        if silence > 2 * CUT_INTERVAL {
+        let jitter = state.estimate_jitter();
+        if silence > 2 * CUT_INTERVAL + jitter {
             // A marker is due with each checkpoint. While reads wait, its absence must not hold them up.
             return self.parent.is_some()
                 && state.progress.is_lagging()
                 && state.progress.target > self.target_at_sample;
         }
-        self.delays_s[0].min(self.delays_s[1]) > (TUNING.max_feed_delay / 5).as_secs_f64()
+        let max_delay = TUNING.max_feed_delay / 5 + jitter;
+        self.delays_s[0].min(self.delays_s[1]) > max_delay.as_secs_f64()
     }
 
     /// Returns `None` if downloads need not yield.

@@ -306,7 +306,10 @@ impl Reconciler {
         attempt: Attempt,
         detail: impl ToString,
     ) {
-        events.report_incident(peer, IncidentKind::BadSketch, detail);
+        // Only the feed's root is responsible for the guess.
+        if !attempt.is_sketch_overloaded() || attempt.is_with_parent && peer.is_authority() {
+            events.report_incident(peer, IncidentKind::BadSketch, detail);
+        }
         if attempt.is_with_parent {
             self.failed_guesses.push_back(attempt.checkpoint.manifest().header.number);
         } else {

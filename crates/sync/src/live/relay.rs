@@ -61,6 +61,11 @@ impl FeedRelay {
         self.slots.children.values().all(|child| child.has_lagged_recently(now))
     }
 
+    /// Tells whether even one reply at a time could starve a child's feed.
+    pub fn is_uplink_narrow(&self, state: &State) -> bool {
+        self.child_count() > 0 && self.slots.is_uplink_narrow(state)
+    }
+
     pub fn create_offer(&self, state: &State) -> Option<FeedOffer> {
         let depth = self.path.len().checked_sub(1)?;
         (has_root(&self.path) && depth < TUNING.max_feed_depth).then(|| {

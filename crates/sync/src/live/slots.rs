@@ -70,9 +70,14 @@ impl Slots {
         self.uplink_rate.raise_sum(rate, now);
     }
 
+    /// Tells whether the uplink may be too narrow to share equally between the feeds and one reply.
+    pub fn is_uplink_narrow(&self, state: &State) -> bool {
+        !self.has_capacity(state, self.children.len() + 1)
+    }
+
     /// Tells whether every child lags although it reads its feed, and the uplink may be the cause.
     pub fn is_overloaded(&self, state: &State) -> bool {
-        !self.has_capacity(state, self.children.len() + 1)
+        self.is_uplink_narrow(state)
             && self.children.values().all(|child| child.is_congested(state.now()))
     }
 

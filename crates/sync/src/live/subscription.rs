@@ -65,16 +65,19 @@ pub(crate) struct Subscription {
     next_search_at: Duration,
     /// The tag of the newest batch, from which the next parent resumes.
     last_commitment: Option<CommitmentDigest>,
+    /// This mirror takes no parent until it has stored this checkpoint.
+    suspended_through: CheckpointNumber,
 }
 
 impl Subscription {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        let (next_search_at, last_commitment) = Default::default();
+        let (next_search_at, last_commitment, suspended_through) = Default::default();
         Self {
             search: ParentSearch::new(rng),
             phase: Phase::Searching,
             next_search_at,
             last_commitment,
+            suspended_through,
         }
     }
 
@@ -113,7 +116,9 @@ impl Subscription {
     /// Returns the next deadline.
     pub fn advance(&mut self, state: &State, events: &mut Events) -> Option<Duration> {
         let now = state.now();
-        if state.progress.mode == Mode::CatchingUp {
+        if state.progress.mode == Mode::CatchingUp
+            || state.progress.stored.number < self.suspended_through
+        {
             self.cancel_subscription(state, events);
             self.search.reset_delay();
             return None;
@@ -337,6 +342,12 @@ impl Subscription {
         self.cancel_subscription(state, events);
     }
 
+    /// Leaves the parent, and takes no other until the checkpoints that are now known are stored.
+    pub fn suspend_feed(&mut self, state: &State, events: &mut Events) {
+        self.suspended_through = state.progress.target;
+        self.replace_parent(state, events);
+    }
+
     pub fn cancel_subscription(&mut self, state: &State, events: &mut Events) {
         if let Some(peer) = self.get_upstream_peer() {
             events.send_message(peer, SyncMessage::Unsubscribe);
@@ -394,7 +405,8 @@ impl Subscription {
         let limit = 2 * TUNING.max_feed_failures;
         if parent.failure_score >= if parent.has_reported_root_loss { limit * 8 / 3 } else { limit }
         {
-            if let Some(fault) = fault {
+            // A relay cannot check what its root has signed.
+            if let Some(fault) = fault.filter(|_| parent.id.is_authority()) {
                 events.report_incident(parent.id, IncidentKind::PoorFeed, fault);
             }
             self.replace_parent(state, events);

@@ -144,10 +144,18 @@ impl SyncMachine {
         let deadline = self.fetcher.advance(&self.state, &mut self.events, windows, accepts_chunks);
         self.timers.set_deadline(Timer::Fetch, deadline);
 
+        let is_link_wide = self.feed_delay.is_link_wide(&self.state);
         let progress = &mut self.state.progress;
         let lacks_manifests = windows[0].is_some() && progress.verified.number < progress.target;
         let lacks_chunks = self.reconciler.has_attempts() || !self.fetcher.missing.is_empty();
-        progress.set_awaiting_peers(accepts_chunks && (lacks_manifests || lacks_chunks), now);
+        let awaits_feed = is_link_wide && self.timers.is_running(Timer::Admission);
+        let is_awaiting = accepts_chunks && (lacks_manifests || lacks_chunks || awaits_feed);
+        progress.set_awaiting_peers(is_awaiting, now);
+        // A parent decides how late its feed is, so it must not cost more than the largest deficit.
+        let is_yielding = is_awaiting && (awaits_feed || limit.is_some());
+        if is_yielding && progress.measure_deficit() >= 1.0 && is_link_wide {
+            self.subscription.suspend_feed(&self.state, &mut self.events);
+        }
     }
 
     fn advance_reconciliation(&mut self) {

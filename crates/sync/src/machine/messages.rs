@@ -62,6 +62,13 @@ impl SyncMachine {
     pub(super) fn handle_envelope(&mut self, envelope: Envelope) {
         let (now, sender, byte_count) =
             (self.state.clock.reading.monotonic, envelope.sender, envelope.byte_count);
+        if let lane @ (Lane::Live | Lane::Bulk) = envelope.message.lane() {
+            self.fetcher.arrivals_mut().record_message(
+                (sender, lane),
+                byte_count,
+                self.state.now(),
+            );
+        }
         let was_expected = match (self.ingress.admit_message(now, envelope), sender) {
             (None, _) => return self.events.counters.messages_rate_limited += 1,
             (Some(Message::Sync(message)), _) => self.handle_message(sender, message, byte_count),
@@ -91,7 +98,8 @@ impl SyncMachine {
             }
             SyncMessage::Peers(mirrors) => {
                 let is_in_use = |id| {
-                    self.subscription.get_upstream_peer() == Some(id) || self.fetcher.is_using(id)
+                    self.subscription.get_upstream_peer() == Some(id)
+                        || self.fetcher.is_using(id, state.now())
                 };
                 return self.discovery.handle_sample(state, events, (peer, mirrors), is_in_use);
             }
@@ -201,7 +209,7 @@ impl SyncMachine {
         let now = self.state.now();
         let Some(peer) = self.state.peers.get_mut(id) else { return };
         peer.is_in_zone = reply.zone == self.state.config.contact.zone;
-        self.state.peers.record_poll_reply(id, now);
+        self.state.peers.record_poll_reply(id, self.state.config.committee.max_faulty(), now);
         self.handle_holdings(id, reply.holdings);
         let (state, events) = (&self.state, &mut self.events);
         Poller::handle_reply(state, events, id);
@@ -270,7 +278,10 @@ impl SyncMachine {
             return false;
         };
         let last = window.certificate.header.number;
-        let is_requested = self.fetcher.has_request(Key::Window(first), peer);
+        let key = Key::Window(first);
+        let is_match = |request: &DataRequest| Key::from_request(request) == Some(key);
+        let is_requested = self.fetcher.has_request(key, peer)
+            || self.fetcher.take_expired_request((key, peer), is_match);
         let is_from_parent = self.subscription.parent() == Some(peer);
         let is_push = self.subscription.is_push(peer, last);
         if !is_requested && !is_push {
@@ -281,7 +292,7 @@ impl SyncMachine {
         let window = match window.verify(&state.config.committee) {
             Ok(window) => window,
             Err(error) => {
-                self.fetcher.cancel_request(Key::Window(first), peer);
+                self.fetcher.cancel_request(key, peer);
                 events.report_incident(peer, IncidentKind::UnsignedGarbage, error);
                 if is_from_parent {
                     self.subscription.cancel_subscription(state, events);
@@ -311,12 +322,17 @@ impl SyncMachine {
 
     fn handle_chunk(&mut self, peer: NodeId, reply: ChunkReply) -> bool {
         let is_requested = self.fetcher.has_request(Key::Chunk(reply.position), peer);
-        if let Some((chunk, expected)) =
+        let is_late = !is_requested
+            && self.fetcher.missing.contains(reply.position)
+            && self.state.peers.get(peer).is_some_and(|peer| peer.is_usable(self.state.now()));
+        if !is_requested && !is_late {
+            self.late_claims.add_claim(&self.state, peer, reply.claim);
+        } else if let Some((chunk, expected)) =
             self.fetcher.handle_chunk(&self.state, &mut self.events, peer, reply)
         {
             self.accept_chunks(vec![chunk], expected.compute_share());
         }
-        is_requested
+        is_requested || is_late
     }
 
     fn handle_updates(&mut self, peer: NodeId, reply: UpdatesReply) -> bool {

@@ -25,6 +25,7 @@ use crate::{
     fetch::{Fetcher, Repairer, SnapshotDownload},
     fork::ForkMonitor,
     freshness::Freshness,
+    late_claims::LateClaims,
     live::{
         FeedCongestion, FeedDelay, FeedPool, FeedRelay, IncompleteGuesses, Reconciler, Subscription,
     },
@@ -78,6 +79,7 @@ pub struct SyncMachine {
     uploads: UploadScheduler,
 
     evidence: EvidenceExchange,
+    late_claims: LateClaims,
     fork: ForkMonitor,
     certificates: CertificateExchange,
 }
@@ -113,6 +115,7 @@ impl SyncMachine {
             advertiser: Advertiser::default(),
             uploads: UploadScheduler::new(&config, fork_rng()),
             evidence: EvidenceExchange::new(fork_rng()),
+            late_claims: LateClaims::default(),
             fork: ForkMonitor::default(),
             certificates: CertificateExchange::default(),
             state: State {
@@ -148,6 +151,12 @@ impl SyncMachine {
         match event {
             NetworkEvent::Connected { peer, lane } => self.handle_connect(peer, lane),
             NetworkEvent::Disconnected { peer, lane } => self.handle_disconnect(peer, lane),
+            NetworkEvent::Receiving { peer, lane, byte_count, elapsed, .. } => {
+                if self.state.peers.get(peer).is_some() {
+                    let (now, arrivals) = (self.state.now(), self.fetcher.arrivals_mut());
+                    arrivals.record_progress((peer, lane), (byte_count, elapsed), now);
+                }
+            }
             NetworkEvent::Received(envelope) => self.handle_envelope(envelope),
         }
         self.apply_events();
@@ -189,6 +198,7 @@ impl SyncMachine {
                 self.fetcher.request_audit(state, events, &chunk)
             }
             Completion::ChunkLocated(None) => {}
+            Completion::ClaimsChecked(proofs) => self.late_claims.handle_checked(events, proofs),
             Completion::EvidenceSaved(result) => self.evidence.handle_saved(result),
             Completion::IncidentsSaved => self.evidence.handle_incidents_saved(),
             Completion::Compared(comparison, result) => {
@@ -266,12 +276,15 @@ impl SyncMachine {
         if self.timers.take_expired(Timer::Tick, now) {
             self.timers.set_deadline(Timer::Tick, now + TUNING.tick);
             let Progress { mode, stored, .. } = &state.progress;
-            tracing::trace!(?mode, stored = %stored.number, "{}", self.fetcher.describe_pipelines(state));
+            let jitter = state.estimate_jitter();
+            tracing::trace!(?mode, ?jitter, stored = %stored.number, "{}", self.fetcher.describe_pipelines(state));
             self.evidence.handle_tick(events, now);
+            self.late_claims.handle_tick(events);
             self.poller.handle_tick(state, events, self.subscription.parent());
             if is_mirror {
                 let is_in_use = |id| {
-                    self.subscription.get_upstream_peer() == Some(id) || self.fetcher.is_using(id)
+                    self.subscription.get_upstream_peer() == Some(id)
+                        || self.fetcher.is_using(id, now)
                 };
                 let inbound = (&self.directory, self.advertiser.followers());
                 self.discovery.review_peers(state, events, inbound, is_in_use);
@@ -335,6 +348,7 @@ impl SyncMachine {
         self.timers.set_deadline(Timer::Advertisement, deadline);
         // A node whose own disk or CPU holds it back uploads less.
         let window_share = 1.0 - self.store_queue.measure_occupancy();
+        self.uploads.is_uplink_narrow = self.relay.is_uplink_narrow(state);
         let (requests, mut deadline) =
             self.uploads.advance(state, events, live_peers, window_share);
         for (ticket, request) in requests {
@@ -359,23 +373,25 @@ impl SyncMachine {
         self.timers.set_deadline(Timer::Upload, deadline);
         let deadline = self.ingress.advance(state.clock.reading.monotonic);
         self.set_monotonic_deadline(Timer::Ingress, deadline);
+        self.state.peers.is_uploading = self.uploads.is_uploading();
     }
 
     /// Lists the peers whose live traffic a congested uplink would delay first. Any f + 1 authorities
     /// include an honest one.
     fn list_live_peers(&self) -> Vec<NodeId> {
-        if self.relay.child_count() > 0 {
-            // Replies yield long before a feed lags. Children that lag anyway must not keep the window closed.
-            let parent = self
-                .subscription
-                .parent()
-                .filter(|_| self.relay.have_all_children_lagged(self.state.now()));
-            self.relay.list_children().chain(parent).collect()
-        } else if self.state.is_authority() {
-            let peers = self.state.list_usable_peers().map(|peer| peer.id);
-            peers.take(self.state.config.committee.max_faulty() + 1).collect()
-        } else {
-            Vec::from_iter(self.subscription.parent().filter(|_| !self.state.progress.is_lagging()))
+        let state = &self.state;
+        let mut peers = Vec::from_iter(self.relay.list_children());
+        // Replies yield long before a feed lags. Children that lag anyway must not keep the window closed,
+        // unless the uplink may be the cause.
+        if !self.relay.have_all_children_lagged(state.now()) || self.relay.is_uplink_narrow(state) {
+            return peers;
         }
+        if state.is_authority() {
+            let authorities = state.list_usable_peers().map(|peer| peer.id);
+            peers.extend(authorities.take(state.config.committee.max_faulty() + 1));
+        } else if !peers.is_empty() || !state.progress.is_lagging() {
+            peers.extend(self.subscription.parent());
+        }
+        peers
     }
 }

@@ -83,9 +83,10 @@ impl SyncMachine {
         bytes: Option<Bytes>,
     ) -> bool {
         let position = locate_snapshot_part(number, part);
-        if !self
-            .fetcher
-            .has_exact_request(&DataRequest::SnapshotPart { checkpoint: number, part }, peer)
+        let request = DataRequest::SnapshotPart { checkpoint: number, part };
+        let id = (Key::Chunk(position), peer);
+        if !self.fetcher.has_exact_request(&request, peer)
+            && !self.fetcher.take_expired_request(id, |expired| *expired == request)
         {
             return false;
         }

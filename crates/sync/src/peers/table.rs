@@ -32,12 +32,15 @@ pub(crate) struct Peer {
     pub pruned_through: CheckpointNumber,
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
+    /// Whether those two heights derive from a probe reply, and so were not advertised.
+    pub is_height_inferred: bool,
     pub feed_offer: Option<FeedOffer>,
     /// Advertised chunks beyond `stored_through`.
     pub extra_chunks: ChunkSet,
     /// This replica's `stored_through` when the peer last reported its holdings.
     pub local_height_at_report: CheckpointNumber,
-    /// The shortest time in which the peer has answered a poll.
+    /// The shortest time in which the peer has answered a poll. The peer can choose it, so it only ranks
+    /// the peer. Deadlines use [`PeerTable::get_round_trip`].
     pub round_trip: Option<Duration>,
     /// The send time of the oldest unanswered poll.
     pub polled_at: Option<Duration>,
@@ -134,6 +137,7 @@ impl Peer {
         self.pruned_through = holdings.pruned_through;
         self.stored_through = holdings.stored_through.min(MAX_HEIGHT);
         self.manifests_through = holdings.manifests_through;
+        self.is_height_inferred = false;
         self.feed_offer = holdings.feed_offer;
         self.local_height_at_report = local_height;
         let limit = TUNING.reorder_window_length;
@@ -149,6 +153,7 @@ impl Peer {
             height.min(MAX_HEIGHT).0.saturating_sub(RECENT_CHECKPOINT_COUNT * 3 / 4),
         );
         if !self.is_followed {
+            self.is_height_inferred |= stored > self.stored_through;
             self.stored_through = self.stored_through.max(stored);
             self.manifests_through = self.manifests_through.max(stored);
         }
@@ -171,6 +176,14 @@ pub(crate) struct PeerTable {
     removed: BTreeMap<NodeId, PeerRecord>,
     /// The queueing delays of recent polls, whose median is that of this replica's own link.
     poll_delays: Samples<7>,
+    /// The same, without the longer delays that this replica's replies may have caused.
+    background_delays: Samples<15>,
+    /// Cached, because each step needs it.
+    median_background_delay: Duration,
+    /// Whether this replica sends enough replies to delay a poll.
+    pub is_uploading: bool,
+    /// The (f + 1)-th longest round trip to an authority, which is at most that of an honest one.
+    committee_round_trip: Option<Duration>,
 }
 
 impl PeerTable {
@@ -186,6 +199,7 @@ impl PeerTable {
             pruned_through: CheckpointNumber::GENESIS,
             stored_through: CheckpointNumber::GENESIS,
             manifests_through: CheckpointNumber::GENESIS,
+            is_height_inferred: false,
             feed_offer: None,
             extra_chunks: ChunkSet::default(),
             local_height_at_report: CheckpointNumber::GENESIS,
@@ -225,7 +239,7 @@ impl PeerTable {
         self.get(id).map(|peer| &peer.record).or_else(|| self.removed.get(&id))
     }
 
-    pub fn record_poll_reply(&mut self, id: NodeId, now: Duration) {
+    pub fn record_poll_reply(&mut self, id: NodeId, max_faulty: usize, now: Duration) {
         let Some(peer) = self.get_mut(id) else { return };
         let send_times = [peer.polled_at.take(), peer.poll_times.pop_front()];
         let latencies = send_times.map(|time| Some(now - time?));
@@ -234,19 +248,47 @@ impl PeerTable {
         peer.round_trip = Some(round_trip);
         // A lost poll in `poll_times` would pass for a queueing delay.
         if let Some(delay) = latencies[0].and_then(|latency| latency.checked_sub(round_trip)) {
-            self.poll_delays.add_sample(delay);
+            self.poll_delays.add_sample(delay.min(TUNING.feed_timeout));
+            // A new peer's lowest latency still includes the delay.
+            if !delay.is_zero() && (!self.is_uploading || 2 * delay < self.median_background_delay)
+            {
+                self.background_delays.add_sample(delay);
+                self.median_background_delay = self.background_delays.compute_percentile(50);
+            }
         }
+        if id.is_authority() {
+            let authorities = self.iter().filter(|peer| peer.id.is_authority());
+            let mut round_trips = Vec::from_iter(authorities.filter_map(|peer| peer.round_trip));
+            round_trips.sort_unstable();
+            self.committee_round_trip = round_trips.into_iter().nth_back(max_faulty);
+        }
+    }
+
+    /// Returns the longest round trip that a deadline allows for. Faulty peers cannot raise it.
+    pub fn get_max_round_trip(&self) -> Duration {
+        let limit = self.committee_round_trip.map(|time| 2 * time + TUNING.timeout_margin / 3);
+        limit.unwrap_or(Duration::MAX).min(TUNING.max_round_trip)
+    }
+
+    /// Returns the round trip to `id`, up to [`Self::get_max_round_trip`]; zero if none is measured.
+    pub fn get_round_trip(&self, id: NodeId) -> Duration {
+        let measured = self.get(id).and_then(|peer| peer.round_trip).unwrap_or_default();
+        measured.min(self.get_max_round_trip())
     }
 
     /// Returns how long `id` should take to answer a control message now.
     pub fn estimate_reply_time(&self, id: NodeId) -> Duration {
-        let round_trip = self.get(id).and_then(|peer| peer.round_trip).unwrap_or_default();
-        round_trip + self.estimate_link_delay()
+        self.get_round_trip(id) + self.estimate_link_delay()
     }
 
     /// Returns the queueing delay that the paths to most peers share.
     pub fn estimate_link_delay(&self) -> Duration {
         self.poll_delays.compute_percentile(50)
+    }
+
+    /// Returns the median delay of polls that sending fewer replies would not shorten.
+    pub fn get_background_delay(&self) -> Duration {
+        self.median_background_delay
     }
 
     /// Starts a back-off that grows with each recent fault, and is brief for the only usable peer.
@@ -308,7 +350,7 @@ mod tests {
             let now = Duration::from_millis(time_ms);
             peers.get_mut(id).unwrap().record_poll(now);
             if time_ms >= 500 {
-                peers.record_poll_reply(id, now + Duration::from_millis(100));
+                peers.record_poll_reply(id, 0, now + Duration::from_millis(100));
             }
         }
         assert_eq!(peers.get(id).unwrap().round_trip, Some(Duration::from_millis(600)));

@@ -3,28 +3,40 @@
 //!
 //! The latency of a reply does not show the delay, because it includes the queue of the recipient's
 //! downlink, which is always full during a catch-up. So the node sends an `AckRequest` behind the live
-//! traffic itself. The first answer counts: a congested uplink delays all, and a slow peer only its own.
+//! traffic itself. One timely answer suffices: a congested uplink delays all, and a slow peer only its own.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use quorumsync_types::{Lane, NodeId, SyncMessage};
 
-use crate::{events::Events, tuning::TUNING};
+use crate::{events::Events, state::State, tuning::TUNING};
+
+/// The requests of about two seconds, so that a distant peer's answer still finds its own.
+const MAX_REQUEST_COUNT: usize = 50;
 
 #[derive(Debug, Default)]
 pub(super) struct LiveDelay {
     peers: Vec<NodeId>,
-    /// The lowest latency of `peers`.
-    base_latency: Option<Duration>,
-    /// The nonce of the unanswered request.
-    nonce: Option<u64>,
+    /// The lowest latency of each of `peers` that has answered.
+    base_latencies: BTreeMap<NodeId, Duration>,
+    /// Whether those are to be measured anew once no reply is in flight.
+    is_base_stale: bool,
+    /// The nonces and send times of the recent requests, newest first.
+    requests: VecDeque<(u64, Duration)>,
+    /// Whether the newest request has yet to resize the limit.
+    is_sampling: bool,
+    /// Whether a peer has answered the newest request late.
+    has_late_answer: bool,
     requested_at: Duration,
     limit_bytes: u64,
     /// The most bytes in flight since the last sample.
     peak_bytes: u64,
+    /// What the last sample showed.
+    pub is_congested: bool,
     has_seen_congestion: bool,
-    /// Whether the last sample timed out.
-    has_timed_out: bool,
 }
 
 impl LiveDelay {
@@ -35,7 +47,7 @@ impl LiveDelay {
 
     /// Measures the base latency anew, in case the route has changed.
     pub fn forget_base_latency(&mut self) {
-        self.base_latency = None;
+        self.is_base_stale = true;
     }
 
     pub fn record_in_flight(&mut self, byte_count: u64) {
@@ -46,39 +58,50 @@ impl LiveDelay {
         if self.peers.is_empty() {
             self.limit_bytes = in_flight_bytes.max(TUNING.pipeline_bytes.start() / 4);
         }
+        if in_flight_bytes == 0 && std::mem::take(&mut self.is_base_stale) {
+            (self.base_latencies, self.requests, self.is_sampling) = Default::default();
+        }
         if self.peers != peers {
-            (self.peers, self.base_latency, self.nonce) = (peers, None, None);
+            self.base_latencies.retain(|peer, _| peers.contains(peer));
+            (self.peers, self.is_sampling) = (peers, false);
         }
     }
 
     /// Returns whether `peer` is sampled.
-    pub fn handle_ack(&mut self, peer: NodeId, nonce: u64, now: Duration) -> bool {
-        if self.nonce.take_if(|expected| *expected == nonce).is_some() {
-            let latency = now - self.requested_at;
-            let base_latency = self.base_latency.map_or(latency, |known| known.min(latency));
-            (self.base_latency, self.has_timed_out) = (Some(base_latency), false);
-            self.resize_limit(latency > base_latency + TUNING.live_delay_target);
+    pub fn handle_ack(&mut self, state: &State, peer: NodeId, nonce: u64) -> bool {
+        let is_sampled = self.peers.contains(&peer);
+        let index = self.requests.iter().position(|request| request.0 == nonce);
+        let Some(index) = index.filter(|_| is_sampled) else { return is_sampled };
+        let latency = state.now() - self.requests[index].1;
+        let base_latency = self.base_latencies.entry(peer).or_insert(TUNING.max_round_trip);
+        *base_latency = latency.min(*base_latency);
+        if index == 0 && self.is_sampling {
+            if latency <= self.compute_max_latency(state, self.base_latencies[&peer]) {
+                self.is_sampling = false;
+                self.resize_limit(false);
+            } else {
+                self.has_late_answer = true;
+            }
         }
-        self.peers.contains(&peer)
+        true
     }
 
     /// Takes samples, often while replies are in flight. Returns the next deadline.
     pub fn advance(
         &mut self,
+        state: &State,
         events: &mut Events,
         create_nonce: impl FnOnce() -> u64,
-        now: Duration,
     ) -> Option<Duration> {
-        let timeout = self
-            .base_latency
-            .map_or(TUNING.request_expiry, |base| base + TUNING.download_queue_time);
-        if self.nonce.take_if(|_| self.requested_at + timeout <= now).is_some() {
-            self.has_timed_out = true;
+        let now = state.now();
+        if self.is_sampling && self.compute_deadline(state) <= now {
+            tracing::trace!(age = ?(now - self.requested_at), self.limit_bytes, "live traffic is delayed");
+            self.is_sampling = false;
             self.resize_limit(true);
         }
-        if self.nonce.is_none() {
+        if !self.is_sampling {
             let is_idle =
-                self.peak_bytes == 0 && self.base_latency.is_some() && !self.has_timed_out;
+                self.peak_bytes == 0 && !self.base_latencies.is_empty() && !self.is_congested;
             let due_at = self.requested_at
                 + if is_idle { TUNING.feed_timeout } else { TUNING.live_delay_target };
             if self.peers.is_empty() {
@@ -87,19 +110,41 @@ impl LiveDelay {
                 return Some(due_at);
             }
             let nonce = create_nonce();
-            (self.nonce, self.requested_at) = (Some(nonce), now);
+            self.requests.push_front((nonce, now));
+            self.requests.truncate(MAX_REQUEST_COUNT);
+            (self.is_sampling, self.has_late_answer, self.requested_at) = (true, false, now);
             events.multicast_message(
                 self.peers.clone(),
                 SyncMessage::AckRequest { lane: Lane::Live, nonce },
             );
         }
-        Some(self.requested_at + timeout)
+        Some(self.compute_deadline(state))
+    }
+
+    /// Returns when the newest request shows congestion, unless a peer has answered it in time.
+    fn compute_deadline(&self, state: &State) -> Duration {
+        let Some(&base_latency) = self.base_latencies.values().max() else {
+            return self.requested_at + TUNING.request_expiry;
+        };
+        // Without any answer, a further request would only join the queue.
+        let queue_time = TUNING.download_queue_time * u32::from(!self.has_late_answer);
+        self.requested_at + self.compute_max_latency(state, base_latency) + queue_time
+    }
+
+    /// Returns the latency of a timely answer. A peer that always answers late could hide a queue of that
+    /// length, so its `base_latency` exceeds the lowest by no more than an honest round trip.
+    fn compute_max_latency(&self, state: &State, base_latency: Duration) -> Duration {
+        let lowest = self.base_latencies.values().copied().fold(base_latency, Duration::min);
+        base_latency.min(lowest + state.peers.get_max_round_trip())
+            + TUNING.live_delay_target
+            + state.estimate_jitter()
     }
 
     /// Halves the limit, or raises it above the bytes that were in flight: to twice as many at first,
     /// and by a quarter once congestion has been seen.
     fn resize_limit(&mut self, is_congested: bool) {
         let used_bytes = std::mem::take(&mut self.peak_bytes).min(self.limit_bytes);
+        self.is_congested = is_congested;
         self.has_seen_congestion |= is_congested;
         let growth = if self.has_seen_congestion { used_bytes / 4 } else { used_bytes };
         let limit =

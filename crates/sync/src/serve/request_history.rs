@@ -59,6 +59,28 @@ impl RequestHistory {
         };
         // Concurrent reconciliations may be out of order, so progress makes up for a part of a repeat.
         let excess = self.repeats.get_sum(now) - 2.0 * TUNING.flood_threshold;
-        self.repeats.add_amount(if is_repeat { (-excess).min(1.0) } else { -0.1 }, now);
+        // An audit requests an old chunk too, but too rarely to reach the threshold at this weight.
+        let weight = if matches!(request, DataRequest::Chunk(_)) { 0.2 } else { 1.0 };
+        self.repeats.add_amount(if is_repeat { (-excess).min(weight) } else { -0.1 }, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumsync_types::ChunkPosition;
+
+    use super::*;
+
+    #[test]
+    fn audits_between_sketches_are_no_flood() {
+        let mut history = RequestHistory::new();
+        for index in 0..100 {
+            let (now, checkpoint) =
+                (TUNING.audit_interval * index, CheckpointNumber(1000 + u64::from(index)));
+            history.record_request(&DataRequest::Sketch { checkpoint, cell_count: 64 }, now);
+            let position = ChunkPosition { checkpoint: CheckpointNumber(1), index: 0 };
+            history.record_request(&DataRequest::Chunk(position), now);
+            assert!(!history.is_flooding(now), "audit {index}");
+        }
     }
 }

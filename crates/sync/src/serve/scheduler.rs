@@ -1,7 +1,7 @@
 //! The one upload scheduler: it decides which request is read from disk and answered next.
 //!
-//! The corrections of feed children come first. All other requests share the upload window by weighted
-//! fair queueing, and a minimum rate when the window is closed.
+//! Requests share the upload window by weighted fair queueing. The corrections of feed children bypass
+//! it, and precede all but a minimum rate of the others, which holds even when the window is closed.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -32,8 +32,13 @@ pub(crate) struct UploadScheduler {
     running_job_count: usize,
     /// The estimated bytes of each flow's replies that are in a job or a send queue.
     unsent_bytes: BTreeMap<FlowId, u64>,
+    /// The paced part of those that is in a job.
+    reading_bytes: BTreeMap<FlowId, u64>,
+    /// On the monotonic clock, like `min_rate_due_at`.
     budget: Option<TokenBucket>,
     window: UploadWindow,
+    /// Whether the feeds may need more than an equal share of the uplink.
+    pub is_uplink_narrow: bool,
     /// When the minimum rate requires the next reply.
     min_rate_due_at: Duration,
 }
@@ -47,9 +52,11 @@ impl UploadScheduler {
             clients: BTreeMap::new(),
             running_job_count: 0,
             unsent_bytes: BTreeMap::new(),
+            reading_bytes: BTreeMap::new(),
             budget: (config.served_bytes_per_second)
                 .map(|rate| TokenBucket::new(rate.get(), rate.get() / 10)),
             window: UploadWindow::new(rng),
+            is_uplink_narrow: false,
             min_rate_due_at: Duration::ZERO,
         }
     }
@@ -138,6 +145,17 @@ impl UploadScheduler {
         std::mem::take(&mut self.window.max_reply_rate)
     }
 
+    /// Tells whether more replies are in flight than congestion would leave.
+    pub fn is_uploading(&self) -> bool {
+        let min_bytes = if self.is_uplink_narrow { 0 } else { MAX_CHUNK_BYTES as u64 * 9 / 8 };
+        self.window.count_in_flight() > min_bytes && !self.is_feed_starved()
+    }
+
+    /// Connections share a link equally, so on a narrow uplink even one reply at a time is too much.
+    fn is_feed_starved(&self) -> bool {
+        self.is_uplink_narrow && self.window.live_delay.is_congested
+    }
+
     pub fn estimator(&self) -> &Estimator {
         self.window.estimator()
     }
@@ -156,7 +174,7 @@ impl UploadScheduler {
         live_peers: Vec<NodeId>,
         window_share: f64,
     ) -> (Vec<(ReplyTicket, DataRequest)>, Option<Duration>) {
-        let (now, mut started) = (state.now(), Vec::new());
+        let (now, mut started) = (state.clock.reading.monotonic, Vec::new());
         let mut deadline = self.window.advance(state, events, live_peers);
         while self.running_job_count < TUNING.max_running_reads
             && let Some((flow, request, is_paced)) =
@@ -170,9 +188,17 @@ impl UploadScheduler {
             *self.unsent_bytes.entry(flow).or_default() += cost;
             if is_paced {
                 self.window.reserve_bytes(flow, cost);
+                *self.reading_bytes.entry(flow).or_default() += cost;
             }
-            started
-                .push((ReplyTicket { peer: flow.peer, lane: flow.lane, cost, is_paced }, request));
+            let is_min_rate = is_paced && self.min_rate_due_at <= now;
+            if is_min_rate {
+                // A late start is made up for.
+                let earliest = now.saturating_sub(TUNING.timeout_margin);
+                self.min_rate_due_at = self.min_rate_due_at.max(earliest)
+                    + compute_duration(cost, self.compute_min_rate(state));
+            }
+            let FlowId { peer, lane } = flow;
+            started.push((ReplyTicket { peer, lane, cost, is_paced, is_min_rate }, request));
         }
         (started, deadline)
     }
@@ -187,19 +213,23 @@ impl UploadScheduler {
     ) {
         self.running_job_count -= 1;
         events.counters.bytes_served += byte_count;
-        let (now, flow, cost) =
-            (state.now(), ticket.get_flow(), byte_count.max(TUNING.min_cost_bytes / 4));
+        let now = state.clock.reading.monotonic;
+        let (flow, cost) = (ticket.get_flow(), byte_count.max(TUNING.min_cost_bytes / 4));
         if let Some(budget) = &mut self.budget {
             budget.refund(ticket.cost);
             budget.charge(now, cost);
         }
+        if ticket.is_min_rate {
+            let [actual, estimated] = [cost, ticket.cost]
+                .map(|cost| compute_duration(cost, self.compute_min_rate(state)));
+            self.min_rate_due_at = (self.min_rate_due_at + actual).saturating_sub(estimated);
+        }
         if ticket.is_paced {
             self.window.release_bytes(flow, ticket.cost);
+            *self.reading_bytes.entry(flow).or_default() -= ticket.cost;
             // A refusal is no larger than its request.
             if !matches!(reply, Message::Sync(SyncMessage::Refusal(_))) {
                 self.window.record_reply(flow, cost);
-                let interval = Duration::from_secs_f64(cost as f64 / compute_min_rate(state));
-                self.min_rate_due_at = self.min_rate_due_at.max(now + interval);
             }
         }
         self.clients.entry(flow.peer).and_modify(|client| client.record_reply(state, cost));
@@ -208,6 +238,20 @@ impl UploadScheduler {
 
     pub fn handle_sent(&mut self, ticket: ReplyTicket) {
         *self.unsent_bytes.entry(ticket.get_flow()).or_default() -= ticket.cost;
+    }
+
+    /// An authority is the source of last resort, so it serves half the ledger's rate at any delay. No
+    /// bound rests on a mirror's rate, which must fit beside its feeds.
+    fn compute_min_rate(&self, state: &State) -> f64 {
+        let stream_rate = state.config.parameters.stream_byte_rate as f64;
+        let ledger_share = state.progress.get_ledger_rate() * TUNING.min_rate_share;
+        let rate = stream_rate.max(ledger_share);
+        match (state.is_authority(), self.is_feed_starved()) {
+            (true, false) => rate,
+            (true, true) => ledger_share.max(rate / 8.0),
+            (false, false) => rate / 2.0,
+            (false, true) => rate / 8.0,
+        }
     }
 
     /// Returns the next request that may start, and whether it is paced. Otherwise lowers `deadline` to
@@ -219,9 +263,11 @@ impl UploadScheduler {
         deadline: &mut Option<Duration>,
     ) -> Option<(FlowId, DataRequest, bool)> {
         let now = state.now();
-        let (has_capacity, flow_count) =
-            (self.window.has_capacity(window_share), self.queue.count_senders());
-        let budget_at = self.budget.as_ref().map_or(now, TokenBucket::ready_at);
+        let has_capacity = self.window.has_capacity(window_share) && !self.is_feed_starved();
+        let (flow_count, min_rate) = (self.queue.count_senders(), self.compute_min_rate(state));
+        let budget_at = self.budget.as_ref().map_or(Duration::ZERO, TokenBucket::ready_at);
+        let [budget_at, min_rate_due_at] = [budget_at, self.min_rate_due_at]
+            .map(|time| time.saturating_sub(state.clock.paused_time));
         let find_start_time = |id: FlowId, is_paced: bool| {
             let (client, flow) = (&self.clients[&id.peer], self.window.get_flow(id));
             let is_idle = flow.unacknowledged_bytes == 0;
@@ -235,35 +281,36 @@ impl UploadScheduler {
             } else if has_capacity && flow.overdue_count == 0 {
                 now
             } else {
-                // On a long path, one reply for each round trip is less than the minimum rate.
-                let round_trip_s = self.window.estimate_round_trip(state, id).as_secs_f64();
-                let is_below_rate =
-                    flow.unacknowledged_bytes as f64 <= compute_min_rate(state) * round_trip_s;
-                (is_below_rate && flow.overdue_count == 0 && self.running_job_count == 0)
-                    .then_some(self.min_rate_due_at)?
+                // With a long path or a slow disk, one reply at a time is less than the minimum rate.
+                let reading_bytes = self.reading_bytes.get(&id).copied().unwrap_or_default();
+                let sent_bytes = flow.unacknowledged_bytes.saturating_sub(reading_bytes);
+                let is_below_rate = compute_duration(sent_bytes, min_rate)
+                    <= self.window.estimate_round_trip(state, id);
+                (is_below_rate && flow.overdue_count == 0).then_some(min_rate_due_at)?
             };
             // A peer that reads slowly so holds a bounded amount of memory.
             let has_space =
                 self.unsent_bytes.get(&id).is_none_or(|&bytes| bytes < MAX_WINDOW_BYTES as u64);
             has_space.then(|| paced_at.max(budget_at).max(client.get_quota_time()))
         };
-        [(&mut self.live_queue, false), (&mut self.queue, true)].into_iter().find_map(
-            |(queue, is_paced)| {
-                let is_closed = is_paced && !has_capacity;
-                let earliest =
-                    if is_closed { budget_at.max(self.min_rate_due_at) } else { budget_at };
-                if !queue.is_empty() && earliest > now {
-                    *deadline = find_next_deadline(now, [*deadline, Some(earliest)]);
-                    return None;
-                }
-                let (flow, request) = queue.pop_if(|&flow, _| {
-                    let start_time = find_start_time(flow, is_paced);
-                    *deadline = find_next_deadline(now, [*deadline, start_time]);
-                    start_time.is_some_and(|time| time <= now)
-                })?;
-                Some((flow, request, is_paced))
-            },
-        )
+        let mut queues = [(&mut self.live_queue, false), (&mut self.queue, true)];
+        if min_rate_due_at <= now {
+            queues.reverse();
+        }
+        queues.into_iter().find_map(|(queue, is_paced)| {
+            let is_closed = is_paced && !has_capacity;
+            let earliest = if is_closed { budget_at.max(min_rate_due_at) } else { budget_at };
+            if !queue.is_empty() && earliest > now {
+                *deadline = find_next_deadline(now, [*deadline, Some(earliest)]);
+                return None;
+            }
+            let (flow, request) = queue.pop_if(|&flow, _| {
+                let start_time = find_start_time(flow, is_paced);
+                *deadline = find_next_deadline(now, [*deadline, start_time]);
+                start_time.is_some_and(|time| time <= now)
+            })?;
+            Some((flow, request, is_paced))
+        })
     }
 }
 
@@ -273,11 +320,8 @@ impl ReplyTicket {
     }
 }
 
-/// An authority is the source of last resort, so it serves half the ledger's rate at any delay.
-fn compute_min_rate(state: &State) -> f64 {
-    let stream_rate = state.config.parameters.stream_byte_rate as f64;
-    let rate = stream_rate.max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
-    if state.is_authority() { rate } else { rate / 2.0 }
+fn compute_duration(byte_count: u64, bytes_per_second: f64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / bytes_per_second)
 }
 
 /// Estimates a reply's size without reading the disk, erring on the high side.

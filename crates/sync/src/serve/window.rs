@@ -126,8 +126,9 @@ impl UploadWindow {
         self.request_acks(state, events);
         self.live_delay.set_peers(live_peers, self.count_in_flight());
         self.live_delay.record_in_flight(self.count_in_flight());
-        let mut deadline = self.live_delay.advance(events, || self.rng.next_u64(), now);
+        let mut deadline = self.live_delay.advance(state, events, || self.rng.next_u64());
         let timeout = self.median_latency * TUNING.timeout_factor + TUNING.timeout_margin;
+        let timeout = timeout.min(TUNING.request_expiry);
         for batch in self.batches.iter_mut().filter(|batch| !batch.is_overdue) {
             let overdue_at = batch.sent_at + 2 * batch.round_trip + timeout;
             deadline = find_next_deadline(now, [deadline, Some(overdue_at)]);
@@ -158,7 +159,7 @@ impl UploadWindow {
         let now = state.now();
         let Some(batch) = self.take_batch(|batch| (batch.nonce, batch.flow) == (nonce, flow))
         else {
-            return flow.lane == Lane::Live && self.live_delay.handle_ack(flow.peer, nonce, now);
+            return flow.lane == Lane::Live && self.live_delay.handle_ack(state, flow.peer, nonce);
         };
         self.close_batch(&batch);
         let (latency, entry) = (now - batch.sent_at, self.flows.entry(flow).or_default());
@@ -175,7 +176,7 @@ impl UploadWindow {
         true
     }
 
-    fn count_in_flight(&self) -> u64 {
+    pub fn count_in_flight(&self) -> u64 {
         self.reserved_bytes + self.estimator.get_in_flight_bytes()
     }
 
@@ -188,7 +189,8 @@ impl UploadWindow {
     pub fn estimate_round_trip(&self, state: &State, flow: FlowId) -> Duration {
         let polled = state.peers.get(flow.peer).and_then(|peer| peer.round_trip);
         // A client must not choose its own timeout.
-        polled.or(self.get_flow(flow).min_latency).unwrap_or_default().min(TUNING.short_period)
+        let measured = polled.or(self.get_flow(flow).min_latency).unwrap_or_default();
+        measured.min(TUNING.max_round_trip) + state.estimate_jitter()
     }
 
     fn request_acks(&mut self, state: &State, events: &mut Events) {

@@ -94,7 +94,17 @@ impl TestNode {
         }
     }
 
+    /// Skips the reports of incomplete messages, which a busy machine can cause at any time.
     async fn receive_event(&mut self) -> NetworkEvent {
+        loop {
+            match self.receive_any_event().await {
+                NetworkEvent::Receiving { .. } => {}
+                event => return event,
+            }
+        }
+    }
+
+    async fn receive_any_event(&mut self) -> NetworkEvent {
         tokio::time::timeout(TIMEOUT, self.events.recv()).await.expect("no event arrived").unwrap()
     }
 

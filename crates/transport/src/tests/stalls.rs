@@ -151,6 +151,27 @@ async fn connection_is_kept_while_one_record_takes_longer_than_the_timeout() {
 }
 
 #[tokio::test]
+async fn incomplete_record_is_reported_by_one_event_at_a_time() {
+    let (mut server, mut client, proxy) = start_proxied_pair(MIRROR, [Forward; 2]).await;
+    let message = create_large_message(2_000);
+    exchange_message(&mut client, &mut server, message.lane()).await;
+    proxy.set_modes([Slow; 2]);
+    client.transport.send(SERVER, message.clone(), Lease::default());
+    let mut reports = Vec::new();
+    loop {
+        match server.receive_any_event().await {
+            NetworkEvent::Received(envelope) if envelope.message == message => break,
+            NetworkEvent::Received(_) => {}
+            event => reports.push(event),
+        }
+    }
+    assert!(
+        matches!(reports[..], [NetworkEvent::Receiving { peer: MIRROR, byte_count: 1..2_000, .. }]),
+        "{reports:?}"
+    );
+}
+
+#[tokio::test]
 async fn connection_is_kept_while_its_receiver_applies_backpressure() {
     let ledger = create_ledger();
     let mut server = TestNode::start(&ledger, SERVER);

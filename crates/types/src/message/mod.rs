@@ -107,6 +107,15 @@ pub enum NetworkEvent {
         peer: NodeId,
         lane: Lane,
     },
+    /// `byte_count` bytes of a message that is still incomplete have arrived within `elapsed`.
+    Receiving {
+        peer: NodeId,
+        lane: Lane,
+        byte_count: usize,
+        elapsed: std::time::Duration,
+        /// While it is alive, the connection causes no further event of this kind.
+        lease: Lease,
+    },
     Received(Envelope),
 }
 

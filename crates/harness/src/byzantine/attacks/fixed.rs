@@ -47,6 +47,13 @@ pub enum Fault {
     FalseHeight(u64),
     RefuseChunks,
     DelayAcks(Duration),
+    DelayPollReplies(Duration),
+    /// Advertises every future checkpoint, answers no poll and no request, and sends no feed.
+    AdvertiseAndWithhold,
+    /// Like `WrongBytes`, and delays each chunk.
+    LateWrongBytes(Duration),
+    /// Halves the timestamps of its feed markers, which so show an ever longer queue.
+    FalseMarkerTimes,
     /// Alters chunks and pulled updates, and signs them.
     WrongBytes,
     /// Alters chunks and pulled updates after signing them.
@@ -113,6 +120,25 @@ impl Fault {
             ) => holdings.feed_offer = None,
             (Self::HideFeedRoot, Holdings(_)) => {
                 *message = SyncMessage::FeedPath(vec![identity.node_id()])
+            }
+            (Self::DelayPollReplies(delay), SyncMessage::PollReply(_)) => return Some(delay),
+            (
+                Self::AdvertiseAndWithhold,
+                Chunk(_) | Window(_) | Feed(_) | SyncMessage::Refusal(_),
+            ) => return None,
+            (
+                Self::AdvertiseAndWithhold,
+                Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }),
+            ) => {
+                *message = Holdings(holdings.clone());
+                return Self::FalseHeight(1 << 60).alter_sync_message(message, identity, ledger);
+            }
+            (Self::LateWrongBytes(delay), Chunk(_)) => {
+                Self::WrongBytes.alter_sync_message(message, identity, ledger);
+                return Some(delay);
+            }
+            (Self::FalseMarkerTimes, SyncMessage::FeedMarker { sent_at_us, .. }) => {
+                *sent_at_us /= 2
             }
             (Self::DelayAcks(delay), SyncMessage::Ack { .. }) => return Some(delay),
             (Self::DelayAcks(_), Holdings(_) | SyncMessage::PollReply(_)) => return None,

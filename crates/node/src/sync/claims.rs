@@ -1,0 +1,47 @@
+//! Compares signed claims about chunks with the stored manifests.
+
+use std::collections::BTreeMap;
+
+use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_types::{
+    CheckpointProof, Committee, DataClaim, Evidence, SignedClaim, VerifiedEvidence,
+};
+
+use super::skip_recoverable;
+
+/// Returns one proof for each server that has signed a false one of `claims`.
+pub(super) fn check_claims(
+    store: &StoreReader,
+    committee: &Committee,
+    claims: Vec<SignedClaim>,
+) -> Result<Vec<VerifiedEvidence>, StorageError> {
+    let mut proofs = BTreeMap::new();
+    for claim in claims {
+        if !proofs.contains_key(&claim.server.node_id())
+            && let Some(proof) = skip_recoverable(build_proof(store, committee, claim))?.flatten()
+        {
+            proofs.insert(proof.offender(), proof);
+        }
+    }
+    Ok(proofs.into_values().collect())
+}
+
+fn build_proof(
+    store: &StoreReader,
+    committee: &Committee,
+    claim: SignedClaim,
+) -> Result<Option<VerifiedEvidence>, StorageError> {
+    let DataClaim::Chunk { position, digest } = claim.claim else { return Ok(None) };
+    let Some(manifest) = store.read_manifest(position.checkpoint)? else { return Ok(None) };
+    let descriptor = manifest.chunks.get(position.index as usize);
+    if descriptor.is_some_and(|chunk| chunk.digest == digest) || claim.verify(committee).is_err() {
+        return Ok(None);
+    }
+    Ok(store.read_window_prefix(position.checkpoint, 1)?.and_then(|window| {
+        let window = window.verify(committee).ok()?;
+        let proof =
+            CheckpointProof::build(position.checkpoint, window.manifests(), window.certificate());
+        let (checkpoint, descriptors) = (Box::new(proof), manifest.chunks.clone());
+        Evidence::WrongChunk { claim, checkpoint, descriptors }.verify(committee).ok()
+    }))
+}

@@ -1,0 +1,67 @@
+//! Links and sources that need seconds for each chunk or snapshot part.
+
+use std::num::NonZeroU64;
+
+use quorumsync_types::{MAX_CHUNK_BYTES, NodeId, PublicKey};
+
+use crate::{SECOND, authority, cluster::Cluster, mirror};
+
+const SLOW: NodeId = mirror(0);
+const SEGMENT_BYTES: usize = 1448;
+
+#[test]
+fn mirror_on_a_slow_link_catches_up_at_most_of_its_rate() {
+    for (authority_count, peer_count, link_rate) in
+        [(4, 0, 64_000), (4, 0, 16_000), (13, 0, 125_000), (4, 12, 64_000), (40, 0, 125_000)]
+    {
+        let mut cluster =
+            Cluster::start_with_segments(1, authority_count, 1 + peer_count, SEGMENT_BYTES);
+        cluster.stop_node(SLOW);
+        cluster.create_history(40, 500);
+        cluster.run_for(3 * SECOND);
+        cluster.get_replica(SLOW).downlink_bytes_per_second = Some(link_rate);
+        cluster.start_node(SLOW);
+        let floor = SECOND * cluster.chain.get_header().cumulative_byte_count as u32 / link_rate;
+        let elapsed = cluster.read_current(SLOW, floor * 3 / 2);
+        assert!(
+            elapsed.is_some(),
+            "{authority_count} authorities, {peer_count} peers, {link_rate} B/s: {:?}",
+            cluster.get_status(SLOW)
+        );
+    }
+}
+
+#[test]
+fn slow_snapshot_download_transfers_each_part_once() {
+    const KEY_BYTES: usize = 4 * MAX_CHUNK_BYTES;
+    const SNAPSHOT_BYTES: usize = KEY_BYTES + KEY_BYTES / size_of::<PublicKey>() * size_of::<u64>();
+    let mut cluster = Cluster::start_with_segments(2, 1, 3, SEGMENT_BYTES);
+    (0..3).for_each(|id| cluster.stop_node(mirror(id)));
+    for _ in 0..KEY_BYTES / size_of::<PublicKey>() / 4096 {
+        let mut batch = cluster.chain.create_batch(0);
+        batch.updates.extend((0..4096).map(|_| cluster.chain.create_account_opening()));
+        cluster.certify_batches(vec![batch]);
+        cluster.run_for(SECOND);
+    }
+    cluster.create_history(400, 0);
+    cluster.run_for(5 * SECOND);
+    let cases = [(64_000, 1_000_000), (1_000_000, 16_000), (20_000, 1_000_000)];
+    for (id, (served_rate, link_rate)) in (0..).map(mirror).zip(cases) {
+        cluster.stop_node(authority(0));
+        cluster.get_replica(authority(0)).served_bytes_per_second =
+            NonZeroU64::new(u64::from(served_rate));
+        cluster.start_node(authority(0));
+        cluster.get_replica(id).downlink_bytes_per_second = Some(link_rate);
+        cluster.get_replica(id).starts_from_snapshot = true;
+        cluster.start_node(id);
+        let floor = SECOND * SNAPSHOT_BYTES as u32 / link_rate.min(served_rate);
+        let elapsed = cluster.read_current(id, floor * 3 / 2);
+        let served_bytes = cluster.get_counters(authority(0)).bytes_served as usize;
+        let case = format!("source of {served_rate} B/s, link of {link_rate} B/s");
+        assert!(elapsed.is_some(), "{case}: {:?}", cluster.get_status(id));
+        assert!(cluster.get_status(id).oldest_checkpoint.is_some(), "{case}");
+        let expected_bytes = SNAPSHOT_BYTES..SNAPSHOT_BYTES + MAX_CHUNK_BYTES;
+        assert!(expected_bytes.contains(&served_bytes), "{case}: {served_bytes}");
+        cluster.stop_node(id);
+    }
+}
