@@ -12,3 +12,5 @@ checkpoint without an error.
 **Tests.** `a_start_does_not_hide_lost_checkpoints_from_an_audit` in `crates/storage/tests/storage/repairs.rs`.
 
 **Cost.** `verify` without `--through` fails on such a node until it has caught up.
+That broke the runbook's commands for a new ledger on a restored copy, as an independent tester (a model) found. They now
+name their checkpoint.

@@ -97,7 +97,7 @@ fn a_drop_in_load_prunes_only_through_snapshots() {
     // Each checkpoint ends a run, and every fourth has a snapshot.
     let (ledger, disk) = (TestLedger::new(1, 1, 2_000), MemoryFileSystem::new(1));
     let options =
-        StoreOptions { run_byte_count: 1, retention_ms: Some(8_000), ..Default::default() };
+        StoreOptions { run_byte_count: 32 << 10, retention_ms: Some(8_000), ..Default::default() };
     let directory = crate::open_directory(&disk, ledger.committee.ledger_id()).unwrap();
     let balances = ledger.create_accounts().balances;
     let (mut writer, reader) =
