@@ -20,3 +20,7 @@ the process that waited. The delay of polls read as zero at first too: a new pee
 **Test.** `herd_catches_up_while_every_process_waits_for_a_core`. Its simulated median is 15 s, and 21 s without the estimate.
 
 **Cost.** If most of a mirror's peers delay their poll replies, they add up to 500 ms to its timeouts and to the delay that its uploads may cause.
+
+**Not confirmed on real processes.** All runs shared their cores with other work, and none met the scenario's limits. With the timers' lateness
+alone, 35 of 40 mirrors were current 29 s after the return, and then relapsed. In one run of the whole fix the ledger itself stalled. In
+another, at a load average of up to 100, no mirror stayed current, nor did any with `ab818bb` at the same time.
