@@ -20,6 +20,9 @@ after the repair. Until it ends, a mirror has no watermark and neither role is r
 - Verifying everything when the inode numbers change reads all history after every restore, and misses a restore in place.
 - Withholding an authority's votes until the check ends adds no safety, and would halt the ledger during the first
   check after an upgrade.
+- Steps of 1,024 chunks, one with every batch of writes, stalled payments on a slow disk, as an independent tester (a model)
+  found. A step now reads about 2 MiB at most, and further steps run only while no write waits.
+- Syncing manifest seals with the next commit kept one descriptor open for each file while the ledger was halted.
 
 **Tests.** `crates/storage/tests/storage/copies.rs` copies directories, files and parts of files in random order while a
 node syncs. `crates/cli/tests/cli/incomplete_copy.rs` checks the watermark and `/readyz` of real processes.

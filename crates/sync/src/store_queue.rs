@@ -29,6 +29,8 @@ pub(crate) struct StoreQueue {
     commit_at: Option<Duration>,
     uncommitted_bytes: usize,
     maintenance_at: Duration,
+    /// Whether the check of the history continues as soon as no write waits.
+    has_idle_maintenance: bool,
 }
 
 impl StoreQueue {
@@ -95,8 +97,9 @@ impl StoreQueue {
         self.is_disk_full = report.is_disk_full;
         self.write_ahead_limit = Some(report.write_ahead_limit);
         let has_advanced = report.stored.number > state.progress.stored.number;
+        self.has_idle_maintenance |= report.has_more_maintenance && !report.is_history_complete;
         // Maintenance runs a little early to follow a commit, when no checkpoint has to wait for it.
-        if report.has_more_maintenance
+        if (report.has_more_maintenance && report.is_history_complete)
             || (has_advanced && self.maintenance_at <= now + TUNING.maintenance_interval / 3)
         {
             self.maintenance_at = now;
@@ -122,11 +125,13 @@ impl StoreQueue {
         let commit_at =
             self.commit_at.map(|time| time + TUNING.commit_interval * 7 / 10 * is_bulk.into());
         let force_commit = commit_at.is_some_and(|time| time <= now);
-        let run_maintenance = self.maintenance_at <= now;
+        let is_empty = self.snapshot.is_none() && self.windows.is_empty() && self.chunks.is_empty();
+        let run_maintenance =
+            self.maintenance_at <= now || (self.has_idle_maintenance && is_empty && !force_commit);
         if run_maintenance {
+            self.has_idle_maintenance = false;
             self.maintenance_at = now + TUNING.maintenance_interval;
         }
-        let is_empty = self.snapshot.is_none() && self.windows.is_empty() && self.chunks.is_empty();
         if is_empty && !force_commit && !run_maintenance {
             return find_next_deadline(now, [commit_at, Some(self.maintenance_at)]);
         }

@@ -21,9 +21,13 @@ use crate::{
 };
 
 /// The manifests, chunks and seals that one step reads or writes. New checkpoints wait for a step.
-const ITEMS_PER_STEP: u64 = 1024;
+const ITEMS_PER_STEP: u64 = 32;
 /// What opening and syncing a file counts as.
-const ITEMS_PER_FILE: u64 = 16;
+const ITEMS_PER_FILE: u64 = 4;
+/// A chunk counts as one more item for each this many bytes.
+const BYTES_PER_ITEM: u64 = 64 << 10;
+/// A start does this many steps itself, which suffice for a small store.
+const INITIAL_STEP_COUNT: usize = 32;
 
 #[derive(Clone, Copy)]
 enum Segment {
@@ -31,9 +35,11 @@ enum Segment {
     Chunks(u64),
 }
 
-/// The verification of one chunk segment, which can take several steps.
-struct ChunkScan {
+/// The verification of one segment, which can take several steps.
+struct SegmentScan {
     next: CheckpointNumber,
+    /// The chunks of checkpoint `next` that are already verified.
+    chunk_count: usize,
     is_intact: bool,
 }
 
@@ -44,7 +50,7 @@ pub(super) struct CompletenessCheck {
     /// Segments with reported damage, which are checked again after its repair.
     incomplete: Vec<Segment>,
     /// The progress within the first unchecked segment.
-    chunk_scan: Option<ChunkScan>,
+    scan: Option<SegmentScan>,
     step_item_count: u64,
 }
 
@@ -57,13 +63,22 @@ impl CompletenessCheck {
             last,
             unchecked: unchecked.collect(),
             incomplete: Vec::new(),
-            chunk_scan: None,
+            scan: None,
             step_item_count: 0,
         }
     }
 
     pub(super) fn is_complete(&self) -> bool {
         self.unchecked.is_empty() && self.incomplete.is_empty()
+    }
+
+    pub(super) fn run_initial_steps(&mut self, reader: &StoreReader) -> Result<()> {
+        for _ in 0..INITIAL_STEP_COUNT {
+            if !self.run_step(reader)? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Reports what is missing as damage, and tells whether the next step can follow at once.
@@ -78,7 +93,7 @@ impl CompletenessCheck {
         {
             let is_intact = match segment {
                 _ if self.step_item_count >= ITEMS_PER_STEP => None,
-                Segment::Manifests(number) => Some(self.check_manifests(reader, number)?),
+                Segment::Manifests(number) => self.check_manifests(reader, number)?,
                 Segment::Chunks(number) => self.check_chunks(reader, number)?,
             };
             let Some(is_intact) = is_intact else { return Ok(true) };
@@ -89,29 +104,42 @@ impl CompletenessCheck {
     }
 
     /// Tells whether `segment` holds all its manifests, and the log a certificate for each.
-    fn check_manifests(&mut self, reader: &StoreReader, segment: u64) -> Result<bool> {
+    /// `None` means that the step ended before that was known.
+    fn check_manifests(&mut self, reader: &StoreReader, segment: u64) -> Result<Option<bool>> {
         let (manifests, base) = (&reader.shared.manifests, reader.get_pruned_through());
         let (first, segment_last) = manifest_log::get_segment_numbers(segment).into_inner();
         let last = segment_last.min(self.last.number);
-        manifests.adopt_segment(segment)?;
-        if last <= base || manifests.is_sealed(segment, base)? {
-            return Ok(true);
+        let mut scan = match self.scan.take() {
+            _ if last <= base => return Ok(Some(true)),
+            Some(scan) => scan,
+            None => {
+                manifests.adopt_segment(segment)?;
+                if manifests.is_sealed(segment, base)? {
+                    return Ok(Some(true));
+                }
+                SegmentScan { next: first.max(base.next()), chunk_count: 0, is_intact: true }
+            }
+        };
+        let step_last = last.min(CheckpointNumber(scan.next.0 + ITEMS_PER_STEP));
+        self.step_item_count += step_last.0 - scan.next.0;
+        scan.is_intact &= check_certificates(reader, scan.next, step_last)?;
+        if step_last < last {
+            self.scan = Some(SegmentScan { next: step_last.next(), ..scan });
+            return Ok(None);
         }
-        self.step_item_count += last.0 - first.0;
-        let is_intact = check_certificates(reader, first, last)?;
-        if is_intact {
+        if scan.is_intact {
             sync_repairs(reader)?;
             if last == segment_last {
                 ignore_disk_full(manifests.write_seal(segment, base))?;
             }
         }
-        Ok(is_intact)
+        Ok(Some(scan.is_intact))
     }
 
     /// Tells whether `segment` holds all its chunks; `None` if the step ends before that is known.
     fn check_chunks(&mut self, reader: &StoreReader, segment: u64) -> Result<Option<bool>> {
         let (chunks, base) = (&reader.shared.chunks, reader.get_index().base);
-        let scan = self.chunk_scan.take();
+        let scan = self.scan.take();
         if !chunk_log::list_segments(&base, &self.last).contains(&segment) {
             return Ok(Some(true));
         }
@@ -130,21 +158,31 @@ impl CompletenessCheck {
                 }
                 let first = self.find_first_checkpoint(reader, segment, sealed_through);
                 let Some(next) = skip_unavailable(first)? else { return Ok(Some(false)) };
-                ChunkScan { next, is_intact: true }
+                SegmentScan { next, chunk_count: 0, is_intact: true }
             }
         };
-        scan.next = scan.next.max(base.number.next());
+        if scan.next <= base.number {
+            (scan.next, scan.chunk_count) = (base.number.next(), 0);
+        }
         while self.step_item_count < ITEMS_PER_STEP {
             let Some(manifest) = skip_unavailable(reader.require_manifest(scan.next))? else {
                 return Ok(Some(false));
             };
-            self.step_item_count += 1 + manifest.chunks.len() as u64;
-            for slot in ChunkSlot::list_slots(&manifest) {
-                if slot.get_segment() == segment && chunks.read_uncached(&slot)?.is_none() {
+            let slots =
+                ChunkSlot::list_slots(&manifest).filter(|slot| slot.get_segment() == segment);
+            for slot in slots.skip(scan.chunk_count) {
+                if self.step_item_count >= ITEMS_PER_STEP {
+                    self.scan = Some(scan);
+                    return Ok(None);
+                }
+                self.step_item_count += 1 + u64::from(slot.descriptor.byte_count) / BYTES_PER_ITEM;
+                scan.chunk_count += 1;
+                if chunks.read_uncached(&slot)?.is_none() {
                     reader.report_missing(Damage::Chunk(slot.position));
                     scan.is_intact = false;
                 }
             }
+            self.step_item_count += 1;
             if !chunk_log::list_segments(&manifest.header, &self.last).contains(&segment) {
                 if scan.is_intact {
                     sync_repairs(reader)?;
@@ -154,9 +192,9 @@ impl CompletenessCheck {
                 }
                 return Ok(Some(scan.is_intact));
             }
-            scan.next = scan.next.next();
+            (scan.next, scan.chunk_count) = (scan.next.next(), 0);
         }
-        self.chunk_scan = Some(scan);
+        self.scan = Some(scan);
         Ok(None)
     }
 

@@ -173,7 +173,8 @@ impl ManifestLog {
         Ok(seal.is_some_and(|(seal_base, seal_offset)| seal_base <= base && seal_offset == offset))
     }
 
-    /// Seals `segment`, all of whose manifests after `base` are durable.
+    /// Seals `segment`, all of whose manifests after `base` are durable. The seal is not synced, since
+    /// its loss only makes the next start verify the segment.
     pub(super) fn write_seal(&self, segment: u64, base: CheckpointNumber) -> Result<()> {
         if self.is_sealed(segment, base)? {
             return Ok(());
@@ -189,7 +190,6 @@ impl ManifestLog {
             let file = self.open_for_append(segment, table)?;
             let (offset, mut bytes) = (file.get_length()?, Vec::new());
             table.codec.encode_record(&mut bytes, SEAL_TAG, &encode(&(base, offset)));
-            self.unsynced.lock().add_file(file.clone());
             file.write_at(offset, &bytes)
         })
     }

@@ -100,7 +100,7 @@ impl StoreWriter {
             self.commit_while(Self::is_waiting_for_commit)?;
         }
         self.commit_while(Self::has_uncommitted)?;
-        self.completeness.run_step(&self.reader)?;
+        self.completeness.run_initial_steps(&self.reader)?;
         self.get_marker().write_file(&self.reader.shared.directory)
     }
 

@@ -218,3 +218,15 @@ fn a_start_reads_no_sealed_segment_and_the_scrub_resumes_across_restarts() {
     }
     assert!(matches!(damage[..], [Damage::Chunk(_), ..]), "{damage:?}");
 }
+
+#[test]
+fn a_step_of_the_check_reads_at_most_two_mib() {
+    let (history, disk) = (&*MULTI_SEGMENT_HISTORY, MemoryFileSystem::new(1));
+    Node::open_synced(&disk, history);
+    let (mut node, mut step_count) = (Node::open(&disk, history).unwrap(), 0);
+    while !node.writer.is_history_complete() {
+        node.writer.run_maintenance().unwrap();
+        step_count += 1;
+    }
+    assert!(step_count >= 64 / 2, "{step_count} steps verified an unsealed segment of 64 MiB");
+}
