@@ -3,13 +3,25 @@
 **Found by** an independent tester (a model). 300 requests of 48 KB, each with saved updates of 250 checkpoints, added
 1.2 to 1.4 GiB.
 
-**Cause.** A reply was charged to its client only once all its proofs were built.
+**Cause.** A reply was charged to its client only once all its proofs were built. The unused capacity of its JSON buffer,
+up to its length again, was never charged.
 
-**Fix.** Each proof is charged before the next is read.
+**Fix.** Each proof is charged before the next is read, and a charged buffer is shrunk to its length.
 
-**Test.** `no_proof_is_read_beyond_the_share_of_its_client`, a unit test of the new function.
+**Tests.** `no_proof_is_read_beyond_the_share_of_its_client` and `shrunk_json_reply_has_no_unused_capacity`, unit tests of the new functions.
 
 **Cost.** Such a client gets 429 sooner.
 
-The same load now added 507 MiB (one run, a development build). That is above the 384 MiB that a client can be charged.
-The rest was not traced; the JSON copy of a finished reply, caches and the allocator are not charged.
+**Measurements.** Growth of peak resident memory under the same load, one run each of a development build on a busy machine.
+Immediate purging is `_RJEM_MALLOC_CONF=dirty_decay_ms:0,muzzy_decay_ms:0,thp:never`.
+
+| Build | Allocator | Growth | Requests that ended with 503 |
+|---|---|---|---|
+| Proofs charged | Default | 504 MiB | 0 |
+| Proofs charged | Immediate purging | 370 MiB | 103 |
+| Buffers also shrunk | Immediate purging | 384 MiB | 81 |
+
+So what exceeds a client's 384 MiB appears to be freed memory and huge pages that jemalloc keeps, although the runs with
+purging completed fewer requests. Shrinking made no measurable difference here. This load can be charged at most 269 MiB, so over
+100 MiB of the growth is uncharged. It was not attributed; candidates are the store's bounded caches, connection buffers,
+each request's parsed results, and one JSON copy per HTTP thread.

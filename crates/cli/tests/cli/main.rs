@@ -14,6 +14,7 @@ mod genesis;
 mod health;
 mod history;
 mod http_framing;
+mod hung_reads;
 mod incomplete_copy;
 mod legacy_root;
 mod partition;

@@ -89,7 +89,7 @@ impl Process {
 }
 
 /// Replaces the file at `path` by a FIFO, which blocks its reader, and returns the file's content.
-fn replace_with_fifo(path: &Path) -> Vec<u8> {
+pub fn replace_with_fifo(path: &Path) -> Vec<u8> {
     let content = fs::read(path).unwrap();
     fs::remove_file(path).unwrap();
     mkfifoat(CWD, path, Mode::RUSR | Mode::WUSR).unwrap();

@@ -69,7 +69,7 @@ impl Caller {
         // The line of even the largest checkpoint must fit, or no stream could pass it.
         let byte_count = bytes.len().min(MAX_TOTAL_REPLY_BYTES / 8);
         let permit = self.acquire_permit(&self.limits.reply_bytes, byte_count, "reply buffers")?;
-        Ok(Bytes::from_owner(ChargedReply { bytes, _permit: permit }))
+        Ok(Bytes::from_owner(ChargedReply { bytes: shrink_buffer(bytes), _permit: permit }))
     }
 
     /// Runs `read` on a blocking thread, in turn with the reads of other clients.
@@ -119,6 +119,11 @@ impl Caller {
     }
 }
 
+/// Frees the unused capacity of `bytes`, which is not charged and can equal its length.
+fn shrink_buffer(bytes: Bytes) -> Bytes {
+    Vec::from(bytes).into_boxed_slice().into()
+}
+
 struct ChargedReply {
     bytes: Bytes,
     _permit: Permit,
@@ -127,5 +132,21 @@ struct ChargedReply {
 impl AsRef<[u8]> for ChargedReply {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Json, body::to_bytes, response::IntoResponse};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn shrunk_json_reply_has_no_unused_capacity() {
+        let body = Json("x".repeat(100_000)).into_response().into_body();
+        let buffer = to_bytes(body, usize::MAX).await.unwrap().try_into_mut().unwrap();
+        assert!(buffer.capacity() > 150_000, "the capacity is {}", buffer.capacity());
+        let buffer = shrink_buffer(buffer.freeze()).try_into_mut().unwrap();
+        assert_eq!((buffer.len(), buffer.capacity()), (100_002, 100_002));
     }
 }

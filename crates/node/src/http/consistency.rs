@@ -11,7 +11,7 @@ use super::{
 use crate::health::describe_fork;
 
 /// How long a read waits for its consistency before the answer is `behind`.
-const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl ApiState {
     /// Completes once the store satisfies `consistency`. The store only advances, so it still does

@@ -16,15 +16,16 @@ use quorumsync_client::api::{
 };
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{AccountId, CheckpointNumber};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    caller::Caller, client_input::ClientInput, error::HttpResult, extract::Query,
-    fair_limit::Permit, proxy_headers::NO_BUFFERING, updates::create_record,
+    caller::Caller, client_input::ClientInput, consistency::CONSISTENCY_TIMEOUT, error::HttpResult,
+    extract::Query, fair_limit::Permit, proxy_headers::NO_BUFFERING, updates::create_record,
 };
 
-/// With no new checkpoint for about this long, the stream ends with `behind`.
-const STALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// If the next checkpoint is not stored and read within this time, the stream ends with `behind`.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Follow the ledger, one line of JSON per checkpoint.
 ///
@@ -56,7 +57,7 @@ pub(super) async fn stream_checkpoints(
         with_proof: query.proof,
     });
     // Read before the reply starts, so that a failure has its own status code.
-    let first_line = source.read_line(first).await?;
+    let first_line = source.read_line(first, Instant::now() + STALL_TIMEOUT).await?;
     let cursor = LineCursor { source, next: first.next(), read_ahead: VecDeque::new() };
     let later_lines = stream::unfold(Some(cursor), async |cursor| {
         let mut cursor = cursor?;
@@ -90,10 +91,10 @@ struct PendingLine {
 impl LineCursor {
     async fn take_line(&mut self) -> HttpResult<Bytes> {
         self.source.caller.check_token()?;
-        let number = self.next;
+        let (number, deadline) = (self.next, Instant::now() + STALL_TIMEOUT);
         self.next = number.next();
         let task = self.read_ahead.pop_front().map(|line| line.task);
-        self.start_read_ahead();
+        self.start_read_ahead(deadline);
         // The cause of an early failure may have passed, so that read is repeated.
         if let Some(task) = task {
             match task.await {
@@ -104,17 +105,17 @@ impl LineCursor {
         }
         // After a timeout, `read_line` reports the cause.
         let watermark = self.source.caller.sync.wait_for_watermark(number);
-        let _ = tokio::time::timeout(STALL_TIMEOUT, watermark).await;
-        self.source.read_line(number).await
+        let _ = timeout_at(deadline - CONSISTENCY_TIMEOUT, watermark).await;
+        self.source.read_line(number, deadline).await
     }
 
-    fn start_read_ahead(&mut self) {
+    fn start_read_ahead(&mut self, deadline: Instant) {
         let caller = &self.source.caller;
         let first = self.next.0 + self.read_ahead.len() as u64;
         for number in (first..=caller.context.store.get_stored_through().0).map(CheckpointNumber) {
             let Some(permit) = caller.try_acquire_read_ahead_permit() else { break };
             let source = self.source.clone();
-            let task = tokio::spawn(async move { source.read_line(number).await });
+            let task = tokio::spawn(async move { source.read_line(number, deadline).await });
             self.read_ahead
                 .push_back(PendingLine { task: AbortOnDropHandle::new(task), _permit: permit });
         }
@@ -129,13 +130,22 @@ struct EventSource {
 }
 
 impl EventSource {
-    async fn read_line(self: &Arc<Self>, number: CheckpointNumber) -> HttpResult<Bytes> {
+    async fn read_line(
+        self: &Arc<Self>,
+        number: CheckpointNumber,
+        deadline: Instant,
+    ) -> HttpResult<Bytes> {
         self.caller.wait_for_consistency(Consistency::AsOf(number)).await?;
         let source = self.clone();
         let line = self
             .caller
             .read_store(move |store| Ok(encode_line(&source.read_event(store, number)?)));
-        self.caller.charge_reply(line.await?)
+        let line = timeout_at(deadline, line).await.map_err(|_| {
+            self.caller.create_behind_error(format!(
+                "checkpoint {number} was not read within {STALL_TIMEOUT:?}"
+            ))
+        })?;
+        self.caller.charge_reply(line?)
     }
 
     fn read_event(
@@ -159,6 +169,5 @@ impl EventSource {
 fn encode_line(event: &StreamEvent) -> Bytes {
     let mut line = serde_json::to_vec(event).expect("every map in an event has string keys");
     line.push(b'\n');
-    // The unused capacity would not be charged.
-    line.into_boxed_slice().into()
+    line.into()
 }

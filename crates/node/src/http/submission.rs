@@ -180,7 +180,7 @@ async fn collect_proofs(
 ) -> HttpResult<Vec<Base64>> {
     let mut proofs = Vec::new();
     for read in reads {
-        proofs.push(Base64(charge_reply(read.await?.into_boxed_slice().into())?));
+        proofs.push(Base64(charge_reply(read.await?.into())?));
     }
     Ok(proofs)
 }
