@@ -68,6 +68,7 @@ struct RecordLocation {
 }
 
 /// The offsets of one segment's records.
+#[derive(Clone)]
 struct SegmentTable {
     codec: RecordCodec,
     has_header: bool,
@@ -78,7 +79,10 @@ struct SegmentTable {
 pub(super) struct ManifestLog {
     directory: DataDirectory,
     last_number: AtomicU64,
-    /// Held while a segment is scanned or appended to, so a table never misses a record.
+    /// Held while a segment or its table changes, so a table never misses a record. It is locked
+    /// before `tables`.
+    update_lock: Mutex<()>,
+    /// Never held during a write, so a hung write blocks no read of an intact record.
     tables: Mutex<BTreeMap<u64, SegmentTable>>,
     entries: Cache<CheckpointNumber, ManifestEntry>,
     unsynced: Mutex<UnsyncedFiles>,
@@ -97,6 +101,7 @@ impl ManifestLog {
         let log = Self {
             directory: directory.clone(),
             last_number: AtomicU64::new(snapshot_number.0),
+            update_lock: Mutex::default(),
             tables: Mutex::default(),
             entries: Cache::new(ENTRY_CACHE_BYTES),
             unsynced: Mutex::default(),
@@ -130,9 +135,12 @@ impl ManifestLog {
             .chunk_by(|left, right| get_manifest_segment(left) == get_manifest_segment(right))
         {
             let segment = get_manifest_segment(&manifests[0]);
-            self.with_table(segment, |table| {
+            let appended_numbers = self.update_table(segment, |table| {
                 self.append_records(segment, table, manifests, window.certificate())
             })?;
+            for number in appended_numbers {
+                self.entries.remove(number);
+            }
         }
         self.last_number.fetch_max(window.last_number().0, Ordering::Release);
         Ok(())
@@ -146,6 +154,7 @@ impl ManifestLog {
     /// Removes the segments that hold no checkpoint after `base`.
     pub(super) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {
         let first = get_segment(base.next());
+        let _update_guard = self.update_lock.lock();
         self.tables.lock().retain(|&segment, _| segment >= first);
         self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
     }
@@ -181,7 +190,7 @@ impl ManifestLog {
         }
         // A new scan shows whether the file has lost records since they were appended.
         self.unload_segment(segment);
-        self.with_table(segment, |table| {
+        self.update_table(segment, |table| {
             let (first, last) = get_segment_numbers(segment).into_inner();
             let mut numbers = (first.max(base.next()).0..=last.0).map(CheckpointNumber);
             if !numbers.all(|number| table.locations.contains_key(&number)) {
@@ -200,7 +209,15 @@ impl ManifestLog {
             return Ok(Some(entry));
         }
         Ok(self.read_from_disk(number)?.map(|(entry, byte_count)| {
-            self.entries.insert(number, entry.clone(), byte_count);
+            let tables = self.tables.lock();
+            let location =
+                tables.get(&get_segment(number)).and_then(|table| table.locations.get(&number));
+            // A concurrent append may have added the certificate that `entry` lacks.
+            let is_superseded = entry.signatures.is_empty()
+                && location.is_some_and(|location| location.has_certificate);
+            if !is_superseded {
+                self.entries.insert(number, entry.clone(), byte_count);
+            }
             entry
         }))
     }
@@ -229,7 +246,7 @@ impl ManifestLog {
             return Ok(Some((entry, range.len())));
         }
         self.entries.remove(number);
-        self.with_table(segment, |table| {
+        self.update_table(segment, |table| {
             table.has_failed_read |= has_failed_read;
             if table.locations.get(&number) == location.as_ref() {
                 table.locations.remove(&number);
@@ -240,16 +257,31 @@ impl ManifestLog {
 
     /// Makes the next read scan `segment` again, which also checks its header.
     pub(super) fn unload_segment(&self, segment: u64) {
+        let _update_guard = self.update_lock.lock();
         self.tables.lock().remove(&segment);
+    }
+
+    /// Runs `update` on a copy of the table of `segment`, while reads use the original. The copy
+    /// also replaces it after an error, since `update` may have changed the file by then.
+    fn update_table<T>(
+        &self,
+        segment: u64,
+        update: impl FnOnce(&mut SegmentTable) -> Result<T>,
+    ) -> Result<T> {
+        let _update_guard = self.update_lock.lock();
+        let mut table = self.with_table(segment, |table| Ok(table.clone()))?;
+        let result = update(&mut table);
+        self.tables.lock().insert(segment, table);
+        result
     }
 
     fn with_table<T>(
         &self,
         segment: u64,
-        access: impl FnOnce(&mut SegmentTable) -> Result<T>,
+        access: impl FnOnce(&SegmentTable) -> Result<T>,
     ) -> Result<T> {
         let mut tables = self.tables.lock();
-        if let Some(table) = tables.get_mut(&segment) {
+        if let Some(table) = tables.get(&segment) {
             return access(table);
         }
         if tables.len() >= MAX_LOADED_SEGMENTS {
@@ -279,13 +311,14 @@ impl ManifestLog {
         Ok(table)
     }
 
+    /// Returns the numbers of the checkpoints whose records it appended.
     fn append_records(
         &self,
         segment: u64,
         table: &mut SegmentTable,
         manifests: &[Manifest],
         certificate: &Certificate,
-    ) -> Result<()> {
+    ) -> Result<Vec<CheckpointNumber>> {
         let file = self.open_for_append(segment, table)?;
         let end = file.get_length()? as usize;
         let (mut bytes, mut records) = (Vec::new(), Vec::new());
@@ -308,11 +341,12 @@ impl ManifestLog {
         // Even a failed write can leave whole records, which a later scan counts as held.
         self.unsynced.lock().add_file(file);
         result?;
+        let mut numbers = Vec::new();
         for (number, tag, range) in records {
             table.add_record(tag, range);
-            self.entries.remove(number);
+            numbers.push(number);
         }
-        Ok(())
+        Ok(numbers)
     }
 
     /// Opens a segment, and writes its header if the file is new, damaged or was removed.

@@ -6,6 +6,7 @@ mod damage;
 mod directory;
 mod evidence;
 mod history;
+mod hung_writes;
 mod legacy_root;
 mod node;
 mod oracle;
