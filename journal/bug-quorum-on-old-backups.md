@@ -33,3 +33,6 @@ file system must keep inode numbers. Each checkpoint costs one rename.
 quorum after a power loss at the time of the copies, with f authorities silent. Wall clocks differ no more than after a long outage.
 The second case must resume, so the first does too. A second `init` equals a first start in the same way, and a backup without an
 anchor equals an upgrade. `quorum_on_block_level_copies_*` is the expected failure.
+
+**Open.** A later tester (a model) forked the ledger with a second `init` beside a mirror whose dial hung, because an empty store
+waits only 3 s. No fix has been tried. `quorum_after_a_second_init_waits_*` is the expected failure.

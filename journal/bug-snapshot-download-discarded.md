@@ -11,3 +11,6 @@ authorities offer the snapshot, a part may take 120 s: an honest source delivers
 **Test.** `slow_snapshot_download_transfers_each_part_once`.
 
 **Cost.** The advertised positions of key parts changed, which is part of peer protocol version 5.
+
+**Open.** A later tester (a model) showed that one connection reset still discards a slow download: the disconnect shortens the stall
+timeout to 8 s, which is counted from the last part. No fix has been tried. `slow_snapshot_download_survives_a_connection_reset` is the expected failure.

@@ -171,6 +171,17 @@ fn quorum_on_stale_disks_waits_for_a_mirror_whose_connection_attempt_hangs() {
     assert_halted(0, run_plan(&plan).violation);
 }
 
+/// An expected failure: see journal/bug-quorum-on-old-backups.md.
+#[test]
+#[should_panic(expected = "two different checkpoints")]
+fn quorum_after_a_second_init_waits_for_a_mirror_whose_connection_attempt_hangs() {
+    let mut plan = Plan::generate_fault_free(0, 4, 1);
+    add_fault(&mut plan, 13_000, FaultAction::Partition(vec![4]));
+    add_actions(&mut plan, 13_000, 0..4, &[WipeDisk, Initialize, Start]);
+    add_fault(&mut plan, 21_000, FaultAction::Partition(Vec::new()));
+    assert_halted(0, run_plan(&plan).violation);
+}
+
 /// Runs four authorities and a mirror under the faults that `add_faults` adds from the given time on.
 fn run_unfencing(seed: u64, add_faults: impl Fn(&mut Plan, u64)) -> Option<Violation> {
     let mut plan = Plan { allows_unfence_losses: true, ..Plan::generate_fault_free(seed, 4, 1) };

@@ -182,6 +182,11 @@ impl Cluster {
         }
     }
 
+    pub fn reset_connections(&mut self, id: NodeId) {
+        let action = FaultAction::Host(self.get_host_index(id), HostAction::ResetConnections);
+        self.simulation.apply_fault(action).unwrap();
+    }
+
     /// Makes the node's disk crash after `mutation_count` further writes, which stops its process.
     pub fn schedule_crash(&mut self, id: NodeId, mutation_count: u64) {
         let action = HostAction::FailDisk {

@@ -1,8 +1,9 @@
-//! Frames that a faulty feed root signs.
+//! Frames and sketches from a faulty feed root.
 
 use std::sync::Arc;
 
 use quorumsync_types::{FeedFrame, IncidentKind, Message, SyncMessage};
+use rand::Rng;
 
 use crate::{Fault, MILLISECOND, SECOND, cluster::Cluster, mirror};
 
@@ -38,4 +39,28 @@ fn root_that_signs_updates_outside_their_commitment_is_proven_faulty() {
         [root],
         "no proof against the feed root"
     );
+}
+
+#[test]
+fn sketch_with_extreme_counts_falls_back_to_chunks() {
+    const CELL_BYTES: usize = 44;
+    let mut cluster = Cluster::start_with_feed(3, 1);
+    let root = cluster.get_status(mirror(0)).feed_parent.unwrap();
+    cluster.one_way_delay = 20 * MILLISECOND;
+    let certified = cluster.chain.create_batch(1_000);
+    let mut published = certified.clone();
+    published.updates.pop();
+    cluster.publish_batch(&published);
+    cluster.certify_batches(vec![certified]);
+    let checkpoint = cluster.chain.get_header().number;
+    // One of these arrives between the request for the smallest sketch and its true reply.
+    for _ in 0..40 {
+        let mut cells = vec![0; 32 * CELL_BYTES];
+        cluster.rng.fill_bytes(&mut cells);
+        let sketch = SyncMessage::Sketch { checkpoint, cells: cells.into() };
+        cluster.send_message(root, mirror(0), Message::Sync(sketch));
+        cluster.run_for(10 * MILLISECOND);
+    }
+    assert_eq!(cluster.get_counters(mirror(0)).sketches_failed, 1);
+    cluster.wait_until_current(mirror(0), 2 * SECOND);
 }

@@ -31,10 +31,11 @@ fn mirror_on_a_slow_link_catches_up_at_most_of_its_rate() {
     }
 }
 
-#[test]
-fn slow_snapshot_download_transfers_each_part_once() {
-    const KEY_BYTES: usize = 4 * MAX_CHUNK_BYTES;
-    const SNAPSHOT_BYTES: usize = KEY_BYTES + KEY_BYTES / size_of::<PublicKey>() * size_of::<u64>();
+const KEY_BYTES: usize = 4 * MAX_CHUNK_BYTES;
+const SNAPSHOT_BYTES: usize = KEY_BYTES + KEY_BYTES / size_of::<PublicKey>() * size_of::<u64>();
+
+/// Returns one authority with a snapshot of `SNAPSHOT_BYTES`, and three stopped mirrors.
+fn start_with_snapshot() -> Cluster {
     let mut cluster = Cluster::start_with_segments(2, 1, 3, SEGMENT_BYTES);
     (0..3).for_each(|id| cluster.stop_node(mirror(id)));
     for _ in 0..KEY_BYTES / size_of::<PublicKey>() / 4096 {
@@ -45,6 +46,12 @@ fn slow_snapshot_download_transfers_each_part_once() {
     }
     cluster.create_history(400, 0);
     cluster.run_for(5 * SECOND);
+    cluster
+}
+
+#[test]
+fn slow_snapshot_download_transfers_each_part_once() {
+    let mut cluster = start_with_snapshot();
     let cases = [(64_000, 1_000_000), (1_000_000, 16_000), (20_000, 1_000_000)];
     for (id, (served_rate, link_rate)) in (0..).map(mirror).zip(cases) {
         cluster.stop_node(authority(0));
@@ -64,4 +71,38 @@ fn slow_snapshot_download_transfers_each_part_once() {
         assert!(expected_bytes.contains(&served_bytes), "{case}: {served_bytes}");
         cluster.stop_node(id);
     }
+}
+
+#[test]
+#[should_panic(expected = "the download started again")]
+fn slow_snapshot_download_survives_a_connection_reset() {
+    let mut cluster = start_with_snapshot();
+    cluster.get_replica(SLOW).downlink_bytes_per_second = Some(16_000);
+    cluster.get_replica(SLOW).starts_from_snapshot = true;
+    cluster.start_node(SLOW);
+    // Each part takes 16.4 s, so one remains, of which 12 s have arrived.
+    cluster.run_for(79 * SECOND);
+    cluster.reset_connections(SLOW);
+    assert!(cluster.read_current(SLOW, 60 * SECOND).is_some(), "the download started again");
+}
+
+#[test]
+#[should_panic(expected = "the fast source was not used")]
+fn slow_authorities_do_not_keep_a_mirror_from_a_fast_source() {
+    let mut cluster = Cluster::start_with_segments(1, 4, 1, SEGMENT_BYTES);
+    cluster.stop_node(SLOW);
+    cluster.create_history(40, 500);
+    cluster.run_for(3 * SECOND);
+    (0..2).for_each(|index| cluster.get_replica(authority(index)).uplink_bytes_per_second = 4_000);
+    (2..4).for_each(|index| cluster.stop_node(authority(index)));
+    cluster.start_node(SLOW);
+    cluster.run_for(40 * SECOND);
+    (2..4).for_each(|index| cluster.start_node(authority(index)));
+    let last = cluster.chain.get_header().number;
+    let has_caught_up =
+        |cluster: &Cluster| cluster.get_process(SLOW).store.get_stored_through() == last;
+    assert!(
+        cluster.run_until(20 * SECOND, has_caught_up).is_some(),
+        "the fast source was not used"
+    );
 }

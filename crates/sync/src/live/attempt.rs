@@ -136,7 +136,7 @@ impl Attempt {
     /// Tells whether the last sketch was too full to be sure to decode, which a wrong guess explains.
     pub fn is_sketch_overloaded(&self) -> bool {
         let SummaryKind::Sketch(cell_count) = self.summary_kind else { return false };
-        self.correction.is_none() && 4 * self.estimated_difference_count > cell_count.get()
+        self.correction.is_none() && self.estimated_difference_count > cell_count.get() / 4
     }
 
     /// Tells whether a failed sketch was merely too small, and a digest list would save enough bytes
