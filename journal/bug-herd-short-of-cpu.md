@@ -24,3 +24,5 @@ the process that waited. The delay of polls read as zero at first too: a new pee
 **Not confirmed on real processes.** All runs shared their cores with other work, and none met the scenario's limits. With the timers' lateness
 alone, 35 of 40 mirrors were current 29 s after the return, and then relapsed. In one run of the whole fix the ledger itself stalled. In
 another, at a load average of up to 100, no mirror stayed current, nor did any with `ab818bb` at the same time.
+On two cores of its own, the scenario overloads the authorities too: with this fix and with `c4975ef` alike, the ledger made about one
+checkpoint in 2 s, and no sampled moment had a current mirror. It needs more cores or less load before it can tell versions apart.
