@@ -23,8 +23,9 @@ pub const ARRIVAL_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct ArrivalReporter<'a> {
     link: &'a Link,
     inbound: &'a dyn Inbound,
-    /// What the socket has read since `interval_start`.
-    unreported_bytes: Arc<AtomicUsize>,
+    socket_bytes: Arc<AtomicUsize>,
+    /// The value of `socket_bytes` at `interval_start`, or at the start of the frame.
+    start_bytes: usize,
     /// `None` until a read waits within a frame.
     interval_start: Option<Instant>,
     /// Each event holds a clone, so that at most one is queued.
@@ -32,13 +33,13 @@ pub(crate) struct ArrivalReporter<'a> {
 }
 
 impl<'a> ArrivalReporter<'a> {
-    pub fn new(link: &'a Link, inbound: &'a dyn Inbound, counter: Arc<AtomicUsize>) -> Self {
+    pub fn new(link: &'a Link, inbound: &'a dyn Inbound, socket_bytes: Arc<AtomicUsize>) -> Self {
         let (interval_start, event_guard) = Default::default();
-        Self { link, inbound, unreported_bytes: counter, interval_start, event_guard }
+        Self { link, inbound, socket_bytes, start_bytes: 0, interval_start, event_guard }
     }
 
     pub fn start_frame(&mut self) {
-        self.unreported_bytes.store(0, Ordering::Relaxed);
+        self.start_bytes = self.socket_bytes.load(Ordering::Relaxed);
         self.interval_start = None;
     }
 
@@ -57,7 +58,7 @@ impl<'a> ArrivalReporter<'a> {
 
     fn report_bytes(&mut self) {
         let Link { peer, lane, .. } = *self.link;
-        let byte_count = self.unreported_bytes.load(Ordering::Relaxed);
+        let byte_count = self.socket_bytes.load(Ordering::Relaxed) - self.start_bytes;
         if byte_count == 0 || lane == Lane::Control {
             return;
         }
@@ -74,7 +75,7 @@ impl<'a> ArrivalReporter<'a> {
                 lease,
             });
         }
-        self.unreported_bytes.store(0, Ordering::Relaxed);
+        self.start_bytes += byte_count;
         self.interval_start = Some(Instant::now());
     }
 }

@@ -17,10 +17,12 @@ use tokio::{
 use crate::{
     ConnectionError, Inbound,
     arrival::ArrivalReporter,
+    error::catch_panic,
     frame::{Frame, read_body, read_length},
     handshake::Stream,
     link::{ConnectionHandle, Direction, Link, QueuedFrame},
     liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, STALL_TIMEOUT},
+    overhead::OverheadLimit,
     processes::PeerProcess,
     transport::Endpoint,
 };
@@ -52,7 +54,7 @@ pub(crate) async fn run_connection(
         biased;
         () = connection.closed.cancelled() => None,
         () = permit.process.replaced.cancelled() => None,
-        Err(error) = exchange_frames(link, &connection, stream, inbound) => Some(error),
+        Err(error) = catch_panic(exchange_frames(link, &connection, stream, inbound)) => Some(error),
     };
     link.remove_connection(&connection, inbound);
     let Some(error) = error else { return };
@@ -76,8 +78,10 @@ async fn exchange_frames(
     inbound: &dyn Inbound,
 ) -> Result<Infallible, ConnectionError> {
     stream.get_mut().0.configure_for_lane(link.lane)?;
-    let reporter = ArrivalReporter::new(link, inbound, stream.get_ref().0.read_counter.clone());
+    let socket_bytes = stream.get_ref().0.read_counter.clone();
+    let reporter = ArrivalReporter::new(link, inbound, socket_bytes.clone());
     let (reader, writer) = tokio::io::split(&mut stream);
+    let reader = OverheadLimit::new(reader, socket_bytes);
     let Err(error) = tokio::select! {
         result = receive_messages(link, reader, inbound, reporter) => result,
         result = send_frames(link, connection, writer) => Ok(result?),

@@ -17,6 +17,7 @@ use tokio::{
 use crate::{
     ConnectionError,
     connection::{ConnectionPermit, run_connection},
+    error::catch_panic,
     handshake::{AuthenticatedPeer, Stream},
     link::{Direction, Link},
     liveness::STALL_TIMEOUT,
@@ -54,7 +55,7 @@ pub(crate) fn draw_redial_delay(
 
 /// Returns how long the connection lasted.
 async fn dial_and_serve(endpoint: &Endpoint, link: &Link) -> Duration {
-    match dial_peer(endpoint, link).await {
+    match catch_panic(dial_peer(endpoint, link)).await {
         Ok((stream, permit)) => {
             endpoint.peers.retain_peer(link.peer);
             let connected_at = Instant::now();

@@ -3,10 +3,12 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    panic::AssertUnwindSafe,
     time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::FutureExt;
 use quorumsync_types::{InvalidData, Lane, LedgerId, NodeId};
 use thiserror::Error;
 
@@ -61,6 +63,8 @@ pub(crate) enum ConnectionError {
     WrongLane { expected: Lane, actual: Lane },
     #[error("a message with tag {tag} is allowed only between authorities")]
     WrongRole { tag: u8 },
+    #[error("the connection's task panicked; the log has the message")]
+    Panicked,
     #[error(transparent)]
     Invalid(#[from] InvalidData),
 }
@@ -82,8 +86,17 @@ impl ConnectionError {
             | Self::FrameTooLarge { .. }
             | Self::WrongLane { .. }
             | Self::WrongRole { .. }
+            | Self::Panicked
             | Self::Invalid(_) => FailureKind::Mismatch,
         };
         PeerFailure { kind, detail: self.to_string() }
     }
+}
+
+/// Makes a panic end only the connection, so that its link can open another. Exiting instead would let
+/// a peer that finds such a bug stop every node.
+pub(crate) async fn catch_panic<T>(
+    task: impl Future<Output = Result<T, ConnectionError>>,
+) -> Result<T, ConnectionError> {
+    AssertUnwindSafe(task).catch_unwind().await.unwrap_or(Err(ConnectionError::Panicked))
 }

@@ -20,6 +20,7 @@ mod limits;
 mod link;
 mod listener;
 mod liveness;
+mod overhead;
 mod peer_table;
 mod processes;
 #[cfg(target_os = "linux")]

@@ -8,6 +8,7 @@ mod duplicates;
 mod failures;
 mod frames;
 mod lifecycle;
+mod panics;
 mod proxy;
 mod records;
 mod roles;
@@ -53,13 +54,7 @@ impl TestNode {
         shared_descriptor_count: usize,
     ) -> Self {
         let (sender, events) = unbounded_channel();
-        let config = TransportConfig {
-            identity: Arc::new(ledger.derive_identity(node)),
-            committee: ledger.committee.clone(),
-            listen_address: SocketAddr::from((Ipv4Addr::LOCALHOST, 0)),
-            source_address: None,
-            shared_descriptor_count,
-        };
+        let config = create_config(ledger, node, shared_descriptor_count);
         Self { transport: Transport::start(config, Arc::new(sender)).unwrap(), events }
     }
 
@@ -120,6 +115,20 @@ impl TestNode {
         let envelope = self.receive_envelope().await;
         assert_eq!((envelope.sender, envelope.message), (sender, Message::Probe { nonce }));
         envelope.lease
+    }
+}
+
+fn create_config(
+    ledger: &TestLedger,
+    node: NodeId,
+    shared_descriptor_count: usize,
+) -> TransportConfig {
+    TransportConfig {
+        identity: Arc::new(ledger.derive_identity(node)),
+        committee: ledger.committee.clone(),
+        listen_address: SocketAddr::from((Ipv4Addr::LOCALHOST, 0)),
+        source_address: None,
+        shared_descriptor_count,
     }
 }
 

@@ -62,3 +62,33 @@ async fn connection_continues_after_key_updates_in_both_directions() {
         assert_eq!(read_body(&mut stream, byte_count).await.unwrap(), expected);
     }
 }
+
+/// Records of one byte have the same effect as padding, which rustls cannot send.
+#[tokio::test]
+async fn tls_overhead_is_read_at_a_limited_rate() {
+    let (mut server, mut stream) = connect_client().await;
+    let expected = create_message(80_000);
+    let bytes = Frame::encode(&expected).as_slices().concat();
+    let started_at = std::time::Instant::now();
+    let Stream::Client(client) = &mut stream else { unreachable!() };
+    let (socket, session) = client.get_mut();
+    session.set_buffer_limit(None);
+    for byte in &bytes {
+        std::io::Write::write_all(&mut session.writer(), &[*byte]).unwrap();
+    }
+    let mut records = Vec::new();
+    while session.wants_write() {
+        session.write_tls(&mut records).unwrap();
+    }
+    socket.write_all(&records).await.unwrap();
+    assert_eq!(server.receive_envelope().await.message, expected);
+    // One read can return the whole message, and its overhead then delays the next.
+    stream.write_all(&Frame::encode(&create_message(1)).as_slices().concat()).await.unwrap();
+    stream.flush().await.unwrap();
+    server.receive_envelope().await;
+
+    let limited_bytes = records.len() - 2 * bytes.len() - (1 << 20);
+    assert!(limited_bytes > 512 << 10);
+    let (elapsed, minimum) = (started_at.elapsed(), limited_bytes as f64 / (256 << 10) as f64);
+    assert!(elapsed.as_secs_f64() >= 0.9 * minimum, "{elapsed:?} is well below {minimum} s");
+}
