@@ -119,6 +119,23 @@ async fn update_id_is_saved_once_and_keeps_its_receipt_after_expiry() {
     );
 }
 
+#[tokio::test]
+async fn update_that_only_an_earlier_ledger_could_save_is_not_reported_as_expired() {
+    let cluster = Cluster::start();
+    let mirror = cluster.connect_to(MIRROR);
+    let get_status = async |expires_at_ms| {
+        let id = UpdateId { expires_at_ms, ..create_update_id(1, 0) };
+        Ok(mirror.get_update(id, Consistency::AtLeast(CheckpointNumber(1))).await?.status)
+    };
+    let genesis_ms = cluster.ledger.genesis.timestamp_ms;
+    assert_eq!(retry_while_behind(|| get_status(genesis_ms + 1)).await, UpdateStatus::Expired);
+    let result = get_status(genesis_ms).await;
+    assert!(
+        matches!(&result, Err(ClientError::Api(error)) if error.field.as_deref() == Some("id")),
+        "{result:?}"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn read_overload_is_shed_with_429_while_the_watermark_follows_the_ledger() {
     // One client may queue 1,024 disk reads.

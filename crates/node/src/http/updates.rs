@@ -34,6 +34,13 @@ pub(super) async fn get_update(
     Query(query): Query<ReadQuery>,
 ) -> HttpResult<Json<UpdateReply>> {
     let consistency = query.to_consistency()?;
+    let genesis_ms = caller.context.genesis.timestamp_ms;
+    if id.expires_at_ms <= genesis_ms {
+        let detail = format!(
+            "update {id} expired before this ledger began at {genesis_ms}; only an earlier ledger can have saved it"
+        );
+        return Err(ApiError::invalid_field("id", detail).into());
+    }
     caller.wait_for_consistency(consistency).await?;
     caller.read_store(move |store| read_update(store, id, consistency, query.proof)).await.map(Json)
 }
