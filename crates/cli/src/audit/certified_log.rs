@@ -98,7 +98,8 @@ impl CertifiedLog {
         Ok(window.manifests().to_vec())
     }
 
-    /// Reads from `first` through the next checkpoint that has a certificate.
+    /// Reads from `first` through the next checkpoint that has a certificate. Without all of those
+    /// manifests nothing certifies `first`, so an error names it.
     fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow> {
         let (mut manifests, mut number) = (Vec::new(), first);
         loop {
@@ -106,8 +107,16 @@ impl CertifiedLog {
                 .archive
                 .read_manifest(number)?
                 .filter(|(manifest, _)| manifest.header.number == number)
-                .ok_or_else(|| anyhow!("its manifest is missing or fails its checksum"));
-            let (manifest, certificate) = record.with_context(|| describe_damage(number))?;
+                .ok_or_else(|| {
+                    let loss = "is missing or fails its checksum";
+                    if number == first {
+                        return anyhow!("its manifest {loss}");
+                    }
+                    anyhow!(
+                        "its certificate needs the manifest of checkpoint {number}, which {loss}"
+                    )
+                });
+            let (manifest, certificate) = record.with_context(|| describe_damage(first))?;
             manifests.push(Arc::unwrap_or_clone(manifest));
             if let Some(certificate) = certificate {
                 return Ok(ManifestWindow { manifests, certificate });

@@ -29,6 +29,16 @@ impl Source {
         &self,
         last: Option<CheckpointNumber>,
     ) -> Result<(CertifiedLog, CheckpointNumber)> {
+        let (log, last) = self.open_partial_log(last)?;
+        self.require_manifests_through(&log, last)?;
+        Ok((log, last))
+    }
+
+    /// Like [`Self::open_log`], but the log may end before `last`.
+    pub fn open_partial_log(
+        &self,
+        last: Option<CheckpointNumber>,
+    ) -> Result<(CertifiedLog, CheckpointNumber)> {
         let log =
             CertifiedLog::open(&self.data_directory, &self.genesis, &self.get_accounts_path())?;
         let (held_through, path) =
@@ -46,8 +56,17 @@ impl Source {
             ensure!(committed_through > CheckpointNumber::GENESIS, note);
             eprintln!("note: {note}");
         }
-        let last = last.unwrap_or(committed_through);
+        Ok((log, last.unwrap_or(committed_through)))
+    }
+
+    pub fn require_manifests_through(
+        &self,
+        log: &CertifiedLog,
+        last: CheckpointNumber,
+    ) -> Result<()> {
+        let (held_through, path) =
+            (log.archive.get_manifests_through(), self.data_directory.display());
         ensure!(last <= held_through, "checkpoint {} is missing from {path}", held_through.next());
-        Ok((log, last))
+        Ok(())
     }
 }

@@ -37,12 +37,13 @@ fn build_checkpoints(ledger: &TestLedger, payloads: Vec<Vec<Chunk>>) -> Vec<Buil
 }
 
 fn store_checkpoints(ledger: &TestLedger, checkpoints: Vec<BuiltCheckpoint>) -> TempDir {
-    store_selected_chunks(ledger, checkpoints, |_| true)
+    store_selected_chunks(ledger, checkpoints, 1, |_| true)
 }
 
 fn store_selected_chunks(
     ledger: &TestLedger,
     checkpoints: Vec<BuiltCheckpoint>,
+    window_length: usize,
     is_downloaded: fn(&VerifiedChunk) -> bool,
 ) -> TempDir {
     let root = TempDir::new().unwrap();
@@ -57,8 +58,11 @@ fn store_selected_chunks(
         StoreOptions::default(),
     )
     .unwrap();
+    for window in checkpoints.chunks(window_length) {
+        let manifests = window.iter().map(|built| built.manifest.clone()).collect();
+        writer.append_window(&ledger.certify_window(manifests)).unwrap();
+    }
     for built in checkpoints {
-        writer.append_window(&ledger.certify_window(vec![built.manifest.clone()])).unwrap();
         for chunk in
             built.manifest.verify_chunks(built.chunks).unwrap().into_iter().filter(is_downloaded)
         {
@@ -98,6 +102,31 @@ fn verify_names_the_first_damaged_checkpoint() {
 }
 
 #[test]
+fn verify_accepts_the_checkpoints_before_the_one_that_it_names() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let payloads = (0..6).map(|nonce| pack_chunks(&[sign_transfer(&ledger, nonce)])).collect();
+    let checkpoints = build_checkpoints(&ledger, payloads);
+    let fifth_header = encode(&checkpoints[4].manifest.header);
+    let root = store_selected_chunks(&ledger, checkpoints, 3, |_| true);
+    let assert_first_damaged = |command: &str, number: u64| {
+        let error = run_audit(&root, command).unwrap_err();
+        assert!(error.contains(&format!("checkpoint {number} is damaged")), "{error}");
+        run_audit(&root, &format!("verify --through {}", number - 1)).unwrap();
+    };
+
+    let path = root.path().join("data/manifests/000000000000.manifests");
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.windows(fifth_header.len()).position(|part| part == fifth_header);
+    bytes[offset.unwrap()] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_first_damaged("verify", 4);
+
+    let path = root.path().join("data/chunks/000000000000.chunks");
+    fs::File::options().write(true).open(path).unwrap().write_all_at(b"damage", 2 * 4096).unwrap();
+    assert_first_damaged("verify --through 7", 2);
+}
+
+#[test]
 fn an_unfinished_catch_up_is_no_damage_but_a_truncated_log_is() {
     let ledger = TestLedger::new(1, 4, 2);
     for (path, length, expected) in [
@@ -107,8 +136,9 @@ fn an_unfinished_catch_up_is_no_damage_but_a_truncated_log_is() {
     ] {
         let payloads = [0, 1, 2, 3].map(|nonce| pack_chunks(&[sign_transfer(&ledger, nonce)]));
         let checkpoints = build_checkpoints(&ledger, payloads.into());
-        let root =
-            store_selected_chunks(&ledger, checkpoints, |chunk| chunk.position().checkpoint.0 != 3);
+        let root = store_selected_chunks(&ledger, checkpoints, 1, |chunk| {
+            chunk.position().checkpoint.0 != 3
+        });
         assert!(run_audit(&root, "verify").unwrap().starts_with("verified through checkpoint 2 "));
         assert!(run_audit(&root, "export balances").unwrap().ends_with("2,1,1000000020\n"));
         let error = run_audit(&root, "verify --through 4").unwrap_err();
