@@ -19,6 +19,13 @@ a shortened period ignores the first interval after the base.
 **Cost.** One read of the postings up to the oldest snapshot, and one more copy of the balances in memory meanwhile.
 During the first period after a change, a mirror with free space holds up to 10/8 of the period.
 
-**What remains.** If an index file is damaged before the base has a state, history through that file is pruned. No state
-precedes the file, and executing backwards needs the outcomes that only that file holds. Keeping the history would leave
-its reads at 503 for good. An expected-failure test shows it.
+**The remainder.** If an index file was damaged before the base had a state, history through that file was still pruned.
+No state precedes the file, and a transfer cannot be reverted without its outcome: when the payer ends below the amount
+and the payee above it, both outcomes fit. So the mirror now asks its peers for the outcomes, which each header
+certifies, reverts those checkpoints from its log, and rebuilds the file from the base. The rebuild takes that state from
+memory, so it needs no space for a snapshot. No rebuild prunes any more.
+
+Computing the state before pruning lost: it delays pruning on a full disk, and does not survive two damaged files.
+
+`index_damage_before_the_base_has_a_state_prunes_nothing` and the two `base_damage.rs` files show it. The fix adds the
+peer request `Outcomes`. A mirror asks for 64 checkpoints at a time, about once a second, or every 2 s if a peer fails.

@@ -13,5 +13,8 @@ Other refusals came even later: a log of another format version, an address in u
 
 **Tests.** `crates/cli/tests/cli/refused_start.rs` compares the whole data directory before and after each refusal.
 
-**Cost.** A starting authority reads `accounts.bin` twice. Only the four oldest and four newest files of each
-subdirectory are checked beforehand. A foreign file among the others, or in `index/`, stops the node when it is read.
+**The remainder.** The first fix checked only the four oldest and newest files of each log, and none in `index/`, so a
+foreign file elsewhere stopped the node later. Now the start of every file is read first, by up to 32 threads.
+`another_ledgers_file_anywhere_in_the_history_is_refused_without_any_change` shows it.
+
+**Cost.** A starting authority reads `accounts.bin` twice, and every start reads one block of each file.

@@ -30,7 +30,8 @@ c4975ef wrote and could not start itself. `storage/tests/storage/legacy_root.rs`
 **Cost.** 16 bytes per cut, and peer protocol 5. A snapshot at a legacy root has no checksum of page 0, so it still counts as
 damaged, and a start replays from an earlier one or from genesis.
 
-**Open remainder.** A second tester (a model) showed that a pruned mirror with no other snapshot starts empty and syncs again,
-as it did on the old release. Its disk holds no certified hash of page 0 until a later complete root arrives, so loading the
-snapshot could turn a flipped bit into a wrong balance. A fix would have to withhold all reads until then; none was tried.
-`pruned_mirror_whose_only_snapshot_has_a_legacy_root_keeps_its_history` is expected to fail.
+**The remainder.** A second tester (a model) showed that a pruned mirror with no other snapshot started empty, as it did on
+the old release. Its disk holds no certified hash of page 0. It now loads such a snapshot if the balances sum to the supply,
+which reveals any damage to one balance, and has no watermark until a complete root confirms the state. The first checkpoint
+after the upgrade has one. If that root differs, the node discards the snapshot and exits once. Until then exports still
+refuse the snapshot. Two tests in `cli/tests/cli/legacy_root.rs` cover the intact file and both kinds of damage.

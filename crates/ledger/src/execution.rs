@@ -55,6 +55,26 @@ pub fn list_decoded(chunks: &[Chunk]) -> Result<Vec<Arc<DecodedUpdates>>, Ledger
     chunks.iter().map(|chunk| Ok(chunk.get_decoded()?)).collect()
 }
 
+/// Turns the `balances` after a checkpoint into those before it, given its certified `chunks` and
+/// `outcomes`. The accounts that it opened remain.
+pub fn revert_transfers(
+    balances: &mut [u64],
+    chunks: &[Arc<DecodedUpdates>],
+    outcomes: &[Outcome],
+) {
+    let updates = chunks.iter().flat_map(|chunk| chunk.ids.iter().zip(&chunk.operations));
+    for ((id, operation), outcome) in updates.zip(outcomes) {
+        if let (&CompactOperation::Transfer { payee, amount }, Outcome::Applied) =
+            (operation, outcome)
+        {
+            // Wrapping sums do not depend on the order of their terms.
+            let (payer, payee) = (id.payer.0 as usize, payee.0 as usize);
+            balances[payer] = balances[payer].wrapping_add(amount);
+            balances[payee] = balances[payee].wrapping_sub(amount);
+        }
+    }
+}
+
 impl LedgerState {
     /// Executes the verified `chunks` of `header` on the state at `parent`, and checks the
     /// outcomes root. The costlier [`Self::check_state_root`] is left to the caller. After an

@@ -13,7 +13,7 @@ pub mod testing;
 
 pub use admission::AdmissionView;
 pub use builder::{BuiltCheckpoint, CheckpointBuilder};
-pub use execution::{Effects, Posting, list_decoded};
+pub use execution::{Effects, Posting, list_decoded, revert_transfers};
 use quorumsync_types::{CheckpointNumber, InvalidData, UpdateId};
 pub use root_batch::RootBatch;
 pub use state::{BalanceOpening, LedgerState};

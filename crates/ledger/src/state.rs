@@ -5,7 +5,10 @@ use quorumsync_types::{
     SliceProof, compute_state_root, extend_keys_digest, get_element_range,
 };
 
-use crate::{Effects, LedgerError, balance_tree::BalanceTree};
+use crate::{
+    Effects, LedgerError,
+    balance_tree::{ACCOUNTS_PER_PAGE, BalanceTree},
+};
 
 /// Every balance, and the keys of the accounts opened since genesis. Genesis keys enter the state
 /// root only through their digest, so a mirror never loads them.
@@ -42,16 +45,40 @@ impl LedgerState {
         balances: Vec<u64>,
         opened_keys: Vec<PublicKey>,
     ) -> Result<Self, LedgerError> {
-        let mut state = Self {
+        let mut state = Self::create_unchecked(genesis, balances, opened_keys);
+        state.check_state_root(header)?;
+        Ok(state)
+    }
+
+    /// Like [`Self::from_columns`], but also accepts a legacy root. Only the supply then checks the
+    /// first 2,048 balances, until a later checkpoint's complete root does.
+    pub fn from_legacy_columns(
+        genesis: &Genesis,
+        header: &CheckpointHeader,
+        balances: Vec<u64>,
+        opened_keys: Vec<PublicKey>,
+    ) -> Result<Self, LedgerError> {
+        let supply: u128 = balances.iter().copied().map(u128::from).sum();
+        LedgerError::check_match(supply == genesis.supply.into(), "supply", header.number)?;
+        let mut state = Self::create_unchecked(genesis, balances, opened_keys);
+        state.has_legacy_root = state.balances.len() > ACCOUNTS_PER_PAGE;
+        state.check_state_root(header)?;
+        Ok(state)
+    }
+
+    fn create_unchecked(
+        genesis: &Genesis,
+        balances: Vec<u64>,
+        opened_keys: Vec<PublicKey>,
+    ) -> Self {
+        Self {
             registrar: genesis.registrar,
             tree: BalanceTree::new(balances.len()),
             keys_digest: opened_keys.chunks(1).fold(genesis.keys_digest, extend_keys_digest),
             balances,
             opened_keys,
             has_legacy_root: false,
-        };
-        state.check_state_root(header)?;
-        Ok(state)
+        }
     }
 
     /// Returns `None` if `account` does not exist.

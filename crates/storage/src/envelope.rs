@@ -1,18 +1,27 @@
 //! The checksummed wrapper with which every file begins: a four-byte kind, the format version,
 //! the ledger ID, a Borsh value, and the CRC-32 of all that precedes it.
 
+use std::thread;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{FORMAT_VERSION, LedgerId, encode};
 
-use crate::{DataDirectory, StorageError, directory::TEMPORARY_SUFFIX, error::Result};
+use crate::{
+    DataDirectory, StorageError,
+    directory::{DataFile, TEMPORARY_SUFFIX},
+    error::Result,
+};
 
 /// The size of an envelope without its value.
 pub(crate) const ENVELOPE_OVERHEAD: usize = 4 + 2 + 32 + 4;
 
 /// No envelope but that of an index run is longer.
 const MAX_ENVELOPE_BYTES: u64 = 1024;
-/// A log's head or anchor may follow its newest segment in name order.
-const CHECKED_FILES_PER_END: usize = 4;
+/// The kind, the format version and the ledger ID.
+const PREFIX_BYTES: usize = ENVELOPE_OVERHEAD - size_of::<u32>();
+/// A long history has hundreds of thousands of files, and each costs a read of the device.
+const CHECK_THREAD_COUNT: usize = 32;
+const MIN_FILES_PER_THREAD: usize = 64;
 
 /// The magic number of one kind of file.
 pub(crate) type FileKind = [u8; 4];
@@ -54,19 +63,44 @@ impl DataDirectory {
         Ok(borsh::from_slice(value).ok())
     }
 
-    /// Fails if the oldest or the newest files of `subdirectory` are of another ledger or format
-    /// version. It writes nothing, whereas opening a log does.
+    /// Fails if any file of `subdirectory` is of another ledger or format version. It writes
+    /// nothing, whereas opening a log does.
     pub fn check_envelopes(&self, subdirectory: &str) -> Result<()> {
+        self.check_files(subdirectory, |name| {
+            self.check_envelope(&format!("{subdirectory}/{name}"))
+        })
+    }
+
+    /// Runs `check` on the name of each file of `subdirectory`, and returns the first error.
+    pub(crate) fn check_files(
+        &self,
+        subdirectory: &str,
+        check: impl Fn(&str) -> Result<()> + Sync,
+    ) -> Result<()> {
         let mut names = self.list_directory(subdirectory)?;
         names.retain(|name| !name.ends_with(TEMPORARY_SUFFIX));
-        let (oldest, later) = names.split_at(names.len().min(CHECKED_FILES_PER_END));
-        (oldest.iter().chain(later.iter().rev().take(CHECKED_FILES_PER_END)))
-            .try_for_each(|name| self.check_envelope(&format!("{subdirectory}/{name}")))
+        let parts =
+            names.chunks(names.len().div_ceil(CHECK_THREAD_COUNT).max(MIN_FILES_PER_THREAD));
+        thread::scope(|scope| {
+            let check_part = |part: &[String]| part.iter().try_for_each(|name| check(name));
+            let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || check_part(part))));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a check panicked"))
+        })
+    }
+
+    /// Tells whether the envelope at `offset` names this ledger and format version. If so it is
+    /// intact or damaged, but no reason to refuse a start.
+    pub(crate) fn has_own_envelope(&self, file: &DataFile, offset: u64) -> Result<bool> {
+        let prefix = file.read_range(offset, PREFIX_BYTES)?.unwrap_or_default();
+        Ok(prefix.ends_with(&encode(&(self.format_version, self.get_ledger_id()))))
     }
 
     /// Fails if `path` begins with an intact envelope, of any kind, of another ledger or version.
     pub(crate) fn check_envelope(&self, path: &str) -> Result<()> {
         let Some(file) = self.open_readable(path)? else { return Ok(()) };
+        if self.has_own_envelope(&file, 0)? {
+            return Ok(());
+        }
         let length = file.get_length()?.min(MAX_ENVELOPE_BYTES) as usize;
         let bytes = file.read_range(0, length)?.unwrap_or_default();
         let Some(&kind) = bytes.first_chunk() else { return Ok(()) };

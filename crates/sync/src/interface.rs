@@ -1,11 +1,12 @@
 //! The inputs and outputs of the machine, besides network events.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition,
-    DataRequest, FeedBatch, ForkRecord, Incident, InvalidData, Lane, Message, NodeId, SignedClaim,
-    Snapshot, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    DataRequest, Digest, FeedBatch, ForkRecord, Incident, InvalidData, Lane, Message, NodeId,
+    Outcome, SignedClaim, Snapshot, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
+    VerifiedWindow,
 };
 
 use crate::UpdateSet;
@@ -128,6 +129,7 @@ pub struct StoreWrites {
     pub snapshot: Option<Box<Snapshot>>,
     pub windows: Vec<VerifiedWindow>,
     pub chunks: Vec<VerifiedChunk>,
+    pub outcomes: Vec<(CheckpointNumber, Vec<Outcome>)>,
 }
 
 #[derive(Debug)]
@@ -170,4 +172,6 @@ pub struct StoreReport {
 pub struct DamageList {
     pub first_manifest: Option<CheckpointNumber>,
     pub chunks: Vec<ExpectedChunk>,
+    /// The checkpoints whose outcomes the store needs, with their `outcomes_root`.
+    pub outcomes: BTreeMap<CheckpointNumber, Digest>,
 }

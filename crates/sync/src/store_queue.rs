@@ -3,7 +3,8 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use quorumsync_types::{
-    BLOCK_SIZE, Bottleneck, CheckpointHeader, Snapshot, VerifiedChunk, VerifiedWindow, encoded_len,
+    BLOCK_SIZE, Bottleneck, CheckpointHeader, CheckpointNumber, Outcome, Snapshot, VerifiedChunk,
+    VerifiedWindow, encoded_len,
 };
 
 use crate::{
@@ -16,6 +17,7 @@ pub(crate) struct StoreQueue {
     snapshot: Option<Box<Snapshot>>,
     windows: Vec<VerifiedWindow>,
     chunks: VecDeque<VerifiedChunk>,
+    outcomes: Vec<(CheckpointNumber, Vec<Outcome>)>,
     queued_bytes: usize,
     job_started_at: Option<Duration>,
     /// Whether the last batch spent most of its time on the CPU.
@@ -78,10 +80,14 @@ impl StoreQueue {
         self.chunks.push_back(chunk);
     }
 
+    pub fn push_outcomes(&mut self, number: CheckpointNumber, outcomes: Vec<Outcome>) {
+        self.outcomes.push((number, outcomes));
+    }
+
     /// Takes back the writes that `report` rejects. Call it before recording the new progress.
     pub fn handle_report(&mut self, state: &State, report: &mut StoreReport) {
         let now = state.now();
-        let StoreWrites { snapshot, windows, chunks } = mem::take(&mut report.rejected);
+        let StoreWrites { snapshot, windows, chunks, .. } = mem::take(&mut report.rejected);
         self.snapshot = self.snapshot.take().or(snapshot);
         if report.is_disk_full && !self.is_disk_full {
             tracing::error!("the disk is full; sync resumes when there is space");
@@ -125,7 +131,10 @@ impl StoreQueue {
         let commit_at =
             self.commit_at.map(|time| time + TUNING.commit_interval * 7 / 10 * is_bulk.into());
         let force_commit = commit_at.is_some_and(|time| time <= now);
-        let is_empty = self.snapshot.is_none() && self.windows.is_empty() && self.chunks.is_empty();
+        let is_empty = self.snapshot.is_none()
+            && self.windows.is_empty()
+            && self.chunks.is_empty()
+            && self.outcomes.is_empty();
         let run_maintenance =
             self.maintenance_at <= now || (self.has_idle_maintenance && is_empty && !force_commit);
         if run_maintenance {
@@ -146,6 +155,7 @@ impl StoreQueue {
             snapshot: self.snapshot.take(),
             windows: mem::take(&mut self.windows),
             chunks,
+            outcomes: mem::take(&mut self.outcomes),
         };
         events.start_job(Job::Store(StoreBatch { writes, force_commit, run_maintenance }));
         None

@@ -1,8 +1,11 @@
 //! A ledger in which a release certified legacy state roots, and then could not start again.
 //! `tests/released/generate-legacy-root` describes its history.
 
+use std::{fs, sync::Arc};
+
 use quorumsync_client::api::Consistency;
 use quorumsync_node::StorageSettings;
+use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, open_store};
 use quorumsync_types::{testing::*, *};
 
 use crate::{
@@ -51,17 +54,89 @@ async fn ledger_with_legacy_roots_verifies_syncs_and_continues() {
     authorities.iter().copied().chain([MIRROR, EMPTY_MIRROR]).for_each(verify_node);
 }
 
-#[tokio::test]
-#[should_panic(expected = "the pruned mirror started empty")]
-async fn pruned_mirror_whose_only_snapshot_has_a_legacy_root_keeps_its_history() {
-    let mirrors = [(PRUNED_MIRROR, StorageSettings::default())];
-    let mut processes = NodeProcesses::create(TestLedger::new(9, 4, 2_047), &mirrors);
+pub fn extract_legacy_root_data() -> NodeProcesses {
+    let storage = StorageSettings { index_run_kib: 128, ..StorageSettings::default() };
+    let processes =
+        NodeProcesses::create(TestLedger::new(9, 4, 2_047), &[(PRUNED_MIRROR, storage)]);
     extract_archive("legacy-root", &processes);
+    processes
+}
+
+/// Leaves the pruned mirror one state, of a legacy root, to whose first balances it adds `changes`.
+fn keep_only_legacy_snapshot(processes: &NodeProcesses, changes: [i64; 3]) {
+    let directory = processes.layout.get_data_directory(PRUNED_MIRROR).join("snapshots");
     // Further pruning leaves a base that holds only its header.
-    let path = processes.directory.path().join("mirror-1/data/snapshots/000000000012.base");
-    let base = std::fs::read(&path).unwrap();
-    std::fs::write(&path, &base[..base.len() - 2_047 * size_of::<u64>()]).unwrap();
+    let base = fs::read(directory.join("000000000012.base")).unwrap();
+    let envelope_length = base.len() - 2_047 * size_of::<u64>();
+    fs::write(directory.join("000000000012.base"), &base[..envelope_length]).unwrap();
+    let mut snapshot = fs::read(directory.join("000000000028.snapshot")).unwrap();
+    for (balance, change) in snapshot[envelope_length..].as_chunks_mut().0.iter_mut().zip(changes) {
+        *balance = (i64::from_le_bytes(*balance) + change).to_le_bytes();
+    }
+    fs::write(directory.join("000000000028.snapshot"), snapshot).unwrap();
+}
+
+#[tokio::test]
+async fn pruned_mirror_whose_only_snapshot_has_a_legacy_root_keeps_its_history() {
+    let mut processes = extract_legacy_root_data();
+    keep_only_legacy_snapshot(&processes, [0; 3]);
+    let index_directory = processes.layout.get_data_directory(PRUNED_MIRROR).join("index");
+    fs::remove_dir_all(index_directory).unwrap();
     processes.start_nodes(&[PRUNED_MIRROR]);
     let status = wait_for_status(&processes.urls[&PRUNED_MIRROR], |_| true).await;
     assert!(status.sync.stored_through.0 >= 28, "the pruned mirror started empty");
+
+    let authorities = processes.list_authorities();
+    processes.start_nodes(&authorities);
+    processes.wait_until_active(&authorities).await;
+    let mirror = processes.connect_to(PRUNED_MIRROR);
+    let read_balance = || mirror.get_balance(ACCOUNT, Consistency::AsOf(CheckpointNumber(12)));
+    processes.wait_until("the index is rebuilt", async |_| read_balance().await.is_ok()).await;
+    let reply = read_balance().await.unwrap();
+    assert_eq!(reply.balance.0, BALANCE);
+    assert_eq!(reply.context.oldest_checkpoint, Some(CheckpointNumber(13)));
+}
+
+#[test]
+fn balances_that_a_legacy_root_omits_are_withheld_until_a_complete_root_confirms_them() {
+    // The supply reveals the first damage, and only a complete root the second.
+    for (changes, is_loaded) in [([0, 0, 1], false), ([0, -1, 1], true), ([0; 3], true)] {
+        let processes = extract_legacy_root_data();
+        keep_only_legacy_snapshot(&processes, changes);
+        let ledger = processes.layout.ledger();
+        let open_node_store = |node| {
+            let disk = DiskFileSystem::new(processes.layout.get_data_directory(node)).unwrap();
+            let directory = DataDirectory::open(Arc::new(disk), ledger.committee.ledger_id());
+            let (balances, options) = (ledger.create_accounts().balances, StoreOptions::default());
+            open_store(&directory.unwrap(), &ledger.genesis, move || Ok(balances.clone()), options)
+                .unwrap()
+        };
+        let (mut writer, reader) = open_node_store(PRUNED_MIRROR);
+        assert_eq!(reader.get_stored_through().0 >= 28, is_loaded);
+        if !is_loaded {
+            continue;
+        }
+        assert!(!writer.is_history_complete());
+
+        let source = open_node_store(MIRROR).1;
+        let mut builder = source.restore_builder(ledger.create_accounts().keys, |_| None).unwrap();
+        let cut = Cut {
+            number: builder.get_header().number.next(),
+            timestamp_ms: builder.get_header().timestamp_ms + 1,
+            allowances: vec![Allowance::default(); 5],
+            ..Cut::default()
+        };
+        while let Some(window) = source.read_window(reader.get_manifests_through().next()).unwrap()
+        {
+            writer.append_window(&window.verify(&ledger.committee).unwrap()).unwrap();
+        }
+        writer
+            .append_window(&ledger.certify_window(vec![builder.build(cut, []).manifest]))
+            .unwrap();
+        let is_intact = changes == [0; 3];
+        assert_eq!(writer.commit().is_ok(), is_intact);
+        assert_eq!(writer.is_history_complete(), is_intact);
+        drop((writer, reader));
+        assert_eq!(open_node_store(PRUNED_MIRROR).1.get_stored_through().0 > 28, is_intact);
+    }
 }

@@ -13,6 +13,7 @@ use quorumsync_types::NodeId;
 
 use crate::{
     fixture::{AUTHORITY, TIMEOUT, compile_preload_library, create_node_command, wait_for_status},
+    legacy_root::extract_legacy_root_data,
     processes::{FENCE_MESSAGE, NodeProcesses, replace_directory},
     released_data::{PRUNED_MIRROR, extract_released_data},
 };
@@ -58,6 +59,30 @@ async fn a_log_of_a_later_format_version_is_refused_without_any_change() {
             Wal::open(&directory.with_format_version(99), name).unwrap().0.sync().unwrap();
         }
         assert_refused_without_change(&processes, AUTHORITY, "format version 99").await;
+    }
+}
+
+#[tokio::test]
+async fn another_ledgers_file_anywhere_in_the_history_is_refused_without_any_change() {
+    let (other_ledger, first_number) = (extract_legacy_root_data(), 1_000_u64);
+    for (name, format_name) in [
+        ("chunks", (|number| format!("{number:012}.chunks")) as fn(u64) -> String),
+        ("manifests", |number| format!("{number:012}.manifests")),
+        ("snapshots", |number| format!("{number:012}.snapshot")),
+        ("index", |number| format!("{number:012}-{number:012}-0-0.run")),
+    ] {
+        let processes = extract_released_data();
+        let get_directory = |processes: &NodeProcesses| {
+            processes.layout.get_data_directory(PRUNED_MIRROR).join(name)
+        };
+        let get_path =
+            |index: u64| get_directory(&processes).join(format_name(first_number + index));
+        (0..200).for_each(|index| fs::write(get_path(index), "damaged").unwrap());
+        let foreign_file = fs::read_dir(get_directory(&other_ledger)).unwrap().next().unwrap();
+        fs::copy(foreign_file.unwrap().path(), get_path(100)).unwrap();
+        // Opening the store removes this file.
+        fs::write(get_directory(&processes).join("unfinished.tmp"), "").unwrap();
+        assert_refused_without_change(&processes, PRUNED_MIRROR, "belongs to ledger").await;
     }
 }
 

@@ -105,6 +105,10 @@ impl SyncExecutor {
                     list.first_manifest = list.first_manifest.or(Some(number))
                 }
                 Damage::Chunk(position) => positions.push(position),
+                Damage::Outcomes(number) => {
+                    let header = skip_recoverable(self.store.read_header(number))?;
+                    list.outcomes.extend(header.map(|header| (number, header.outcomes_root)));
+                }
             }
         }
         let mut remaining = &positions[..];

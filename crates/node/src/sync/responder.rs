@@ -95,6 +95,10 @@ impl Responder {
                 .load_checkpoint(checkpoint)?
                 .and_then(|hashed| self.sign_updates(checkpoint, &hashed.updates, digests)),
             DataRequest::Evidence { offender } => self.find_evidence(offender),
+            DataRequest::Outcomes { checkpoint } => Some(SyncMessage::Outcomes {
+                checkpoint,
+                outcomes: self.store.read_outcomes(checkpoint)?,
+            }),
             DataRequest::SnapshotOffer => self
                 .store
                 .read_snapshot_offer()?

@@ -45,6 +45,9 @@ pub(super) fn write_batch(
             rejected.chunks.push(chunk);
         }
     }
+    for (number, outcomes) in batch.writes.outcomes {
+        writer.write_outcomes(number, outcomes);
+    }
     if writer.is_commit_due() || (batch.force_commit && writer.has_uncommitted()) {
         attempt.check_result(writer.commit())?;
     }

@@ -71,6 +71,13 @@ impl Chain {
         self.encode_update(registrar, Operation::OpenAccount { key })
     }
 
+    pub fn create_overdraft(&mut self) -> Update {
+        self.encode_update(
+            AccountId(1),
+            Operation::Transfer { payee: AccountId(2), amount: u64::MAX },
+        )
+    }
+
     fn create_update(&mut self) -> Update {
         let nonce = self.update_count + 1;
         let operation = Operation::Transfer { payee: AccountId(nonce % 7), amount: nonce % 100 };

@@ -98,7 +98,10 @@ impl Archive {
 
     /// Fails if a running node has pruned checkpoint `number` meanwhile.
     fn check_retained(&self, number: CheckpointNumber) -> Result<()> {
-        match find_base_number(&self.directory.list_directory(snapshot::DIRECTORY)?) {
+        match find_base_number(
+            &self.directory,
+            &self.directory.list_directory(snapshot::DIRECTORY)?,
+        )? {
             Some(base) if base >= number.0 => {
                 Err(StorageError::Pruned { through: CheckpointNumber(base) })
             }

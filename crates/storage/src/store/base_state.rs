@@ -1,16 +1,29 @@
-//! Recomputes the state of a base that is only a header or is damaged, in bounded steps.
+//! Restores the header and the state of the base, so that no damage moves it.
 //!
-//! Index rebuilds and exports replay from that state. A posting holds the balance before its update,
-//! so the index leads back to it from the next snapshot, and the base's state root confirms the result.
+//! The header comes from the manifest log or from peers. The state, from which index rebuilds and
+//! exports replay, comes from the next snapshot by reverting the checkpoints in between, and the
+//! base's state root confirms it. An index run holds the earlier balances. Where a run is damaged,
+//! the transfers are reverted one by one, with their certified outcomes from peers.
 
-use quorumsync_ledger::LedgerState;
-use quorumsync_types::{CheckpointNumber, PublicKey};
+use std::collections::BTreeMap;
+
+use quorumsync_ledger::{LedgerState, list_decoded, revert_transfers};
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, Outcome, PublicKey, compute_outcomes_root,
+};
 
 use super::{
-    StoreEditor, StoreReader, replay::Replay, snapshot::compute_state_bytes,
+    Damage, StoreEditor, StoreReader,
+    pruning::remove_history_through,
+    rebuild::IndexRebuilder,
+    replay::{Replay, STEP_BYTES, get_replay_cost},
+    snapshot::compute_state_bytes,
     space::measure_write_ahead_limit,
 };
 use crate::error::{Result, ignore_disk_full, skip_unavailable};
+
+/// The most checkpoints whose outcomes are requested at once.
+const MAX_AWAITED_CHECKPOINTS: usize = 64;
 
 /// The state at checkpoint `number`, followed by the accounts that were opened later.
 struct RevertedState {
@@ -22,25 +35,81 @@ struct RevertedState {
 #[derive(Default)]
 pub(super) struct BaseRestorer {
     progress: Option<RevertedState>,
+    received_outcomes: BTreeMap<CheckpointNumber, Vec<Outcome>>,
     /// A base whose state the index did not yield. It is not attempted again.
-    failed_base: CheckpointNumber,
+    failed_base: Option<CheckpointNumber>,
+    /// A base with a legacy root. No snapshot can hold its state, so only a rebuild computes it.
+    legacy_base: CheckpointNumber,
+}
+
+/// Takes a lost header of the base from the manifest log, or else reports it for repair.
+pub(super) fn restore_base_header(reader: &StoreReader) -> Result<()> {
+    let (shared, index) = (&reader.shared, reader.get_index());
+    if index.has_base_header() {
+        return Ok(());
+    }
+    let Some(entry) = shared.manifests.read_entry(index.base.number)? else {
+        shared.damage.set_awaited(vec![Damage::Manifest(index.base.number)]);
+        return Ok(());
+    };
+    StoreEditor::new(shared)?.restore_base(entry.manifest.header)?;
+    shared.damage.set_awaited(Vec::new());
+    remove_history_through(reader, entry.manifest.header)
 }
 
 impl BaseRestorer {
-    /// Reverts one index run. Returns `false` if there is nothing to do at present.
-    pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<bool> {
+    pub(super) fn add_outcomes(
+        &mut self,
+        reader: &StoreReader,
+        number: CheckpointNumber,
+        outcomes: Vec<Outcome>,
+    ) {
+        if reader.shared.damage.remove_awaited(Damage::Outcomes(number)) {
+            self.received_outcomes.insert(number, outcomes);
+        }
+    }
+
+    /// Reverts at most one index run. Returns `false` if there is nothing to do at present.
+    pub(super) fn run_step(
+        &mut self,
+        reader: &StoreReader,
+        rebuilder: &mut IndexRebuilder,
+    ) -> Result<bool> {
+        if !reader.get_index().has_base_header() {
+            return restore_base_header(reader).map(|()| reader.get_index().has_base_header());
+        }
+        let mut awaited = Vec::new();
+        let result = self.advance_state(reader, rebuilder, &mut awaited);
+        reader.shared.damage.set_awaited(awaited);
+        if self.progress.is_none() {
+            self.received_outcomes.clear();
+        }
+        result
+    }
+
+    fn advance_state(
+        &mut self,
+        reader: &StoreReader,
+        rebuilder: &mut IndexRebuilder,
+        awaited: &mut Vec<Damage>,
+    ) -> Result<bool> {
         let (shared, index, progress) = (&reader.shared, reader.get_index(), self.progress.take());
         let base = index.base;
-        let oldest = shared.snapshots.list_files(..).into_iter().find(|file| !file.is_damaged());
-        let Some(oldest) = oldest.map(|file| file.header.number) else { return Ok(false) };
-        if [CheckpointNumber::GENESIS, oldest, self.failed_base].contains(&base.number)
-            || index.runs.iter().any(|run| run.span.first <= oldest && run.is_damaged())
-            || measure_write_ahead_limit(reader) < compute_state_bytes(&shared.genesis, &base)
+        let mut files = shared.snapshots.list_files(base.number..).into_iter();
+        let Some(oldest) = files.find(|file| !file.is_damaged()).map(|file| file.header.number)
+        else {
+            return Ok(false);
+        };
+        let may_write = ![CheckpointNumber::GENESIS, self.legacy_base].contains(&base.number)
+            && measure_write_ahead_limit(reader) >= compute_state_bytes(&shared.genesis, &base);
+        if [Some(oldest), self.failed_base].contains(&Some(base.number))
+            || !(may_write || rebuilder.is_awaiting_base_state())
         {
             return Ok(false);
         }
         let Some(mut state) = progress.filter(|state| state.number >= base.number) else {
-            self.progress = shared.snapshots.load_newest(..=oldest)?.map(|replay| RevertedState {
+            let replay = shared.snapshots.load_newest(oldest..=oldest)?;
+            self.progress = replay.map(|replay| RevertedState {
                 number: replay.header.number,
                 balances: replay.state.get_balances().to_vec(),
                 opened_keys: replay.state.get_opened_keys().to_vec(),
@@ -49,23 +118,74 @@ impl BaseRestorer {
         };
         if state.number > base.number {
             let run = &index.get_runs_from(state.number)[0];
-            state.number = run.span.first.previous().max(base.number);
-            let result = shared.run_files.revert_balances(run, state.number, &mut state.balances);
-            self.progress = skip_unavailable(result)?.map(|()| state);
-            return Ok(true);
+            let target = run.span.first.previous().max(base.number);
+            let result = if run.is_damaged() {
+                self.revert_checkpoints(reader, &mut state, target, awaited)
+            } else {
+                let result = shared.run_files.revert_balances(run, target, &mut state.balances);
+                // The next step reverts a run that has turned out to be damaged.
+                skip_unavailable(result.map(|()| state.number = target)).map(drop)
+            };
+            self.progress = Some(state);
+            return Ok(skip_unavailable(result)?.is_some() && awaited.is_empty());
         }
         let RevertedState { mut balances, mut opened_keys, .. } = state;
         balances.truncate(base.account_count as usize);
         opened_keys.truncate((base.account_count - shared.genesis.account_count) as usize);
-        match LedgerState::from_columns(&shared.genesis, &base, balances, opened_keys) {
+        match LedgerState::from_legacy_columns(&shared.genesis, &base, balances, opened_keys) {
             Ok(state) => {
-                ignore_disk_full(StoreEditor::new(shared)?.write_base(&Replay::new(base, state)))?
+                let replay = Replay::new(base, state);
+                if replay.state.has_legacy_root() {
+                    self.legacy_base = base.number;
+                } else if may_write {
+                    ignore_disk_full(StoreEditor::new(shared)?.write_base(&replay))?;
+                }
+                rebuilder.offer_base_state(replay);
             }
             Err(error) => {
                 tracing::warn!(base = %base.number, %error, "cannot recompute the state of the base");
-                self.failed_base = base.number;
+                self.failed_base = Some(base.number);
             }
         }
         Ok(false)
+    }
+
+    /// Moves `state` toward checkpoint `target` without the index. It stops at missing outcomes, and
+    /// adds them to `awaited`.
+    fn revert_checkpoints(
+        &mut self,
+        reader: &StoreReader,
+        state: &mut RevertedState,
+        target: CheckpointNumber,
+        awaited: &mut Vec<Damage>,
+    ) -> Result<()> {
+        let initial_cost = get_replay_cost(&reader.read_header(state.number)?);
+        while state.number > target {
+            let manifest = reader.require_manifest(state.number)?;
+            if initial_cost - get_replay_cost(&manifest.header) >= STEP_BYTES {
+                break;
+            }
+            let Some(outcomes) = self.find_outcomes(&manifest.header) else {
+                let numbers = (target.next().0..=state.number.0).rev().map(CheckpointNumber);
+                for number in numbers.take(MAX_AWAITED_CHECKPOINTS) {
+                    if self.find_outcomes(&reader.read_header(number)?).is_none() {
+                        awaited.push(Damage::Outcomes(number));
+                    }
+                }
+                break;
+            };
+            let chunks = list_decoded(&reader.read_payload(&manifest)?)?;
+            revert_transfers(&mut state.balances, &chunks, &outcomes);
+            self.received_outcomes.remove(&state.number);
+            state.number = state.number.previous();
+        }
+        Ok(())
+    }
+
+    /// Returns the outcomes that `header` certifies, if they were received or all are `Applied`.
+    fn find_outcomes(&self, header: &CheckpointHeader) -> Option<Vec<Outcome>> {
+        let outcomes = (self.received_outcomes.get(&header.number).cloned())
+            .unwrap_or_else(|| vec![Outcome::Applied; header.update_count as usize]);
+        (compute_outcomes_root(&outcomes) == header.outcomes_root).then_some(outcomes)
     }
 }

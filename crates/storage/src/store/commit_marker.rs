@@ -15,6 +15,7 @@ use crate::{
 pub(super) const PATH: &str = "committed";
 const KIND: FileKind = *b"QSCM";
 const SCRUB_KIND: FileKind = *b"QSSC";
+const BASE_KIND: FileKind = *b"QSBA";
 const ENVELOPE_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<CheckpointNumber>();
 
 /// The content of the file: one envelope for each field.
@@ -24,6 +25,8 @@ pub(super) struct CommitMarker {
     pub(super) committed_through: CheckpointNumber,
     /// The scrub resumes after this checkpoint.
     pub(super) scrubbed_through: CheckpointNumber,
+    /// Stands in for the name of a deleted base. It is written only if the store is pruned.
+    pub(super) pruned_through: CheckpointNumber,
 }
 
 impl CommitMarker {
@@ -33,21 +36,28 @@ impl CommitMarker {
             committed_through: read_commit_marker(directory)?.unwrap_or_default(),
             scrubbed_through: read_number(directory, SCRUB_KIND, ENVELOPE_SIZE)?
                 .unwrap_or_default(),
+            pruned_through: read_number(directory, BASE_KIND, 2 * ENVELOPE_SIZE)?
+                .unwrap_or_default(),
         })
     }
 
     pub(super) fn write_file(self, directory: &DataDirectory) -> Result<()> {
         let mut block = directory.encode_envelope(KIND, &self.committed_through);
         block.extend(directory.encode_envelope(SCRUB_KIND, &self.scrubbed_through));
+        if self.pruned_through != CheckpointNumber::GENESIS {
+            block.extend(directory.encode_envelope(BASE_KIND, &self.pruned_through));
+        }
         // Only a write of the whole block succeeds if the block is unreadable.
         block.resize(BLOCK_SIZE, 0);
         let file = directory.open_writable(PATH, OpenMode::Write);
         ignore_disk_full(file.and_then(|file| file.write_at(0, &block)))
     }
 
-    /// Writes the file again unless it holds `committed_through`.
+    /// Writes the file again unless it holds `committed_through` and `pruned_through`.
     pub(super) fn restore_file(self, directory: &DataDirectory) -> Result<()> {
-        if read_commit_marker(directory)? == Some(self.committed_through) {
+        if read_commit_marker(directory)? == Some(self.committed_through)
+            && Self::read(directory)?.pruned_through == self.pruned_through
+        {
             return Ok(());
         }
         self.write_file(directory)

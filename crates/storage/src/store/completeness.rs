@@ -46,6 +46,8 @@ struct SegmentScan {
 pub(super) struct CompletenessCheck {
     /// The snapshot from which the start replayed.
     last: CheckpointHeader,
+    /// The segments follow from the header of the base, so the check waits while that is lost.
+    has_listed_segments: bool,
     unchecked: VecDeque<Segment>,
     /// Segments with reported damage, which are checked again after its repair.
     incomplete: Vec<Segment>,
@@ -55,13 +57,11 @@ pub(super) struct CompletenessCheck {
 }
 
 impl CompletenessCheck {
-    pub(super) fn new(base: &CheckpointHeader, last: CheckpointHeader) -> Self {
-        let manifests = manifest_log::list_segments(base.number, last.number);
-        let chunks = chunk_log::list_segments(base, &last);
-        let unchecked = manifests.map(Segment::Manifests).chain(chunks.map(Segment::Chunks));
+    pub(super) fn new(last: CheckpointHeader) -> Self {
         Self {
             last,
-            unchecked: unchecked.collect(),
+            has_listed_segments: false,
+            unchecked: VecDeque::new(),
             incomplete: Vec::new(),
             scan: None,
             step_item_count: 0,
@@ -69,7 +69,7 @@ impl CompletenessCheck {
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.unchecked.is_empty() && self.incomplete.is_empty()
+        self.has_listed_segments && self.unchecked.is_empty() && self.incomplete.is_empty()
     }
 
     pub(super) fn run_initial_steps(&mut self, reader: &StoreReader) -> Result<()> {
@@ -83,6 +83,14 @@ impl CompletenessCheck {
 
     /// Reports what is missing as damage, and tells whether the next step can follow at once.
     pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<bool> {
+        if !self.has_listed_segments {
+            let Ok(base) = reader.get_index().require_base_header() else { return Ok(false) };
+            let manifests = manifest_log::list_segments(base.number, self.last.number);
+            let chunks = chunk_log::list_segments(&base, &self.last);
+            self.unchecked.extend(manifests.map(Segment::Manifests));
+            self.unchecked.extend(chunks.map(Segment::Chunks));
+            self.has_listed_segments = true;
+        }
         let damage = &reader.shared.damage;
         if damage.is_repaired() {
             self.unchecked.extend(self.incomplete.drain(..));

@@ -22,12 +22,15 @@ pub enum Damage {
     Manifest(CheckpointNumber),
     /// Writing the chunk repairs it.
     Chunk(ChunkPosition),
+    /// The outcomes of a checkpoint, if neither its index run nor an earlier state is intact.
+    /// Writing them repairs it.
+    Outcomes(CheckpointNumber),
 }
 
 impl Damage {
     pub(super) fn get_checkpoint(self) -> CheckpointNumber {
         match self {
-            Self::Manifest(number) => number,
+            Self::Manifest(number) | Self::Outcomes(number) => number,
             Self::Chunk(position) => position.checkpoint,
         }
     }
@@ -38,6 +41,9 @@ pub(super) struct DamageReports {
     reports: Mutex<BTreeSet<Damage>>,
     /// The reports that were removed since the logs were last synced.
     unsynced_repair_count: AtomicUsize,
+    /// What the restoration of the base waits for. It is no gap in the logs, so only
+    /// [`Self::to_vec`] includes it.
+    awaited: Mutex<Vec<Damage>>,
 }
 
 impl DamageReports {
@@ -56,12 +62,21 @@ impl DamageReports {
                 reports.remove(&last);
             }
         }
-        match damage {
-            Damage::Manifest(number) => StorageError::Unavailable { part: "manifest", number },
-            Damage::Chunk(position) => {
-                StorageError::Unavailable { part: "payload", number: position.checkpoint }
-            }
-        }
+        let part = match damage {
+            Damage::Manifest(_) => "manifest",
+            Damage::Chunk(_) => "payload",
+            Damage::Outcomes(_) => "history index",
+        };
+        StorageError::Unavailable { part, number: damage.get_checkpoint() }
+    }
+
+    pub(super) fn set_awaited(&self, items: Vec<Damage>) {
+        *self.awaited.lock() = items;
+    }
+
+    /// Returns `true` if `damage` was awaited.
+    pub(super) fn remove_awaited(&self, damage: Damage) -> bool {
+        self.awaited.lock().extract_if(.., |item| *item == damage).count() > 0
     }
 
     /// Records a repair that is not yet durable. Returns `true` if `damage` was reported.
@@ -107,9 +122,9 @@ impl DamageReports {
         let reports = self.reports.lock();
         let is_listed = |damage: &Damage| match damage {
             Damage::Manifest(number) => !reports.contains(&Damage::Manifest(number.previous())),
-            Damage::Chunk(_) => true,
+            Damage::Chunk(_) | Damage::Outcomes(_) => true,
         };
-        reports.iter().copied().filter(is_listed).collect()
+        reports.iter().copied().filter(is_listed).chain(self.awaited.lock().clone()).collect()
     }
 }
 

@@ -173,13 +173,17 @@ impl StoreReader {
                 updates[id_index] = Some(saved);
             }
         }
-        let mut missing = lookups.iter().zip(&updates).filter(|(_, saved)| saved.is_none());
-        if missing
-            .any(|(lookup, _)| lookup.id.expires_at_ms <= index.base.timestamp_ms + max_ttl_ms)
-        {
-            index.check_retained(index.base.number)?;
+        for (lookup, _) in lookups.iter().zip(&updates).filter(|(_, saved)| saved.is_none()) {
+            if lookup.id.expires_at_ms <= index.require_base_header()?.timestamp_ms + max_ttl_ms {
+                index.check_retained(index.base.number)?;
+            }
         }
         Ok(UpdateSearch { header: index.header, updates })
+    }
+
+    /// Returns the outcomes of all updates of the stored checkpoint `number`.
+    pub fn read_outcomes(&self, number: CheckpointNumber) -> Result<Vec<Outcome>> {
+        self.get_index().read_outcomes(&self.shared.run_files, number)
     }
 
     /// Returns the updates of the stored checkpoint `number`: those in the histories of `accounts`,

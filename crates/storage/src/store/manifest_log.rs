@@ -95,32 +95,44 @@ impl ManifestLog {
         directory: &DataDirectory,
         snapshot_number: CheckpointNumber,
     ) -> Result<Self> {
-        let mut segments =
-            parse_numbered_names(&directory.open_subdirectory(DIRECTORY)?, EXTENSION);
-        segments.retain(|&segment| segment >= get_segment(snapshot_number));
-        let log = Self {
+        let log = Self::open_empty(directory)?;
+        log.continue_after(log.find_last_certified(snapshot_number)?);
+        Ok(log)
+    }
+
+    /// Opens a log that ends at genesis, whatever its files hold.
+    pub(super) fn open_empty(directory: &DataDirectory) -> Result<Self> {
+        directory.open_subdirectory(DIRECTORY)?;
+        Ok(Self {
             directory: directory.clone(),
-            last_number: AtomicU64::new(snapshot_number.0),
+            last_number: AtomicU64::default(),
             update_lock: Mutex::default(),
             tables: Mutex::default(),
             entries: Cache::new(ENTRY_CACHE_BYTES),
             unsynced: Mutex::default(),
-        };
+        })
+    }
+
+    /// Returns the last checkpoint with a certificate, or `minimum` if that is later.
+    pub(super) fn find_last_certified(
+        &self,
+        minimum: CheckpointNumber,
+    ) -> Result<CheckpointNumber> {
+        let mut segments =
+            parse_numbered_names(&self.directory.list_directory(DIRECTORY)?, EXTENSION);
+        segments.retain(|&segment| segment >= get_segment(minimum));
+        let mut last = minimum;
         for &segment in segments.iter().rev() {
             // A crashed process may have left records that are readable but not yet durable.
-            directory.adopt_file(&format_path(segment))?;
-            if log.get_last_number() == snapshot_number {
-                let last_certified = log.with_table(segment, |table| {
-                    Ok(table
-                        .locations
-                        .iter()
-                        .rfind(|(_, location)| location.has_certificate)
-                        .map(|(number, _)| number.0))
+            self.adopt_segment(segment)?;
+            if last == minimum {
+                last = self.with_table(segment, |table| {
+                    let certified = table.locations.iter().rfind(|(_, held)| held.has_certificate);
+                    Ok(certified.map_or(minimum, |(&number, _)| number.max(minimum)))
                 })?;
-                log.last_number.fetch_max(last_certified.unwrap_or(0), Ordering::Release);
             }
         }
-        Ok(log)
+        Ok(last)
     }
 
     pub(super) fn get_last_number(&self) -> CheckpointNumber {
@@ -259,6 +271,11 @@ impl ManifestLog {
     pub(super) fn unload_segment(&self, segment: u64) {
         let _update_guard = self.update_lock.lock();
         self.tables.lock().remove(&segment);
+    }
+
+    pub(super) fn unload_all_segments(&self) {
+        let _update_guard = self.update_lock.lock();
+        self.tables.lock().clear();
     }
 
     /// Runs `update` on a copy of the table of `segment`, while reads use the original. The copy

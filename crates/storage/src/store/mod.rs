@@ -25,6 +25,7 @@ mod scrub;
 mod skip;
 mod snapshot;
 mod space;
+mod stateless;
 mod writer;
 
 use std::{io, sync::Arc};
@@ -96,8 +97,9 @@ pub fn inspect_store(directory: &DataDirectory) -> Result<CheckpointNumber> {
     for subdirectory in [snapshot::DIRECTORY, manifest_log::DIRECTORY, chunk_log::DIRECTORY] {
         directory.check_envelopes(subdirectory)?;
     }
+    RunFiles::check_directory(directory)?;
     let names = directory.list_directory(snapshot::DIRECTORY)?;
-    Ok(CheckpointNumber(snapshot::find_base_number(&names).unwrap_or(0)))
+    Ok(CheckpointNumber(snapshot::find_base_number(directory, &names)?.unwrap_or(0)))
 }
 
 /// Opens the store in `directory`, whether it is empty, intact or damaged.
@@ -112,14 +114,22 @@ pub fn open_store(
 ) -> Result<(StoreWriter, StoreReader)> {
     let (snapshots, base, replay) =
         Snapshots::open(directory, genesis, Box::new(load_genesis_balances))?;
-    let (run_files, runs) = RunFiles::open(directory, &base, &replay.header)?;
+    let stateless_base = (replay.header.number < base.number).then_some(base);
+    let (base, manifests) = if stateless_base.is_some() {
+        tracing::warn!("every snapshot of a pruned store is damaged; starting without a state");
+        (replay.header, ManifestLog::open_empty(directory)?)
+    } else {
+        (base, ManifestLog::open(directory, replay.header.number)?)
+    };
+    let run_files = RunFiles::open(directory)?;
+    let runs = run_files.list_runs(&base, &replay.header)?;
     let index =
         Arc::new(IndexView { base, header: replay.header, runs: runs.into(), recent: Vec::new() });
     let shared = Arc::new(Shared {
         directory: directory.clone(),
         genesis: genesis.clone(),
         options,
-        manifests: ManifestLog::open(directory, replay.header.number)?,
+        manifests,
         chunks: ChunkLog::open(directory, options.chunk_cache_byte_count)?,
         run_files,
         snapshots,
@@ -129,8 +139,11 @@ pub fn open_store(
     directory.restore_identity()?;
     let reader = StoreReader { shared };
     pruning::remove_history_through(&reader, base)?;
-    space::remove_chunks_written_ahead(&reader)?;
+    if stateless_base.is_none() {
+        space::remove_chunks_written_ahead(&reader)?;
+    }
     let mut writer = StoreWriter::new(reader.clone(), replay, CommitMarker::read(directory)?);
+    writer.stateless_base = stateless_base;
     writer.recover()?;
     Ok((writer, reader))
 }

@@ -65,7 +65,7 @@ impl StoreReader {
         number: CheckpointNumber,
         indexes: &[u32],
     ) -> Result<InclusionProof> {
-        let outcomes = self.get_index().read_outcomes(&self.shared.run_files, number)?;
+        let outcomes = self.read_outcomes(number)?;
         let manifest = self.require_manifest(number)?;
         let mut indexes_by_chunk = BTreeMap::new();
         for &index in indexes {

@@ -6,14 +6,11 @@ use std::sync::Arc;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{
-    StoreEditor, StoreReader, chunk_log, commit_marker, index, manifest_log,
+    StoreEditor, StoreReader,
     snapshot::{SNAPSHOTS_PER_RETENTION, SnapshotFile},
     space::{deallocate_pruned_blocks, measure_write_ahead_limit},
 };
-use crate::{
-    DataDirectory,
-    error::{Result, ignore_disk_full, skip_unavailable},
-};
+use crate::error::{Result, ignore_disk_full, skip_unavailable};
 
 enum NewBase {
     Snapshot(Arc<SnapshotFile>),
@@ -26,17 +23,22 @@ pub(super) fn prune_expired(reader: &StoreReader) -> Result<()> {
     // A read that raced with the previous pruning may have taken a removed file for damage.
     reader.shared.damage.remove_through(reader.get_pruned_through());
     let Some(retention_ms) = reader.shared.options.retention_ms else { return Ok(()) };
-    let is_space_low = measure_write_ahead_limit(reader) == 0;
-    if find_new_base(reader, retention_ms, is_space_low).is_none() {
+    write_missing_base(reader)?;
+    // Without its state and its first run, the base may be an outdated one. A repair of the
+    // history after it would then fill the disk.
+    let is_base_suspect = !has_base_state(reader)
+        && reader.get_index().runs.first().is_some_and(|run| run.is_damaged());
+    let is_urgent = is_base_suspect || measure_write_ahead_limit(reader) == 0;
+    if find_new_base(reader, retention_ms, is_urgent).is_none() {
         return Ok(());
     }
     // This waits for a scheduled snapshot, which changes the candidates.
     let editor = StoreEditor::new(&reader.shared)?;
-    match find_new_base(reader, retention_ms, is_space_low) {
+    match find_new_base(reader, retention_ms, is_urgent) {
         Some(NewBase::Snapshot(file)) => prune_through(reader, &editor, &file),
-        // With little space, `next_snapshot` may be the only one.
+        // In an urgent pruning, `next_snapshot` may be the only one.
         Some(NewBase::Header(number, next_snapshot))
-            if !is_space_low || next_snapshot.is_intact(&reader.shared.genesis)? =>
+            if !is_urgent || next_snapshot.is_intact(&reader.shared.genesis)? =>
         {
             let header = skip_unavailable(reader.read_header(number))?;
             header.map_or(Ok(()), |header| prune_through_header(reader, &editor, header))
@@ -45,13 +47,18 @@ pub(super) fn prune_expired(reader: &StoreReader) -> Result<()> {
     }
 }
 
-fn find_new_base(reader: &StoreReader, retention_ms: u64, is_space_low: bool) -> Option<NewBase> {
+fn has_base_state(reader: &StoreReader) -> bool {
+    let base = reader.get_pruned_through();
+    reader.shared.snapshots.list_files(base..=base).iter().any(|file| !file.is_damaged())
+}
+
+fn find_new_base(reader: &StoreReader, retention_ms: u64, is_urgent: bool) -> Option<NewBase> {
     let (index, snapshots) = (reader.get_index(), &reader.shared.snapshots);
     let is_expired =
         |timestamp_ms: u64| timestamp_ms.saturating_add(retention_ms) < index.header.timestamp_ms;
     let mut files = snapshots.list_files(index.base.number.next()..);
     files.retain(|file| !file.is_damaged());
-    if !is_space_low {
+    if !is_urgent {
         // The newest snapshot stays apart from the base, so that either may be damaged.
         files.pop();
     }
@@ -59,13 +66,17 @@ fn find_new_base(reader: &StoreReader, retention_ms: u64, is_space_low: bool) ->
         return Some(NewBase::Snapshot(file.clone()));
     }
     let next_snapshot = files.into_iter().next()?;
-    let expired_run_count = index.runs.partition_point(|run| is_expired(run.span.max_timestamp_ms));
+    // The timestamp of a missing run is only a bound. It may be that of history which a pruning
+    // removed before a crash, and for whose repair there is no space.
+    let expired_run_count = index.runs.partition_point(|run| {
+        is_expired(run.span.max_timestamp_ms)
+            || run.is_damaged()
+                && reader.read_header(run.span.last).is_ok_and(|last| is_expired(last.timestamp_ms))
+    });
     let last_expired = index.runs[..expired_run_count].last()?.span;
 
     // The base's state can rebuild the index, so it is kept through the usual wait for the next
     // snapshot to expire. A wait of twice that length follows a reduction of `retention_ms`.
-    let has_base_state =
-        snapshots.list_files(..=index.base.number).iter().any(|file| !file.is_damaged());
     let runs_per_snapshot = snapshots
         .compute_interval_bytes(&index.header)
         .div_ceil(reader.shared.options.run_byte_count.max(1));
@@ -75,7 +86,7 @@ fn find_new_base(reader: &StoreReader, retention_ms: u64, is_space_low: bool) ->
         .partition_point(|run| run.span.max_timestamp_ms - index.base.timestamp_ms <= interval_ms);
     let is_overdue = (expired_run_count - early_run_count) as u64 > 2 * runs_per_snapshot
         && last_expired.max_timestamp_ms - index.base.timestamp_ms > 2 * interval_ms;
-    (!has_base_state || is_overdue || is_space_low)
+    (!has_base_state(reader) || is_overdue || is_urgent)
         .then_some(NewBase::Header(last_expired.last, next_snapshot))
 }
 
@@ -87,14 +98,25 @@ fn prune_through_header(
     header: CheckpointHeader,
 ) -> Result<()> {
     tracing::info!(through = %header.number, "pruning history");
-    let result = match editor.write_header_base(header) {
+    match editor.write_header_base(header) {
         Err(error) if error.is_disk_full() => {
             remove_chunks_and_index_through(reader, header)?;
-            editor.write_header_base(header)
+            write_missing_base(reader)
         }
-        result => result,
-    };
-    ignore_disk_full(result.and_then(|()| remove_history_through(reader, header)))
+        result => ignore_disk_full(result.and_then(|()| remove_history_through(reader, header))),
+    }
+}
+
+/// Completes a pruning that found no space for its base.
+fn write_missing_base(reader: &StoreReader) -> Result<()> {
+    let (shared, base) = (&reader.shared, reader.get_index().base);
+    if base.number == CheckpointNumber::GENESIS
+        || !shared.snapshots.list_files(base.number..=base.number).is_empty()
+    {
+        return Ok(());
+    }
+    let result = StoreEditor::new(shared)?.write_header_base(base);
+    ignore_disk_full(result.and_then(|()| remove_history_through(reader, base)))
 }
 
 /// Prunes all history that a start does not replay, regardless of the retention period.
@@ -105,24 +127,6 @@ pub(super) fn prune_through_newest_snapshot(
     let files = reader.shared.snapshots.list_files(reader.get_pruned_through().next()..);
     let newest = files.iter().rfind(|file| !file.is_damaged());
     newest.map_or(Ok(()), |file| prune_through(reader, editor, file))
-}
-
-/// Prunes through the oldest snapshot or through `last`, whichever is earlier, regardless of the
-/// retention period. Returns `false` if that has to wait for a repair or a new snapshot.
-pub(super) fn prune_through_checkpoint(
-    reader: &StoreReader,
-    editor: &StoreEditor<'_>,
-    last: CheckpointNumber,
-) -> Result<bool> {
-    let files = reader.shared.snapshots.list_files(reader.get_pruned_through().next()..);
-    let Some(oldest) = files.first() else { return Ok(false) };
-    if oldest.header.number <= last {
-        return prune_through(reader, editor, oldest).map(|()| true);
-    }
-    if let Some(header) = skip_unavailable(reader.read_header(last))? {
-        prune_through_header(reader, editor, header)?;
-    }
-    Ok(reader.get_pruned_through() == last)
 }
 
 /// Makes `file` the base if it is intact, and otherwise discards it.
@@ -156,16 +160,4 @@ fn remove_chunks_and_index_through(reader: &StoreReader, base: CheckpointHeader)
     shared.chunks.remove_through(&base)?;
     deallocate_pruned_blocks(reader, &base)?;
     shared.run_files.remove_through(base.number)
-}
-
-/// Durably empties the logs and the index of a store that is not open.
-pub(super) fn remove_all_history(directory: &DataDirectory) -> Result<()> {
-    for path in [chunk_log::DIRECTORY, manifest_log::DIRECTORY, index::DIRECTORY] {
-        for name in directory.open_subdirectory(path)? {
-            directory.remove_file(&format!("{path}/{name}"))?;
-        }
-        directory.sync_directory(path)?;
-    }
-    directory.remove_file(commit_marker::PATH)?;
-    directory.sync_directory("")
 }

@@ -64,7 +64,8 @@ impl StoreReader {
         is_held && !self.shared.damage.contains(Damage::Chunk(position))
     }
 
-    /// Returns what must be fetched from peers again: manifests first, each kind oldest first.
+    /// Returns what must be fetched from peers again: manifests first, each kind oldest first, and
+    /// last what the base needs.
     pub fn list_damage(&self) -> Vec<Damage> {
         self.shared.damage.to_vec()
     }
@@ -103,7 +104,8 @@ impl StoreReader {
     /// Finds the stored chunk at `chunk_index`, modulo the number of stored chunks, by binary search
     /// over the headers' cumulative counts. Returns `None` if no chunk is stored.
     pub fn locate_chunk(&self, chunk_index: u64) -> Result<Option<ChunkPosition>> {
-        let IndexView { base: mut preceding, header: stored, .. } = *self.get_index();
+        let index = self.get_index();
+        let (mut preceding, stored) = (index.require_base_header()?, index.header);
         let held_count = stored.cumulative_chunk_count - preceding.cumulative_chunk_count;
         let Some(offset) = chunk_index.checked_rem(held_count) else { return Ok(None) };
         let (chunk_index, mut checkpoint) =
@@ -123,9 +125,9 @@ impl StoreReader {
 
     /// Returns the header of any checkpoint from `pruned_through` through `manifests_through`.
     pub fn read_header(&self, number: CheckpointNumber) -> Result<CheckpointHeader> {
-        let base = self.get_index().base;
-        if number == base.number {
-            return Ok(base);
+        let index = self.get_index();
+        if number == index.base.number {
+            return index.require_base_header();
         }
         Ok(self.require_manifest(number)?.header)
     }

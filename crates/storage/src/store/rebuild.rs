@@ -1,7 +1,8 @@
 //! Recomputes damaged index runs from the log, in bounded steps.
 //!
 //! A run holds balances, so its rebuild replays the log from the newest earlier snapshot, or from
-//! genesis, on a state of its own. Meanwhile only the queries that need the run are unavailable.
+//! genesis, on a state of its own. If neither is readable, it awaits the recomputed state of the
+//! base. Meanwhile only the queries that need the run are unavailable.
 
 use std::sync::Arc;
 
@@ -11,27 +12,38 @@ use quorumsync_types::CheckpointNumber;
 use super::{
     StoreEditor, StoreReader,
     index::Run,
-    pruning::prune_through_checkpoint,
-    replay::{Replay, get_replay_cost},
+    replay::{Replay, STEP_BYTES, get_replay_cost},
 };
-use crate::error::{Result, skip_unavailable};
-
-const STEP_BYTES: u64 = 32 << 20;
+use crate::error::Result;
 
 #[derive(Default)]
 pub(super) struct IndexRebuilder {
     /// The damaged run being rebuilt, and the replay that approaches it or is within it.
     progress: Option<(Arc<Run>, Replay)>,
+    /// The damaged run that no intact snapshot precedes.
+    blocked_run: Option<Arc<Run>>,
 }
 
 impl IndexRebuilder {
+    pub(super) fn is_awaiting_base_state(&self) -> bool {
+        self.blocked_run.is_some()
+    }
+
+    /// Continues from `replay`, the recomputed state of the base, if a rebuild awaits it.
+    pub(super) fn offer_base_state(&mut self, replay: Replay) {
+        if let Some(run) = self.blocked_run.take() {
+            self.progress = Some((run, replay));
+        }
+    }
+
     /// Works on the oldest damaged run. Returns `false` if there is none, or if the replay has to
-    /// wait for a repair of the log.
+    /// wait for disk space, or for a repair of the log or of the base.
     pub(super) fn run_step(
         &mut self,
         reader: &StoreReader,
         scrubbed_through: CheckpointNumber,
     ) -> Result<bool> {
+        let was_blocked = self.blocked_run.take().is_some();
         let Some(damaged) = reader.get_index().runs.iter().find(|run| run.is_damaged()).cloned()
         else {
             // The scrub finds damaged runs one at a time, so the replay is kept until its pass ends.
@@ -42,9 +54,13 @@ impl IndexRebuilder {
         let (first, last) = (damaged.span.first, damaged.span.last);
         let base = reader.get_pruned_through();
         let snapshots = &reader.shared.snapshots;
-        let newest_snapshot =
-            snapshots.list_files(..first).into_iter().rfind(|file| !file.is_damaged());
-        let useful_numbers = newest_snapshot.map_or(base, |file| file.header.number)..first;
+        let start_numbers = base..first.max(base.next());
+        let newest_snapshot = snapshots
+            .list_files(start_numbers.clone())
+            .into_iter()
+            .rfind(|file| !file.is_damaged());
+        let useful_numbers =
+            newest_snapshot.map_or(base, |file| file.header.number)..start_numbers.end;
         let replay = match self.progress.take().filter(|(_, replay)| replay.header.number >= base) {
             Some((run, replay)) if Arc::ptr_eq(&run, &damaged) => replay,
             Some((_, mut replay)) if useful_numbers.contains(&replay.header.number) => {
@@ -52,17 +68,26 @@ impl IndexRebuilder {
                 replay
             }
             _ => {
-                tracing::warn!(%first, %last, "rebuilding a damaged part of the history index");
-                match snapshots.load_newest(..first.max(base.next()))? {
-                    Some(replay) => replay,
-                    None if base == CheckpointNumber::GENESIS => snapshots.load_genesis()?,
-                    // No state precedes the run, and none can be recomputed without it.
-                    None => return prune_through_checkpoint(reader, &editor, last),
+                if !was_blocked {
+                    tracing::warn!(%first, %last, "rebuilding a damaged part of the history index");
                 }
+                let mut replay = snapshots.load_newest(start_numbers)?;
+                if replay.is_none() && base == CheckpointNumber::GENESIS && !was_blocked {
+                    let result = snapshots.load_genesis();
+                    replay = result.inspect_err(|error| tracing::warn!("{error}")).ok();
+                }
+                let Some(replay) = replay else {
+                    self.blocked_run = Some(damaged);
+                    return Ok(!was_blocked);
+                };
+                replay
             }
         };
         let (damaged, replay) = self.progress.insert((damaged, replay));
-        Ok(skip_unavailable(advance_rebuild(reader, &editor, damaged, replay))?.is_some())
+        match advance_rebuild(reader, &editor, damaged, replay) {
+            Err(error) if !error.is_fatal() => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 }
 

@@ -13,6 +13,8 @@ use crate::error::Result;
 
 /// The chunk bytes that take about as long to replay as an empty checkpoint's manifest.
 const CHECKPOINT_COST_BYTES: u64 = 32 << 10;
+/// The replay cost that one step of maintenance covers.
+pub(super) const STEP_BYTES: u64 = 32 << 20;
 /// Keeps the number of updates in a run within the 24 bits that its keys reserve.
 const MAX_RUN_BYTES: u64 = 1 << 30;
 

@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use quorumsync_ledger::{LedgerError, LedgerState};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, ChunkPosition, DecodedUpdates, Manifest, Snapshot,
+    CheckpointHeader, CheckpointNumber, ChunkPosition, DecodedUpdates, Manifest, Outcome, Snapshot,
     VerifiedChunk, VerifiedWindow,
 };
 
 use super::{
     Damage, StoreEditor, StoreFlusher, StoreReader,
-    base_state::BaseRestorer,
+    base_state::{BaseRestorer, restore_base_header},
     chunk_log::ChunkSlot,
     commit_marker::CommitMarker,
     completeness::{CompletenessCheck, check_certificates, seal_segments},
@@ -21,6 +21,7 @@ use super::{
     scrub::Scrubber,
     skip,
     space::measure_write_ahead_limit,
+    stateless,
 };
 use crate::{
     StorageError,
@@ -61,7 +62,11 @@ pub struct StoreWriter {
     write_ahead_limit: u64,
     /// The last checkpoint that an earlier process committed.
     previously_committed: CheckpointNumber,
+    /// The base of the files on disk, while the store counts as empty for lack of a state.
+    pub(super) stateless_base: Option<CheckpointHeader>,
     completeness: CompletenessCheck,
+    /// Whether the start loaded a snapshot with a legacy root, and no complete root has followed.
+    is_state_unconfirmed: bool,
     /// The checkpoints after this one may have filled segments that are not sealed yet.
     sealed: CheckpointHeader,
     scrubber: Scrubber,
@@ -74,7 +79,9 @@ impl StoreWriter {
     pub(super) fn new(reader: StoreReader, replay: Replay, marker: CommitMarker) -> Self {
         Self {
             previously_committed: marker.committed_through,
-            completeness: CompletenessCheck::new(&reader.get_index().base, replay.header),
+            stateless_base: None,
+            completeness: CompletenessCheck::new(replay.header),
+            is_state_unconfirmed: replay.state.has_legacy_root(),
             sealed: replay.header,
             reader,
             replay,
@@ -90,6 +97,7 @@ impl StoreWriter {
 
     /// Finds the chunks that follow the published state, and commits the complete checkpoints.
     pub(super) fn recover(&mut self) -> Result<()> {
+        restore_base_header(&self.reader)?;
         self.reclaim_space()?;
         for number in self.replay.header.number.next().0..=self.reader.get_manifests_through().0 {
             if let Some(entry) = skip_unavailable(self.reader.read_entry(CheckpointNumber(number)))?
@@ -108,20 +116,23 @@ impl StoreWriter {
         CommitMarker {
             committed_through: self.previously_committed.max(self.reader.get_stored_through()),
             scrubbed_through: self.scrubber.get_resume_point(&self.reader),
+            pruned_through: (self.stateless_base)
+                .map_or_else(|| self.reader.get_pruned_through(), |base| base.number),
         }
     }
 
     /// Tells whether this process has established that the logs hold every checkpoint after the base
-    /// through `stored_through`. Until then [`Self::run_maintenance`] reports what is missing as
-    /// damage. Damage that is found afterwards does not change the result.
+    /// through `stored_through`, and that every balance is certified. Until then
+    /// [`Self::run_maintenance`] reports what is missing as damage. Damage that is found afterwards
+    /// does not change the result.
     pub fn is_history_complete(&self) -> bool {
-        self.completeness.is_complete()
+        self.completeness.is_complete() && !self.is_state_unconfirmed
     }
 
-    /// Tells whether the store holds a checkpoint, or held one that is now damaged.
+    /// Tells whether the store holds a checkpoint, or held one that a replay can reach again.
     pub fn has_held_checkpoints(&self) -> bool {
-        self.previously_committed.max(self.reader.get_manifests_through())
-            != CheckpointNumber::GENESIS
+        let last = self.previously_committed.max(self.reader.get_manifests_through());
+        last != CheckpointNumber::GENESIS && self.stateless_base.is_none()
     }
 
     /// Counts the items of [`StoreReader::list_damage`], and those whose repair is not yet durable.
@@ -146,7 +157,7 @@ impl StoreWriter {
 
     /// Durably makes `snapshot` the state of this store, which then lacks all history through that
     /// checkpoint and keeps the manifests and chunks after it. It does nothing if the store has
-    /// already executed that checkpoint.
+    /// already executed that checkpoint. A store that has lost only its state keeps its history.
     pub fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<()> {
         let (reader, header) = (self.reader.clone(), *snapshot.header());
         if header.number <= self.replay.header.number {
@@ -155,11 +166,29 @@ impl StoreWriter {
         let (balances, keys) = (snapshot.to_balances(), snapshot.to_opened_keys());
         let state = LedgerState::from_columns(&reader.shared.genesis, &header, balances, keys)?;
         let replay = Replay::new(header, state);
+        if let Some(base) = self.stateless_base
+            && stateless::is_history_retained(&reader, &base, &header)?
+        {
+            stateless::publish_state(&reader, base, &replay)?;
+            *self = Self::new(reader, replay, self.get_marker());
+            pruning::remove_history_through(&self.reader, base)?;
+            return self.recover();
+        }
+        self.remove_stateless_history()?;
         skip::publish_base(&reader, &replay)?;
         // Staged chunks after the snapshot may remain.
         *self = Self { has_unsynced: true, ..Self::new(reader, replay, self.get_marker()) };
         skip::remove_skipped_history(&self.reader, header)?;
         self.recover()
+    }
+
+    fn remove_stateless_history(&mut self) -> Result<()> {
+        if self.stateless_base.is_some() {
+            stateless::remove_all_files(&self.reader)?;
+            (self.stateless_base, self.previously_committed) = Default::default();
+            self.reclaim_space()?;
+        }
+        Ok(())
     }
 
     /// Stores the manifests and the certificate of `window`, which starts at or before
@@ -169,8 +198,10 @@ impl StoreWriter {
         if window.first_number() > previous_through.next() {
             return Err(StorageError::NotStored { part: "parent", number: window.first_number() });
         }
+        self.remove_stateless_history()?;
         self.has_unsynced = true;
         self.reader.shared.manifests.append_window(window)?;
+        restore_base_header(&self.reader)?;
         let mut is_repair = false;
         for manifest in window.manifests() {
             let number = manifest.header.number;
@@ -212,6 +243,11 @@ impl StoreWriter {
         self.reader.shared.damage.remove(Damage::Chunk(position));
         self.keep_for_execution(&chunk)?;
         self.execute_complete_checkpoints()
+    }
+
+    /// Takes the `outcomes` for which [`Damage::Outcomes`] asks. Wrong ones are reported again.
+    pub fn write_outcomes(&mut self, number: CheckpointNumber, outcomes: Vec<Outcome>) {
+        self.base_restorer.add_outcomes(&self.reader, number, outcomes);
     }
 
     /// Returns how many bytes of the chunk log after `stored_through` the disk has space for. A
@@ -256,7 +292,9 @@ impl StoreWriter {
         // Hashing comes first, while a flusher drains the staged chunks. A run is not used, by this
         // process or a later one, unless its checkpoints are durable.
         let shared = self.reader.shared.clone();
-        self.replay.install_runs(&shared.run_files)?;
+        let result = self.replay.install_runs(&shared.run_files);
+        self.check_execution(result)?;
+        self.is_state_unconfirmed &= self.replay.state.has_legacy_root();
         // The logs are durable before anything that derives from them is shown.
         shared.sync_logs()?;
         self.has_unsynced = false;
@@ -279,7 +317,7 @@ impl StoreWriter {
             ignore_disk_full(sealed.map(|header| self.sealed = header))?;
         }
         if self.completeness.run_step(&self.reader)?
-            || self.base_restorer.run_step(&self.reader)?
+            || self.base_restorer.run_step(&self.reader, &mut self.rebuilder)?
             || self.rebuilder.run_step(&self.reader, self.get_marker().scrubbed_through)?
         {
             return Ok(MaintenanceStatus::Unfinished);
@@ -414,7 +452,15 @@ impl StoreWriter {
             }
         });
         let chunks = chunks.collect::<Result<Vec<_>>>()?;
-        self.replay.execute_checkpoint(manifest.header, &chunks)?;
-        Ok(true)
+        let result = self.replay.execute_checkpoint(manifest.header, &chunks);
+        self.check_execution(result).map(|()| true)
+    }
+
+    /// An unconfirmed state that contradicts a checkpoint was damaged, so no start may load it again.
+    fn check_execution(&self, result: Result<()>) -> Result<()> {
+        if self.is_state_unconfirmed && matches!(result, Err(StorageError::Ledger(_))) {
+            self.reader.shared.snapshots.discard_states()?;
+        }
+        result
     }
 }

@@ -1,5 +1,6 @@
 //! Storage under power loss, full disks and damaged files, checked against a naive model.
 
+mod base_damage;
 mod copies;
 mod crashes;
 mod damage;

@@ -1,7 +1,9 @@
 //! Drives a store as the sync task does, with a [`History`] in place of peers.
 
+use std::sync::Arc;
+
 use quorumsync_storage::{
-    Damage, DataDirectory, MaintenanceStatus, MemoryFileSystem, StoreOptions, StoreReader,
+    Archive, Damage, DataDirectory, MaintenanceStatus, MemoryFileSystem, StoreOptions, StoreReader,
     StoreWriter, open_store,
 };
 use quorumsync_types::CheckpointNumber;
@@ -68,6 +70,11 @@ impl<'a> Node<'a> {
         node
     }
 
+    pub fn open_archive(&self, disk: &MemoryFileSystem) -> Archive {
+        let genesis = &self.history.ledger.genesis;
+        Archive::open(Arc::new(disk.create_backup()), genesis, || Ok(Vec::new())).unwrap()
+    }
+
     pub fn sync_all(&mut self) -> Result<()> {
         self.sync_through(self.history.get_last_number())?;
         assert_eq!(self.reader.get_stored_through(), self.history.get_last_number());
@@ -132,6 +139,12 @@ impl<'a> Node<'a> {
                 self.writer.append_window(window.unwrap())
             }
             Damage::Chunk(position) => self.writer.write_chunk(self.history.get_chunk(position)),
+            Damage::Outcomes(number) => {
+                let updates =
+                    self.history.updates.iter().filter(|saved| saved.checkpoint == number);
+                self.writer.write_outcomes(number, updates.map(|saved| saved.outcome).collect());
+                Ok(())
+            }
         }
     }
 }

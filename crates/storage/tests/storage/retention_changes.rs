@@ -15,14 +15,14 @@ use crate::{
     pruning::generate_pruned_history,
 };
 
-const SHAPE: Shape = Shape { checkpoint_count: 200, max_update_count: 4, ..Shape::SMALL };
+pub const SHAPE: Shape = Shape { checkpoint_count: 200, max_update_count: 4, ..Shape::SMALL };
 
-fn open_node<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
+pub fn open_node<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
     Node::open_with_run_percent(disk, history, 2).unwrap()
 }
 
 /// Starts a store once with a retention period, and returns the resulting base.
-fn prune_once(disk: &MemoryFileSystem) -> (History, CheckpointNumber) {
+pub fn prune_once(disk: &MemoryFileSystem) -> (History, CheckpointNumber) {
     let mut history = generate_pruned_history(1, SHAPE);
     let retention_ms = history.retention_ms.take();
     open_node(disk, &history).sync_through(CheckpointNumber(100)).unwrap();
@@ -32,7 +32,7 @@ fn prune_once(disk: &MemoryFileSystem) -> (History, CheckpointNumber) {
     (History { retention_ms: None, ..history }, base)
 }
 
-fn list_runs(disk: &MemoryFileSystem) -> Vec<String> {
+pub fn list_runs(disk: &MemoryFileSystem) -> Vec<String> {
     disk.list_files().into_iter().filter(|path| path.ends_with(".run")).collect()
 }
 
@@ -56,19 +56,6 @@ fn after_a_temporary_retention_period_all_later_history_is_exportable_and_surviv
 }
 
 #[test]
-fn index_damage_before_the_base_has_a_state_prunes_only_through_that_run() {
-    let disk = MemoryFileSystem::new(1);
-    let (history, _) = prune_once(&disk);
-    let runs = list_runs(&disk);
-    disk.corrupt_file(&runs[1], Corruption::Delete).unwrap();
-    let mut node = open_node(&disk, &history);
-    node.scrub_and_repair(2).unwrap();
-    assert_eq!(list_runs(&disk), runs[2..]);
-    node.assert_all_reads_correct();
-}
-
-#[test]
-#[should_panic(expected = "index damage pruned history")]
 fn index_damage_before_the_base_has_a_state_prunes_nothing() {
     let disk = MemoryFileSystem::new(1);
     let (history, base) = prune_once(&disk);
@@ -76,6 +63,7 @@ fn index_damage_before_the_base_has_a_state_prunes_nothing() {
     let mut node = open_node(&disk, &history);
     node.scrub_and_repair(2).unwrap();
     assert_eq!(node.reader.get_pruned_through(), base, "index damage pruned history");
+    node.assert_all_reads_correct();
 }
 
 #[test]

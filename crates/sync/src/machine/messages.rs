@@ -135,6 +135,12 @@ impl SyncMachine {
             SyncMessage::SnapshotPart { checkpoint, part, bytes } => {
                 return self.handle_snapshot_part(peer, (checkpoint, part), Some(bytes));
             }
+            SyncMessage::Outcomes { checkpoint, outcomes } => {
+                if !self.repairer.accept_outcomes(events, peer, checkpoint, &outcomes) {
+                    return false;
+                }
+                self.store_queue.push_outcomes(checkpoint, outcomes);
+            }
 
             SyncMessage::Subscribe(last_commitment) => {
                 self.relay.handle_subscribe(state, events, (peer, false), last_commitment)
@@ -255,6 +261,7 @@ impl SyncMachine {
             DataRequest::Chunk(position) => {
                 return self.fetcher.handle_refusal(state, events, Key::Chunk(position), peer);
             }
+            DataRequest::Outcomes { .. } => return false,
             DataRequest::SnapshotOffer => return self.handle_snapshot_offer(peer, None),
             DataRequest::SnapshotPart { checkpoint, part } => {
                 return self.handle_snapshot_part(peer, (checkpoint, part), None);

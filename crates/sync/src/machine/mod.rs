@@ -192,7 +192,7 @@ impl SyncMachine {
                 self.relay.send_to_children(events, SyncMessage::SketchOffer(number))
             }
             Completion::DamageListed(damage) => {
-                self.repairer.handle_damage(damage, &mut self.fetcher.missing, state.now())
+                self.repairer.handle_damage(state, events, damage, &mut self.fetcher.missing)
             }
             Completion::ChunkLocated(Some(chunk)) => {
                 self.fetcher.request_audit(state, events, &chunk)

@@ -79,6 +79,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::DigestList { .. }
         | SyncMessage::SnapshotOffer(_)
         | SyncMessage::SnapshotPart { .. }
+        | SyncMessage::Outcomes { .. }
         | SyncMessage::Refusal(_)
         | SyncMessage::Busy(_)
         | SyncMessage::Feed(_) => return 1,

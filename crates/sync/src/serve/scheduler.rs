@@ -335,6 +335,7 @@ fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
         }
         DataRequest::Chunk(_)
         | DataRequest::Evidence { .. }
+        | DataRequest::Outcomes { .. }
         | DataRequest::SnapshotOffer
         | DataRequest::SnapshotPart { .. } => MAX_CHUNK_BYTES,
         DataRequest::Sketch { cell_count, .. } => {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use crate::{
     CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, Domain,
-    Evidence, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Signable, Signed, SignedClaim,
-    SnapshotOffer, SnapshotPart, Update, UpdateDigest, deserialize_bounded_vec,
+    Evidence, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Outcome, Signable, Signed,
+    SignedClaim, SnapshotOffer, SnapshotPart, Update, UpdateDigest, deserialize_bounded_vec,
 };
 
 /// The most nodes in a sample of peers or in a feed path.
@@ -101,6 +101,11 @@ pub enum SyncMessage {
         sent_at_us: u64,
         complete_through: CheckpointNumber,
     },
+    /// The outcomes of all updates of a checkpoint, which its header certifies.
+    Outcomes {
+        checkpoint: CheckpointNumber,
+        outcomes: Vec<Outcome>,
+    },
 }
 
 impl SyncMessage {
@@ -135,6 +140,7 @@ impl SyncMessage {
             Self::Chunk(_)
             | Self::Evidence(_)
             | Self::SnapshotOffer(_)
+            | Self::Outcomes { .. }
             | Self::SnapshotPart { .. } => Lane::Bulk,
         }
     }
@@ -235,6 +241,9 @@ pub enum DataRequest {
         checkpoint: CheckpointNumber,
         part: SnapshotPart,
     },
+    Outcomes {
+        checkpoint: CheckpointNumber,
+    },
 }
 
 impl DataRequest {
@@ -252,6 +261,7 @@ impl DataRequest {
             Self::Chunk(_)
             | Self::Evidence { .. }
             | Self::SnapshotOffer
+            | Self::Outcomes { .. }
             | Self::SnapshotPart { .. } => Lane::Bulk,
         }
     }

@@ -59,6 +59,7 @@ pub enum Fault {
     /// Alters chunks and pulled updates after signing them.
     UnsignedGarbage,
     BadSketch,
+    /// Alters snapshot parts and outcomes.
     WrongSnapshot,
     RefuseSnapshotParts,
     DropFeed,
@@ -174,6 +175,7 @@ impl Fault {
                 *message = SyncMessage::Refusal(DataRequest::Chunk(reply.position))
             }
             (Self::WrongSnapshot, SyncMessage::SnapshotPart { bytes, .. }) => flip_last_bit(bytes),
+            (Self::WrongSnapshot, SyncMessage::Outcomes { outcomes, .. }) => outcomes.reverse(),
             (Self::TrickleManifests, Window(window)) => {
                 window.manifests.truncate(1);
                 window.certificate = ledger.certify(window.manifests[0].header);

@@ -16,7 +16,9 @@ use std::{
 };
 
 use quorumsync_ledger::Effects;
-use quorumsync_types::{AccountId, CheckpointHeader, CheckpointNumber, Outcome, UpdateId};
+use quorumsync_types::{
+    AccountId, CheckpointDigest, CheckpointHeader, CheckpointNumber, Outcome, UpdateId,
+};
 pub(super) use run_files::{DIRECTORY, Run, RunFiles};
 
 use crate::{StorageError, error::Result};
@@ -62,7 +64,7 @@ enum IndexPart<'a> {
 /// An immutable index of the checkpoints after `base` through `header`: `runs`, then `recent`.
 #[derive(Clone)]
 pub(super) struct IndexView {
-    /// Genesis, or the last pruned checkpoint.
+    /// Genesis, or the last pruned checkpoint. See [`Self::has_base_header`].
     pub(super) base: CheckpointHeader,
     pub(super) header: CheckpointHeader,
     pub(super) runs: Arc<[Arc<Run>]>,
@@ -70,6 +72,18 @@ pub(super) struct IndexView {
 }
 
 impl IndexView {
+    /// While the header of the base is lost, `base` has its number, and otherwise the fields of
+    /// genesis, whose counts and timestamp are lower bounds.
+    pub(super) fn has_base_header(&self) -> bool {
+        self.base.number == CheckpointNumber::GENESIS
+            || self.base.parent_digest != CheckpointDigest::default()
+    }
+
+    pub(super) fn require_base_header(&self) -> Result<CheckpointHeader> {
+        let error = StorageError::Unavailable { part: "header", number: self.base.number };
+        self.has_base_header().then_some(self.base).ok_or(error)
+    }
+
     /// Fails if the updates of checkpoint `number` or a later one are pruned.
     pub(super) fn check_retained(&self, number: CheckpointNumber) -> Result<()> {
         let through = self.base.number;

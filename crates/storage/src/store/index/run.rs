@@ -36,7 +36,7 @@ const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 const PREFIX_BITS: u32 = u64::BITS - SEQUENCE_BITS;
 /// The bits above these are an ID row's bucket, which holds about 64 rows of a default run.
 const UNSORTED_ID_BITS: u32 = u64::BITS - DIGIT_BITS;
-const LENGTH_BYTES: u64 = size_of::<u32>() as u64;
+pub(super) const LENGTH_BYTES: u64 = size_of::<u32>() as u64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct RunMetadata {

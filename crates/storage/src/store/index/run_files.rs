@@ -14,7 +14,7 @@ use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{
     ExecutedCheckpoint,
-    run::{OpenRun, RunMetadata, read_metadata, write_run_file},
+    run::{LENGTH_BYTES, OpenRun, RunMetadata, read_metadata, write_run_file},
 };
 use crate::{
     DataDirectory, StorageError,
@@ -110,20 +110,45 @@ pub(crate) struct RunFiles {
 }
 
 impl RunFiles {
+    /// Fails if any run is of another ledger or format version. It writes nothing.
+    pub(crate) fn check_directory(directory: &DataDirectory) -> Result<()> {
+        directory.check_files(DIRECTORY, |name| {
+            if let Some(span) = RunSpan::parse_name(name)
+                && let Some(file) = directory.open_readable(&span.format_path())?
+                && !directory.has_own_envelope(&file, LENGTH_BYTES)?
+            {
+                read_metadata(directory, span, &file)?;
+            }
+            Ok(())
+        })
+    }
+
+    pub(crate) fn open(directory: &DataDirectory) -> Result<Self> {
+        directory.open_subdirectory(DIRECTORY)?;
+        Ok(Self {
+            directory: directory.clone(),
+            metadata: Cache::new(METADATA_CACHE_BYTES),
+            unreplayed: Mutex::default(),
+            uninstalled: Mutex::default(),
+            removed_through: Mutex::default(),
+            sync_queue: SyncQueue::default(),
+        })
+    }
+
     /// Returns runs that cover exactly the checkpoints after `base` through `snapshot`, with
-    /// damaged ones in place of missing files.
-    pub(crate) fn open(
-        directory: &DataDirectory,
+    /// damaged ones in place of missing files. Call it before any run is written.
+    pub(crate) fn list_runs(
+        &self,
         base: &CheckpointHeader,
         snapshot: &CheckpointHeader,
-    ) -> Result<(Self, Vec<Arc<Run>>)> {
-        let names = directory.open_subdirectory(DIRECTORY)?;
+    ) -> Result<Vec<Arc<Run>>> {
+        let names = self.directory.list_directory(DIRECTORY)?;
         let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
         let (spans, unreplayed): (Vec<_>, _) = spans.partition(|span| span.last <= snapshot.number);
         let (mut runs, mut end) = (Vec::new(), (base.number, base.timestamp_ms));
         for span in spans {
             if span.first <= end.0 {
-                directory.remove_file(&span.format_path())?;
+                self.directory.remove_file(&span.format_path())?;
                 continue;
             }
             runs.extend(Run::find_gap(end, span.first.previous(), span.min_timestamp_ms));
@@ -131,15 +156,8 @@ impl RunFiles {
             end = span.get_end();
         }
         runs.extend(Run::find_gap(end, snapshot.number, snapshot.timestamp_ms));
-        let files = Self {
-            directory: directory.clone(),
-            metadata: Cache::new(METADATA_CACHE_BYTES),
-            unreplayed: Mutex::new(unreplayed),
-            uninstalled: Mutex::default(),
-            removed_through: Mutex::new(base.number),
-            sync_queue: SyncQueue::default(),
-        };
-        Ok((files, runs))
+        *self.unreplayed.lock() = unreplayed;
+        Ok(runs)
     }
 
     /// Writes the run of `checkpoints`, which is readable after [`Self::install_runs`]. It reuses an

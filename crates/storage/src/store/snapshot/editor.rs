@@ -9,7 +9,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
-use super::{BASE_EXTENSION, SnapshotFile};
+use super::{BASE_EXTENSION, DIRECTORY, EXTENSION, SnapshotFile};
 use crate::{
     error::Result,
     store::{Shared, index::IndexView, replay::Replay},
@@ -60,9 +60,18 @@ impl<'a> StoreEditor<'a> {
         self.0.snapshots.write_file(replay.header, &replay.state, BASE_EXTENSION)
     }
 
+    pub fn write_snapshot(&self, replay: &Replay) -> Result<()> {
+        self.0.snapshots.write_file(replay.header, &replay.state, EXTENSION)
+    }
+
     /// Durably makes `header`, of which no snapshot exists, the base.
     pub fn write_header_base(&self, header: CheckpointHeader) -> Result<()> {
         self.0.snapshots.write_header_base(header)
+    }
+
+    /// Gives the base its lost `header`. On a full disk the file stays damaged.
+    pub fn restore_base(&self, header: CheckpointHeader) -> Result<()> {
+        self.0.snapshots.restore_base(header)
     }
 
     /// Durably makes `file` the base, and returns its header.
@@ -72,6 +81,12 @@ impl<'a> StoreEditor<'a> {
 
     pub fn remove_snapshots_before(&self, base: CheckpointNumber) -> Result<()> {
         self.0.snapshots.remove_files(|number| number < base)
+    }
+
+    /// Durably removes the base too.
+    pub fn remove_all_snapshots(&self) -> Result<()> {
+        self.0.snapshots.remove_files(|_| true)?;
+        self.0.directory.sync_directory(DIRECTORY)
     }
 
     pub fn remove_snapshot(&self, file: &SnapshotFile) -> Result<()> {

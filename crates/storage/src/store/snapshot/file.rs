@@ -157,8 +157,28 @@ impl SnapshotFile {
         }
     }
 
+    pub(super) fn discard_columns(&self) -> Result<()> {
+        self.directory.truncate_file(&self.get_path(), self.get_column_offsets()[0] as u64)
+    }
+
     /// Returns `None` if the columns are damaged.
     pub(super) fn load_state(&self, genesis: &Genesis) -> Result<Option<Replay>> {
+        self.load_columns(|balances, keys| {
+            LedgerState::from_columns(genesis, &self.header, balances, keys).ok()
+        })
+    }
+
+    /// See [`LedgerState::from_legacy_columns`].
+    pub(super) fn load_legacy_state(&self, genesis: &Genesis) -> Result<Option<Replay>> {
+        self.load_columns(|balances, keys| {
+            LedgerState::from_legacy_columns(genesis, &self.header, balances, keys).ok()
+        })
+    }
+
+    fn load_columns(
+        &self,
+        create_state: impl FnOnce(Vec<u64>, Vec<PublicKey>) -> Option<LedgerState>,
+    ) -> Result<Option<Replay>> {
         let Some(file) = self.open_readable()? else { return Ok(None) };
         file.adopt_content()?;
         let mut balances = vec![0_u64; self.header.account_count as usize];
@@ -169,8 +189,7 @@ impl SnapshotFile {
         {
             return Ok(None);
         }
-        let state = LedgerState::from_columns(genesis, &self.header, balances, keys);
-        Ok(state.ok().map(|state| Replay::new(self.header, state)))
+        Ok(create_state(balances, keys).map(|state| Replay::new(self.header, state)))
     }
 
     /// Returns `None` if the file is damaged.

@@ -3,6 +3,7 @@
 //! A store's history starts after its *base*: genesis, or after pruning the snapshot whose name
 //! ends in `.base`. A rename therefore prunes atomically, and on a full disk too. Where no
 //! snapshot was kept, the base is a header without a state, which is used like a damaged snapshot.
+//! The name alone decides where history starts, since the content can be restored.
 
 mod downloads;
 mod editor;
@@ -19,7 +20,7 @@ use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, PublicKey, S
 use self::downloads::Downloads;
 use super::{
     StoreOptions,
-    pruning::remove_all_history,
+    commit_marker::CommitMarker,
     replay::{Replay, get_replay_cost},
 };
 use crate::{
@@ -59,7 +60,7 @@ impl Snapshots {
         load_genesis_balances: BalanceLoader,
     ) -> Result<(Self, Option<CheckpointNumber>)> {
         let names = directory.list_directory(DIRECTORY)?;
-        let pruned_through = find_base_number(&names);
+        let pruned_through = find_base_number(directory, &names)?;
         let mut files = BTreeMap::new();
         for extension in [EXTENSION, BASE_EXTENSION] {
             for number in parse_numbered_names(&names, extension) {
@@ -87,7 +88,8 @@ impl Snapshots {
         Ok((snapshots, pruned_through.map(CheckpointNumber)))
     }
 
-    /// Returns the set, the base, and the newest intact state.
+    /// Returns the set, the base, and the newest intact state. That state is genesis, and so precedes
+    /// the base, if a pruned store has no intact snapshot.
     pub(super) fn open(
         directory: &DataDirectory,
         genesis: &Genesis,
@@ -95,23 +97,24 @@ impl Snapshots {
     ) -> Result<(Self, CheckpointHeader, Replay)> {
         let (snapshots, pruned_through) =
             Self::scan_directory(directory, genesis, load_genesis_balances)?;
-        let newest = snapshots.load_newest(..)?;
-        let oldest = snapshots.list_files(..).into_iter().next().filter(|_| newest.is_some());
+        let mut newest = snapshots.load_newest(..)?;
+        if newest.is_none() && pruned_through.is_some() {
+            newest = snapshots.load_newest_legacy()?;
+        }
         // Loading genesis can refuse the start, so it precedes every write.
         let replay = newest.map_or_else(|| snapshots.load_genesis(), Ok)?;
         directory.open_subdirectory(DIRECTORY)?;
-        let base = match (oldest, pruned_through) {
-            (_, None) => genesis.to_header(),
-            // `oldest` is the base already, unless the base's envelope is damaged.
-            (Some(oldest), Some(_)) => snapshots.set_base(&oldest)?,
-            (None, Some(_)) => {
-                tracing::warn!("every snapshot of a pruned store is damaged; starting empty");
-                remove_all_history(directory)?;
-                snapshots.remove_files(|_| true)?;
-                directory.sync_directory(DIRECTORY)?;
-                genesis.to_header()
-            }
+        let Some(number) = pruned_through else {
+            return Ok((snapshots, genesis.to_header(), replay));
         };
+        let create_placeholder = || {
+            let header = CheckpointHeader { number, ..genesis.to_header() };
+            let file = snapshots.create_handle(header, BASE_EXTENSION);
+            file.report_damage();
+            file
+        };
+        let file = snapshots.files.lock().entry(number).or_insert_with(create_placeholder).clone();
+        let base = snapshots.set_base(&file)?;
         Ok((snapshots, base, replay))
     }
 
@@ -142,13 +145,26 @@ impl Snapshots {
         &self,
         numbers: impl RangeBounds<CheckpointNumber>,
     ) -> Result<Option<Replay>> {
-        for file in self.list_files(numbers).iter().rev() {
+        for file in self.list_files(numbers).iter().rev().filter(|file| !file.is_damaged()) {
             match file.load_state(&self.genesis)? {
                 None => file.report_damage(),
                 replay => return Ok(replay),
             }
         }
         Ok(None)
+    }
+
+    /// Loads the newest snapshot that matches a legacy root. It still counts as damaged, since its
+    /// first 2,048 balances are unconfirmed.
+    fn load_newest_legacy(&self) -> Result<Option<Replay>> {
+        let files = self.list_files(..);
+        let load = |file: &Arc<SnapshotFile>| file.load_legacy_state(&self.genesis).transpose();
+        files.iter().rev().find_map(load).transpose()
+    }
+
+    /// Frees the columns of all snapshots. The change is not durable.
+    pub(super) fn discard_states(&self) -> Result<()> {
+        self.list_files(..).iter().try_for_each(|file| file.discard_columns())
     }
 
     pub(super) fn load_genesis(&self) -> Result<Replay> {
@@ -221,6 +237,17 @@ impl Snapshots {
         self.set_base(&base).map(drop)
     }
 
+    /// Writes the base again with its lost `header`, and with its state if that is intact.
+    fn restore_base(&self, header: CheckpointHeader) -> Result<()> {
+        let file = self.create_handle(header, BASE_EXTENSION);
+        let result = match file.load_state(&self.genesis)? {
+            Some(replay) => file.write_state(&replay.state).inspect_err(|_| file.report_damage()),
+            None => file.write_header(),
+        };
+        self.files.lock().insert(header.number, file);
+        ignore_disk_full(result)
+    }
+
     /// Lists the base, and the first undamaged snapshot of each fraction of the retention period.
     /// Without a period, a pruned store keeps its oldest state, from which its history is replayed.
     fn list_pruning_points(&self, options: StoreOptions) -> Vec<CheckpointNumber> {
@@ -269,9 +296,13 @@ impl Snapshots {
     }
 }
 
-/// Returns the number of the base among the file `names` of [`DIRECTORY`].
-pub(super) fn find_base_number(names: &[String]) -> Option<u64> {
-    parse_numbered_names(names, BASE_EXTENSION).pop()
+/// Returns the number of the base among the file `names` of [`DIRECTORY`], or else the one in the
+/// commit marker; `None` if the store is not pruned.
+pub(super) fn find_base_number(directory: &DataDirectory, names: &[String]) -> Result<Option<u64>> {
+    match parse_numbered_names(names, BASE_EXTENSION).pop() {
+        None => Ok(Some(CommitMarker::read(directory)?.pruned_through.0).filter(|&base| base > 0)),
+        number => Ok(number),
+    }
 }
 
 /// Returns the size of the columns of a snapshot at `header`.
