@@ -1,4 +1,4 @@
-# `unfence` can replace a cut that a reachable authority has finalized (open)
+# `unfence` replaced a cut that a reachable authority had finalized
 
 **Found by** a developer (a model), in seed 14 of a simulator test, after changes to sync had shifted its timing. It has not been
 shown on real processes.
@@ -7,12 +7,25 @@ shown on real processes.
 finalized and signed that cut, but no remaining node has the certificate. After `signing/` is deleted on all four and all are
 unfenced, another checkpoint 48 is certified.
 
-**Cause.** The fourth authority still has the cut in `pending/`. Its newest vote is one to skip view 49, which has no cut, so
-`holds_voted_cuts` concludes that its cuts are lost, and it discards its consensus journal.
+**Cause.** The fourth authority still had the cut in `pending/`, but the proof that it is final was only in `signing/` and in its
+consensus journal. It discarded the journal, because its newest vote was one to skip view 49.
 
-**Failed attempt.** Keeping the journal whenever the log holds an earlier cut beyond the store. Seed 8 then left that authority
-stuck at a cut that only it had finalized, and seed 14 still lost the checkpoint at one restore time. The other three are a quorum, and
-need not wait for its engine to replay. So the attempt was undone. A fix has to read the finalization from the journal before
-the start check, and send it with the replies.
+**Fix.** An authority logs its newest finalization in `pending/` before each signature. A start takes the newest logged one whose
+cut it can build, and so sends it ahead of its start-check replies, also while it is fenced. An unfenced authority waits for those
+replies already. It now also waits for that cut, so that its probe replies cover it.
 
-**Test.** `unfenced_quorum_keeps_a_checkpoint_that_a_reachable_peer_has_only_signed` is expected to fail.
+**Attempts and options that lost.**
+- Keeping the journal whenever the log holds a cut beyond the store. Seed 8 then left that authority stuck at a cut that only it had
+  finalized, and seed 14 still lost the checkpoint at one restore time. The other three are a quorum, and need not wait for its engine.
+- Reading the finalization from the journal (not built). The journal syncs certificates only with the next vote, which can follow the
+  signature, and the runbook has operators move it away.
+- Taking any logged finalization (not built). One whose cut is on no disk [halts every peer](bug-restore-from-running-authority.md).
+
+**Tests.** `signed_checkpoint_survives_in_the_pending_log_of_one_signer`, and seed 14 of
+`unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer`. Both failed before the fix. The tests of `unfence` also ran on 64 seeds.
+
+**Cost.** One more record for each checkpoint, of about 2 kB at 40 authorities. If no commitment shares its write, the signature waits
+for one more fsync.
+
+**What remains.** A signer may know that its cut is final only through a later cut, whose bodies it has yet to pull. If every other
+disk is lost within that time, the signed cut is still replaced. No run has shown this.

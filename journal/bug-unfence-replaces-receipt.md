@@ -16,5 +16,7 @@ waits for every authority that is not named in `--absent`, so that their certifi
 receipt, the operator and all reachable nodes then have the same inputs as if it had never been signed, where `unfence` must resume.
 Whoever kept its certificate can later halt every node, because it is a true proof of a fork. Ignoring such proofs would hide real forks.
 `checkpoint_whose_signatures_are_in_flight_survives_the_loss_of_every_log` is the expected failure.
-So is `ledger_resumes_when_journals_name_cuts_that_nobody_holds`, which allows two of its 16 seeds to hit that window. Changes to sync
-shifted the timing, and three do now (5, 13 and 15); so do 13 of the first 96.
+
+The avoidable part is [fixed](bug-unfence-discards-finalized-cut.md): one signer's pending log now keeps a checkpoint. An authority that
+only voted for the cut cannot stand in for a signer. It has the same disk as in a run where that view was skipped and the lost
+authorities signed another cut, and it has no proof with which a quorum could agree on one of several such proposals.

@@ -20,12 +20,17 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A record of the authority's log. Peers can replace all of them, so losing one needs no fence.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum LogRecord {
     /// A verified commitment.
-    Commitment(Arc<CommitmentBatch>),
+    Commitment(Arc<CommitmentBatch>) = 0,
     /// A cut that this authority voted for or is about to sign. Its commitments precede it.
-    Cut(Arc<Cut>),
+    Cut(Arc<Cut>) = 1,
     // Logs of version 0.1.0 also hold records with tag 2, which are skipped. Do not reuse it.
+    /// The newest finalization before a signature. After the loss of the signing state, it shows
+    /// peers that the signed cut must not be replaced.
+    Finalization(Finalization) = 3,
 }
 
 /// With the consensus journal, the state whose loss fences an authority.
@@ -107,6 +112,9 @@ pub struct RecoveredState {
     pub absent_authorities: Vec<AuthorityIndex>,
     /// The readable records, oldest first.
     pub records: Vec<LogRecord>,
+    /// The newest in `records` whose cut can be built from them and the store, if it is newer than
+    /// that of `signing_state`.
+    pub finalization: Option<Finalization>,
     pub stored_through: CheckpointNumber,
     /// The newest in the store, which may lack its updates.
     pub certificate: Option<VerifiedCertificate>,

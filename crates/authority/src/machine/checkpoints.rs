@@ -5,12 +5,16 @@ use std::sync::Arc;
 use quorumsync_ledger::BuiltCheckpoint;
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, AuthorityProgress, Certificate, CheckpointNumber,
-    CheckpointVote, Cut, CutDigest, IncidentKind, Message, NodeId, Now, Signed,
+    CheckpointVote, Cut, CutDigest, Finalization, IncidentKind, Message, NodeId, Now, Signed,
     VerifiedCertificate,
 };
 
 use super::Authority;
-use crate::{Action, BuildJob, Job, LogRecord, chain::HashedCut, timings::Milestone};
+use crate::{
+    Action, BuildJob, Job, LogRecord,
+    chain::{HashedCut, MAX_UNSTORED_CUTS},
+    timings::Milestone,
+};
 
 /// A builder that is further behind the certified height is too stale for intake.
 const MAX_BUILDER_LAG: u64 = 8;
@@ -223,6 +227,7 @@ impl Authority {
         {
             self.signing_state.raise_signed_through(logged_through, cut.digest);
             self.writes.store_signing_state(&self.signing_state);
+            self.log_finalization();
         }
         let unsigned = self.certifier.iter_built(voted_through.max(certified_through));
         let votes: Vec<_> = unsigned.take_while(|vote| vote.number <= signable_through).collect();
@@ -234,6 +239,22 @@ impl Authority {
             self.certifier.add_vote(vote, &self.committee);
             self.broadcast_message(AuthorityMessage::CheckpointVote(vote));
         }
+    }
+
+    fn log_finalization(&mut self) {
+        if let Some(finalization) = self.signing_state.finalization.clone()
+            && self.logged_finalizations.back() != Some(&finalization)
+        {
+            self.writes.append_record(LogRecord::Finalization(finalization.clone()));
+            self.retain_finalization(finalization);
+        }
+    }
+
+    pub(super) fn retain_finalization(&mut self, finalization: Finalization) {
+        if self.logged_finalizations.len() as u64 >= MAX_UNSTORED_CUTS {
+            self.logged_finalizations.pop_front();
+        }
+        self.logged_finalizations.push_back(finalization);
     }
 
     pub(super) fn receive_checkpoint_vote(

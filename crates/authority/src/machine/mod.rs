@@ -22,7 +22,7 @@ use std::{
 
 use quorumsync_types::{
     AuthorityCounters, AuthorityIndex, Committee, ConsensusVerifier, CutDigest, FenceNonce,
-    Genesis, Identity, NodeId, Now, Signable, Signed,
+    Finalization, Genesis, Identity, NodeId, Now, Signable, Signed,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -112,6 +112,8 @@ pub struct Authority {
     chain: CutChain,
     /// The last few cuts that this authority logged in order to vote, so signing need not.
     voted_cuts: VecDeque<CutDigest>,
+    /// The finalizations in the log that an unstored checkpoint may depend on, oldest first.
+    logged_finalizations: VecDeque<Finalization>,
     /// The open request of consensus.
     proposal: Option<Proposal>,
     next_proposal_time: Duration,
@@ -167,6 +169,7 @@ impl Authority {
             fence_requests: [(index, nonce)].into(),
             chain: CutChain::new(&genesis),
             voted_cuts: VecDeque::new(),
+            logged_finalizations: VecDeque::new(),
             proposal: None,
             next_proposal_time: Duration::ZERO,
             puller: Puller::default(),
@@ -190,6 +193,9 @@ impl Authority {
         };
         if let Some(certificate) = recovered.certificate {
             authority.record_certificate(certificate);
+        }
+        if let Some(finalization) = recovered.finalization {
+            authority.signing_state.finalization = Some(finalization);
         }
         authority.restore_records(recovered.records);
         authority.advance_chain();
@@ -333,6 +339,7 @@ impl Authority {
                     }
                 }
                 LogRecord::Cut(cut) => self.chain.add_candidate(HashedCut::new(cut)),
+                LogRecord::Finalization(finalization) => self.retain_finalization(finalization),
             }
         }
     }
@@ -345,7 +352,8 @@ impl Authority {
         let commitments = unstored.map(|held| LogRecord::Commitment(held.batch.clone()));
         let cuts =
             self.chain.iter_unstored(stored_through).map(|cut| LogRecord::Cut(cut.cut.clone()));
-        commitments.chain(cuts).collect()
+        let finalizations = self.logged_finalizations.iter().cloned().map(LogRecord::Finalization);
+        commitments.chain(cuts).chain(finalizations).collect()
     }
 
     fn sign<T: Signable>(&self, body: T) -> Signed<T> {

@@ -147,9 +147,19 @@ impl Authority {
             Err(RecoveryStep::AwaitingAuthorities)
         } else if certificate_deadline.is_none_or(|deadline| self.now.monotonic < deadline) {
             Err(RecoveryStep::AwaitingCertificates)
+        } else if self.is_fence_overridden() && !self.holds_finalized_cut() {
+            // This authority may have signed that cut, so its probe replies must cover it.
+            Err(RecoveryStep::CatchingUp)
         } else {
             Ok(height.max(self.heights.get_certified_through()))
         }
+    }
+
+    fn holds_finalized_cut(&self) -> bool {
+        let head = self.chain.get_head();
+        let finalization = self.signing_state.finalization.as_ref();
+        finalization
+            .is_none_or(|newest| newest.round <= head.get_round() || newest.digest == head.digest)
     }
 
     pub(super) fn begin_recovery(&mut self, journal: JournalState) {
@@ -242,7 +252,7 @@ impl Authority {
         for (peer, nonce) in self.recovery.continuity.create_challenges(|| self.rng.random()) {
             self.send_message(peer, AuthorityMessage::StartCheck { nonce, finalized_round });
         }
-        // Only signing states hold finalizations, so the newest may be lost on every disk.
+        // No store holds finalizations, so the newest may be lost on every disk.
         if self.is_fence_overridden()
             && self.find_recovery_step() == Some(RecoveryStep::AwaitingFinalization)
         {

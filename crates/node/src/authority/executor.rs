@@ -15,6 +15,7 @@ use quorumsync_types::{Committee, Now, PublicKey};
 
 use super::{
     id_cache::IdCache,
+    logged_cuts::find_buildable_finalization,
     logs::{PendingLog, SigningLog},
     replay::{advance_builder, read_recent_cuts},
 };
@@ -49,6 +50,7 @@ impl AuthorityExecutor {
         let (pending_log, records) = PendingLog::open(directory)?;
         let committee = config.genesis.to_committee();
         let recovered = RecoveredState {
+            finalization: find_buildable_finalization(&records, &store, signing_state.as_ref()),
             signing_state,
             absent_authorities: signing_log.absent_authorities.clone(),
             records,

@@ -236,7 +236,7 @@ fn has_foreign_pending_log(
     Ok(recovery.records.iter().any(|record| record.payload.starts_with(&prefix)))
 }
 
-/// The commitments and cuts that no stored checkpoint holds yet, and the peers' newest votes.
+/// The commitments and cuts that no stored checkpoint holds yet, and recent finalizations.
 /// No record depends on who wrote it, so another authority's log can be used.
 pub(super) struct PendingLog {
     tail: Mutex<Tail>,

@@ -6,6 +6,7 @@ mod driver;
 mod executor;
 mod handle;
 mod id_cache;
+mod logged_cuts;
 mod logs;
 mod replay;
 mod unfence;

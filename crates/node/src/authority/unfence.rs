@@ -1,12 +1,13 @@
 //! The operator's override of a fence.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use quorumsync_authority::{FenceState, LogRecord, SigningState};
+use quorumsync_authority::{FenceState, SigningState};
 use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
-use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber, Committee, CutDigest};
+use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber, Committee};
 
-use super::logs::{PendingLog, SigningLog};
+use super::{
+    logged_cuts::LoggedCuts,
+    logs::{PendingLog, SigningLog},
+};
 
 /// What the operator asserts about the halted ledger.
 #[derive(Clone, Debug)]
@@ -89,21 +90,10 @@ fn holds_named_cuts(
     store: &StoreReader,
     state: &SigningState,
 ) -> Result<bool, StorageError> {
-    let (mut cuts, mut commitments) = (BTreeMap::new(), BTreeSet::new());
-    for record in PendingLog::open(directory)?.1 {
-        match record {
-            LogRecord::Cut(cut) => drop(cuts.insert(cut.compute_digest(), cut)),
-            LogRecord::Commitment(batch) => commitments.extend([batch.commitment.compute_digest()]),
-        }
-    }
-    cuts.retain(|_, cut| cut.entries.iter().all(|entry| commitments.contains(&entry.digest)));
+    let cuts = LoggedCuts::new(&PendingLog::open(directory)?.1, store);
     let stored = store.get_stored_header();
     let stored_round = store.read_manifest(stored.number)?.map(|manifest| manifest.cut.get_round());
-    let is_buildable = |digest: CutDigest| {
-        std::iter::successors(Some(digest), |digest| Some(cuts.get(digest)?.parent_digest))
-            .any(|digest| digest == stored.cut_digest)
-    };
     let unstored = state.finalization.as_ref().filter(|newest| Some(newest.round) > stored_round);
-    Ok((state.signed_through <= stored.number || is_buildable(state.signed_cut))
-        && unstored.is_none_or(|finalization| is_buildable(finalization.digest)))
+    Ok((state.signed_through <= stored.number || cuts.can_build(state.signed_cut))
+        && unstored.is_none_or(|finalization| cuts.can_build(finalization.digest)))
 }
