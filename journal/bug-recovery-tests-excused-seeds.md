@@ -9,10 +9,15 @@ their seeds. Any change of timing moved the counts, and some losses had never be
 **Trace.** The plan with a crash after `unfence` lost a checkpoint on 27 of 192 seeds. In each, the quorum was complete 0 to 51 ms before the
 deletion, on links of 50 ms, and the seed passed with the faults 60 ms earlier and later. Of the three untraced seeds, 91 is among these; 42 and 65 no longer lose anything.
 
-**Fix.** Each seed that loses a checkpoint must pass on both sides of the window, and the window itself is an expected failure. The halt
-after losing the pending logs must end with the runbook's next step, which gives up the signed checkpoint.
+**Fix.** No test counts seeds or exempts one. The checker records which authorities signed each checkpoint, which of them have lost
+their pending log since, and which stores hold its certificate. It reports a loss as `UnstoredCheckpoint` only if none of these was left at
+`unfence`; every other loss fails. A halt passes only if an authority knows of a final cut that no disk holds, or if a mirror's store was
+not imported. The unavoidable loss is an expected failure, whose faults move through two checkpoint intervals and so cannot miss it.
 
-A first version dropped all counts. An independent tester (a model) found that less strict, so they are back, with one exception: three seeds of
-the plan with a crash now hit the window, where its count was two. That plan has only the check on both sides.
+With these rules the tests showed [one avoidable loss](bug-unfence-discards-finalized-cut.md), which the earlier rule had put in the same class.
 
-**Cost.** The remaining counts still depend on timing.
+**Attempts.** A first version required each losing seed to pass with its faults 60 ms earlier and later, and dropped all counts. An
+independent tester (a model) found that less strict. With the counts back, three tests flipped on changes to sync.
+
+**Cost.** Two tests that allowed no loss, `ledger_resumes_from_stores_alone` and `ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped`,
+now allow the unavoidable one. Their faults can cause it, and only timing had kept their 16 seeds from it: seed 22 of the second does.

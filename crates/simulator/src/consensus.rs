@@ -17,7 +17,9 @@ use quorumsync_types::{
 use crate::{
     ADVERSARY_ACCOUNTS, Effect, HostAction, HostIndex, Interceptor, InterceptorContext,
     InterceptorFactory, Plan, Process, Property, Report, Role, Simulation, Violation, Workload,
-    checker::Checker, clients::Clients, convergence::Convergence,
+    checker::Checker,
+    clients::Clients,
+    convergence::{Convergence, awaits_lost_cut},
 };
 
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,8 +36,10 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
             let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
             Err(Violation { property: Property::Robustness, detail: format!("panic: {text}") })
         });
+    let awaits_lost_cut = awaits_lost_cut(&simulation);
     let Simulation { scheduler, workload, mut trace, mut statistics, .. } = simulation;
     let ConsensusWorkload { checker, clients, saved_proof_count, .. } = workload;
+    let has_unimported_checkpoint = checker.has_unimported_checkpoint();
     let header = checker.history.get_newest_header();
     header.compute_digest().hash(&mut trace);
     statistics.add_count("checkpoints", header.number.0);
@@ -47,6 +51,8 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
     statistics.add_count("runs_beyond_f_rollbacks", is_beyond_f.into());
     Report {
         violation: checker.conclude_run(result.err()),
+        awaits_lost_cut,
+        has_unimported_checkpoint,
         end_time: scheduler.now,
         trace_hash: trace.finish(),
         latencies: clients.recorder.latencies,

@@ -25,8 +25,8 @@ pub enum Property {
     Fairness,
     /// An honest authority never contradicts its own vote.
     VoteConsistency,
-    /// A checkpoint that a quorum signed before `unfence`, and that no remaining disk stored, is kept.
-    /// The product does not promise this.
+    /// A checkpoint that a quorum signed before `unfence` is kept, although no remaining store has its
+    /// certificate and every signer has lost its cut. The product does not promise this.
     UnstoredCheckpoint,
     /// A node stops only on an injected disk error, never panics, and sends no oversized message.
     Robustness,
@@ -70,6 +70,11 @@ impl Statistics {
 pub struct Report {
     /// The first violation, which ends the run.
     pub violation: Option<Violation>,
+    /// Whether the run ended with an authority that knows of a final cut which no store and none of
+    /// its signers holds. That is a valid reason for a halt.
+    pub awaits_lost_cut: bool,
+    /// Whether the run ended with a checkpoint that only mirrors store.
+    pub has_unimported_checkpoint: bool,
     /// The virtual time at which the run ended.
     pub end_time: Duration,
     /// A hash of the time of every event and of the certified history, to compare replays.

@@ -32,6 +32,8 @@ pub(crate) struct Checker {
     pub rolled_back_hosts: BTreeSet<HostIndex>,
     /// The newest checkpoint that a quorum had signed at the last `unfence`.
     signed_before_unfence: CheckpointNumber,
+    /// The newest checkpoint that any disk could rebuild or prove at the last `unfence`.
+    kept_before_unfence: CheckpointNumber,
     /// The first one. The run continues, to show whether a promise breaks too.
     vote_violation: Option<Violation>,
     /// The first answer that missed an unstored checkpoint. The run continues and must converge.
@@ -43,6 +45,10 @@ struct HonestHost {
     replica: ReplicaChecker,
     /// The highest checkpoint that this host has stored since its disk was last replaced.
     max_stored_through: CheckpointNumber,
+    /// The newest certificate in this host's store.
+    manifests_through: CheckpointNumber,
+    /// The highest checkpoint that this host has signed since it last lost its pending log.
+    logged_through: CheckpointNumber,
     last_notarize_time: Duration,
     votes: VoteChecker,
 }
@@ -59,6 +65,8 @@ impl Checker {
             node,
             replica: ReplicaChecker::default(),
             max_stored_through: CheckpointNumber::GENESIS,
+            manifests_through: CheckpointNumber::GENESIS,
+            logged_through: CheckpointNumber::GENESIS,
             last_notarize_time: Duration::ZERO,
             votes: VoteChecker::default(),
         };
@@ -74,6 +82,7 @@ impl Checker {
             faulty_nodes,
             rolled_back_hosts: BTreeSet::new(),
             signed_before_unfence: CheckpointNumber::GENESIS,
+            kept_before_unfence: CheckpointNumber::GENESIS,
             vote_violation: None,
             unstored_violation: None,
         }
@@ -93,7 +102,10 @@ impl Checker {
         let Some(host) = &mut self.hosts[index] else { return };
         host.replica.allow_data_loss();
         if matches!(action, HostAction::WipeDisk | HostAction::RestoreDisk) {
-            host.max_stored_through = CheckpointNumber::GENESIS;
+            (host.max_stored_through, host.manifests_through) = Default::default();
+        }
+        if !matches!(action, HostAction::DeleteFiles("signing/" | "consensus/")) {
+            host.logged_through = CheckpointNumber::GENESIS;
         }
         if host.node.is_authority() {
             // An empty disk is always detected, so its authority must still never vote twice.
@@ -104,6 +116,8 @@ impl Checker {
 
     pub fn allow_unfence_losses(&mut self, index: HostIndex) {
         self.signed_before_unfence = self.get_certified_through();
+        let certificates = self.hosts.iter().flatten().map(|host| host.manifests_through);
+        self.kept_before_unfence = certificates.fold(self.find_max_buildable(), Ord::max);
         let max_stored_through = self.find_max_stored_through();
         if let Some(host) = &mut self.hosts[index] {
             host.votes.record_unfence(max_stored_through);
@@ -115,9 +129,25 @@ impl Checker {
         self.hosts.iter().flatten().map(|host| host.max_stored_through).max().unwrap_or_default()
     }
 
-    /// Whether a quorum signed checkpoint `number` before `unfence`, and no remaining disk stored it.
+    /// Whether only mirrors store the newest stored checkpoint.
+    pub fn has_unimported_checkpoint(&self) -> bool {
+        let newest = self.find_max_stored_through();
+        let mut holders =
+            self.hosts.iter().flatten().filter(|host| host.max_stored_through == newest);
+        holders.all(|host| !host.node.is_authority())
+    }
+
+    /// Returns the newest checkpoint that a store holds, or the pending log of one of its signers.
+    pub fn find_max_buildable(&self) -> CheckpointNumber {
+        let logged = self.hosts.iter().flatten().map(|host| host.logged_through);
+        logged.fold(self.find_max_stored_through(), Ord::max)
+    }
+
+    /// Whether a quorum signed checkpoint `number` before `unfence`, no remaining store had its
+    /// certificate, and every signer had lost its cut.
     fn is_unstored(&self, number: CheckpointNumber) -> bool {
-        self.find_max_stored_through() < number && number <= self.signed_before_unfence
+        self.find_max_stored_through().max(self.kept_before_unfence) < number
+            && number <= self.signed_before_unfence
     }
 
     /// Iterates over the honest authorities that lost disk contents and are not ready again.
@@ -173,7 +203,8 @@ impl Checker {
     }
 
     pub fn observe_message(&mut self, now: Duration, sender: HostIndex, message: &Message) {
-        let Some(HonestHost { node, votes, last_notarize_time, .. }) = &mut self.hosts[sender]
+        let Some(HonestHost { node, votes, last_notarize_time, logged_through, .. }) =
+            &mut self.hosts[sender]
         else {
             return;
         };
@@ -196,6 +227,7 @@ impl Checker {
                 if *node == vote.signer.into() =>
             {
                 self.freshness.record_honest_vote(now, vote.signer, vote.body.number);
+                *logged_through = vote.body.number.max(*logged_through);
                 votes.check_checkpoint_vote(*node, vote.body)
             }
             Message::Authority(AuthorityMessage::StartCheckReply { height, .. }) => {
@@ -213,13 +245,15 @@ impl Checker {
         machine: &SyncMachine,
         store: &StoreReader,
     ) -> Result<(), Violation> {
-        let Some(HonestHost { node, replica, max_stored_through, .. }) = &mut self.hosts[host]
+        let Some(HonestHost { node, replica, max_stored_through, manifests_through, .. }) =
+            &mut self.hosts[host]
         else {
             return Ok(());
         };
         replica.check_store(*node, store, &self.history)?;
         let stored_through = store.get_stored_through();
         *max_stored_through = stored_through.max(*max_stored_through);
+        *manifests_through = store.get_manifests_through();
         if node.is_authority() {
             return Ok(());
         }
