@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use quorumsync_ledger::BuiltCheckpoint;
 use quorumsync_types::{
     AuthorityIndex, Certificate, CheckpointNumber, CheckpointVote, Committee, Evidence,
-    InvalidData, Signed, VerifiedCertificate, VerifiedChunk, VerifiedWindow,
+    InvalidData, MAX_WINDOW_BYTES, Signed, VerifiedCertificate, VerifiedChunk, VerifiedWindow,
+    encoded_len,
 };
 
 use crate::{authority_set::AuthoritySet, chain::MAX_UNSTORED_CUTS};
@@ -132,6 +133,16 @@ impl Certifier {
             tally.verify_singly(committee);
             assemble(tally)?.ok()
         })
+    }
+
+    /// Returns the last built checkpoint that fits in a window which starts after `after`.
+    pub fn find_window_end(&self, after: CheckpointNumber) -> CheckpointNumber {
+        let mut byte_count = 0;
+        let fitting = self.unstored.range(after.next()..).take_while(|(_, checkpoint)| {
+            byte_count += encoded_len(&checkpoint.manifest);
+            byte_count <= MAX_WINDOW_BYTES
+        });
+        fitting.last().map_or(after, |(&number, _)| number)
     }
 
     /// Returns the built checkpoints after `after` through that of `certificate`. Fails if this

@@ -320,12 +320,12 @@ impl Authority {
         }
     }
 
-    /// Stores the built checkpoints through the newest that has a certificate. Returns whether
-    /// there were any.
+    /// Stores the built checkpoints through the newest that has a certificate, or as many as fit in
+    /// a window. Returns whether there were any.
     pub(super) fn certify_checkpoints(&mut self) -> bool {
         let after = self.heights.submitted_through.max(self.heights.stored_through);
-        let mut numbers =
-            (after.next().0..=self.heights.built_through.0).rev().map(CheckpointNumber);
+        let last = self.certifier.find_window_end(after).min(self.heights.built_through);
+        let mut numbers = (after.next().0..=last.0).rev().map(CheckpointNumber);
         let Some(certificate) = numbers.find_map(|number| self.find_certificate(number)) else {
             return false;
         };

@@ -163,3 +163,23 @@ proptest! {
         prop_assert_eq!(signed_count, 3);
     }
 }
+
+#[test]
+fn certified_checkpoints_that_exceed_one_window_are_stored_in_several() {
+    let mut node = Node::new();
+    // Padding stands in for the entries and chunk lists of many checkpoints at the largest rates.
+    let fences = vec![node.peers.sign(1, FenceNonce(0)); MAX_WINDOW_BYTES / 150];
+    for _ in 0..3 {
+        let cut = Cut { fences: fences.clone(), ..node.create_cut(&[]) };
+        node.disk.state.records.push(LogRecord::Cut(cut.clone().into()));
+        node.disk.state.finalization = Some(node.peers.finalize_cut(cut));
+    }
+    let mut node = node.restart();
+    node.pass_start_check();
+    for vote in node.list_checkpoint_votes().into_iter().rev() {
+        (1..=2).for_each(|sender| node.receive_vote(sender, vote));
+    }
+    node.advance_ms(500);
+    assert!(collect_actions!(node, Action::ReportFork(record) => record).is_empty());
+    assert_eq!(node.disk.state.stored_through.0, 4);
+}
