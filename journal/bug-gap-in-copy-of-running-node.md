@@ -31,3 +31,11 @@ node syncs. `crates/cli/tests/cli/incomplete_copy.rs` checks the watermark and `
 ready. Files of earlier releases have no seals, and may stem from such a copy, so the first start after the upgrade
 reads all history once. A tool that reads the parts of one file out of order can still copy a seal without its content;
 the scrub finds that.
+
+**`unfence`.** An independent tester (a model) restored a whole cluster from such a copy, whose gap only a mirror could fill. The other
+authorities stopped below the gap. `unfence` would have accepted the copy, because it compared only the last checkpoint. It now finishes the
+check of the history first, and refuses a gap: `unfence_refuses_a_store_with_a_gap_below_its_snapshot`.
+
+**What remains.** Authorities fetch only from each other, so the operator must import that mirror's store, which
+`imported_store_of_a_mirror_fills_a_gap_in_the_only_backup` tests. Nothing is lost meanwhile. Fetching from mirrors has not been tried: it would
+expose every authority's downloads to all mirrors. `gap_that_only_a_mirror_can_fill_needs_no_import` is the expected failure.

@@ -34,5 +34,17 @@ quorum after a power loss at the time of the copies, with f authorities silent. 
 The second case must resume, so the first does too. A second `init` equals a first start in the same way, and a backup without an
 anchor equals an upgrade. `quorum_on_block_level_copies_*` is the expected failure.
 
-**Open.** A later tester (a model) forked the ledger with a second `init` beside a mirror whose dial hung, because an empty store
-waits only 3 s. No fix has been tried. `quorum_after_a_second_init_waits_*` is the expected failure.
+## A second `init` waited only 3 s
+
+A later tester (a model) forked the ledger with a second `init` beside a mirror whose dial hung. The age of a disk came from its newest
+checkpoint, so the oldest possible disk, an empty one, was exempt from the long wait.
+
+An empty store now takes the long wait if the genesis is over 3 s old. No process certifies anything sooner, so a younger genesis has no
+checkpoint. The limit of 10 s would have missed the tester's case, whose whole first life is about that long.
+
+Test ledgers have a fixed, old genesis time, from which every machine of a scenario derives the same ledger ID. A recent one would have
+made each start a race against the 3 s. Instead, the programs that create such a genesis themselves say so in the first signing state.
+`quorumsync init` never does. `quorum_after_a_second_init_waits_*` and `empty_store_waits_longer_*` are the tests. The first start of a real ledger takes 9 s longer.
+
+A checkpoint under 10 s old still gives the short wait, so that a quick restart of all authorities stays quick. To fork, a quorum must be
+reverted within 10 s of its snapshot, while every newer node is unreachable or its dial hangs.

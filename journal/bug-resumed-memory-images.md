@@ -16,19 +16,36 @@ start, few connections counted, and a partition stopped six of seven authorities
 Two images can also share a connection that stays open and silent, so an authority that has lost more than f connections is not
 ready until f old ones answer.
 
-Two runs of the tester's case forked during this work, one of them the control. Resuming the second image early, which makes two faulty
-authorities of four, reproduces the control's output. With a check that it stays stopped, eight of eight runs passed, two of them without the last rule.
-A later tester (a model) also saw one fork without that rule.
+Three runs forked during this work. All need two reverted authorities of four at once, with the newer nodes cut off.
 
-That tester halted the ledger by resetting a needed authority's connections every 2.5 s, which restarted its wait for certificates each
-time. Checks within a minute of each other now share one wait; `ledger_progresses_while_the_connections_*` tests it.
+- A later tester (a model) forked a build without the last rule, after the first image had reported readiness 2 s after it resumed. The case
+  keeps the connection between the two stopped processes open. In two timed runs, it counted as surviving until 2.5 and 4.1 s, which
+  was enough for that build. The image now shows `awaiting_quorum` from 0.14 s on, and that tester's case passes.
+- Two runs of the first tester's case forked, one of them the control. There the first image cannot reach a quorum unless the second
+  one runs. Resuming both at once gives the same output in both modes, on the current build too. With a check that the second stays
+  stopped, eleven of eleven runs passed. What sent it the early signal is not known.
+
+The later tester halted the ledger by resetting a needed authority's connections every 2.5 s, which restarted its wait for certificates each
+time. Checks within a minute of each other then shared one wait; `ledger_progresses_while_the_connections_*` tests it.
 That alone gave 7 checkpoints in 30 s, against 109 without resets. The engine now keeps its messages during the check, and restarts only if it is behind: 90.
 
-**Tests.** `authority_whose_connections_are_all_replaced_*`, `authority_that_loses_more_than_f_connections_*` and `copies_of_one_process_*` in `authority/tests/authority/recovery.rs`.
+Another tester (a model) forked the ledger beside a running mirror with images from 5 s after a reset, which reused that expired wait.
+Each check now has its own wait, until checks have followed each other within 6 s for 3 s. Both clocks must agree on those intervals.
+Counting checks would not do, because one reset of a large committee can repeat several. Skipping the wait while f + 1 peers keep their
+nonces (not built) would trust images that have yet to notice, and would not help when all connections are reset.
+The case with resets now gives 86 checkpoints, against 116 without them.
+
+An authority that has lost more than f connections also neither votes nor answers probes until old ones confirm it. It used to do both
+for up to 10 s, although it reported that it was not ready.
+
+**Tests.** `authority/tests/authority/certificate_wait.rs`; `authority_whose_connections_are_all_replaced_*`, `authority_that_loses_more_than_f_connections_*` and `copies_of_one_process_*` in `authority/tests/authority/recovery.rs`.
 
 **Cost.** An isolated authority shows `starting` and refuses updates. After all connections of a committee fail, the ledger resumes 3 s later.
+So it does after each reset of a needed authority's connections, unless resets are under 6 s apart. If faulty peers hold its last old connections
+and stay silent, it casts no vote for 10 s.
 
-**What remains.** Until its connections fail, an image has the same memory and inputs as the original had, so it can report that it is ready for
-up to 10 s. A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has its old
+**What remains.** Until more than f of its connections fail, an image has the same memory and inputs as the original had, so it can report that it is ready for
+up to 10 s. Images from the midst of continual resets, whose clocks both stopped, have the inputs of one more reset, and skip the wait as that must.
+A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has its old
 watermark, and [its old probe](bug-bounded-read-after-missed-pause.md).
 `memory_image_answers_no_probe_before_its_connections_fail` is the expected failure.

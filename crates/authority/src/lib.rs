@@ -10,6 +10,7 @@
 mod action;
 mod authority_set;
 mod budget;
+mod certificate_wait;
 mod certifier;
 mod chain;
 mod check;
@@ -36,6 +37,7 @@ mod timings;
 mod window;
 
 pub use action::{Action, BuildJob, Completion, Job};
+pub use certificate_wait::CERTIFICATE_TIMEOUT;
 pub use check::{CheckedCommitments, CheckedSubmissions, CommitmentCheck, SubmissionCheck};
 pub use client::{ClientId, Rejection};
 pub use clock::MAX_CLOCK_OFFSET_MS;
@@ -46,6 +48,4 @@ pub use durable::{
 pub use intake::{SubmissionId, SubmissionResults};
 pub use leaders::compute_leader_schedule;
 pub use limits::{Limits, MAX_CUT_ENTRIES};
-pub use machine::{
-    Authority, AuthorityConfig, CERTIFICATE_TIMEOUT, INCLUSION_GRACE_PERIOD, OVERDUE_AGE,
-};
+pub use machine::{Authority, AuthorityConfig, INCLUSION_GRACE_PERIOD, OVERDUE_AGE};

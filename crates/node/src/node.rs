@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::pending};
-use quorumsync_authority::Limits;
+use quorumsync_authority::{FenceState, Limits, SigningState};
 use quorumsync_storage::{
     DataDirectory, DiskFileSystem, DiskMonitor, EvidenceStore, StorageError, TimedFileSystem,
     open_store,
@@ -69,10 +69,20 @@ impl Node {
     /// For an authority this asserts that its key has signed nothing. One that lost its disk must
     /// start without it, and then recovers through a fence.
     pub fn initialize(&self) -> Result<(), NodeError> {
+        self.initialize_with_state(&SigningState::new(FenceState::Clear))
+    }
+
+    /// Like [`Self::initialize`], for a caller that has just created the genesis. The first start
+    /// then does not take an old genesis time for the sign of a repeated `init`.
+    pub fn initialize_in_new_ledger(&self) -> Result<(), NodeError> {
+        self.initialize_with_state(&SigningState::for_new_ledger(&self.committee))
+    }
+
+    fn initialize_with_state(&self, state: &SigningState) -> Result<(), NodeError> {
         let directory =
             DataDirectory::create(Arc::new(self.open_file_system()?), self.committee.ledger_id())?;
         if let Some(index) = self.identity.node_id().as_authority() {
-            authority::initialize(&directory, index)?;
+            authority::initialize_with_state(&directory, index, state)?;
         }
         Ok(())
     }
@@ -83,9 +93,9 @@ impl Node {
         let index = identity.node_id().as_authority().expect("identity must be an authority's");
         let directory = self.open_monitored_directory(DiskMonitor::default())?;
         let load_balances = files::create_balance_loader(&settings.accounts, genesis);
-        let (_, store) =
+        let (mut writer, store) =
             open_store(&directory, genesis, load_balances, settings.storage.to_options())?;
-        Ok(authority::unfence(&directory, &store, committee, index, options)?)
+        Ok(authority::unfence(&directory, &mut writer, &store, committee, index, options)?)
     }
 
     /// Locks the data directory, and refuses it before anything in it changes.

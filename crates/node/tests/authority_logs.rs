@@ -63,19 +63,16 @@ impl Fixture {
     fn open_store(&self, directory: &DataDirectory) -> (StoreWriter, StoreReader) {
         let balances = self.ledger.create_accounts().balances;
         let load_balances = move || Ok(balances.clone());
-        open_store(directory, &self.ledger.genesis, load_balances, StoreOptions::default()).unwrap()
+        // Snapshots are taken between index runs.
+        let options = StoreOptions { run_byte_count: 1, ..StoreOptions::default() };
+        open_store(directory, &self.ledger.genesis, load_balances, options).unwrap()
     }
 
     fn unfence_at(&self, head: CheckpointVote) -> Result<(), UnfenceError> {
         let (directory, CheckpointVote { number, digest }) = (self.open_directory(), head);
         let options = UnfenceOptions { checkpoint: number, digest, absent_authorities: Vec::new() };
-        unfence(
-            &directory,
-            &self.open_store(&directory).1,
-            &self.ledger.committee,
-            AuthorityIndex(0),
-            options,
-        )
+        let (mut writer, store) = self.open_store(&directory);
+        unfence(&directory, &mut writer, &store, &self.ledger.committee, AuthorityIndex(0), options)
     }
 
     fn unfence_at_genesis(&self) {
@@ -305,4 +302,34 @@ fn unfence_requires_the_store_to_end_exactly_at_the_given_checkpoint() {
     assert_eq!(fixture.start_and_lose_power(), AuthorityPhase::Fenced);
     let status = fixture.create_machine(&fixture.open_directory()).1.get_status();
     assert_eq!(status.certified_through, without_chunks.number);
+}
+
+#[test]
+fn unfence_refuses_a_store_with_a_gap_below_its_snapshot() {
+    let fixture = Fixture::new();
+    let (ledger, mut chain) = (&fixture.ledger, TestChain::new(fixture.ledger.clone()));
+    let (mut writer, store) = fixture.open_store(&fixture.open_directory());
+    for number in 1..=20 {
+        let timestamp_ms = ledger.genesis.timestamp_ms + number;
+        let cut = Cut { number: CheckpointNumber(number), timestamp_ms, ..Cut::default() };
+        let id = UpdateId { expires_at_ms: timestamp_ms + 1_000, payer: AccountId(0), nonce: 0 };
+        let transfer = Operation::Transfer { payee: AccountId(1), amount: 1 };
+        let updates = Vec::from_iter((number == 1).then(|| ledger.sign_update(id, transfer, b"")));
+        let (window, chunks) = chain.certify_cuts([(cut, updates)]);
+        writer.append_window(&window).unwrap();
+        chunks.into_iter().for_each(|chunk| writer.write_chunk(chunk).unwrap());
+        while writer.has_uncommitted() {
+            writer.commit().unwrap();
+        }
+    }
+    let head = store.get_stored_header().to_vote();
+    drop((writer, store));
+    let [(path, chunks)] = &fixture.read_files("chunks/")[..] else { panic!("expected one file") };
+
+    fixture.write_file(path, &vec![0; chunks.len()]);
+    let result = fixture.unfence_at(head);
+    assert!(matches!(result, Err(UnfenceError::IncompleteHistory)), "{result:?}");
+    assert_eq!(fixture.start_and_lose_power(), AuthorityPhase::Fenced);
+    fixture.write_file(path, chunks);
+    fixture.unfence_at(head).unwrap();
 }

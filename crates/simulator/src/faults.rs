@@ -7,8 +7,8 @@ use quorumsync_node::{
     authority::{UnfenceError, UnfenceOptions, initialize, unfence},
 };
 use quorumsync_storage::{
-    Anchor, Corruption, DataDirectory, Fault, FileSystem, MemoryFileSystem, StoreOptions,
-    file_system::OpenMode, open_store,
+    Anchor, Corruption, DataDirectory, Fault, FileSystem, MemoryFileSystem, file_system::OpenMode,
+    open_store,
 };
 use quorumsync_types::AuthorityIndex;
 use rand::{RngExt, seq::IndexedRandom};
@@ -164,17 +164,23 @@ impl<W: Workload> Simulation<W> {
         let ((directory, authority), ledger) = (self.open_stopped_authority(index), &self.ledger);
         let balances = ledger.create_accounts().balances;
         let load_balances = move || Ok(balances.clone());
-        let (_, store) =
-            open_store(&directory, &ledger.genesis, load_balances, StoreOptions::default())
-                .expect("the disk has no fault");
+        let (mut writer, store) = open_store(
+            &directory,
+            &ledger.genesis,
+            load_balances,
+            self.plan.hosts[index].storage.to_options(),
+        )
+        .expect("the disk has no fault");
         let absent_authorities =
             Vec::from_iter(absent.and_then(|host| self.plan.hosts[host].node.as_authority()));
         let head = store.get_stored_header().to_vote();
         let options =
             UnfenceOptions { checkpoint: head.number, digest: head.digest, absent_authorities };
-        match unfence(&directory, &store, &ledger.committee, authority, options) {
+        match unfence(&directory, &mut writer, &store, &ledger.committee, authority, options) {
             Ok(()) => self.workload.observe_unfence(index),
-            Err(error @ UnfenceError::LaterCertificate { .. }) => tracing::info!("{error}"),
+            Err(
+                error @ (UnfenceError::LaterCertificate { .. } | UnfenceError::IncompleteHistory),
+            ) => tracing::info!("{error}"),
             Err(error) => panic!("unfence failed: {error}"),
         }
     }

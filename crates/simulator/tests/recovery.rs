@@ -171,9 +171,7 @@ fn quorum_on_stale_disks_waits_for_a_mirror_whose_connection_attempt_hangs() {
     assert_halted(0, run_plan(&plan).violation);
 }
 
-/// An expected failure: see journal/bug-quorum-on-old-backups.md.
 #[test]
-#[should_panic(expected = "two different checkpoints")]
 fn quorum_after_a_second_init_waits_for_a_mirror_whose_connection_attempt_hangs() {
     let mut plan = Plan::generate_fault_free(0, 4, 1);
     add_fault(&mut plan, 13_000, FaultAction::Partition(vec![4]));
@@ -310,6 +308,42 @@ fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
     });
+}
+
+/// Leaves one authority with a store that lacks its chunks below a snapshot, as a copy of a running
+/// node can, and wipes the others. Returns the time of the loss.
+fn add_restore_with_gap(plan: &mut Plan) -> u64 {
+    plan.hosts.iter_mut().for_each(|host| host.storage.index_run_kib = 1);
+    add_actions(plan, 10_000, 2..4, &[Kill]);
+    add_actions(
+        plan,
+        12_000,
+        0..1,
+        &["chunks/", "signing/", "pending/", "retained/"].map(DeleteFiles),
+    );
+    add_actions(plan, 12_000, 1..4, &[WipeDisk]);
+    12_000
+}
+
+#[test]
+fn imported_store_of_a_mirror_fills_a_gap_in_the_only_backup() {
+    let report = run_unfencing(0, |plan, _| {
+        let time_ms = add_restore_with_gap(plan);
+        add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
+        add_unfencing(plan, time_ms, 0..4);
+    });
+    assert_resumed_with_surviving_checkpoints(0, report);
+}
+
+/// An expected failure: see journal/bug-gap-in-copy-of-running-node.md.
+#[test]
+#[should_panic(expected = "behind Some(IncompleteHistory)")]
+fn gap_that_only_a_mirror_can_fill_needs_no_import() {
+    let report = run_unfencing(0, |plan, _| {
+        let time_ms = add_restore_with_gap(plan);
+        add_unfencing(plan, time_ms, 0..4);
+    });
+    assert_resumed_with_surviving_checkpoints(0, report);
 }
 
 /// Requires a halt in which no promise broke, and no authority voted below a certified checkpoint.

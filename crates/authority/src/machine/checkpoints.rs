@@ -129,7 +129,7 @@ impl Authority {
 
     /// Any certificate has an honest signer among any quorum of replies, whose height covers it.
     pub(super) fn answer_probe(&mut self, sender: NodeId, nonce: u64) {
-        if self.is_active() {
+        if self.is_confirmed_active() {
             let height = self.get_reported_height().max(self.heights.min_probe_height);
             self.actions.push_back(Action::Send(sender, Message::ProbeReply { nonce, height }));
         }

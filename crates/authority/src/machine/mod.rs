@@ -27,13 +27,10 @@ use quorumsync_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
 use self::{
     checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, haves::HaveQueue,
     proposals::Proposal, receiving::Reception, recovery::Recovery, sending::IntakeSchedule,
-};
-pub use self::{
-    inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE},
-    recovery::CERTIFICATE_TIMEOUT,
 };
 use crate::{
     Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
@@ -67,7 +64,7 @@ pub struct AuthorityConfig {
     /// The stream's incarnation and the fence nonce derive from its results, which must not follow
     /// from the disk or from the memory of the process.
     pub generate_seed: SeedGenerator,
-    /// [`CERTIFICATE_TIMEOUT`], unless a test knows that no peer holds a newer certificate.
+    /// [`crate::CERTIFICATE_TIMEOUT`], unless a test knows that no peer holds a newer certificate.
     pub certificate_timeout: Duration,
 }
 

@@ -152,7 +152,7 @@ impl Authority {
             }
             Stage::Collecting(ref cut) => self.collect_commitments(context.leader, cut),
             Stage::Persisting(digest, write)
-                if self.is_active() && self.writes.is_durable(write) =>
+                if self.is_confirmed_active() && self.writes.is_durable(write) =>
             {
                 Step::Accept(digest)
             }
@@ -162,7 +162,7 @@ impl Authority {
 
     fn is_voting_paused(&self) -> bool {
         // The engine keeps running during a repeated start check.
-        !self.is_active()
+        !self.is_confirmed_active()
             || self.chain.get_head().number.0
                 > self.heights.get_certified_through().0 + MAX_UNCERTIFIED_CUTS
     }

@@ -12,35 +12,24 @@ use rand_chacha::ChaCha20Rng;
 
 use super::Authority;
 use crate::{
-    FenceState, WriteId,
+    CERTIFICATE_TIMEOUT, FenceState, WriteId,
+    certificate_wait::CertificateWait,
     chain::{Ancestry, HashedCut, collect_commitments},
     continuity::ContinuityMonitor,
     start_check::{Incarnation, StartCheck},
 };
 
-/// How long a start check waits for certificates while no quorum is running. A mirror dials within
-/// one probe timeout and one back-off, which are 1.75 s together.
-pub const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A disk whose certified time is older than this may have been reverted. The wait then also outlasts
-/// a mirror's connection attempt that hangs until the transport's timeouts end it.
-const STALE_DISK_AGE_MS: u64 = 10_000;
-const STALE_DISK_TIMEOUT_FACTOR: u32 = 4;
-/// Repeated start checks at shorter intervals share one wait for certificates. Otherwise a path
-/// that keeps resetting connections would keep the authority from voting.
-const MIN_REPEATED_WAIT_INTERVAL: Duration = Duration::from_secs(60);
+/// A disk whose certified time is older than this may have been reverted.
+const STALE_DISK_AGE: Duration = Duration::from_secs(10);
 
 pub(super) struct Recovery {
     phase: Phase,
     /// New at every start, so no vote of an earlier process is in a later round than its cut.
     nonce: Signed<FenceNonce>,
     nonce_state: NonceState,
-    certificate_timeout: Duration,
-    /// Set once a quorum has answered the start check, which shows that the network is up.
-    certificate_deadline: Option<Duration>,
+    certificate_wait: CertificateWait,
     absent_authorities: Vec<AuthorityIndex>,
     continuity: ContinuityMonitor,
-    /// When this process last left the active phase for a repeated start check.
-    restart_time: Option<Duration>,
 }
 
 enum Phase {
@@ -70,9 +59,7 @@ impl Recovery {
             phase: Phase::OpeningJournal,
             nonce,
             nonce_state: NonceState::Unordered,
-            certificate_timeout,
-            certificate_deadline: None,
-            restart_time: None,
+            certificate_wait: CertificateWait::new(certificate_timeout),
             absent_authorities,
             continuity: ContinuityMonitor::new(committee),
         }
@@ -92,6 +79,11 @@ impl Authority {
         matches!(self.recovery.phase, Phase::Active)
     }
 
+    /// Whether this authority is active, and has no open reason to suspect that it is a memory image.
+    pub(super) fn is_confirmed_active(&self) -> bool {
+        self.is_active() && !self.recovery.continuity.is_unconfirmed()
+    }
+
     /// A finalized cut has only one header, so a signature cannot contradict a forgotten one. After
     /// a restart of the whole cluster, the start checks wait for such signatures.
     pub(super) fn can_sign_checkpoints(&self) -> bool {
@@ -107,8 +99,7 @@ impl Authority {
 
     /// Whether this authority has stopped counting among the f faulty ones, however old its disk was.
     pub fn is_ready(&self) -> bool {
-        self.is_active()
-            && !self.recovery.continuity.is_unconfirmed()
+        self.is_confirmed_active()
             && matches!(self.recovery.nonce_state, NonceState::Stored(write) if self.writes.is_durable(write))
     }
 
@@ -138,14 +129,14 @@ impl Authority {
     /// come from old disks, so the certificate of any node counts as well.
     fn find_required_height(&self, check: &StartCheck) -> Result<CheckpointNumber, RecoveryStep> {
         let height = check.find_required_height().ok_or(RecoveryStep::AwaitingQuorum)?;
-        let Recovery { nonce_state, certificate_deadline, absent_authorities, .. } = &self.recovery;
+        let Recovery { nonce_state, certificate_wait, absent_authorities, .. } = &self.recovery;
         let is_awaited =
             |index| !check.has_reply_from(index) && !absent_authorities.contains(&index);
         if !matches!(nonce_state, NonceState::Unordered) {
             Ok(height)
         } else if self.is_fence_overridden() && self.committee.indexes().any(is_awaited) {
             Err(RecoveryStep::AwaitingAuthorities)
-        } else if certificate_deadline.is_none_or(|deadline| self.now.monotonic < deadline) {
+        } else if !certificate_wait.has_ended(self.now.monotonic) {
             Err(RecoveryStep::AwaitingCertificates)
         } else if self.is_fence_overridden() && !self.holds_finalized_cut() {
             // This authority may have signed that cut, so its probe replies must cover it.
@@ -190,6 +181,7 @@ impl Authority {
     fn begin_start_check(&mut self) {
         let check = StartCheck::new(self.committee.quorum(), self.index, self.recovery.nonce.body);
         self.recovery.phase = Phase::Checking(check);
+        self.recovery.certificate_wait.begin_check();
     }
 
     pub(super) fn check_continuity(&mut self, peer: AuthorityIndex, is_connected: bool) {
@@ -213,16 +205,6 @@ impl Authority {
     /// Recovers as after a restart, because this process may be an old memory image.
     fn restart_recovery(&mut self) {
         self.recovery.continuity.reset_tracking();
-        let now = self.now.monotonic;
-        if self.is_active()
-            && self
-                .recovery
-                .restart_time
-                .replace(now)
-                .is_none_or(|time| time + MIN_REPEATED_WAIT_INTERVAL <= now)
-        {
-            self.recovery.certificate_deadline = None;
-        }
         tracing::info!("repeating the start check after losing the connections to the authorities");
         self.rng = ChaCha20Rng::from_seed((self.generate_seed)());
         let nonce = FenceNonce(self.rng.random());
@@ -295,10 +277,11 @@ impl Authority {
         height: CheckpointNumber,
     ) {
         self.recovery.continuity.record_reply(sender, nonce);
-        let Phase::Checking(check) = &mut self.recovery.phase else { return };
-        check.record_reply(sender, nonce, incarnation, height);
-        if check.is_request_due() {
-            self.send_start_check();
+        if let Phase::Checking(check) = &mut self.recovery.phase {
+            check.record_reply(sender, nonce, incarnation, height);
+            if check.is_request_due() {
+                self.send_start_check();
+            }
         }
         self.advance_chain();
     }
@@ -337,8 +320,8 @@ impl Authority {
         if let Phase::Checking(check) = &self.recovery.phase
             && check.find_required_height().is_some()
         {
-            let deadline = self.now.monotonic + self.compute_certificate_timeout();
-            self.recovery.certificate_deadline.get_or_insert(deadline);
+            let is_disk_stale = self.is_disk_stale();
+            self.recovery.certificate_wait.record_quorum(self.now, is_disk_stale);
         }
         let can_vote = match &self.recovery.phase {
             Phase::Checking(check) => {
@@ -353,14 +336,16 @@ impl Authority {
         self.lift_fence();
     }
 
-    fn compute_certificate_timeout(&self) -> Duration {
+    fn is_disk_stale(&self) -> bool {
+        let (time_ms, max_age) = match self.heights.get_certified_through() {
+            // No process certifies a checkpoint before its own wait has ended.
+            CheckpointNumber::GENESIS => (self.chain.get_head().timestamp_ms, CERTIFICATE_TIMEOUT),
+            _ => (self.heights.certified_time_ms, STALE_DISK_AGE),
+        };
         // After `unfence`, the operator has confirmed the newest checkpoint.
-        let is_disk_stale = self.recovery.restart_time.is_none()
-            && !self.is_fence_overridden()
-            && self.heights.stored_through > CheckpointNumber::GENESIS
-            && self.now.unix_ms.saturating_sub(self.heights.certified_time_ms) > STALE_DISK_AGE_MS;
-        self.recovery.certificate_timeout
-            * if is_disk_stale { STALE_DISK_TIMEOUT_FACTOR } else { 1 }
+        !self.is_fence_overridden()
+            && !self.signing_state.is_ledger_new(&self.committee)
+            && Duration::from_millis(self.now.unix_ms.saturating_sub(time_ms)) > max_age
     }
 
     /// Whether probe replies cover checkpoint `number`, and consensus would start above its cut.
@@ -410,6 +395,7 @@ impl Authority {
             (self.engine.running_epoch, self.proposal) = (None, None);
         }
         self.recovery.phase = Phase::Active;
+        self.recovery.certificate_wait.record_activation(self.now.monotonic);
         self.recovery.continuity.start_tracking();
         self.monitor.record_start(self.now.monotonic, self.heights.get_certified_through());
     }

@@ -53,6 +53,8 @@ pub struct Disk {
     pub store: Vec<(Manifest, Vec<Chunk>)>,
     /// The index of the first record of the newest generation.
     pub generation_start: usize,
+    /// Applies from the next start.
+    pub certificate_timeout: Duration,
 }
 
 pub struct Node {
@@ -80,8 +82,7 @@ impl Node {
             ..RecoveredState::default()
         };
         let now = Now { monotonic: Duration::from_secs(100), unix_ms: START_MS };
-        let mut node =
-            Self::start(peers, Disk { state, store: Vec::new(), generation_start: 0 }, now);
+        let mut node = Self::start(peers, Disk { state, ..Disk::default() }, now);
         node.pass_start_check();
         node.store_checkpoint(&[]);
         node.actions.clear();
@@ -99,7 +100,7 @@ impl Node {
                 seed_count += 1;
                 Domain::new("test-seed").hash_value(&(now.monotonic.as_nanos(), seed_count))
             }),
-            certificate_timeout: Duration::ZERO,
+            certificate_timeout: disk.certificate_timeout,
         };
         let mut node = Self {
             machine: Authority::new(config, disk.state.clone(), now),

@@ -1,5 +1,6 @@
 //! Tests of one authority, for which the test plays the peers, consensus, the disk and the clock.
 
+mod certificate_wait;
 mod certification;
 mod clocks;
 mod cut_rules;

@@ -282,7 +282,7 @@ fn active_authority_accepts_no_cut_below_a_late_certificate_and_reports_its_heig
     assert_eq!((node.list_verdicts(), node.probe_height()), (Vec::new(), Some(2)));
 }
 
-fn connect_peers(node: &mut Node, indexes: &[u16]) {
+pub fn connect_peers(node: &mut Node, indexes: &[u16]) {
     for &index in indexes {
         let (peer, lane) = (AuthorityIndex(index).into(), Lane::Control);
         node.report_network_event(NetworkEvent::Connected { peer, lane });

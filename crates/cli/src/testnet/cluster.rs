@@ -96,7 +96,7 @@ impl NodeProcess {
     fn start(layout: &Layout, id: NodeId, settings: Settings) -> Result<Self> {
         let url = format!("http://{}", settings.http_address).parse()?;
         let settings_path = layout.write_node(id, settings)?;
-        Node::load(&settings_path)?.initialize()?;
+        Node::load(&settings_path)?.initialize_in_new_ledger()?;
         let log_path = layout.get_node_directory(id).join("node.log");
         let child = Command::new(std::env::current_exe()?)
             .args([if id.is_authority() { "authority" } else { "mirror" }, "--settings"])

@@ -160,7 +160,7 @@ pub fn initialize_nodes<const N: usize>(
         let authority_addresses =
             vec![authority_address.get_or_insert(settings.peer_address).to_string()];
         let path = layout.write_node(node, Settings { authority_addresses, storage, ..settings });
-        Node::load(&path.unwrap()).unwrap().initialize().unwrap();
+        Node::load(&path.unwrap()).unwrap().initialize_in_new_ledger().unwrap();
         url.parse().unwrap()
     });
     (urls, ports)

@@ -23,7 +23,10 @@ fn initialize_branches(
     for layout in layouts {
         for (&node, settings) in nodes.iter().zip(&settings) {
             let settings = Settings { authority_addresses: addresses.clone(), ..settings.clone() };
-            Node::load(&layout.write_node(node, settings).unwrap()).unwrap().initialize().unwrap();
+            Node::load(&layout.write_node(node, settings).unwrap())
+                .unwrap()
+                .initialize_in_new_ledger()
+                .unwrap();
         }
     }
     let urls = settings.iter().map(|settings| format!("http://{}", settings.http_address));

@@ -71,7 +71,10 @@ impl NodeProcesses {
 
     pub fn initialize_nodes(&self) {
         for node in self.list_nodes() {
-            Node::load(&self.layout.get_settings_path(node)).unwrap().initialize().unwrap();
+            Node::load(&self.layout.get_settings_path(node))
+                .unwrap()
+                .initialize_in_new_ledger()
+                .unwrap();
         }
     }
 

@@ -90,7 +90,7 @@ impl ProxiedCommittee {
                 tokio::spawn(run_proxy(listener, peer.peer_address, link, groups.subscribe()));
             }
             let path = layout.write_node(AuthorityIndex(index).into(), own).unwrap();
-            Node::load(&path).unwrap().initialize().unwrap();
+            Node::load(&path).unwrap().initialize_in_new_ledger().unwrap();
         }
         let urls = settings.iter().map(|node| format!("http://{}", node.http_address));
         let mut committee = Self {

@@ -4,8 +4,9 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use quorumsync::testnet::Layout;
+use quorumsync_node::Node;
 use quorumsync_types::NodeId;
 
 use super::child::{create_child_command, find_product_binary};
@@ -30,7 +31,7 @@ pub struct NodeFiles {
 }
 
 impl NodeFiles {
-    /// Runs `quorumsync init` if `is_new`; otherwise uses the data directory as it is.
+    /// Initializes the data directory if `is_new`; otherwise uses it as it is.
     pub fn open(scenario: &Scenario, layout: &Layout, node: NodeId, is_new: bool) -> Result<Self> {
         let mut files = Self {
             node,
@@ -42,7 +43,7 @@ impl NodeFiles {
             power_loss: None,
         };
         if is_new {
-            files.initialize_data_directory()?;
+            Node::load(&files.settings_path)?.initialize_in_new_ledger()?;
         }
         if !scenario.is_honest(node) {
             let plan = files.create_byzantine_plan(scenario);
@@ -53,14 +54,6 @@ impl NodeFiles {
             files.power_loss = Some(PowerLoss::create(&files.data_directory, &files.directory)?);
         }
         Ok(files)
-    }
-
-    fn initialize_data_directory(&self) -> Result<()> {
-        let mut command = create_child_command(&find_product_binary()?);
-        let output = command.args(["init", "--settings"]).arg(&self.settings_path).output()?;
-        let message = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "quorumsync init failed: {}", message.trim());
-        Ok(())
     }
 
     fn create_byzantine_plan(&self, scenario: &Scenario) -> ByzantinePlan {

@@ -25,6 +25,14 @@ use self::logs::SigningLog;
 
 /// Creates the signing state of an authority whose key has never signed anything.
 pub fn initialize(directory: &DataDirectory, index: AuthorityIndex) -> Result<(), StorageError> {
+    initialize_with_state(directory, index, &SigningState::new(FenceState::Clear))
+}
+
+pub(crate) fn initialize_with_state(
+    directory: &DataDirectory,
+    index: AuthorityIndex,
+    state: &SigningState,
+) -> Result<(), StorageError> {
     Consensus::initialize(directory, index)?;
-    SigningLog::open(directory, index)?.0.store_state(&SigningState::new(FenceState::Clear))
+    SigningLog::open(directory, index)?.0.store_state(state)
 }

@@ -1,7 +1,9 @@
 //! The operator's override of a fence.
 
 use quorumsync_authority::{FenceState, SigningState};
-use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
+use quorumsync_storage::{
+    DataDirectory, MaintenanceStatus, StorageError, StoreReader, StoreWriter,
+};
 use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber, Committee};
 
 use super::{
@@ -34,6 +36,11 @@ pub enum UnfenceError {
     LaterCertificate { checkpoint: CheckpointNumber, certified_through: CheckpointNumber },
     #[error("--digest is {expected}, but this store's checkpoint has the digest {stored}")]
     WrongDigest { expected: CheckpointDigest, stored: CheckpointDigest },
+    #[error(
+        "this store has a gap in its history, which `verify` names; let the authority fetch it from \
+         another, or import a store that `verify` accepts"
+    )]
+    IncompleteHistory,
     #[error("--absent names {0}, which is not the index of another authority")]
     UnknownAuthority(AuthorityIndex),
     #[error(transparent)]
@@ -46,6 +53,7 @@ pub enum UnfenceError {
 /// until it is ready. An authority that has lost none keeps them.
 pub fn unfence(
     directory: &DataDirectory,
+    writer: &mut StoreWriter,
     store: &StoreReader,
     committee: &Committee,
     index: AuthorityIndex,
@@ -57,6 +65,7 @@ pub fn unfence(
         return Err(UnfenceError::UnknownAuthority(unknown));
     }
     check_store(store, &options)?;
+    check_history(writer, store)?;
     let (mut log, state) = SigningLog::open(directory, index)?;
     let state = match (state, log.get_copied_state()) {
         (Some(state), _) => state,
@@ -81,6 +90,18 @@ fn check_store(store: &StoreReader, options: &UnfenceOptions) -> Result<(), Unfe
     } else {
         Ok(())
     }
+}
+
+/// A copy of a running node can end at the right checkpoint, and lack earlier ones.
+fn check_history(writer: &mut StoreWriter, store: &StoreReader) -> Result<(), UnfenceError> {
+    while !writer.is_history_complete()
+        && store.list_damage().is_empty()
+        && writer.run_maintenance()? == MaintenanceStatus::Unfinished
+    {}
+    if writer.is_history_complete() {
+        return Ok(());
+    }
+    Err(UnfenceError::IncompleteHistory)
 }
 
 /// Whether the store and the pending log suffice to build every cut that `state` makes final. In
