@@ -75,6 +75,12 @@ impl Authority {
             AuthorityMessage::WallClock { unix_ms } => {
                 self.clock_readings.record_wall_clock(self.now, sender, unix_ms)
             }
+            AuthorityMessage::StreamMarker { sent_at_ns } => {
+                self.send_message(sender, AuthorityMessage::StreamMarkerReply { sent_at_ns })
+            }
+            AuthorityMessage::StreamMarkerReply { sent_at_ns } => {
+                self.receive_marker_reply(sender, sent_at_ns)
+            }
             AuthorityMessage::Overdue(entries) => self.receive_overdue_report(sender, entries),
             AuthorityMessage::Cut(cut) => self.receive_cut(sender, cut),
             AuthorityMessage::Pull(target) => self.serve_pull(sender, target),

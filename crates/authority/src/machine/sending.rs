@@ -1,9 +1,11 @@
 //! From clients' updates to this authority's commitments, which it sends until they are ordered.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{AuthorityMessage, CommitmentBatch, CommitmentDigest, Now, UpdateDigest};
+use quorumsync_types::{
+    AuthorityIndex, AuthorityMessage, CommitmentBatch, CommitmentDigest, Now, UpdateDigest,
+};
 
 use super::Authority;
 use crate::{
@@ -25,6 +27,8 @@ const MAX_UNSETTLED_CUTS: u64 = 2;
 const SUPPRESSION_PERIOD: Duration = Duration::from_secs(1);
 /// A peer that has not acknowledged a commitment for this long gets it again.
 const RESEND_DELAY: Duration = Duration::from_millis(1500);
+/// The time that a peer gets to check, store and acknowledge a commitment that has arrived.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct IntakeSchedule {
@@ -35,6 +39,15 @@ pub(super) struct IntakeSchedule {
     is_check_stale: bool,
     next_check_time: Duration,
     next_rejection_time: Duration,
+    deliveries: BTreeMap<AuthorityIndex, Delivery>,
+}
+
+/// Whether commitments for one peer may still be in flight.
+#[derive(Default)]
+struct Delivery {
+    last_resend_time: Duration,
+    /// When the newest marker to which the peer has replied was sent.
+    arrived_through: Duration,
 }
 
 impl Authority {
@@ -241,8 +254,9 @@ impl Authority {
     /// Sends each responsive peer the unordered commitments that it has not acknowledged, of earlier
     /// incarnations too. This covers reconnects, restarts and commitments that a peer had to drop.
     ///
-    /// A peer that may only be slow gets just the newest, whose acknowledgement shows what it lost.
-    /// Resending them all would multiply the traffic on a link that is already congested.
+    /// A peer that may only be slow gets a marker. Once its reply shows that no copy is in flight,
+    /// it gets just the newest, whose acknowledgement shows what it lost. Earlier resends would
+    /// multiply the traffic on a link that is already congested.
     pub(super) fn resend_commitments(&mut self) {
         let now = self.now.monotonic;
         let overdue: Vec<_> = self
@@ -250,9 +264,12 @@ impl Authority {
             .iter_unordered(self.index)
             .filter(|held| held.arrival_time + RESEND_DELAY <= now)
             .collect();
-        let mut resends = Vec::new();
+        let mut messages = Vec::new();
         for (&index, peer) in &mut self.peers {
-            if peer.get_recent_progress(now).is_none() || now < peer.next_resend_time {
+            if peer.get_recent_progress(now).is_none()
+                || now < peer.next_resend_time
+                || !peer.stream_budget.is_ready(now)
+            {
                 continue;
             }
             let mut unacknowledged = overdue.iter().filter(|held| !held.holders.contains(index));
@@ -261,22 +278,40 @@ impl Authority {
                     held.arrival_time.max(peer.last_repair_time) <= peer.delivered_through
                 })
                 .collect();
-            if selected.is_empty() {
-                selected.extend(unacknowledged.next_back());
-            } else {
+            let Some(newest) = unacknowledged.next_back() else { continue };
+            let delivery = self.intake_schedule.deliveries.entry(index).or_default();
+            if !selected.is_empty() {
                 peer.last_repair_time = now;
+            } else if newest.arrival_time.max(delivery.last_resend_time) <= delivery.arrived_through
+            {
+                selected.push(newest);
             }
             for held in selected {
                 if peer.stream_budget.is_ready(now) {
                     peer.stream_budget.charge(now, Cost::from_entry(&held.entry));
-                    peer.next_resend_time = now + RESEND_DELAY;
-                    resends.push((index, held.batch.clone()));
+                    delivery.last_resend_time = now;
+                    self.counters.commitments_resent += 1;
+                    messages.push((index, AuthorityMessage::Commitment(held.batch.clone())));
                 }
             }
+            peer.next_resend_time = now + RESEND_DELAY;
+            let sent_at_ns = now.as_nanos() as u64;
+            messages.push((index, AuthorityMessage::StreamMarker { sent_at_ns }));
         }
-        for (recipient, batch) in resends {
-            self.counters.commitments_resent += 1;
-            self.send_message(recipient, AuthorityMessage::Commitment(batch));
+        for (recipient, message) in messages {
+            self.send_message(recipient, message);
+        }
+    }
+
+    /// A false `sent_at_ns` affects only the resends to `sender`, which its `stream_budget` bounds.
+    pub(super) fn receive_marker_reply(&mut self, sender: AuthorityIndex, sent_at_ns: u64) {
+        let (now, sent_at) = (self.now.monotonic, Duration::from_nanos(sent_at_ns));
+        let delivery = self.intake_schedule.deliveries.entry(sender).or_default();
+        if let Some(peer) = self.peers.get_mut(&sender)
+            && (delivery.arrived_through..=now).contains(&sent_at)
+        {
+            delivery.arrived_through = sent_at;
+            peer.next_resend_time = peer.next_resend_time.max(now + ACKNOWLEDGEMENT_DELAY);
         }
     }
 }

@@ -144,6 +144,9 @@ fn commitment_is_resent_across_a_restart_to_the_peers_that_lack_it() {
     let batches = collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.clone());
     let mut node = node.restart();
     node.pass_start_check();
+    for peer in [1, 2].map(|index| AuthorityIndex(index).into()) {
+        node.report_network_event(NetworkEvent::Connected { peer, lane: Lane::Live });
+    }
     for _ in 0..4 {
         node.receive_have(1, &batches);
         node.receive_have(2, &[]);
@@ -163,6 +166,23 @@ fn commitment_is_resent_across_a_restart_to_the_peers_that_lack_it() {
     assert_ne!(incarnations[0], incarnations[1]);
 }
 
+fn reply_to_last_marker(node: &mut Node, sender: u16) {
+    let markers = collect_sent!(node, AuthorityMessage::StreamMarker { sent_at_ns } => *sent_at_ns);
+    let sent_at_ns = *markers.last().unwrap();
+    node.receive_from(sender, AuthorityMessage::StreamMarkerReply { sent_at_ns });
+}
+
+#[test]
+fn stream_marker_gets_a_reply() {
+    let mut node = Node::new();
+    node.receive_from(1, AuthorityMessage::StreamMarker { sent_at_ns: 7 });
+    let replies = collect_actions!(
+        node,
+        Action::Send(peer, Message::Authority(AuthorityMessage::StreamMarkerReply { sent_at_ns })) => (*peer, *sent_at_ns)
+    );
+    assert_eq!(replies, [(AuthorityIndex(1).into(), 7)]);
+}
+
 #[test]
 fn slow_replication_stops_intake_and_only_a_loss_causes_many_resends() {
     let mut node = Node::new();
@@ -176,13 +196,20 @@ fn slow_replication_stops_intake_and_only_a_loss_causes_many_resends() {
     let id = node.submit_updates(1, &updates[4..]);
     assert_eq!(node.wait_for_results(id), [Err(Rejection::RateLimited)]);
 
-    for (acknowledged, expected_resend_count) in [(&batches[..0], 1), (&batches[3..], 4)] {
-        for _ in 0..3 {
+    let count_resends = |node: &mut Node, acknowledged, duration_ms: u64| {
+        for _ in 0..duration_ms / 500 {
             node.receive_have(1, acknowledged);
             node.advance_ms(500);
         }
-        assert_eq!(node.get_status().counters.commitments_resent, expected_resend_count);
+        node.get_status().counters.commitments_resent
+    };
+    // Each copy is in flight for 10 s, and then dropped.
+    for expected_resend_count in 0..2 {
+        assert_eq!(count_resends(&mut node, &[], 10_000), expected_resend_count);
+        reply_to_last_marker(&mut node, 1);
+        assert_eq!(count_resends(&mut node, &[], 1500), expected_resend_count + 1);
     }
+    assert_eq!(count_resends(&mut node, &batches[3..], 1500), 5);
     (1..=2).for_each(|sender| node.receive_have(sender, &batches));
     let id = node.submit_updates(1, &updates[4..]);
     assert_eq!(node.wait_for_results(id), [Ok(())]);

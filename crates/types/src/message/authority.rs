@@ -65,12 +65,20 @@ pub enum AuthorityMessage {
     WallClock {
         unix_ms: u64,
     },
+    /// Follows the sender's commitments on their lane. `sent_at_ns` is of its monotonic clock.
+    StreamMarker {
+        sent_at_ns: u64,
+    },
+    /// The reply to a [`Self::StreamMarker`]: the commitments before it are no longer in flight.
+    StreamMarkerReply {
+        sent_at_ns: u64,
+    },
 }
 
 impl AuthorityMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Commitment(_) => Lane::Live,
+            Self::Commitment(_) | Self::StreamMarker { .. } => Lane::Live,
             // A vote waits for this reply, so it must not queue behind a throttled stream.
             Self::PulledCommitment { .. } => Lane::Bulk,
             _ => Lane::Control,
