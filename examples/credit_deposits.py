@@ -8,12 +8,13 @@ reason can be repeated, with any mirror.
 
 import argparse
 import asyncio
+import itertools
 import json
 import logging
 import sqlite3
 import sys
 import time
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,6 +27,7 @@ from proofs import Transfer, Verifier
 
 POLL_INTERVAL_S = 0.5
 MAX_CHECKPOINT_AGE_S = 60
+PROGRESS_INTERVAL_S = 10
 
 # Amounts are text, because a u64 can exceed SQLite's integers.
 SCHEMA = """
@@ -69,13 +71,22 @@ class Replay:
         if cursor != self._start or header.number < self._position.checkpoint:
             self._database.execute("DELETE FROM pending")
             self._start = self._position = cursor
+        if cursor == self._opening and header.number < cursor.checkpoint:
+            raise ConnectionError(
+                f"the mirror's checkpoint {header.number} is before "
+                f"--opening-checkpoint {cursor.checkpoint}"
+            )
         if header.number <= cursor.checkpoint:
             return
 
         checkpoints = range(self._position.checkpoint + 1, header.number + 1)
-        async with aclosing(mirror.stream_transfers(checkpoints)) as stream:
-            async for transfers in stream:
-                self._apply_checkpoint(transfers)
+        progress_task = asyncio.create_task(self._log_progress(header.number))
+        try:
+            async with aclosing(mirror.stream_transfers(checkpoints)) as stream:
+                async for transfers in stream:
+                    self._apply_checkpoint(transfers)
+        finally:
+            progress_task.cancel()
         balance = self._position.balance
         require(
             balance == proven_balance,
@@ -85,6 +96,17 @@ class Replay:
         if deposit_count := self._commit_deposits():
             logger.info(
                 "credited %d deposit(s) through checkpoint %d", deposit_count, header.number
+            )
+
+    async def _log_progress(self, last_checkpoint: int) -> None:
+        """A mirror that pads its lines is slow without an error, so only this shows it."""
+        for elapsed_s in itertools.count(PROGRESS_INTERVAL_S, PROGRESS_INTERVAL_S):
+            await asyncio.sleep(PROGRESS_INTERVAL_S)
+            logger.warning(
+                "the round has reached checkpoint %d after %d s, and ends at %d",
+                self._position.checkpoint,
+                elapsed_s,
+                last_checkpoint,
             )
 
     def _apply_checkpoint(self, transfers: list[Transfer]) -> None:
@@ -174,8 +196,10 @@ async def follow_account(arguments: argparse.Namespace) -> None:
 if __name__ == "__main__":
     logging.basicConfig(format="%(asctime)s %(message)s")
     logger.setLevel(logging.INFO)
+    arguments = parse_arguments()
     try:
-        with suppress(KeyboardInterrupt):
-            asyncio.run(follow_account(parse_arguments()))
+        asyncio.run(follow_account(arguments))
+    except KeyboardInterrupt:
+        sys.exit(130 if arguments.once else 0)
     except (VerificationError, ValueError, OSError, sqlite3.Error) as error:
         sys.exit(f"error: {error}")

@@ -1,9 +1,11 @@
 """The example credits each deposit once, whatever its mirror does."""
 
 import json
+import signal
 import sqlite3
 import subprocess
 import sys
+import threading
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, closing, suppress
@@ -224,3 +226,29 @@ def test_database_is_unlocked_while_the_mirror_sends(cluster: Cluster, tmp_path:
         run_command(*exchange.build_command(url), "--once")
     assert errors == []
     assert exchange.read_amounts() == [1]
+
+
+def test_once_does_not_succeed_before_a_round_has(cluster: Cluster, tmp_path: Path) -> None:
+    command = Exchange(cluster, 1, tmp_path / "deposits.db").build_command()
+    options = ["--once", "--opening-checkpoint=1000000000"]
+    with start_process(*command, *options, stderr=subprocess.PIPE) as process:
+        assert process.stderr
+        assert "is before --opening-checkpoint 1000000000" in process.stderr.readline()
+        process.send_signal(signal.SIGINT)
+        assert process.wait(TIMEOUT_S) == 130
+
+
+def test_round_that_a_mirror_stalls_is_logged(cluster: Cluster, tmp_path: Path) -> None:
+    is_finished = threading.Event()
+
+    def withhold_events(events: Events) -> Events:
+        is_finished.wait(TIMEOUT_S)
+        return events
+
+    with start_proxy(cluster.get_url(MIRROR), withhold_events) as url:
+        command = Exchange(cluster, 1, tmp_path / "deposits.db").build_command(url)
+        with start_process(*command, stderr=subprocess.PIPE) as process:
+            assert process.stderr
+            line = process.stderr.readline()
+        is_finished.set()
+    assert "the round has reached checkpoint 0 after 10 s" in line
