@@ -13,3 +13,7 @@ continues under a new ledger ID from the exported balances and keys.
 `ledger_resumes_after_removing_the_journals_and_signing_states_whose_cuts_are_lost`.
 
 **Cost.** A new ledger needs new mirror certificates and a new genesis file at every client.
+
+**Later finds** by an independent tester (a model): jq 1.6 printed a supply of 10^18 as `1e+18`, so the commands now take its
+digits with `grep`. They also failed beside an existing `operator.key`, and named no way on for an opened account whose key is
+no curve point. The tester's script passes with that supply; CI runs the commands only with a small one.
