@@ -12,5 +12,18 @@ authorities offer the snapshot, a part may take 120 s: an honest source delivers
 
 **Cost.** The advertised positions of key parts changed, which is part of peer protocol version 5.
 
-**Open.** A later tester (a model) showed that one connection reset still discards a slow download: the disconnect shortens the stall
-timeout to 8 s, which is counted from the last part. No fix has been tried. `slow_snapshot_download_survives_a_connection_reset` is the expected failure.
+## A connection reset still discarded it
+
+**Found by** a later tester (a model), with a proxy that reset the connections of a download at 64 kB/s once.
+
+**Causes.** The disconnect shortened the stall timeout to 8 s, which was counted from the last part. Tests then showed two more ways to
+the same loss. A longer partition began a new round, which dropped the parts even if it chose the same snapshot. And a source that
+reconnected with a newer snapshot no longer counted as a source of the chosen one.
+
+**Fix.** The 8 s run from the last moment at which f + 1 sources were connected authorities, within the 120 s, so reconnects cannot extend a
+stall. A new round keeps the verified parts of the same snapshot. A former source that offers a newer one stays until it refuses a part.
+
+**Tests.** `slow_snapshot_download_survives_a_connection_reset`, `slow_snapshot_download_survives_a_partition` and
+`snapshot_download_survives_a_reset_although_its_source_has_a_newer_snapshot`.
+
+**Cost.** The parts stay in memory between two rounds.

@@ -177,6 +177,28 @@ fn only_a_mirror_with_both_settings_skips_an_outage_longer_than_its_retention() 
 }
 
 #[test]
+fn skip_threshold_follows_a_store_that_advances_during_the_search() {
+    let mut cluster = Cluster::start(7, 4, 1);
+    cluster.run_load(20, 4);
+    cluster.stop_node(NEW);
+    let replica = cluster.get_replica(NEW);
+    (replica.starts_from_snapshot, replica.retention_ms) = (true, Some(200_000));
+    cluster.start_node(NEW);
+    cluster.run_load(20, 4);
+    // The search begins after 200 s, and the first 150 s reach the store after 250 s.
+    cluster.stall_disk(NEW, 250 * SECOND);
+    cluster.run_load(4 * 150, 4);
+    cluster.get_replica(NEW).partition_side = 1;
+    cluster.run_load(4 * 170, 4);
+    let stored_through = cluster.get_status(NEW).stored_through;
+    assert!(cluster.chain.get_header().number.0 - stored_through.0 < 4 * 200, "{stored_through}");
+    cluster.get_replica(NEW).partition_side = 0;
+    cluster.wait_until_current(NEW, 30 * SECOND);
+    let oldest_checkpoint = cluster.get_status(NEW).oldest_checkpoint;
+    assert!(oldest_checkpoint <= Some(stored_through), "skipped to {oldest_checkpoint:?}");
+}
+
+#[test]
 fn a_ledger_without_snapshots_is_synced_from_genesis() {
     let mut cluster = Cluster::start(4, 4, 1);
     cluster.stop_node(NEW);

@@ -60,7 +60,11 @@ pub(crate) struct SnapshotDownload {
     phase: Phase,
     /// When the phase began, or a part was last received or served.
     active_at: Duration,
+    /// When an honest authority was last among the connected sources.
+    vouched_at: Duration,
     failed_round_count: u32,
+    /// The verified parts of the last failed round, in case the next one chooses the same snapshot.
+    previous_assembler: Option<SnapshotAssembler>,
     /// The peers that were asked for an offer in this round, and whether each has answered.
     has_answered: BTreeMap<NodeId, bool>,
     /// After the offers are collected, only the chosen one.
@@ -78,12 +82,23 @@ impl SnapshotDownload {
             min_timestamp_ms,
             phase: Phase::CollectingOffers,
             active_at: now,
+            vouched_at: now,
             failed_round_count: 0,
+            previous_assembler: None,
             has_answered: BTreeMap::new(),
             candidates: BTreeMap::new(),
             unverified: BTreeMap::new(),
             log: LogCache::default(),
             events: Vec::new(),
+        }
+    }
+
+    /// Drops the snapshots before `timestamp_ms`, unless one is already complete.
+    pub fn set_min_timestamp(&mut self, timestamp_ms: u64) {
+        self.min_timestamp_ms = timestamp_ms;
+        if self.is_fetching() {
+            self.candidates
+                .retain(|_, candidate| candidate.assembler.header().timestamp_ms >= timestamp_ms);
         }
     }
 
@@ -109,7 +124,10 @@ impl SnapshotDownload {
 
     pub fn advance(&mut self, state: &State, events: &mut Events) {
         let now = state.now();
-        let has_stalled = self.active_at + self.compute_stall_timeout(state) <= now;
+        if self.is_vouched(state) {
+            self.vouched_at = now;
+        }
+        let has_stalled = self.compute_stall_deadline() <= now;
         let has_no_source = self.candidates.values().all(|candidate| candidate.sources.is_empty());
         if self.phase == Phase::Downloading && (has_stalled || has_no_source) {
             for &source in self.candidates.values().flat_map(|candidate| &candidate.sources) {
@@ -117,6 +135,10 @@ impl SnapshotDownload {
             }
             *self = Self {
                 failed_round_count: self.failed_round_count + 1,
+                previous_assembler: self
+                    .candidates
+                    .pop_first()
+                    .map(|(_, candidate)| candidate.assembler),
                 events: vec![SnapshotEvent::Restart(None)],
                 ..Self::new(self.min_timestamp_ms, now)
             };
@@ -131,16 +153,21 @@ impl SnapshotDownload {
     }
 
     /// Each failure allows more time, for thin links. An honest source delivers or refuses in the end, so
-    /// a new round would only discard the parts.
-    fn compute_stall_timeout(&self, state: &State) -> Duration {
+    /// the short timeout runs only while none is connected.
+    fn compute_stall_deadline(&self) -> Duration {
+        let factor = 1 + self.failed_round_count;
+        (self.active_at.max(self.vouched_at) + TUNING.request_expiry * factor)
+            .min(self.active_at + TUNING.max_transfer_time * factor)
+    }
+
+    /// Tells whether an honest authority is among the connected sources of the chosen snapshot.
+    fn is_vouched(&self, state: &State) -> bool {
         let sources = self.candidates.values().flat_map(|candidate| &candidate.sources);
         let sources = sources.filter(|&&id| {
             self.has_answered.get(&id) == Some(&true)
                 && state.peers.get(id).is_some_and(|peer| peer.is_usable(state.now()))
         });
-        let is_vouched = self.phase == Phase::Downloading && includes_honest(state, sources);
-        let unit = if is_vouched { TUNING.max_transfer_time } else { TUNING.request_expiry };
-        unit * (1 + self.failed_round_count)
+        self.phase == Phase::Downloading && includes_honest(state, sources)
     }
 
     /// Asks `peer` once in each round.
@@ -170,6 +197,12 @@ impl SnapshotDownload {
     ) -> bool {
         let Some(has_answered @ false) = self.has_answered.get_mut(&peer) else { return false };
         *has_answered = true;
+        // A source that reconnects offers only its newest snapshot, but may still have the chosen one.
+        let chosen_number = (self.candidates.iter())
+            .find(|(_, candidate)| {
+                self.phase == Phase::Downloading && candidate.sources.contains(&peer)
+            })
+            .map(|(&number, _)| number);
         self.remove_source(peer);
         let Some(offer) = offer else { return true };
         let header = *offer.checkpoint.get_header();
@@ -190,7 +223,8 @@ impl SnapshotDownload {
                 Err(error) => events.report_incident(peer, IncidentKind::UnsignedGarbage, error),
             }
         }
-        if let Some(candidate) = self.candidates.get_mut(&header.number) {
+        let number = chosen_number.map_or(header.number, |number| number.min(header.number));
+        if let Some(candidate) = self.candidates.get_mut(&number) {
             candidate.sources.insert(peer);
             if self.phase == Phase::Downloading {
                 self.events.push(SnapshotEvent::Offered(peer, candidate.list_positions()));
@@ -293,19 +327,34 @@ impl SnapshotDownload {
         match best {
             _ if has_quorum && (best.is_none() || is_hopeless) => self.phase = Phase::Unnecessary,
             Some((is_vouched, _, number)) if is_vouched || has_quorum || has_stalled => {
-                self.candidates.retain(|&other, _| other == number);
-                (self.phase, self.active_at) = (Phase::Downloading, now);
-                let candidate = &self.candidates[&number];
-                let parts = candidate.assembler.list_parts();
-                let items = parts.map(|part| Item::SnapshotPart(number, part)).collect();
-                let header = Box::new(*candidate.assembler.header());
-                self.events
-                    .extend([SnapshotEvent::Restart(Some(header)), SnapshotEvent::Missing(items)]);
-                let offer = |&peer| SnapshotEvent::Offered(peer, candidate.list_positions());
-                self.events.extend(candidate.sources.iter().map(offer));
+                self.start_download(number, now)
             }
             _ => {}
         }
+    }
+
+    fn start_download(&mut self, number: CheckpointNumber, now: Duration) {
+        self.candidates.retain(|&other, _| other == number);
+        (self.phase, self.active_at) = (Phase::Downloading, now);
+        let candidate = self.candidates.get_mut(&number).expect("number is that of a candidate");
+        let header = *candidate.assembler.header();
+        if let Some(previous) =
+            self.previous_assembler.take().filter(|previous| *previous.header() == header)
+        {
+            candidate.assembler = previous;
+        }
+        let (verified_parts, missing_parts): (Vec<_>, Vec<_>) = (candidate.assembler.list_parts())
+            .partition(|&part| candidate.assembler.get_part(part).is_some());
+        let items =
+            missing_parts.into_iter().map(|part| Item::SnapshotPart(number, part)).collect();
+        self.events.extend([
+            SnapshotEvent::Restart(Some(Box::new(header))),
+            SnapshotEvent::Missing(items),
+        ]);
+        let positions = verified_parts.into_iter().map(|part| locate_snapshot_part(number, part));
+        self.events.extend(positions.map(SnapshotEvent::Verified));
+        let offer = |&peer| SnapshotEvent::Offered(peer, candidate.list_positions());
+        self.events.extend(candidate.sources.iter().map(offer));
     }
 }
 

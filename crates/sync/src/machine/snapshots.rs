@@ -118,14 +118,16 @@ impl SyncMachine {
     /// The local clock only suggests a search. Certified timestamps decide whether anything is skipped.
     fn start_snapshot_search(&mut self) {
         let (stored, unix_ms) = (self.state.progress.stored, self.state.clock.reading.unix_ms);
-        let Some(policy) = self.snapshot_policy.as_mut().filter(|_| self.snapshot.is_none()) else {
-            return;
-        };
+        let Some(policy) = &mut self.snapshot_policy else { return };
         let min_timestamp_ms = match policy.retention {
             _ if stored.number == CheckpointNumber::GENESIS && !self.store_queue.is_store_used => 0,
             Some(retention) => stored.timestamp_ms.saturating_add(retention.as_millis() as u64 + 1),
             None => return,
         };
+        // Writes that were queued before the search can still advance the store.
+        if let Some(download) = &mut self.snapshot {
+            return download.set_min_timestamp(min_timestamp_ms);
+        }
         let is_outdated = min_timestamp_ms <= unix_ms
             && (min_timestamp_ms == 0 || self.state.progress.is_lagging());
         if is_outdated && !policy.has_searched {
