@@ -10,3 +10,12 @@ its manifest, for up to 16 claims per peer and tick. Keeping expired audits inst
 **Test.** `wrong_chunk_is_proven_however_late_it_arrives`.
 
 **Cost.** One manifest read for each late duplicate. A pruned checkpoint has no manifest, and so yields no proof.
+
+## Unsolicited replies displaced the claim
+
+**Found by** a later tester (a model), by reading, and confirmed in the simulator: 16 small unsolicited replies in each tick filled the
+sender's quota, so its late wrong chunk was never checked.
+
+**Fix.** The quota now binds only unsolicited claims. One that answers an expired request is always checked, and the mirror's own requests bound those.
+
+**Test.** `unsolicited_replies_do_not_displace_the_proof_of_a_late_wrong_chunk`.

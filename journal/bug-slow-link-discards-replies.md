@@ -24,7 +24,5 @@ request for up to 120 s, by sending at a quarter of an equal share.
 updates/s (1.12 to 1.28) at c4975ef to 1.01 (0.96 to 1.04) at 0e6cead, in three alternating runs each. That covers all fixes between
 those commits; the share of this one is not known.
 
-**Open.** A later tester (a model) found a regression. A mirror takes f + 1 slow authorities for its own full link, and then asks no fast
-source that returns: 101 to 109 s, where c4975ef took up to 3 s. The fix stays, since before it a slow link never caught up.
-`slow_authorities_do_not_keep_a_mirror_from_a_fast_source` is the expected failure. The tester also saw a relapse near the end of a
-catch-up at 16 kB/s, which is untraced and has no test. By reading, one trickling peer suspends all audits for 120 s.
+**Later.** This fix caused [one regression](bug-slow-authorities-hide-fast-sources.md) in catch-up and
+[one](bug-trickling-peer-suspends-audits.md) in audits, and left a [relapse](bug-overlapping-window-requests.md).

@@ -12,7 +12,7 @@ use crate::{
     state::State,
 };
 
-/// Bounds the disk reads that one peer causes in a tick.
+/// Bounds the disk reads that one peer's unsolicited replies cause in a tick.
 const MAX_CLAIMS_PER_PEER: usize = 16;
 
 #[derive(Debug, Default)]
@@ -22,10 +22,17 @@ pub(crate) struct LateClaims {
 }
 
 impl LateClaims {
-    pub fn add_claim(&mut self, state: &State, peer: NodeId, claim: SignedClaim) {
+    /// A claim that `was_requested` is always kept, since this replica's own requests bound those.
+    pub fn add_claim(
+        &mut self,
+        state: &State,
+        peer: NodeId,
+        claim: SignedClaim,
+        was_requested: bool,
+    ) {
         if claim.server.node_id() == peer && !state.peers.is_banned(peer) {
             let claims = self.unchecked.entry(peer).or_default();
-            claims.extend((claims.len() < MAX_CLAIMS_PER_PEER).then_some(claim));
+            claims.extend((was_requested || claims.len() < MAX_CLAIMS_PER_PEER).then_some(claim));
         }
     }
 

@@ -3,6 +3,7 @@
 //! Authorities are scripted, so each test decides what is certified and what the feed delivers.
 //! Every duration here is simulated, and no result depends on the speed of the host.
 
+mod audits;
 mod base_damage;
 mod chain;
 mod cluster;

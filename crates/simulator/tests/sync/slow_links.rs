@@ -1,10 +1,14 @@
 //! Links and sources that need seconds for each chunk or snapshot part.
 
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, time::Duration};
 
 use quorumsync_types::{MAX_CHUNK_BYTES, NodeId, PublicKey};
 
-use crate::{SECOND, authority, cluster::Cluster, mirror};
+use crate::{
+    SECOND, authority,
+    cluster::{CHECKPOINT_INTERVAL, Cluster},
+    mirror,
+};
 
 const SLOW: NodeId = mirror(0);
 const SEGMENT_BYTES: usize = 1448;
@@ -28,6 +32,27 @@ fn mirror_on_a_slow_link_catches_up_at_most_of_its_rate() {
             "{authority_count} authorities, {peer_count} peers, {link_rate} B/s: {:?}",
             cluster.get_status(SLOW)
         );
+    }
+}
+
+#[test]
+fn mirror_on_a_slow_link_catches_up_while_empty_checkpoints_continue() {
+    let mut cluster = Cluster::start_with_segments(1, 4, 1, SEGMENT_BYTES);
+    cluster.stop_node(SLOW);
+    cluster.create_history(1, 1600);
+    cluster.get_replica(SLOW).downlink_bytes_per_second = Some(16_000);
+    cluster.start_node(SLOW);
+    let mut lags = Vec::new();
+    for _ in 0..4 * 180 {
+        let batches = (0..4).map(|_| cluster.chain.create_batch(0)).collect();
+        cluster.certify_group(batches);
+        cluster.run_for(CHECKPOINT_INTERVAL);
+        lags.push(cluster.chain.get_header().number.0 - cluster.get_status(SLOW).stored_through.0);
+    }
+    let samples = Vec::from_iter(lags.iter().step_by(20));
+    // The backlog alone takes 51 s.
+    for (time_s, max_lag) in [(100, 20), (170, 2)] {
+        assert!(lags[4 * time_s..].iter().all(|&lag| lag <= max_lag), "lag every 5 s: {samples:?}");
     }
 }
 
@@ -73,31 +98,62 @@ fn slow_snapshot_download_transfers_each_part_once() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the download started again")]
-fn slow_snapshot_download_survives_a_connection_reset() {
+/// Returns a cluster in which `SLOW` has downloaded the snapshot at 16 kB/s for `duration`.
+fn start_slow_download(duration: Duration) -> Cluster {
     let mut cluster = start_with_snapshot();
     cluster.get_replica(SLOW).downlink_bytes_per_second = Some(16_000);
     cluster.get_replica(SLOW).starts_from_snapshot = true;
     cluster.start_node(SLOW);
+    cluster.run_for(duration);
+    cluster
+}
+
+#[test]
+fn slow_snapshot_download_survives_a_connection_reset() {
     // Each part takes 16.4 s, so one remains, of which 12 s have arrived.
-    cluster.run_for(79 * SECOND);
+    let mut cluster = start_slow_download(79 * SECOND);
     cluster.reset_connections(SLOW);
     assert!(cluster.read_current(SLOW, 60 * SECOND).is_some(), "the download started again");
 }
 
 #[test]
-#[should_panic(expected = "the fast source was not used")]
-fn slow_authorities_do_not_keep_a_mirror_from_a_fast_source() {
-    let mut cluster = Cluster::start_with_segments(1, 4, 1, SEGMENT_BYTES);
+fn slow_snapshot_download_survives_a_partition() {
+    let mut cluster = start_slow_download(79 * SECOND);
+    cluster.get_replica(SLOW).partition_side = 1;
+    cluster.run_for(30 * SECOND);
+    cluster.get_replica(SLOW).partition_side = 0;
+    assert!(cluster.read_current(SLOW, 60 * SECOND).is_some(), "the download started again");
+}
+
+#[test]
+fn snapshot_download_survives_a_reset_although_its_source_has_a_newer_snapshot() {
+    let get_offered_number = |cluster: &Cluster| {
+        let offer = cluster.get_process(authority(0)).store.read_snapshot_offer();
+        offer.unwrap().unwrap().checkpoint.get_header().number
+    };
+    let mut cluster = start_slow_download(40 * SECOND);
+    let chosen_number = get_offered_number(&cluster);
+    while get_offered_number(&cluster) == chosen_number {
+        cluster.create_history(20, 0);
+    }
+    cluster.reset_connections(SLOW);
+    cluster.wait_until_current(SLOW, 200 * SECOND);
+    assert_eq!(cluster.get_status(SLOW).oldest_checkpoint, Some(chosen_number.next()));
+}
+
+/// Lets `SLOW` reach only `slow_count` authorities of 4 kB/s for `delay`, and then two fast ones as well.
+fn assert_fast_source_is_used(slow_count: u16, checkpoint_count: usize, delay: Duration) {
+    let fast_indexes = slow_count..slow_count + 2;
+    let mut cluster = Cluster::start_with_segments(1, fast_indexes.end, 1, SEGMENT_BYTES);
     cluster.stop_node(SLOW);
-    cluster.create_history(40, 500);
+    cluster.create_history(checkpoint_count, 500);
     cluster.run_for(3 * SECOND);
-    (0..2).for_each(|index| cluster.get_replica(authority(index)).uplink_bytes_per_second = 4_000);
-    (2..4).for_each(|index| cluster.stop_node(authority(index)));
+    (0..slow_count)
+        .for_each(|index| cluster.get_replica(authority(index)).uplink_bytes_per_second = 4_000);
+    fast_indexes.clone().for_each(|index| cluster.stop_node(authority(index)));
     cluster.start_node(SLOW);
-    cluster.run_for(40 * SECOND);
-    (2..4).for_each(|index| cluster.start_node(authority(index)));
+    cluster.run_for(delay);
+    fast_indexes.for_each(|index| cluster.start_node(authority(index)));
     let last = cluster.chain.get_header().number;
     let has_caught_up =
         |cluster: &Cluster| cluster.get_process(SLOW).store.get_stored_through() == last;
@@ -105,4 +161,19 @@ fn slow_authorities_do_not_keep_a_mirror_from_a_fast_source() {
         cluster.run_until(20 * SECOND, has_caught_up).is_some(),
         "the fast source was not used"
     );
+}
+
+#[test]
+fn slow_authorities_do_not_keep_a_mirror_from_a_fast_source() {
+    assert_fast_source_is_used(2, 40, 40 * SECOND);
+}
+
+#[test]
+fn slow_authorities_that_were_not_asked_yet_do_not_delay_the_use_of_a_fast_source() {
+    assert_fast_source_is_used(20, 100, 25 * SECOND);
+}
+
+#[test]
+fn fast_source_takes_over_the_last_chunks_from_slow_authorities() {
+    assert_fast_source_is_used(2, 2, 15 * SECOND);
 }

@@ -104,6 +104,13 @@ impl Arrivals {
             .map(|capacity| MIN_LINK_SHARE * capacity / active_count as f64);
     }
 
+    /// Tells whether a recent message of `peer` took long enough to be reported.
+    pub(super) fn was_slow(&self, peer: NodeId, now: Duration) -> bool {
+        let mut arrivals =
+            Lane::ALL.into_iter().filter_map(|lane| self.connections.get(&(peer, lane)));
+        arrivals.any(|arrival| now < arrival.active_until + TUNING.long_period)
+    }
+
     /// Tells whether the link is full, and `arrival` has its share of it.
     pub(super) fn is_link_bound(&self, arrival: Arrival) -> bool {
         self.min_source_rate.is_some_and(|rate| arrival.bytes_per_second >= rate)

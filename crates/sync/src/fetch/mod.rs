@@ -6,6 +6,7 @@
 //! | `source` | one estimator for each peer, and the classes of peers |
 //! | `picker` | which chunk to request from whom, within a byte budget for each class |
 //! | `arrivals` | whether a late reply waits for this replica's own link |
+//! | `link_probe` | requests beyond the limit of a link that seems full |
 //! | `hedging` | one rule for requesting an item twice, within a retry budget |
 //!
 //! `windows`, `snapshot` and `repair` only decide what is missing.
@@ -13,6 +14,7 @@
 mod arrivals;
 mod hedging;
 mod item;
+mod link_probe;
 mod log_cache;
 mod missing;
 mod picker;
@@ -44,6 +46,7 @@ pub(crate) use windows::WindowDemand;
 use self::{
     arrivals::Arrivals,
     hedging::RetryBudget,
+    link_probe::LinkProbes,
     picker::Picker,
     requests::{Phase, Request, RequestTable},
     source::Class,
@@ -59,8 +62,8 @@ use crate::{
     tuning::TUNING,
 };
 
-/// The share of a slow link that audits may take.
-const MAX_AUDIT_SHARE: f64 = 0.1;
+/// The share of a slow link that audits may take, and likewise the duplicates that probe it.
+const MAX_OVERHEAD_SHARE: f64 = 0.1;
 
 #[derive(Debug)]
 pub(crate) struct Fetcher {
@@ -71,8 +74,10 @@ pub(crate) struct Fetcher {
     /// For new checkpoints, and for damaged ones.
     window_cursors: [WindowCursor; 2],
     window_size: WindowSize,
-    /// Keeps audits within [`MAX_AUDIT_SHARE`].
+    /// Keeps audits within [`MAX_OVERHEAD_SHARE`].
     next_audit_at: Duration,
+    audited_at: Duration,
+    link_probes: LinkProbes,
 }
 
 impl Fetcher {
@@ -85,6 +90,8 @@ impl Fetcher {
             window_cursors: Default::default(),
             window_size: WindowSize::default(),
             next_audit_at: Duration::ZERO,
+            audited_at: Duration::ZERO,
+            link_probes: LinkProbes::default(),
         }
     }
 
@@ -105,6 +112,9 @@ impl Fetcher {
                 self.picker.send_requests(state, events, &mut self.requests, &mut self.missing)
             })
             .flatten();
+        if accepts_chunks {
+            self.probe_link(state, events);
+        }
         // No new request has a shorter timeout than the margin.
         let first_timeout =
             (events.actions.len() > action_count).then(|| state.now() + TUNING.timeout_margin);
@@ -187,28 +197,40 @@ impl Fetcher {
     /// faulty server early.
     pub fn request_audit(&mut self, state: &State, events: &mut Events, chunk: &ExpectedChunk) {
         let (now, key) = (state.now(), Key::Chunk(chunk.position()));
-        let is_link_busy = self
-            .requests
-            .iter()
-            .any(|(id, request)| self.requests.find_arrival(id, request, now).is_some());
-        if now < self.next_audit_at || is_link_busy {
+        if now < self.next_audit_at || self.is_audit_deferred(now) {
             return;
         }
+        self.audited_at = now;
         let byte_count = 2 * u64::from(chunk.descriptor().byte_count);
         let duration = self.requests.arrivals.estimate_duration(byte_count);
-        self.next_audit_at = now + duration.div_f64(MAX_AUDIT_SHARE);
+        self.next_audit_at = now + duration.div_f64(MAX_OVERHEAD_SHARE);
         for is_authority in [true, false] {
             let peers = state.list_usable_peers().filter(|peer| {
                 let is_auditable = match is_authority {
                     true => peer.id.is_authority(),
                     false => peer.is_zone_mirror() && key.is_offered_by(peer),
                 };
-                is_auditable && self.requests.get((key, peer.id)).is_none()
+                is_auditable
+                    && self.requests.get_source(peer.id, Lane::Bulk).is_responsive(now)
+                    && self.requests.get((key, peer.id)).is_none()
             });
             if let Some(peer) = peers.choose(&mut self.picker.rng) {
                 self.requests.send_request(state, events, peer, Item::Audit(chunk.clone()));
             }
         }
+    }
+
+    /// A reply that is still arriving may show a slow link or a faulty source. So it only doubles the
+    /// interval between audits, and only until a request that is as recent has been answered.
+    fn is_audit_deferred(&self, now: Duration) -> bool {
+        let requests = &self.requests;
+        let arriving = requests.iter().filter(|&(id, request)| {
+            request.sent_at > requests.delivered_through
+                && requests.find_arrival(id, request, now).is_some()
+        });
+        let factor = 2_u32.saturating_pow(arriving.count() as u32);
+        factor > 1 && now < self.audited_at + TUNING.audit_interval * factor
+            || requests.iter().any(|(id, request)| requests.is_link_bound(id, request, now))
     }
 
     /// Returns the chunk with its description if it is right and was missing, even if its request

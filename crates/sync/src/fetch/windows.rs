@@ -5,7 +5,10 @@ use std::time::Duration;
 use quorumsync_types::{CheckpointNumber, Lane, MAX_WINDOW_MANIFESTS, NodeId, VerifiedWindow};
 use rand::Rng;
 
-use super::{Fetcher, Item, Key, item::WindowRequest, picker::count_importers, source::Class};
+use super::{
+    Fetcher, Item, Key, item::WindowRequest, picker::count_importers, requests::Phase,
+    source::Class,
+};
 use crate::{
     events::{Event, Events},
     peers::Peer,
@@ -61,7 +64,9 @@ impl Fetcher {
         }
         let WindowDemand { first, delay, feed_parent } = demand?;
         let is_hedge = self.requests.is_requested(Key::Window(first));
-        if is_hedge && !self.needs_second_hedge(state, Key::Window(first)) {
+        if is_hedge && !self.needs_second_hedge(state, Key::Window(first))
+            || self.is_in_pending_window(first)
+        {
             return None;
         }
         let allows_authority = !progress.is_lagging() || progress.has_deficit();
@@ -103,6 +108,15 @@ impl Fetcher {
         self.retry_budget.charge_bytes(byte_count * u64::from(is_hedge));
         self.requests.send_request(state, events, peer, item);
         None
+    }
+
+    /// Tells whether a pending window that begins before `number` includes it. Each push would otherwise
+    /// cause a request for almost the same manifests, and each reply to those a further one.
+    fn is_in_pending_window(&self, number: CheckpointNumber) -> bool {
+        self.requests.iter().any(|(_, request)| {
+            matches!(request.item, Item::Window(window) if window.first < number && number <= window.expected_through)
+                && request.phase == Phase::Pending
+        })
     }
 
     /// Tells whether a window from a new connection to `peer` could idle the link into a deficit.
@@ -159,7 +173,10 @@ impl Fetcher {
         let is_useful = self.is_needed(&Item::Window(request)) && !is_truncated;
         self.requests.complete_request(state, id, is_useful);
         if is_truncated {
-            self.requests.get_source_mut(id).record_refusal(state.now());
+            let source = self.requests.get_source_mut(id);
+            source.record_refusal(state.now());
+            // A feed parent's push looks the same, and then the reply is still to come.
+            source.record_expiry(Item::Window(request).to_request());
             events.emit(Event::Timeout(peer));
         } else if is_useful {
             self.window_size = WindowSize {

@@ -333,7 +333,12 @@ impl SyncMachine {
             && self.fetcher.missing.contains(reply.position)
             && self.state.peers.get(peer).is_some_and(|peer| peer.is_usable(self.state.now()));
         if !is_requested && !is_late {
-            self.late_claims.add_claim(&self.state, peer, reply.claim);
+            let request = DataRequest::Chunk(reply.position);
+            let was_requested = (self.fetcher)
+                .take_expired_request((Key::Chunk(reply.position), peer), |expired| {
+                    *expired == request
+                });
+            self.late_claims.add_claim(&self.state, peer, reply.claim, was_requested);
         } else if let Some((chunk, expected)) =
             self.fetcher.handle_chunk(&self.state, &mut self.events, peer, reply)
         {
