@@ -16,7 +16,7 @@ pub(super) struct ParentSearch {
     root_allowed_at: Option<Duration>,
     /// Whether the last search found no free slot, so that the next need not wait for one.
     has_preempted: bool,
-    /// When an authority's feed last failed.
+    /// When the feed of an authority in the zone last failed.
     root_failed_at: Option<Duration>,
     /// How often each peer has recently failed as a parent, or refused to be one.
     failures: BTreeMap<NodeId, Meter>,
@@ -40,9 +40,10 @@ impl ParentSearch {
         self.root_allowed_at = Some(now + delay * u32::from(!parent.is_authority()));
     }
 
-    pub fn record_failed_feed(&mut self, parent: NodeId, now: Duration) {
+    pub fn record_failed_feed(&mut self, state: &State, parent: NodeId) {
+        let now = state.now();
         self.add_failure(parent, 1.0, now);
-        if parent.is_authority() {
+        if parent.is_authority() && state.peers.get(parent).is_some_and(|peer| peer.is_in_zone) {
             self.root_failed_at = Some(now);
         }
     }
@@ -58,7 +59,7 @@ impl ParentSearch {
     }
 
     /// Prefers the shallowest mirror in the zone, then an authority there, then any other peer. After
-    /// an authority's feed has failed all are equal, because the Byzantine ones may all be in this zone.
+    /// the feed of an authority in the zone has failed all are equal, because the Byzantine ones may all be there.
     pub fn choose_parent(&mut self, state: &State) -> Option<(NodeId, FeedOffer)> {
         let now = state.now();
         let root_allowed_at = *(self.root_allowed_at)

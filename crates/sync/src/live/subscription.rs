@@ -130,7 +130,7 @@ impl Subscription {
             Phase::Requested { peer, deadline } if deadline <= now => {
                 events.emit(Event::Timeout(peer));
                 events.emit(Event::ForgetFeedOffer(peer));
-                self.search.record_failed_feed(peer, now);
+                self.search.record_failed_feed(state, peer);
                 self.cancel_subscription(state, events);
             }
             _ => {}
@@ -337,7 +337,7 @@ impl Subscription {
         if let Some(id) = self.parent() {
             events.counters.feed_parents_replaced += 1;
             events.emit(Event::Timeout(id));
-            self.search.record_failed_feed(id, state.now());
+            self.search.record_failed_feed(state, id);
         }
         self.cancel_subscription(state, events);
     }

@@ -144,6 +144,12 @@ impl SyncMachine {
         let deadline = self.fetcher.advance(&self.state, &mut self.events, windows, accepts_chunks);
         self.timers.set_deadline(Timer::Fetch, deadline);
 
+        let is_held_back =
+            accepts_chunks && (limit.is_some() || self.timers.is_running(Timer::Admission));
+        if self.parent_pace.review_parent(&self.state, self.subscription.parent(), is_held_back) {
+            self.subscription.replace_parent(&self.state, &mut self.events);
+        }
+
         let is_link_wide = self.feed_delay.is_link_wide(&self.state);
         let progress = &mut self.state.progress;
         let lacks_manifests = windows[0].is_some() && progress.verified.number < progress.target;
