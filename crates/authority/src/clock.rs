@@ -6,7 +6,10 @@ use quorumsync_types::{
     AuthorityIndex, CheckpointNumber, ClockReading, Committee, Now, Signed, verify_batch,
 };
 
-use crate::{cut_rules::compute_supported_time, local_clock::LocalClock};
+use crate::{
+    cut_rules::compute_supported_time,
+    local_clock::{LocalClock, PeerTimes},
+};
 
 /// The most by which two clocks may differ and still count as equal.
 pub const MAX_CLOCK_OFFSET_MS: u64 = 5000;
@@ -56,17 +59,31 @@ impl ClockReadings {
         certified_time_ms: u64,
     ) -> u64 {
         self.record_wall_clock(now, own_index, now.unix_ms);
-        let find_peer_time = |samples: &mut dyn Iterator<Item = (AuthorityIndex, ClockSample)>| {
-            let peers =
-                samples.filter(|(index, sample)| *index != own_index && sample.is_fresh(now));
-            find_nth_highest(peers.map(|(_, sample)| sample.unix_ms), committee.max_faulty() + 1)
-                .unwrap_or(0)
-        };
-        let peer_time_ms = find_peer_time(&mut self.iter_wall_clocks(now));
-        let peer_reading_ms = find_peer_time(
+        let collect_peer_times =
+            |samples: &mut dyn Iterator<Item = (AuthorityIndex, ClockSample)>| {
+                let peers =
+                    samples.filter(|(index, sample)| *index != own_index && sample.is_fresh(now));
+                Vec::from_iter(peers.map(|(_, sample)| sample.unix_ms))
+            };
+        let wall_clocks_ms = collect_peer_times(&mut self.iter_wall_clocks(now));
+        let readings_ms = collect_peer_times(
             &mut self.reading_samples.iter().map(|(&index, &sample)| (index, sample)),
         );
-        self.local_clock.compute_reading(now, certified_time_ms, peer_time_ms, peer_reading_ms)
+        let find_reached_time = |times_ms: &[u64]| {
+            find_nth_highest(times_ms.iter().copied(), committee.max_faulty() + 1).unwrap_or(0)
+        };
+        let running_count = readings_ms.len() + 1;
+        let has_quorum = running_count >= committee.quorum();
+        let lowest_ms = wall_clocks_ms.iter().chain(&readings_ms).min().copied();
+        let peers = PeerTimes {
+            wall_clock_ms: find_reached_time(&wall_clocks_ms),
+            reading_ms: find_reached_time(&readings_ms),
+            lowest_ms: lowest_ms.filter(|_| has_quorum),
+            is_own_reading_required: has_quorum
+                && running_count == committee.majority()
+                && readings_ms.len() > 1,
+        };
+        self.local_clock.compute_reading(now, certified_time_ms, &peers)
     }
 
     pub fn get_ignored_step_ms(&self) -> u64 {

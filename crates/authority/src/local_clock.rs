@@ -7,28 +7,41 @@ use quorumsync_types::Now;
 
 use crate::clock::MAX_CLOCK_OFFSET_MS;
 
+/// The time in which a running peer with a correct clock is heard after a start.
+const CONFIRMATION_TIMEOUT_MS: i128 = 5000;
+
+/// What the running peers' clocks show.
+pub(crate) struct PeerTimes {
+    /// The time that f + 1 wall clocks have reached.
+    pub wall_clock_ms: u64,
+    /// The time that f + 1 readings have reached.
+    pub reading_ms: u64,
+    /// The lowest wall clock or reading, if the peers and this authority are a quorum.
+    pub lowest_ms: Option<u64>,
+    /// Whether every cut needs this authority's reading, although its peers outnumber it.
+    pub is_own_reading_required: bool,
+}
+
 /// Each *origin* is a time in Unix milliseconds minus the monotonic clock at that time.
 #[derive(Default)]
 pub(crate) struct LocalClock {
-    /// The highest origin of the wall clock that readings have followed.
+    /// The origin of the wall clock that readings have followed. It falls no further than to that of
+    /// certified time.
     accepted_origin_ms: Option<i128>,
     /// The highest origin of certified time. Unless that is ahead, it is below the true origin.
     certified_origin_ms: Option<i128>,
     /// The monotonic time since which a forward step of the wall clock is ignored.
     step_start_ms: Option<i128>,
     ignored_step_ms: u64,
+    /// Whether a peer's clock has shown, since the start, that the readings are not slow.
+    is_confirmed_by_peer: bool,
+    /// The monotonic time since which every peer's clock is ahead of the readings.
+    lag_start_ms: Option<i128>,
 }
 
 impl LocalClock {
-    /// Returns the time to sign. f + 1 peers' wall clocks have reached `peer_time_ms`, and f + 1
-    /// peers' readings `peer_reading_ms`.
-    pub fn compute_reading(
-        &mut self,
-        now: Now,
-        certified_time_ms: u64,
-        peer_time_ms: u64,
-        peer_reading_ms: u64,
-    ) -> u64 {
+    /// Returns the time to sign.
+    pub fn compute_reading(&mut self, now: Now, certified_time_ms: u64, peers: &PeerTimes) -> u64 {
         let monotonic_ms = now.monotonic.as_millis() as i128;
         let wall_origin_ms = i128::from(now.unix_ms) - monotonic_ms;
         let certified_origin_ms = (i128::from(certified_time_ms) - monotonic_ms)
@@ -40,11 +53,12 @@ impl LocalClock {
         let step_age_ms = monotonic_ms - *self.step_start_ms.get_or_insert(monotonic_ms);
         let tolerance_ms = i128::from(MAX_CLOCK_OFFSET_MS);
         let was_slow = accepted_origin_ms + tolerance_ms < certified_origin_ms;
-        let is_confirmed = now.unix_ms.saturating_sub(peer_reading_ms) <= MAX_CLOCK_OFFSET_MS;
+        let is_confirmed = now.unix_ms.saturating_sub(peers.reading_ms) <= MAX_CLOCK_OFFSET_MS;
         // Once `step_age_ms` reaches `step_ms`, ignoring a correct step has cost as much as
         // following a wrong one would.
         if was_slow || is_confirmed || step_ms <= tolerance_ms.max(step_age_ms) {
-            self.accepted_origin_ms = Some(accepted_origin_ms.max(wall_origin_ms));
+            self.accepted_origin_ms =
+                Some(accepted_origin_ms.min(certified_origin_ms).max(wall_origin_ms));
             (self.step_start_ms, self.ignored_step_ms) = (None, 0);
         } else {
             self.ignored_step_ms = step_ms as u64;
@@ -52,8 +66,29 @@ impl LocalClock {
 
         // Either bound alone could be ahead: that of the peers with one fast clock and f liars,
         // and the other if certified time is.
-        let min_reading_ms = (certified_origin_ms + monotonic_ms).min(peer_time_ms.into());
-        now.unix_ms.saturating_sub(self.ignored_step_ms).max(min_reading_ms as u64)
+        let min_reading_ms = (certified_origin_ms + monotonic_ms).min(peers.wall_clock_ms.into());
+        let reading_ms =
+            now.unix_ms.saturating_sub(self.ignored_step_ms).max(min_reading_ms as u64);
+        self.adopt_peer_time(monotonic_ms, reading_ms, peers).unwrap_or(reading_ms)
+    }
+
+    /// A process that starts with a slow clock cannot tell for how long the ledger was halted. If that
+    /// holds certified time back, it takes the time of its peers, unless one of them has ever agreed
+    /// with `reading_ms`.
+    fn adopt_peer_time(
+        &mut self,
+        monotonic_ms: i128,
+        reading_ms: u64,
+        peers: &PeerTimes,
+    ) -> Option<u64> {
+        self.is_confirmed_by_peer |= (peers.lowest_ms)
+            .is_some_and(|time_ms| time_ms.saturating_sub(reading_ms) <= MAX_CLOCK_OFFSET_MS);
+        let is_lagging = peers.is_own_reading_required && !self.is_confirmed_by_peer;
+        self.lag_start_ms = self.lag_start_ms.or(Some(monotonic_ms)).filter(|_| is_lagging);
+        let is_due = self.lag_start_ms? + CONFIRMATION_TIMEOUT_MS <= monotonic_ms;
+        let time_ms = peers.lowest_ms.filter(|_| is_due)?;
+        self.certified_origin_ms = Some(i128::from(time_ms) - monotonic_ms);
+        Some(time_ms)
     }
 
     pub fn get_ignored_step_ms(&self) -> u64 {

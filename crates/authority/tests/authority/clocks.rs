@@ -150,9 +150,49 @@ fn substituted_readings_do_not_sustain_each_other() {
     assert!(node.get_status().is_certified_time_skewed);
 }
 
-/// An expected failure: see journal/bug-slow-clock-freezes-time.md.
 #[test]
-#[should_panic(expected = "the reading is off by -")]
+fn clock_that_started_ahead_ignores_a_step_after_its_correction() {
+    let mut node = Node::new();
+    node.now.unix_ms += DAY_MS;
+    let mut node = node.restart();
+    node.advance_ms(1000);
+    node.now.unix_ms -= DAY_MS;
+    let true_ms = exchange_readings(&mut node, &[], 1000);
+    node.now.unix_ms += DAY_MS;
+    assert_near(exchange_readings(&mut node, &[], 1000), true_ms + 1000);
+}
+
+#[test]
+fn return_from_a_backward_step_is_signed_at_once() {
+    let mut node = Node::new();
+    node.advance_ms(1000);
+    node.now.unix_ms -= DAY_MS;
+    node.advance_ms(1000);
+    node.now.unix_ms += DAY_MS;
+    assert_near(exchange_readings(&mut node, &[], 500), node.now.unix_ms);
+}
+
+#[test]
+fn clock_that_starts_at_the_time_of_its_shutdown_does_not_hold_time_back() {
+    let mut node = Node::new().restart();
+    let true_ms = node.now.unix_ms + 300_000;
+    assert_near(exchange_readings(&mut node, &[true_ms; 2], 7000), true_ms + 7000);
+}
+
+#[test]
+fn fast_clock_and_a_liar_raise_no_reading_that_a_peer_has_confirmed() {
+    // The time until the third peer is first heard, and the time for which it then runs.
+    for (silence_ms, duration_ms) in [(0, 30_000), (0, 500), (4000, 500)] {
+        let mut node = Node::new().restart();
+        let fast_ms = node.now.unix_ms + DAY_MS;
+        exchange_readings(&mut node, &[fast_ms; 2], silence_ms.max(500));
+        let true_ms = node.now.unix_ms;
+        exchange_readings(&mut node, &[fast_ms, fast_ms, true_ms], duration_ms);
+        assert_near(exchange_readings(&mut node, &[fast_ms; 2], 30_000), node.now.unix_ms);
+    }
+}
+
+#[test]
 fn slow_clock_does_not_hold_time_back_after_a_halt_beside_a_stopped_authority() {
     let mut node = Node::new();
     let true_ms = node.now.unix_ms + 300_000;
