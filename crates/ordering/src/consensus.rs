@@ -22,7 +22,7 @@ use crate::{
     runtime::Runtime,
     scheme::VoteScheme,
     slowdown::SlowdownEstimator,
-    timeouts::{NOTARIZATION_TIMEOUT, TimeoutPolicy},
+    timeouts::{FETCH_TIMEOUT, NOTARIZATION_TIMEOUT, TimeoutPolicy},
     view_deadline::ViewDeadline,
     votes::{EngineDigest, sign_with_scheme},
 };
@@ -176,7 +176,8 @@ impl Consensus {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let scrub_time = self.journal.lock().get_scrub_time();
-        self.get_engine_deadline().into_iter().chain([scrub_time]).min()
+        let deadlines = [self.get_engine_deadline(), self.request_limit.get_deadline()];
+        deadlines.into_iter().flatten().chain([scrub_time]).min()
     }
 
     fn get_engine_deadline(&self) -> Option<Duration> {
@@ -291,6 +292,7 @@ impl Consensus {
             let event = self.process_output(output);
             self.events.extend(event);
         }
+        self.events.extend(self.request_limit.release_requests(self.now));
         while let Some(view) = self.view_deadline.take_stalled_view(self.now) {
             self.events.push(ConsensusEvent::Stalled(Round { epoch, view }));
         }
@@ -308,7 +310,8 @@ impl Consensus {
                 {
                     self.journal.lock().append_record(Record::Vote(round));
                 }
-                self.request_limit.admit_event(self.now, &event).then_some(event)
+                let max_delay = FETCH_TIMEOUT * (self.get_clock_divisor() - 1);
+                self.request_limit.admit_event(self.now, event, max_delay)
             }
             Output::Propose(context, reply) => {
                 self.pending_proposal = Some((context.round, reply));

@@ -29,5 +29,6 @@ pub use error::OrderingError;
 pub use journal::SUBDIRECTORY as JOURNAL_SUBDIRECTORY;
 pub use thread::{ConsensusHandle, spawn_consensus_thread};
 pub use votes::{
-    SimplexVerifier, VoteBody, VotedProposal, create_invalid_certificate, decode_vote, sign_vote,
+    SimplexVerifier, VoteBody, VotedProposal, create_certificate, create_invalid_certificate,
+    decode_vote, sign_vote,
 };

@@ -110,7 +110,14 @@ pub fn sign_vote(
 
 /// Returns `None` if `scheme` has no key.
 pub(crate) fn sign_with_scheme(scheme: &VoteScheme, body: VoteBody) -> Option<ConsensusMessage> {
-    let vote: EngineVote = match body {
+    let vote = create_engine_vote(scheme, body)?;
+    let Round { epoch, view } = body.get_round();
+    let channel = ConsensusChannel::Vote { view };
+    Some(ConsensusMessage { epoch, channel, payload: vote.encode() })
+}
+
+fn create_engine_vote(scheme: &VoteScheme, body: VoteBody) -> Option<EngineVote> {
+    Some(match body {
         VoteBody::Notarize(proposal) => {
             Vote::Notarize(Notarize::sign(scheme, proposal.to_engine())?)
         }
@@ -120,10 +127,7 @@ pub(crate) fn sign_with_scheme(scheme: &VoteScheme, body: VoteBody) -> Option<Co
         VoteBody::Finalize(proposal) => {
             Vote::Finalize(Finalize::sign(scheme, proposal.to_engine())?)
         }
-    };
-    let Round { epoch, view } = body.get_round();
-    let channel = ConsensusChannel::Vote { view };
-    Some(ConsensusMessage { epoch, channel, payload: vote.encode() })
+    })
 }
 
 /// Returns a well-formed certificate to skip `round` in which `key` has made the signatures of all
@@ -133,17 +137,44 @@ pub fn create_invalid_certificate(
     key: &SecretKey,
     round: Round,
 ) -> Option<ConsensusMessage> {
-    let scheme = VoteScheme::new_signer(committee.clone(), key)?;
-    let vote = Nullify::sign::<EngineDigest>(&scheme, to_engine_round(round))?;
-    let signers = committee.indexes().map(|index| Participant::new(index.0.into()));
+    create_certificate(committee, &vec![key; committee.size()], VoteBody::Nullify(round))
+}
+
+/// Returns a certificate of `body` in which `keys` have made the signatures of the last authorities,
+/// for tests and fault injection. Returns `None` if a key is not in `committee`.
+pub fn create_certificate(
+    committee: &Arc<Committee>,
+    keys: &[&SecretKey],
+    body: VoteBody,
+) -> Option<ConsensusMessage> {
+    let sign_body = |&key| {
+        let vote = create_engine_vote(&VoteScheme::new_signer(committee.clone(), key)?, body)?;
+        let (Vote::Notarize(Notarize { attestation, .. })
+        | Vote::Nullify(Nullify { attestation, .. })
+        | Vote::Finalize(Finalize { attestation, .. })) = vote;
+        Some(attestation.signature)
+    };
+    let scheme = VoteScheme::new_signer(committee.clone(), keys.first()?)?;
+    let indexes = committee.indexes().skip(committee.size().checked_sub(keys.len())?);
+    let signers = indexes.map(|index| Participant::new(index.0.into()));
     let certificate = Certificate {
         signers: Signers::try_from((scheme.participants(), signers)).ok()?,
-        signatures: vec![vote.attestation.signature; committee.size()],
+        signatures: keys.iter().map(sign_body).collect::<Option<_>>()?,
     };
-    let nullification = simplex::Nullification { round: vote.round, certificate };
-    let payload =
-        simplex::Certificate::<VoteScheme, EngineDigest>::Nullification(nullification).encode();
-    Some(ConsensusMessage { epoch: round.epoch, channel: ConsensusChannel::Certificate, payload })
+    let certificate: simplex::Certificate<VoteScheme, EngineDigest> =
+        match create_engine_vote(&scheme, body)? {
+            Vote::Notarize(Notarize { proposal, .. }) => {
+                simplex::Certificate::Notarization(simplex::Notarization { proposal, certificate })
+            }
+            Vote::Nullify(Nullify { round, .. }) => {
+                simplex::Certificate::Nullification(simplex::Nullification { round, certificate })
+            }
+            Vote::Finalize(Finalize { proposal, .. }) => {
+                simplex::Certificate::Finalization(simplex::Finalization { proposal, certificate })
+            }
+        };
+    let (epoch, payload) = (body.get_round().epoch, certificate.encode());
+    Some(ConsensusMessage { epoch, channel: ConsensusChannel::Certificate, payload })
 }
 
 /// Verifies the signatures that [`crate::Consensus`] creates.

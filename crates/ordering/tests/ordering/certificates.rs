@@ -2,7 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, ConsensusChannel, ConsensusCommand, Round};
+use quorumsync_ordering::{VoteBody, VotedProposal, create_certificate, sign_vote};
+use quorumsync_types::{
+    AuthorityIndex, ConsensusChannel, ConsensusCommand, ConsensusMessage, CutDigest, Identity,
+    Round,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -81,4 +85,83 @@ fn conflicting_votes_and_certificates_do_not_stop_the_engine() {
         cluster.run_for(Duration::from_secs(2));
     }
     assert!(first_digests.len() > 1, "the branches do not conflict");
+}
+
+fn derive_peer_identities(cluster: &Cluster) -> [Identity; 3] {
+    [1, 2, 3].map(|index| cluster.ledger.derive_identity(AuthorityIndex(index)))
+}
+
+fn deliver_message(cluster: &mut Cluster, sender: u16, message: Option<ConsensusMessage>) {
+    let (sender, message) = (AuthorityIndex(sender), message.unwrap());
+    cluster.schedule_command(Duration::ZERO, 0, ConsensusCommand::Deliver { sender, message });
+    cluster.run_due_commands();
+}
+
+/// Unlike the branches of honest engines, these break every rule of the protocol.
+#[test]
+fn arbitrary_certificates_of_a_faulty_quorum_do_not_stop_the_engine() {
+    let mut finalization_count = 0;
+    for seed in 0..200 {
+        let (mut cluster, mut rng) = (Cluster::start(3), ChaCha8Rng::seed_from_u64(seed));
+        cluster.nodes[1..].iter_mut().for_each(|node| node.consensus = None);
+        let committee = cluster.ledger.committee.clone();
+        let identities = derive_peer_identities(&cluster);
+        let keys = identities.each_ref().map(Identity::key);
+        for step in 0..40 {
+            let view = step / 6 + rng.random_range(0..3_u64);
+            let parent_view =
+                if rng.random() { view.saturating_sub(1) } else { rng.random_range(0..view + 2) };
+            let (round, digest) =
+                (Round { epoch: 0, view }, CutDigest([rng.random_range(1..3); 32]));
+            let proposal = VotedProposal { round, parent_view, digest };
+            let body = match rng.random_range(0..7) {
+                0 => VoteBody::Finalize(proposal),
+                1..3 => VoteBody::Nullify(round),
+                _ => VoteBody::Notarize(proposal),
+            };
+            match rng.random_range(0..20) {
+                0 => cluster.run_for(Duration::from_secs(1)),
+                1 => {
+                    finalization_count += std::mem::take(&mut cluster.finalizations).len();
+                    cluster.restart_node(0);
+                }
+                2..9 => (1..).zip(keys).take(rng.random_range(1..=3)).for_each(|(sender, key)| {
+                    deliver_message(&mut cluster, sender, sign_vote(&committee, key, body))
+                }),
+                _ => deliver_message(&mut cluster, 1, create_certificate(&committee, &keys, body)),
+            }
+            // An engine ignores the certificates of a peer that it has reported.
+            if !std::mem::take(&mut cluster.offenders).is_empty() {
+                cluster.run_for(Duration::from_secs(5));
+            }
+        }
+    }
+    assert!(finalization_count > 100, "only {finalization_count} views were finalized");
+}
+
+/// After so many failures, every timeout is 32 times as long as usual.
+#[test]
+fn authority_recovers_from_thousands_of_skipped_views() {
+    let mut cluster = Cluster::start(1);
+    cluster.run_due_commands();
+    [0, 3].into_iter().for_each(|index| cluster.nodes[index].consensus = None);
+    cluster.processing_times.fill(Duration::from_secs(1));
+    let identities = derive_peer_identities(&cluster);
+    let keys = identities.each_ref().map(Identity::key);
+    for view in 1..=3000 {
+        let body = VoteBody::Nullify(Round { epoch: 0, view });
+        let message = create_certificate(&cluster.ledger.committee, &keys, body).unwrap();
+        for index in [1, 2] {
+            let (sender, message) = (AuthorityIndex(3), message.clone());
+            let command = ConsensusCommand::Deliver { sender, message };
+            cluster.schedule_command(Duration::ZERO, index, command);
+        }
+    }
+    cluster.run_for(Duration::from_secs(2));
+    cluster.processing_times.fill(Duration::ZERO);
+    cluster.restart_node(0);
+    let start_time = cluster.now;
+    cluster.finalize_views(1);
+    let duration = cluster.now - start_time;
+    assert!(duration < Duration::from_secs(150), "the first finalization took {duration:?}");
 }
