@@ -207,6 +207,6 @@ impl CommitmentPool {
     }
 }
 
-fn get_position(commitment: &Signed<Commitment>) -> StreamPosition {
+pub(crate) fn get_position(commitment: &Signed<Commitment>) -> StreamPosition {
     (commitment.signer, commitment.body.incarnation, commitment.body.sequence)
 }

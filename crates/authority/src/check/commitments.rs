@@ -1,6 +1,6 @@
 //! The check of commitments from peers, and the attribution of what fails it.
 
-use std::{iter::once, sync::Arc};
+use std::{collections::BTreeSet, iter::once, sync::Arc};
 
 use quorumsync_ledger::AdmissionView;
 use quorumsync_types::{
@@ -157,14 +157,14 @@ fn check_totals(entry: &CutEntry, updates: &[Update]) -> Result<(), InvalidData>
 fn verify_signatures_singly(batch: &CommitmentBatch, committee: &Committee) -> Result<(), Fault> {
     let to_unsigned_garbage = |error| Fault::Unproven(IncidentKind::UnsignedGarbage, error);
     batch.commitment.verify(committee).map_err(to_unsigned_garbage)?;
-    let invalid_body =
-        batch.bodies.iter().zip(&batch.commitment.body.update_digests).find(|(body, digest)| {
-            UpdateDigest::compute(body) == **digest
-                && UpdateView::parse(body)
-                    .and_then(|view| view.to_signature_check(committee.ledger_id()).verify())
-                    .is_err()
-        });
-    let Some((body, _)) = invalid_body else { return Ok(()) };
+    let digests = BTreeSet::from_iter(&batch.commitment.body.update_digests);
+    let invalid_body = batch.bodies.iter().find(|body| {
+        digests.contains(&UpdateDigest::compute(body))
+            && UpdateView::parse(body)
+                .and_then(|view| view.to_signature_check(committee.ledger_id()).verify())
+                .is_err()
+    });
+    let Some(body) = invalid_body else { return Ok(()) };
     let evidence =
         Evidence::InvalidUpdate { commitment: batch.commitment.clone(), body: body.clone() };
     Err(evidence.verify(committee).map_or_else(to_unsigned_garbage, Fault::Proven))

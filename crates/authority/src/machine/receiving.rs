@@ -1,10 +1,14 @@
 //! Peers' commitments from arrival to the pool: fair queueing, checks and owners' caps.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use quorumsync_types::{
-    AuthorityIndex, CommitmentBatch, CutEntry, Evidence, FairQueue, FairQueueLimits, Lease,
-    PullTarget, SignedClaim, UpdateView,
+    AuthorityIndex, Commitment, CommitmentBatch, CutEntry, Evidence, FairQueue, FairQueueLimits,
+    Lease, MAX_COMMITMENT_UPDATES, PullTarget, Signed, SignedClaim, UpdateView,
 };
 
 use super::Authority;
@@ -13,13 +17,15 @@ use crate::{
     authority_set::AuthoritySet,
     check::{CheckedUpdate, Fault, ReceivedCommitment},
     limits::RECEIVER_BACKLOG_SECONDS,
-    pool::Retention,
+    pool::{Retention, get_position},
 };
 
 /// 100,000 updates/s keep three to five threads busy, depending on how long they wait for a core.
 const MAX_RUNNING_CHECKS: usize = 8;
 /// A check takes commitments until it has this many signatures, which is about 10 ms of work.
 const SIGNATURES_PER_CHECK: u64 = 512;
+/// For each owner. Each has at most 32 KiB of digests.
+const MAX_DROPPED_COMMITMENTS: usize = 16;
 
 /// The second rate-limit layer: fair queueing over senders, by signature count.
 pub(super) struct Reception {
@@ -29,6 +35,8 @@ pub(super) struct Reception {
     awaiting_check: BTreeSet<PullTarget>,
     /// The senders of commitments that failed their check.
     suspects: AuthoritySet,
+    /// By owner, the last commitments that were dropped unchecked, newest first.
+    dropped: BTreeMap<AuthorityIndex, VecDeque<Signed<Commitment>>>,
     running_check_count: usize,
     next_check_time: Duration,
 }
@@ -43,6 +51,7 @@ impl Reception {
             unchecked: FairQueue::new(FairQueueLimits { max_items: MAX_CUT_ENTRIES, max_cost }),
             awaiting_check: BTreeSet::new(),
             suspects: AuthoritySet::default(),
+            dropped: BTreeMap::new(),
             running_check_count: 0,
             next_check_time: Duration::ZERO,
         }
@@ -94,20 +103,26 @@ impl Authority {
         // While no check can run, a queued commitment's lease would block its whole lane.
         let can_check = self.heights.is_builder_loaded() && self.can_append_records();
         let body_byte_count: usize = batch.bodies.iter().map(|body| body.len()).sum();
-        let byte_count = body_byte_count.min(entry.byte_count as usize) as u32;
-        let is_valid_size = self.limits.allows_commitment(&CutEntry { byte_count, ..entry })
+        let is_well_formed = (1..=MAX_COMMITMENT_UPDATES).contains(&(entry.update_count as usize))
             && self.committee.get_key(entry.owner).is_ok();
-        // Neither a full cap nor a false `byte_count` or `expires_at_ms` may prevent a proof.
-        let may_be_evidence = byte_count < entry.byte_count
+        // Neither a size, a full cap nor a false `byte_count` or `expires_at_ms` may prevent a proof.
+        let may_be_evidence = body_byte_count < entry.byte_count as usize
+            || !self.limits.allows_commitment(&entry)
             || self.pool.find_conflict(&batch.commitment).is_some()
             || (entry.expires_at_ms <= self.heights.certified_time_ms
                 && has_understated_expiry(&batch));
         let is_suspect = self.reception.suspects.contains(sender);
-        let received =
-            ReceivedCommitment { sender, entry, batch, claim, is_suspect, is_attested: false };
+        let received = ReceivedCommitment {
+            sender,
+            entry,
+            batch: batch.clone(),
+            claim,
+            is_suspect,
+            is_attested: false,
+        };
         let is_queued = is_expected
             && can_check
-            && is_valid_size
+            && is_well_formed
             && !self.reception.is_awaiting_check(target)
             && (may_be_evidence || self.choose_retention(&entry).is_some())
             && (self.reception.unchecked)
@@ -117,6 +132,33 @@ impl Authority {
             self.reception.awaiting_check.insert(target);
         }
         self.counters.commitments_dropped += u64::from(!is_queued);
+        if is_expected && is_well_formed {
+            self.compare_with_dropped(sender, &batch.commitment, is_queued);
+        }
+    }
+
+    /// Finds a fork of which one side was not kept, because it had expired or exceeded a limit.
+    fn compare_with_dropped(
+        &mut self,
+        sender: AuthorityIndex,
+        commitment: &Signed<Commitment>,
+        is_queued: bool,
+    ) {
+        let dropped = self.reception.dropped.entry(commitment.signer).or_default();
+        let conflict = dropped
+            .iter()
+            .position(|other| {
+                get_position(other) == get_position(commitment) && other != commitment
+            })
+            .and_then(|index| dropped.remove(index));
+        // It is unverified, so only its owner may supply it.
+        if !is_queued && sender == commitment.signer && !dropped.contains(commitment) {
+            dropped.truncate(MAX_DROPPED_COMMITMENTS - 1);
+            dropped.push_front(commitment.clone());
+        }
+        if let Some(other) = conflict {
+            self.report_evidence(Evidence::ConflictingCommitments([other, commitment.clone()]));
+        }
     }
 
     /// False on a full or hung disk, where every new record would stay in memory.
@@ -124,10 +166,10 @@ impl Authority {
         !self.writes.is_disk_full() && !self.writes.is_backlogged(&self.limits)
     }
 
-    /// Returns `None` for a commitment that is already held, already built, or over its owner's cap
-    /// and not named by a proposal.
+    /// Returns `None` for a commitment that is already held, already built, oversized, or over its
+    /// owner's cap and not named by a proposal.
     fn choose_retention(&self, entry: &CutEntry) -> Option<Retention> {
-        if self.pool.get(&entry.digest).is_some() {
+        if self.pool.get(&entry.digest).is_some() || !self.limits.allows_commitment(entry) {
             None
         } else if let Some(number) = self.chain.find_ordered(entry) {
             (number > self.heights.built_through).then_some(Retention::Ordered(number))

@@ -149,6 +149,43 @@ fn side_of_a_forked_stream_that_exceeds_the_cap_is_proof() {
 }
 
 #[test]
+fn forged_update_is_proof_in_any_order_of_the_bodies() {
+    let mut node = Node::new();
+    let updates = [node.peers.create_update(1, EXPIRY_MS), node.peers.create_forged_update()];
+    let mut batch = Arc::unwrap_or_clone(node.peers.commit_updates(1, &updates));
+    batch.bodies.reverse();
+    node.receive_commitment(&Arc::new(batch));
+    assert_eq!(list_proofs(&node), [(1, "invalid_update")]);
+}
+
+#[test]
+fn forged_update_in_an_oversized_commitment_is_proof() {
+    let mut node = Node::new();
+    let mut updates = node.peers.create_updates(STREAM_RATE + 1);
+    let valid = node.peers.commit_updates(2, &updates);
+    updates.push(node.peers.create_forged_update());
+    let forged = node.peers.commit_updates(1, &updates);
+    [valid, forged].iter().for_each(|batch| node.receive_commitment(batch));
+    assert_eq!(list_proofs(&node), [(1, "invalid_update")]);
+    assert_eq!(node.get_status().counters.commitments_accepted, 0);
+}
+
+#[test]
+fn forked_stream_is_proven_whichever_side_has_expired() {
+    for expiries_ms in [[START_MS, EXPIRY_MS], [EXPIRY_MS, START_MS], [START_MS; 2]] {
+        let mut node = Node::new();
+        for expires_at_ms in expiries_ms {
+            let update = node.peers.create_update(1, expires_at_ms);
+            let mut batch = Arc::unwrap_or_clone(node.peers.commit_updates(1, &[update]));
+            let commitment = Commitment { sequence: 0, ..batch.commitment.body };
+            batch.commitment = node.peers.sign(1, commitment);
+            node.receive_commitment(&Arc::new(batch));
+        }
+        assert_eq!(list_proofs(&node), [(1, "conflicting_commitments")], "{expiries_ms:?}");
+    }
+}
+
+#[test]
 fn badly_signed_vote_does_not_prevent_the_proof_of_two_headers() {
     for unsigned_index in 0..3 {
         let mut node = Node::new();
