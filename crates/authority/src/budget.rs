@@ -76,7 +76,12 @@ pub(crate) struct Budget([TokenBucket; 3]);
 impl Budget {
     /// Returns a full budget. Every component of `rate`, which is per second, must be positive.
     pub fn new(rate: Cost, burst_seconds: u64) -> Self {
-        Self(rate.to_array().map(|rate| TokenBucket::new(rate, rate * burst_seconds)))
+        Self::with_burst(rate, rate.multiply(burst_seconds))
+    }
+
+    pub fn with_burst(rate: Cost, burst: Cost) -> Self {
+        let (rate, burst) = (rate.to_array(), burst.to_array());
+        Self(std::array::from_fn(|index| TokenBucket::new(rate[index], burst[index])))
     }
 
     pub fn charge(&mut self, now: Duration, cost: Cost) {

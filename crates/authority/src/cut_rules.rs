@@ -2,7 +2,7 @@
 //!
 //! Validity is a function of a cut and its ancestors alone, so all honest authorities agree on it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quorumsync_types::{
     Allowance, AuthorityIndex, CheckpointNumber, ClockReading, CommitmentDigest, Committee,
@@ -59,6 +59,8 @@ pub enum InvalidCut {
     Overdrawn(AuthorityIndex),
     #[error("cut exceeds {max_cut_entries} entries or {max_cut_bytes} update bytes")]
     TooLarge { max_cut_entries: usize, max_cut_bytes: u64 },
+    #[error("cut has more than {max_stream_entries} entries of authority {owner}")]
+    TooManyEntries { owner: AuthorityIndex, max_stream_entries: usize },
     #[error("commitment {0} contradicts its entry")]
     WrongEntry(CommitmentDigest),
     #[error("the complaint of authority {0} is not recent or names too many leaders")]
@@ -88,6 +90,7 @@ struct Usage {
     allowances: Vec<Allowance>,
     byte_count: u64,
     digests: BTreeSet<CommitmentDigest>,
+    entry_counts: BTreeMap<AuthorityIndex, usize>,
 }
 
 impl Usage {
@@ -197,6 +200,7 @@ impl CutRules<'_> {
             allowances: cut.allowances.clone(),
             byte_count: cut.entries.iter().map(|entry| u64::from(entry.byte_count)).sum(),
             digests: cut.entries.iter().map(|entry| entry.digest).collect(),
+            entry_counts: BTreeMap::new(),
         };
         let max_cut_entries = self.limits.compute_max_cut_entries(self.committee.size());
         let has_capacity = |owner: AuthorityIndex| {
@@ -242,7 +246,8 @@ impl CutRules<'_> {
                 byte_count: refill(remaining.byte_count, rate.byte_count, burst.byte_count),
             })
             .collect();
-        Usage { timestamp_ms, allowances, byte_count: 0, digests: BTreeSet::new() }
+        let (digests, entry_counts) = Default::default();
+        Usage { timestamp_ms, allowances, byte_count: 0, digests, entry_counts }
     }
 
     fn check_eligible(&self, usage: &Usage, entry: &CutEntry) -> Result<(), InvalidCut> {
@@ -269,6 +274,10 @@ impl CutRules<'_> {
         if usage.digests.len() == max_cut_entries || cut_byte_count > max_cut_bytes {
             return Err(InvalidCut::TooLarge { max_cut_entries, max_cut_bytes });
         }
+        let max_stream_entries = self.limits.compute_max_stream_entries();
+        if usage.entry_counts.get(&entry.owner) == Some(&max_stream_entries) {
+            return Err(InvalidCut::TooManyEntries { owner: entry.owner, max_stream_entries });
+        }
         let allowance = usage
             .allowances
             .get_mut(entry.owner.as_usize())
@@ -280,6 +289,7 @@ impl CutRules<'_> {
         *allowance = Allowance { update_count, byte_count };
         usage.byte_count = cut_byte_count;
         usage.digests.insert(entry.digest);
+        *usage.entry_counts.entry(entry.owner).or_default() += 1;
         Ok(())
     }
 

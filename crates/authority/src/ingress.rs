@@ -14,7 +14,7 @@ use crate::{
     Limits,
     budget::{Budget, Cost},
     limits::RECEIVER_BACKLOG_SECONDS,
-    pull::PULL_RATE_MULTIPLE,
+    pull::create_reply_budget,
 };
 
 /// What a receiver allows a stream, as a percentage of the rate that its owner uses.
@@ -172,10 +172,7 @@ fn create_budget(class: TrafficClass, limits: &Limits, authority_count: u64) -> 
             Budget::new(Cost { message_count, digest_count, byte_count }, 4)
         }
         TrafficClass::Stream => Budget::new(stream_rate, RECEIVER_BACKLOG_SECONDS),
-        // The burst holds a whole cut, which is at most one second of every stream.
-        TrafficClass::PullReply => {
-            Budget::new(stream_rate.multiply(PULL_RATE_MULTIPLE), authority_count)
-        }
+        TrafficClass::PullReply => create_reply_budget(stream_rate, authority_count),
         TrafficClass::Probe => {
             Budget::new(Cost { message_count: 100, digest_count: 100, byte_count: 16 << 10 }, 10)
         }

@@ -62,11 +62,14 @@ impl Limits {
         Cost { message_count, digest_count: update_count, byte_count }
     }
 
-    /// The most entries in a cut: no more than one peer serves to pulls in a burst. Allowances alone
-    /// would admit far more commitments of one update each.
+    /// The most entries of one stream in a cut. Allowances alone would admit far more commitments of
+    /// one update each than an authority can pull.
+    pub(crate) fn compute_max_stream_entries(&self) -> usize {
+        (PULL_RATE_MULTIPLE * self.compute_stream_cost().message_count) as usize
+    }
+
     pub(crate) fn compute_max_cut_entries(&self, authority_count: usize) -> usize {
-        let per_stream = PULL_RATE_MULTIPLE * self.compute_stream_cost().message_count;
-        MAX_CUT_ENTRIES.min(per_stream as usize * authority_count)
+        MAX_CUT_ENTRIES.min(self.compute_max_stream_entries() * authority_count)
     }
 
     /// Whether the commitment of `entry` has a size that an honest owner can produce.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumsync_types::{AuthorityProgress, CheckpointNumber};
 
-use crate::{Limits, budget::Budget, limits::OWNER_BACKLOG_SECONDS, pull::PULL_RATE_MULTIPLE};
+use crate::{Limits, budget::Budget, limits::OWNER_BACKLOG_SECONDS, pull::create_reply_budget};
 
 /// First sends and resends together stay below what the receiver allows, so that resending never
 /// delays new commitments.
@@ -47,10 +47,7 @@ impl Peer {
             next_resend_time: Duration::ZERO,
             delivered_through: Duration::ZERO,
             last_repair_time: Duration::ZERO,
-            pull_budget: Budget::new(
-                stream_rate.multiply(PULL_RATE_MULTIPLE),
-                authority_count as u64,
-            ),
+            pull_budget: create_reply_budget(stream_rate, authority_count as u64),
             next_incident_time: Duration::ZERO,
             next_relay_time: Duration::ZERO,
             signed_through: CheckpointNumber::GENESIS,

@@ -7,7 +7,10 @@ use quorumsync_types::{
 };
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::authority_set::AuthoritySet;
+use crate::{
+    authority_set::AuthoritySet,
+    budget::{Budget, Cost},
+};
 
 /// What one peer may pull from another, as a multiple of one stream's rate.
 pub(crate) const PULL_RATE_MULTIPLE: u64 = 2;
@@ -29,6 +32,19 @@ const REQUESTS_PER_SECOND: u64 = MIN_CONTROL_MESSAGES_PER_SECOND / 8;
 const REQUEST_BURST: u64 = 2 * REQUESTS_PER_SECOND;
 /// The wait of a request whose recipients have no budget left.
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(40);
+
+/// Returns the budget for the replies to one peer's pulls. Its burst holds a whole cut, which is at
+/// most one second of every stream. It covers as many messages as the peer may request: faulty
+/// leaders can have more commitments ordered than honest streams make.
+pub(crate) fn create_reply_budget(stream_rate: Cost, authority_count: u64) -> Budget {
+    let rate = stream_rate.multiply(PULL_RATE_MULTIPLE);
+    let raise_message_count =
+        |cost: Cost, minimum| Cost { message_count: cost.message_count.max(minimum), ..cost };
+    Budget::with_burst(
+        raise_message_count(rate, REQUESTS_PER_SECOND),
+        raise_message_count(rate.multiply(authority_count), REQUEST_BURST),
+    )
+}
 
 pub(crate) struct MissingItem {
     pub target: PullTarget,
@@ -133,7 +149,8 @@ impl Puller {
 
     /// Returns the requests that are due. The first goes to a random holder, since the leader's
     /// uplink could not serve every voter in time. Most holders may be Byzantine, so the second goes
-    /// to the leader, or without one to several holders. Later ones go to a growing random sample of `peers`.
+    /// to the leader, or without one to several holders. Later ones go in turn to a random
+    /// sample of `peers` and to several holders.
     pub fn collect_due_requests(
         &mut self,
         now: Duration,
@@ -163,7 +180,7 @@ impl Puller {
             let mut recipients =
                 match holder.or(pull.leader.filter(|leader| peers.contains(leader))) {
                     Some(peer) => vec![peer],
-                    None if attempt_count == 2 && holders.len() > 1 => {
+                    None if attempt_count.is_multiple_of(2) && holders.len() > 1 => {
                         holders.into_iter().take(MAX_FAN_OUT as usize).collect()
                     }
                     None => {

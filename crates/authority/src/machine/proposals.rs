@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, CUT_INTERVAL, ConsensusCommand, CutDigest, CutEntry,
-    IncidentKind, ProposalContext, Round,
+    IncidentKind, ProposalContext, PullTarget, Round,
 };
 
 use super::{Authority, pulls::MissingData};
@@ -25,6 +25,7 @@ pub(super) struct Proposal {
     is_own: bool,
     open_time: Duration,
     stage: Stage,
+    has_requested_parent: bool,
 }
 
 enum Stage {
@@ -70,6 +71,7 @@ impl Authority {
             is_own: digest.is_none(),
             open_time: self.now.monotonic,
             stage,
+            has_requested_parent: false,
         });
     }
 
@@ -94,7 +96,7 @@ impl Authority {
 
     /// Returns the data for which the open proposal waits.
     pub(super) fn advance_proposal(&mut self) -> MissingData {
-        while let Some(proposal) = self.proposal.take() {
+        while let Some(mut proposal) = self.proposal.take() {
             let (round, leader) = (proposal.context.round, proposal.context.leader);
             if round <= self.get_finalized_round()
                 || round.epoch < self.chain.get_head().get_child_epoch()
@@ -104,6 +106,8 @@ impl Authority {
             match self.run_stage(&proposal) {
                 Step::Continue(stage) => self.proposal = Some(Proposal { stage, ..proposal }),
                 Step::Wait(missing) => {
+                    proposal.has_requested_parent =
+                        proposal.has_requested_parent || self.request_missing_parent(&proposal);
                     self.proposal = Some(proposal);
                     return missing;
                 }
@@ -139,9 +143,28 @@ impl Authority {
         Vec::new()
     }
 
+    /// A faulty leader may show its cut to only f + 1 honest authorities, which random pulls can miss
+    /// until the next view has failed. So that view's leader asks every peer, and its voters ask that
+    /// leader. Returns whether a request was sent.
+    fn request_missing_parent(&mut self, Proposal { context, is_own, .. }: &Proposal) -> bool {
+        let is_missing = context.parent != self.chain.get_head().digest
+            && self.chain.find_cut(&context.parent).is_none()
+            && !self.is_voting_paused();
+        if is_missing {
+            let request = AuthorityMessage::Pull(PullTarget::Cut(context.parent));
+            match is_own {
+                true => self.broadcast_message(request),
+                false => self.send_message(context.leader, request),
+            }
+        }
+        is_missing
+    }
+
     fn run_stage(&mut self, Proposal { context, open_time, stage, .. }: &Proposal) -> Step {
         match *stage {
-            Stage::Pacing if self.now.monotonic < self.next_proposal_time => Step::Wait(Vec::new()),
+            Stage::Pacing if self.now.monotonic < self.next_proposal_time => {
+                Step::Wait(self.collect_ancestors(*context).err().unwrap_or_default())
+            }
             Stage::Pacing => Step::Continue(Stage::Creating),
             Stage::Creating | Stage::Validating(_) if self.is_voting_paused() => {
                 Step::Wait(Vec::new())

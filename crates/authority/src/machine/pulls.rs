@@ -17,10 +17,16 @@ impl Authority {
         cut: &Cut,
         leader: Option<AuthorityIndex>,
     ) -> MissingData {
+        // No `Have` lists a commitment that voters pulled beyond its owner's cap. The signers of the
+        // checkpoint hold it.
+        let signers = self.peers.iter().filter(|(_, peer)| peer.signed_through >= cut.number);
         let missing = cut.entries.iter().filter(|entry| self.pool.get(&entry.digest).is_none());
         missing
             .map(|entry| {
-                let holders = self.pool.get_unmatched_holders(&entry.digest);
+                let mut holders = self.pool.get_unmatched_holders(&entry.digest);
+                if holders.len() <= self.committee.max_faulty() && leader.is_none() {
+                    signers.clone().for_each(|(&index, _)| holders.insert(index));
+                }
                 MissingItem::for_commitment(entry, holders, leader)
             })
             .collect()

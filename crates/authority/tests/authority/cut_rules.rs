@@ -70,6 +70,9 @@ fn entries_must_be_new_unexpired_and_within_the_limits() {
     assert_rejected!(Overdrawn(AuthorityIndex(1)), |cut, _| {
         cut.entries.extend((2..4).map(|id| create_entry(id, 1, 50)));
     });
+    assert_rejected!(TooManyEntries { max_stream_entries: 46, .. }, |cut, _| {
+        cut.entries.extend((2..48).map(|id| create_entry(id, 1, 1)));
+    });
     assert_rejected!(TooLarge { .. }, |cut, _| {
         cut.entries.extend((0..4).map(|owner| create_entry(u64::from(owner) + 2, owner, 50)));
     });
@@ -123,7 +126,8 @@ fn fences_and_complaints_cannot_be_forged() {
 
 #[test]
 fn full_cut_may_omit_an_entry_only_if_its_stream_has_an_equal_share() {
-    let peers = Peers::new(40);
+    // At this rate, 13 streams can fill a cut.
+    let peers = Peers::with_stream_rate(40, 5000);
     let create_entries = |owner_count: u16| {
         Vec::from_iter((0..2000_u16).map(|id| create_entry(id.into(), id % owner_count, 1)))
     };

@@ -1,6 +1,6 @@
 //! Drives one [`Authority`] and runs its jobs inline.
 
-use std::{mem, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{mem, net::Ipv4Addr, ops::Range, sync::Arc, time::Duration};
 
 use quorumsync_authority::*;
 use quorumsync_ledger::CheckpointBuilder;
@@ -146,7 +146,12 @@ impl Node {
 
     pub fn pass_start_check(&mut self) {
         self.open_intact_journal();
-        self.answer_start_check(&[(1, 0), (2, 0)]);
+        self.answer_start_check(&Vec::from_iter(self.list_quorum_peers().map(|peer| (peer, 0))));
+    }
+
+    /// Returns the first peers that form a quorum with this authority.
+    fn list_quorum_peers(&self) -> Range<u16> {
+        1..self.peers.ledger.committee.quorum() as u16
     }
 
     pub fn set_disk_mode(&mut self, mode: DiskMode) {
@@ -240,7 +245,7 @@ impl Node {
     pub fn store_checkpoint(&mut self, batches: &[Arc<CommitmentBatch>]) {
         self.finalize_cut(self.create_cut(batches));
         let vote = self.list_checkpoint_votes().pop().unwrap();
-        (1..=2).for_each(|sender| self.receive_vote(sender, vote));
+        self.list_quorum_peers().for_each(|sender| self.receive_vote(sender, vote));
         assert_eq!(self.disk.state.stored_through, self.peers.head.number);
     }
 

@@ -16,3 +16,4 @@ mod pulls;
 mod rate_limits;
 mod recovery;
 mod voting;
+mod withholding;
