@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_types::{
-    Certificate, CheckpointNumber, CommitmentBatch, CommitmentDigest, ConsensusCommand, Cut,
-    ForkRecord, Incident, Message, NodeId, Update, VerifiedCertificate, VerifiedChunk,
-    VerifiedEvidence, VerifiedWindow,
+    Certificate, CheckpointNumber, CommitmentBatch, ConsensusCommand, Cut, FeedBatch, ForkRecord,
+    Incident, Message, NodeId, Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
+    VerifiedWindow,
 };
 
 use crate::{
@@ -29,7 +29,7 @@ pub enum Action {
     /// Tells sync of a certified checkpoint that it has to fetch from peers.
     ObserveCertificate(VerifiedCertificate),
     /// Gives sync the admissible, not yet published updates of a commitment that is likely to be ordered.
-    PublishFeed(CommitmentDigest, Vec<Update>),
+    PublishFeed(FeedBatch),
     ReportEvidence(VerifiedEvidence),
     ReportIncident(Incident),
     /// A quorum has contradicted this authority's chain. The driver passes this to sync, performs

@@ -140,6 +140,8 @@ fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
     candidates.retain(|behavior| {
         !matches!(behavior, Behavior::WithholdCommitments | Behavior::DelayNotarizations)
     });
+    // This one needs checkpoints of thousands of updates.
+    candidates.retain(|&behavior| behavior != Behavior::JunkSketches);
     let behaviors = candidates.sample(&mut rng, behavior_count);
     let draw_window = |&behavior| BehaviorWindow {
         behavior,

@@ -1,8 +1,9 @@
 //! Checks of data replies, and the evidence that a failed check yields.
 
 use quorumsync_types::{
-    CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Committee, Evidence,
-    Manifest, Update, UpdateDigest, UpdatesReply, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Committee, Credential,
+    Evidence, FeedFrame, Manifest, Signed, SignedClaim, Update, UpdateDigest, UpdatesReply,
+    VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 
 /// A reply's content is wrong, which is its sender's fault.
@@ -17,6 +18,19 @@ impl WrongData {
     fn from_candidate(candidate: Evidence, committee: &Committee) -> Self {
         candidate.verify(committee).map_or(Self::Unsigned, Self::Proven)
     }
+}
+
+/// Checks the root's signature, and that each batch matches the commitment that it names.
+pub(crate) fn verify_frame(
+    frame: &Signed<FeedFrame>,
+    committee: &Committee,
+) -> Result<(), WrongData> {
+    let (server, signature) = (Credential::Authority(frame.signer), frame.signature);
+    let claim = SignedClaim { server, claim: frame.body.compute_claim(), signature };
+    if claim.claim.is_contradictory() {
+        return Err(WrongData::from_candidate(Evidence::WrongUpdates { claim }, committee));
+    }
+    claim.verify(committee).map_err(|_| WrongData::Unsigned)
 }
 
 /// One checkpoint of a verified window. Cloning is cheap.

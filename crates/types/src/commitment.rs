@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{CommitmentDigest, CutEntry, Domain, Signable, Signed, UpdateDigest};
+use crate::{AuthorityIndex, CommitmentDigest, CutEntry, Domain, Signable, Signed, UpdateDigest};
 
 /// The most updates in a commitment, at any stream rate.
 pub const MAX_COMMITMENT_UPDATES: usize = 1024;
@@ -25,10 +25,16 @@ impl Signable for Commitment {
     const DOMAIN: Domain = Domain::new("sign-commitment");
 }
 
+impl Commitment {
+    pub fn compute_digest(&self, owner: AuthorityIndex) -> CommitmentDigest {
+        CommitmentDigest(const { Domain::new("commitment") }.hash_value(&(owner, self)))
+    }
+}
+
 impl Signed<Commitment> {
     /// Covers the owner and the commitment, but not the signature.
     pub fn compute_digest(&self) -> CommitmentDigest {
-        CommitmentDigest(const { Domain::new("commitment") }.hash_value(&(self.signer, &self.body)))
+        self.body.compute_digest(self.signer)
     }
 
     /// Returns the only entry by which a valid cut can name this commitment.

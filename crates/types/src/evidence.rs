@@ -26,7 +26,8 @@ pub enum DataClaim {
     /// The certified chunk at `position` has `digest`.
     Chunk { position: ChunkPosition, digest: ChunkDigest },
     /// The bodies whose digests form the list `served` are the updates of the list `named`. Both are
-    /// results of [`compute_list_digest`], and they are equal in every true claim.
+    /// results of [`compute_list_digest`], and they are equal in every true claim. A feed frame lists
+    /// commitments instead; see [`crate::FeedFrame::compute_claim`].
     Updates { named: Digest, served: Digest },
 }
 

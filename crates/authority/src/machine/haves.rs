@@ -3,8 +3,8 @@
 use std::{mem, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, ClockReading, CommitmentDigest, Have, IncidentKind,
-    MAX_HAVE_DIGESTS,
+    AuthorityIndex, AuthorityMessage, ClockReading, CommitmentDigest, FeedBatch, Have,
+    IncidentKind, MAX_HAVE_DIGESTS,
 };
 
 use super::Authority;
@@ -105,9 +105,10 @@ impl Authority {
         let new_updates = unpublished.filter(|checked| {
             self.recent_updates.insert(self.now.monotonic, checked.digest, digest)
         });
-        let updates: Vec<_> = new_updates.map(|checked| checked.update).collect();
-        if !updates.is_empty() {
-            self.actions.push_back(Action::PublishFeed(digest, updates));
+        let updates = Vec::from_iter(new_updates.map(|checked| (checked.digest, checked.update)));
+        if let Some(held) = self.pool.get(&digest).filter(|_| !updates.is_empty()) {
+            let batch = FeedBatch::new(held.entry.owner, &held.batch.commitment.body, updates);
+            self.actions.push_back(Action::PublishFeed(batch));
         }
     }
 

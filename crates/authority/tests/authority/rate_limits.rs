@@ -156,7 +156,7 @@ fn replayed_updates_reach_neither_the_feed_nor_a_checkpoint() {
         node.store_checkpoint(&batches);
         node.advance_ms(6000);
     }
-    assert_eq!(collect_actions!(node, Action::PublishFeed(_, updates) => updates), [&updates]);
+    assert_eq!(collect_actions!(node, Action::PublishFeed(batch) => &batch.updates), [&updates]);
     assert_eq!(node.disk.store.last().unwrap().0.header.cumulative_update_count, 5);
 }
 

@@ -62,6 +62,8 @@ pub enum Behavior {
     UploadMinimum,
     /// Occupies every feed slot that a peer advertises, and offers none.
     TakeFeedSlots,
+    /// As the root of a feed, omits a few updates, and serves sketches whose difference is too large.
+    JunkSketches,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -235,8 +235,7 @@ fn relay_forges_junk_feed_only_below_a_colluding_root() {
     let windows = vec![create_window(Behavior::JunkFeed)];
     let mut relay = Attacker::with_windows(MIRROR_1, windows, 4, vec![AUTHORITY_3]);
     let updates = relay.create_bodies().into_iter().flat_map(Update::parse).collect();
-    let body =
-        FeedFrame { batches: vec![FeedBatch { commitment: CommitmentDigest::default(), updates }] };
+    let body = FeedFrame { batches: vec![testing::create_feed_batch(0, updates)] };
     for (root, expects_junk) in [(AuthorityIndex(0), false), (AuthorityIndex(3), true)] {
         let frame = relay.ledger.sign_as_authority(root, body.clone());
         let sent = relay.send_message(&[MIRROR_0], Message::Sync(SyncMessage::Feed(frame.into())));

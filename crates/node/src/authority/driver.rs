@@ -251,7 +251,7 @@ impl Driver {
             }
             Action::StoreCheckpoints(window, chunks) => self.sync.store_checkpoint(window, chunks),
             Action::ObserveCertificate(certificate) => self.sync.observe_certificate(&certificate),
-            Action::PublishFeed(commitment, updates) => self.sync.publish_feed(commitment, updates),
+            Action::PublishFeed(batch) => self.sync.publish_feed(batch),
             Action::ReportEvidence(evidence) => self.sync.report_evidence(evidence),
             Action::ReportFork(record) => {
                 self.has_reported_fork = true;

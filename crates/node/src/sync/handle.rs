@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use quorumsync_storage::StoreReader;
 use quorumsync_sync::{Command, SyncMachine};
 use quorumsync_types::{
-    BehindCause, CheckpointNumber, CommitmentDigest, FeedBatch, ForkRecord, Incident, Lease, Now,
-    SyncStatus, Update, VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    BehindCause, CheckpointNumber, FeedBatch, ForkRecord, Incident, Lease, Now, SyncStatus,
+    VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 use tokio::sync::{Notify, Semaphore, mpsc::UnboundedSender, watch};
 
@@ -160,8 +160,7 @@ impl SyncHandle {
         self.send_command(Command::ObserveCertificate(certificate.clone()));
     }
 
-    pub fn publish_feed(&self, commitment: CommitmentDigest, updates: Vec<Update>) {
-        let batch = FeedBatch { commitment, updates };
+    pub fn publish_feed(&self, batch: FeedBatch) {
         self.send_unless_full(batch.count_bytes(), Command::PublishFeed(batch));
     }
 

@@ -3,10 +3,10 @@
 use std::{cell::OnceCell, ops::Range, sync::Arc, time::Duration};
 
 use quorumsync_types::{
-    AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, ChunkPosition, CommitmentDigest,
-    Cut, CutEntry, FeedBatch, Genesis, Manifest, Message, Operation, SyncMessage, Update, UpdateId,
-    VerifiedChunk, VerifiedWindow, compute_chunk_list_root, describe_chunks, encode, encoded_len,
-    pack_chunks, testing::TestLedger,
+    AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, ChunkPosition, Cut, CutEntry,
+    FeedBatch, Genesis, Manifest, Message, Operation, SyncMessage, Update, UpdateId, VerifiedChunk,
+    VerifiedWindow, compute_chunk_list_root, describe_chunks, encode, encoded_len, pack_chunks,
+    testing::{TestLedger, create_feed_batch},
 };
 
 use super::{HERD_WARM_UP, HerdPlan, snapshots::Snapshots};
@@ -194,11 +194,10 @@ fn create_update(ledger: &TestLedger, nonce: u64) -> Update {
 
 /// Takes the first of `updates`, and every [`BATCHES_PER_CHECKPOINT`]th after it.
 fn create_batch(updates: &[Update]) -> (FeedBatch, CutEntry) {
-    let commitment = CommitmentDigest(updates[0].compute_digest().0);
     let updates = updates.iter().step_by(BATCHES_PER_CHECKPOINT).cloned().collect();
-    let batch = FeedBatch { commitment, updates };
+    let batch = create_feed_batch(0, updates);
     let entry = CutEntry {
-        digest: commitment,
+        digest: batch.commitment,
         owner: AuthorityIndex(0),
         update_count: batch.updates.len() as u32,
         byte_count: batch.count_bytes() as u32,

@@ -12,7 +12,7 @@ use quorumsync_ordering::{Consensus, ConsensusConfig, SimplexVerifier};
 use quorumsync_storage::{DataDirectory, StoreReader};
 use quorumsync_sync::Command;
 use quorumsync_types::{
-    CheckpointNumber, ConsensusEvent, FeedBatch, Identity, NetworkEvent, NodeId, Now, encoded_len,
+    CheckpointNumber, ConsensusEvent, Identity, NetworkEvent, NodeId, Now, encoded_len,
     testing::TestLedger,
 };
 use rand::{RngExt, SeedableRng};
@@ -183,9 +183,7 @@ impl AuthorityTask {
             Action::ObserveCertificate(certificate) => {
                 command_sync(Command::ObserveCertificate(certificate))
             }
-            Action::PublishFeed(commitment, updates) => {
-                command_sync(Command::PublishFeed(FeedBatch { commitment, updates }))
-            }
+            Action::PublishFeed(batch) => command_sync(Command::PublishFeed(batch)),
             Action::ReportEvidence(evidence) => command_sync(Command::ReportEvidence(evidence)),
             Action::ReportFork(record) => command_sync(Command::ReportFork(record)),
             Action::ReportIncident(incident) => command_sync(Command::ReportIncident(incident)),

@@ -1,10 +1,13 @@
 //! The feed batches and the cuts that the scripted authorities produce.
 
+use std::collections::BTreeMap;
+
 use quorumsync_ledger::testing::TestChain;
 use quorumsync_types::{
     AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, CommitmentDigest, Cut, CutEntry,
     FeedBatch, MIN_UPDATE_BYTES, Operation, Update, UpdateId, VerifiedChunk, VerifiedWindow,
-    encode, testing::TestLedger,
+    encode,
+    testing::{TestLedger, create_feed_batch},
 };
 
 const ACCOUNT_COUNT: u64 = 16;
@@ -16,12 +19,19 @@ pub struct Chain {
     pub ledger: TestLedger,
     checkpoints: TestChain,
     update_count: u64,
+    /// By the first commitment of each batch, its sequence number and its current commitment.
+    commitments: BTreeMap<CommitmentDigest, (u64, CommitmentDigest)>,
 }
 
 impl Chain {
     pub fn new(seed: u64, authority_count: u16) -> Self {
         let ledger = TestLedger::new(seed, authority_count, ACCOUNT_COUNT);
-        Self { checkpoints: TestChain::new(ledger.clone()), ledger, update_count: 0 }
+        Self {
+            checkpoints: TestChain::new(ledger.clone()),
+            ledger,
+            update_count: 0,
+            commitments: BTreeMap::new(),
+        }
     }
 
     pub fn get_header(&self) -> CheckpointHeader {
@@ -30,8 +40,20 @@ impl Chain {
 
     /// Returns new transfers. Their signatures are zero, because replicas do not check them.
     pub fn create_batch(&mut self, update_count: usize) -> FeedBatch {
-        let commitment = CommitmentDigest(self.create_update().compute_digest().0);
-        FeedBatch { commitment, updates: (0..update_count).map(|_| self.create_update()).collect() }
+        let sequence = self.create_update().id().nonce;
+        let batch =
+            create_feed_batch(sequence, (0..update_count).map(|_| self.create_update()).collect());
+        self.commitments.insert(batch.commitment, (sequence, batch.commitment));
+        batch
+    }
+
+    /// Returns `batch`, whose updates a test may have changed, under a commitment that lists them.
+    /// Later cuts name that commitment instead of the original one.
+    pub fn commit_batch(&mut self, batch: &FeedBatch) -> FeedBatch {
+        let (sequence, digest) = self.commitments.get_mut(&batch.commitment).unwrap();
+        let batch = create_feed_batch(*sequence, batch.updates.clone());
+        *digest = batch.commitment;
+        batch
     }
 
     /// Builds one checkpoint per batch, and certifies the last.
@@ -51,7 +73,7 @@ impl Chain {
         let cuts = (1..).zip(groups).map(|(offset, batches)| {
             let timestamp_ms = parent.timestamp_ms + offset * CHECKPOINT_INTERVAL_MS;
             let to_entry = |batch: &FeedBatch| CutEntry {
-                digest: batch.commitment,
+                digest: self.commitments[&batch.commitment].1,
                 owner: AuthorityIndex(0),
                 update_count: batch.updates.len() as u32,
                 byte_count: batch.count_bytes() as u32,

@@ -208,7 +208,13 @@ impl Cluster {
     }
 
     pub fn publish_batch(&mut self, batch: &FeedBatch) {
+        let batch = self.chain.commit_batch(batch);
         self.command_authorities(|| Command::PublishFeed(batch.clone()));
+    }
+
+    pub fn publish_batch_from(&mut self, root: NodeId, batch: &FeedBatch) {
+        let command = Command::PublishFeed(self.chain.commit_batch(batch));
+        self.simulation.schedule_command(self.now, self.get_host_index(root), command);
     }
 
     /// Certifies one checkpoint per batch, and hands them to the running authorities.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::NodeId;
+use quorumsync_types::{FeedBatch, NodeId};
 
 use crate::{
     Fault, authority,
@@ -32,7 +32,12 @@ fn start_with_edge_zone(seed: u64) -> Cluster {
 }
 
 /// Runs `checkpoint_count` checkpoints, and returns the longest time in which [`MIRROR`] stored none.
-fn measure_longest_pause(cluster: &mut Cluster, checkpoint_count: u32) -> Duration {
+/// For each update, a faulty [`ROOT`] publishes two that it has ordered and that are not admitted.
+fn measure_longest_pause(
+    cluster: &mut Cluster,
+    checkpoint_count: u32,
+    is_root_faulty: bool,
+) -> Duration {
     let get_height = |cluster: &Cluster| cluster.get_process(MIRROR).machine.get_stored_through();
     let (mut height, mut stored_at) = (get_height(cluster), cluster.now);
     let mut longest_pause = Duration::ZERO;
@@ -40,7 +45,14 @@ fn measure_longest_pause(cluster: &mut Cluster, checkpoint_count: u32) -> Durati
         let mut batches = Vec::new();
         for _ in 0..BATCH_COUNT {
             let batch = cluster.chain.create_batch(UPDATES_PER_BATCH);
-            cluster.publish_batch(&batch);
+            if is_root_faulty {
+                let junk = cluster.chain.create_batch(2 * UPDATES_PER_BATCH);
+                cluster.publish_batch_from(ROOT, &junk);
+                (1..4).for_each(|index| cluster.publish_batch_from(authority(index), &batch));
+                batches.push(FeedBatch { updates: Vec::new(), ..junk });
+            } else {
+                cluster.publish_batch(&batch);
+            }
             batches.push(batch);
             cluster.run_until(CHECKPOINT_INTERVAL / BATCH_COUNT, |cluster| {
                 longest_pause = longest_pause.max(cluster.now - stored_at);
@@ -60,10 +72,9 @@ fn measure_longest_pause(cluster: &mut Cluster, checkpoint_count: u32) -> Durati
 #[test]
 fn failure_of_the_largest_sketch_adds_at_most_six_round_trips() {
     let mut cluster = start_with_edge_zone(5);
-    measure_longest_pause(&mut cluster, 9);
+    measure_longest_pause(&mut cluster, 9, false);
     assert_eq!(cluster.get_status(MIRROR).feed_parent, Some(ROOT));
-    cluster.set_fault([ROOT], Fault::JunkFeed(2));
-    let pause = measure_longest_pause(&mut cluster, 8);
+    let pause = measure_longest_pause(&mut cluster, 8, true);
     assert!(pause <= CHECKPOINT_INTERVAL + 6 * ROUND_TRIP, "paused for {pause:?}");
     let counters = cluster.get_counters(MIRROR);
     assert_eq!((counters.largest_sketches_failed, counters.feed_parents_replaced), (2, 1));
@@ -71,12 +82,12 @@ fn failure_of_the_largest_sketch_adds_at_most_six_round_trips() {
 
 #[test]
 fn parent_with_wrong_updates_or_sketches_is_replaced_after_three_checkpoints() {
-    for fault in [Fault::JunkFeed(1), Fault::BadSketch] {
+    for (fault, junk_count) in [(None, 990), (Some(Fault::BadSketch), 0)] {
         let mut cluster = Cluster::start_with_feed(6, 1);
         let parent = cluster.get_status(MIRROR).feed_parent.unwrap();
-        cluster.set_fault([parent], fault);
+        fault.into_iter().for_each(|fault| cluster.set_fault([parent], fault));
         for expected_count in [0, 0, 1] {
-            run_inexact_feed(&mut cluster, 1000, 10, 0);
+            run_inexact_feed(&mut cluster, 1000, 10 + junk_count, junk_count);
             let counters = cluster.get_counters(MIRROR);
             assert_eq!(counters.feed_parents_replaced, expected_count, "{fault:?}: {counters:?}");
         }

@@ -33,10 +33,7 @@ fn create_frames() -> Vec<Vec<u8>> {
     let position = chunk.position();
     let claim = SAMPLE.sign_claim(DataClaim::Chunk { position, digest: chunk.digest() });
     let commitment = SAMPLE.sign_commitment(body);
-    let batch = FeedBatch {
-        commitment: commitment.compute_digest(),
-        updates: SAMPLE.updates[..2].to_vec(),
-    };
+    let batch = testing::create_feed_batch(0, SAMPLE.updates[..2].to_vec());
     let feed =
         SAMPLE.ledger.sign_as_authority(AuthorityIndex(0), FeedFrame { batches: vec![batch] });
     let batch = Arc::new(CommitmentBatch { commitment, bodies: vec![body.clone()] });

@@ -29,7 +29,7 @@ impl Frame {
             Self::Signed(signed) => signed.clone(),
             Self::Unsigned(body) => {
                 let signer = state.node_id().as_authority()?;
-                let signature = state.config.identity.sign(body);
+                let signature = state.config.identity.sign(&body.create_verified_claim());
                 Arc::new(Signed { signer, body: mem::take(body), signature })
             }
         };
@@ -153,7 +153,7 @@ impl ReplayBuffer {
 mod tests {
     use std::time::Instant;
 
-    use quorumsync_types::{Domain, FeedBatch};
+    use quorumsync_types::{Domain, FeedBatch, testing::create_feed_batch};
 
     use super::*;
 
@@ -166,8 +166,8 @@ mod tests {
         let get_time = |frame| Duration::from_millis(100 * (frame + 1));
         let mut buffer = ReplayBuffer::default();
         for frame in 0..3 {
-            let batches =
-                list_tags(frame).map(|commitment| FeedBatch { commitment, updates: Vec::new() });
+            let batches = list_tags(frame)
+                .map(|commitment| FeedBatch { commitment, ..create_feed_batch(0, Vec::new()) });
             let body = FeedFrame { batches: batches.collect() };
             buffer.add_frame(Frame::Unsigned(body), Vec::new(), get_time(frame));
         }

@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, FeedFrame, IncidentKind, Manifest, NodeId, Signed,
-    SyncMessage, encoded_len,
+    CheckpointNumber, CommitmentDigest, FeedBatch, FeedFrame, IncidentKind, Manifest, NodeId,
+    Signed, SyncMessage, encoded_len,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -18,6 +18,7 @@ use crate::{
     state::State,
     timers::find_next_deadline,
     tuning::TUNING,
+    verification::verify_frame,
 };
 
 /// Distinguishes a dead parent from one that has nothing to relay. A host that loses power closes no
@@ -62,6 +63,7 @@ enum Phase {
 pub(crate) struct Subscription {
     search: ParentSearch,
     phase: Phase,
+    previous_parent: Option<NodeId>,
     next_search_at: Duration,
     /// The tag of the newest batch, from which the next parent resumes.
     last_commitment: Option<CommitmentDigest>,
@@ -75,6 +77,7 @@ impl Subscription {
         Self {
             search: ParentSearch::new(rng),
             phase: Phase::Searching,
+            previous_parent: None,
             next_search_at,
             last_commitment,
             suspended_through,
@@ -208,11 +211,10 @@ impl Subscription {
         let (now, Phase::Attached(parent)) = (state.now(), &mut self.phase) else { return false };
         // The signature check of a small frame costs as much as this many bytes.
         parent.surplus_bytes += encoded_len(frame).max(TUNING.min_cost_bytes as usize / 8);
-        if parent.surplus_bytes > compute_pool_capacity(&state.config) {
+        if let Err(fault) = verify_frame(frame, &state.config.committee) {
+            events.reject_data(parent.id, fault, "feed frame");
             self.replace_parent(state, events);
-        } else if let Err(error) = frame.verify(&state.config.committee) {
-            let detail = format_args!("feed frame: {error}");
-            events.report_incident(parent.id, IncidentKind::UnsignedGarbage, detail);
+        } else if parent.surplus_bytes > compute_pool_capacity(&state.config) {
             self.replace_parent(state, events);
         } else if frame.body.batches.iter().any(|batch| batch.updates.is_empty()) {
             let detail = "feed frame has a batch without updates";
@@ -224,6 +226,23 @@ impl Subscription {
             parent.frame_received_at = Some(now);
         }
         self.parent().is_some()
+    }
+
+    /// Checks a frame that the previous parent may have sent before its replacement, for a proof.
+    pub fn check_late_frame(
+        &self,
+        state: &State,
+        events: &mut Events,
+        peer: NodeId,
+        frame: &Signed<FeedFrame>,
+    ) {
+        if self.previous_parent == Some(peer)
+            && self.parent() != Some(peer)
+            && !state.peers.is_banned(frame.signer.into())
+            && let Err(fault) = verify_frame(frame, &state.config.committee)
+        {
+            events.reject_data(peer, fault, "feed frame");
+        }
     }
 
     /// Notes that the parent has no further frames for the checkpoints through `number`.
@@ -266,6 +285,12 @@ impl Subscription {
         let warm_up_through =
             CheckpointNumber(state.progress.target.0 + u64::from(TUNING.max_feed_failures));
         let is_warm = header.number > *parent.warm_up_through.get_or_insert(warm_up_through);
+        // Faulty owners choose how many inadmissible updates their commitments list.
+        let listed_count: usize =
+            manifest.cut.entries.iter().map(|entry| entry.update_count as usize).sum();
+        let omitted_bytes = listed_count.saturating_sub(header.update_count as usize)
+            * FeedBatch::OMITTED_UPDATE_BYTES;
+        let allowance = allowance + omitted_bytes;
         parent.surplus_bytes = parent.surplus_bytes.saturating_sub(allowance);
         // The frames of later checkpoints are no surplus.
         let lag = state.progress.target.0.saturating_sub(header.number.0) as usize;
@@ -330,6 +355,7 @@ impl Subscription {
                 events.emit(Event::ForgetFeedOffer(other.id));
             }
             self.search.record_loss(peer, state.now());
+            self.previous_parent = Some(peer);
         }
     }
 

@@ -371,6 +371,7 @@ impl SyncMachine {
 
     fn handle_frame(&mut self, peer: NodeId, frame: Arc<Signed<FeedFrame>>) -> bool {
         let (state, events) = (&self.state, &mut self.events);
+        self.subscription.check_late_frame(state, events, peer, &frame);
         if self.subscription.get_upstream_peer() != Some(peer) {
             // The sender missed the end of the subscription.
             events.send_message(peer, SyncMessage::Unsubscribe);

@@ -1,6 +1,7 @@
 //! Messages between nodes, and the events in which they arrive.
 
 mod authority;
+mod feed;
 mod sync;
 
 use std::{fmt, ops::Range};
@@ -8,6 +9,7 @@ use std::{fmt, ops::Range};
 pub use authority::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use feed::*;
 pub use sync::*;
 
 use crate::{CheckpointNumber, ConsensusMessage, InvalidData, NodeId, decode};

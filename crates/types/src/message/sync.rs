@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, Domain,
-    Evidence, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Outcome, Signable, Signed,
-    SignedClaim, SnapshotOffer, SnapshotPart, Update, UpdateDigest, deserialize_bounded_vec,
+    CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, Evidence,
+    FeedFrame, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Outcome, Signed, SignedClaim,
+    SnapshotOffer, SnapshotPart, UpdateDigest, deserialize_bounded_vec,
 };
 
 /// The most nodes in a sample of peers or in a feed path.
@@ -285,27 +285,4 @@ pub struct UpdatesReply {
         deserialize_with = "deserialize_bounded_vec::<{ DataRequest::MAX_PULLED_UPDATES }, _>"
     )]
     pub bodies: Vec<Bytes>,
-}
-
-/// Updates that an authority expects upcoming checkpoints to admit.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FeedFrame {
-    pub batches: Vec<FeedBatch>,
-}
-
-impl Signable for FeedFrame {
-    const DOMAIN: Domain = Domain::new("sign-feed");
-}
-
-/// The admissible updates of one commitment that no earlier batch held.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FeedBatch {
-    pub commitment: CommitmentDigest,
-    pub updates: Vec<Update>,
-}
-
-impl FeedBatch {
-    pub fn count_bytes(&self) -> usize {
-        self.updates.iter().map(|update| update.bytes().len()).sum()
-    }
 }

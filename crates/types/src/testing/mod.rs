@@ -7,9 +7,10 @@ use std::sync::{Arc, OnceLock};
 pub use self::model::LedgerModel;
 pub use crate::signature_cache::SignatureCache;
 use crate::{
-    AccountId, AuthorityIndex, Certificate, CheckpointHeader, Committee, Credential, Domain,
-    Genesis, GenesisAccounts, Identity, InvalidData, Manifest, ManifestWindow, MirrorCertificate,
-    NodeId, Operation, Parameters, SecretKey, Signable, Signed, Update, UpdateId, VerifiedWindow,
+    AccountId, AuthorityIndex, Certificate, CheckpointHeader, Commitment, Committee, Credential,
+    Domain, FeedBatch, Genesis, GenesisAccounts, Identity, InvalidData, Manifest, ManifestWindow,
+    MirrorCertificate, NodeId, Operation, Parameters, SecretKey, Signable, Signed, Update,
+    UpdateId, VerifiedWindow,
 };
 
 /// The genesis balance of every account.
@@ -166,4 +167,17 @@ impl TestLedger {
         let window = ManifestWindow { manifests, certificate };
         window.verify(&self.committee).expect("the manifests form a valid window")
     }
+}
+
+/// Returns the whole batch of a commitment of authority 0 to `updates`.
+pub fn create_feed_batch(sequence: u64, updates: Vec<Update>) -> FeedBatch {
+    let update_digests = Vec::from_iter(updates.iter().map(Update::compute_digest));
+    let commitment = Commitment {
+        incarnation: 0,
+        sequence,
+        update_digests: update_digests.clone(),
+        byte_count: updates.iter().map(|update| update.bytes().len() as u32).sum(),
+        expires_at_ms: updates.iter().map(|update| update.id().expires_at_ms).max().unwrap_or(0),
+    };
+    FeedBatch::new(AuthorityIndex(0), &commitment, update_digests.into_iter().zip(updates))
 }

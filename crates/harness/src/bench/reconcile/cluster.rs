@@ -9,7 +9,10 @@ use quorumsync::testnet::{Layout, ReservedPorts};
 use quorumsync_client::api::{Amount, Consistency, ErrorCode};
 use quorumsync_node::Settings;
 use quorumsync_types::testing::TestLedger;
-use quorumsync_types::{AccountId, Cut, MirrorId, NodeId, SyncCounters, SyncStatus, Update};
+use quorumsync_types::{
+    AccountId, Cut, CutEntry, MirrorId, NodeId, SyncCounters, SyncStatus, Update,
+    testing::create_feed_batch,
+};
 use rand::seq::SliceRandom;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -128,10 +131,9 @@ impl Cluster {
         updates.shuffle(&mut create_rng(self.seed, "lost updates"));
         let published = if self.method == Method::Chunks { &[] } else { &updates[lost_count..] };
         for batch in published.chunks(UPDATES_PER_CHECKPOINT) {
-            let mut entry = cut.entries[0];
-            entry.digest.0 = batch[0].compute_digest().0;
-            cut.entries.push(entry);
-            self.source.handle.publish_feed(entry.digest, batch.to_vec());
+            let batch = create_feed_batch(0, batch.to_vec());
+            cut.entries.push(CutEntry { digest: batch.commitment, ..cut.entries[0] });
+            self.source.handle.publish_feed(batch);
         }
         let byte_count = (published.len() * UPDATE_BYTES) as u64;
         self.wait_for_status(|status| status.counters.update_bytes_by_feed == byte_count).await?;

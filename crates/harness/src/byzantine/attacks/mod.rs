@@ -47,6 +47,9 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::FalseReceipt => vec![Box::new(clients::FalseReceipts)],
         Behavior::BadSketch => create_server(Box::<sketches::BadSketches>::default()),
         Behavior::JunkFeed => vec![Box::new(sketches::JunkFeed(window.rate_multiple))],
+        Behavior::JunkSketches => {
+            vec![Box::new(sketches::JunkSketches { rate_multiple: window.rate_multiple })]
+        }
         Behavior::ReplayOld => create_server(Box::<replay::Replay>::default()),
         Behavior::ReplayCommitments => {
             create_flooder(Box::<stream_flood::ReplayedUpdates>::default())

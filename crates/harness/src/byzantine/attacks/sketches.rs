@@ -1,5 +1,6 @@
 //! `bad_sketch`: a lossy feed makes peers ask for sketches, and no sketch is right.
-//! `junk_feed`: the sketches are right, but the real difference exceeds their capacity.
+//! `junk_feed`: a root signs updates that their commitments do not list.
+//! `junk_sketches`: a root's feed lacks a few updates, and its sketches differ by more than they can hold.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,8 +9,8 @@ use bytes::Bytes;
 use quorumsync_iblt::{CellCount, HashKey, Sketch};
 use quorumsync_sync::{RECENT_CHECKPOINT_COUNT, derive_sketch_key};
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, FeedBatch, FeedFrame, MAX_UPDATE_BYTES, Message, NodeId,
-    SyncMessage, Update, UpdateDigest,
+    CheckpointNumber, CommitmentDigest, FeedFrame, MAX_UPDATE_BYTES, Message, NodeId, SyncMessage,
+    Update, UpdateDigest, testing::create_feed_batch,
 };
 use rand::prelude::*;
 
@@ -30,8 +31,7 @@ pub fn withhold_frame(context: &mut Context) -> Option<Vec<Outgoing>> {
     })
 }
 
-/// Holds the number of junk updates per real one. A junk update and a missing one cancel in the
-/// certified count, so a mirror cannot see in advance that its sketch is too small.
+/// Holds the number of junk updates per real one.
 pub struct JunkFeed(pub f64);
 
 impl Attack for JunkFeed {
@@ -56,7 +56,8 @@ impl Attack for JunkFeed {
         }
         let frame = context.ledger.sign_as_authority(root, frame);
         context.count_actions(ActionKind::AlteredFrames, outgoing.recipients.len());
-        Some(vec![outgoing.with_message(Message::Sync(SyncMessage::Feed(Arc::new(frame))))])
+        let forgery = outgoing.with_message(Message::Sync(SyncMessage::Feed(Arc::new(frame))));
+        Some(vec![Outgoing { is_provable_offence: true, ..forgery }])
     }
 
     /// No mirror subscribes to a proven offender, so it pushes junk to those that did not.
@@ -66,13 +67,49 @@ impl Attack for JunkFeed {
         };
         let updates =
             Update::parse(create_transfer(context, MAX_UPDATE_BYTES)).into_iter().collect();
-        let batches =
-            vec![FeedBatch { commitment: CommitmentDigest(context.rng.random()), updates }];
+        let batches = vec![create_feed_batch(context.rng.random(), updates)];
         let frame = Arc::new(context.ledger.sign_as_authority(root, FeedFrame { batches }));
         let mirrors: Vec<_> =
             context.honest_peers.iter().copied().filter(|peer| !peer.is_authority()).collect();
         context.count_actions(ActionKind::UnsolicitedFrames, mirrors.len());
         context.inject_message(mirrors, Message::Sync(SyncMessage::Feed(frame)));
+    }
+}
+
+/// An extra update and a missing one cancel in the certified count, so a mirror cannot see in advance
+/// that its sketch is too small.
+pub struct JunkSketches {
+    /// The differences that each sketch gains, as a multiple of the largest sketch's 10,000.
+    pub rate_multiple: f64,
+}
+
+impl Attack for JunkSketches {
+    fn forge_outbound(
+        &mut self,
+        context: &mut Context,
+        outgoing: &Outgoing,
+    ) -> Option<Vec<Outgoing>> {
+        let message = match outgoing.message {
+            Message::Sync(SyncMessage::Feed(ref frame)) if context.node == frame.signer.into() => {
+                let mut body = frame.body.clone();
+                // A mirror whose guess is exact requests no sketch.
+                let batch = body.batches.iter_mut().find(|batch| batch.updates.len() > 1)?;
+                batch.omit_first_update();
+                context.count_actions(ActionKind::AlteredFrames, outgoing.recipients.len());
+                SyncMessage::Feed(Arc::new(context.ledger.sign_as_authority(frame.signer, body)))
+            }
+            Message::Sync(SyncMessage::Sketch { checkpoint, ref cells }) => {
+                let mut sketch = Sketch::from_bytes(HashKey::default(), cells).ok()?;
+                for _ in 0..(self.rate_multiple * 10_000.0 / 2.0) as usize {
+                    sketch.insert(&context.rng.random());
+                    sketch.remove(&context.rng.random());
+                }
+                context.count_actions(ActionKind::AlteredSketches, 1);
+                SyncMessage::Sketch { checkpoint, cells: sketch.to_bytes().into() }
+            }
+            _ => return None,
+        };
+        Some(vec![outgoing.with_message(Message::Sync(message))])
     }
 }
 

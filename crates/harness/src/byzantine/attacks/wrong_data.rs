@@ -183,7 +183,7 @@ impl Attack for WrongData {
         let mut forgery = outgoing.clone();
         let kind = self.alter_message(context, &mut forgery.message)?;
         context.count_actions(kind, outgoing.recipients.len());
-        forgery.is_provable_offence = self.is_signed() && kind != ActionKind::AlteredFrames;
+        forgery.is_provable_offence = self.is_signed();
         Some(vec![forgery])
     }
 
