@@ -137,7 +137,10 @@ impl Chain {
             Message::Sync(SyncMessage::Feed(frame)) => {
                 let batches = frame.body.batches.iter();
                 let update_count = batches.clone().map(|batch| batch.updates.len()).sum();
-                (update_count, batches.map(FeedBatch::count_bytes).sum())
+                // The nominal size of the updates includes their commitment's fields.
+                let count_bytes =
+                    |batch: &FeedBatch| batch.count_bytes() + encoded_len(&batch.remainder);
+                (update_count, batches.map(count_bytes).sum())
             }
             Message::Sync(SyncMessage::Window(window)) => {
                 return window.manifests.len() * CUT_BYTES;
