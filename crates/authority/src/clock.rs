@@ -40,6 +40,10 @@ pub(crate) struct ClockReadings {
 }
 
 impl ClockReadings {
+    pub fn new(now: Now, is_restart: bool) -> Self {
+        Self { local_clock: LocalClock::new(now, is_restart), ..Self::default() }
+    }
+
     pub fn record_reading(&mut self, now: Now, reading: Signed<ClockReading>) {
         let sample = ClockSample { unix_ms: reading.body.unix_ms, arrival: now };
         self.reading_samples.insert(reading.signer, sample);

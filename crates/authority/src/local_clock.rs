@@ -10,6 +10,9 @@ use crate::clock::MAX_CLOCK_OFFSET_MS;
 /// The time in which a running peer with a correct clock is heard after a start.
 const CONFIRMATION_TIMEOUT_MS: i128 = 5000;
 
+/// The time after a restart in which the first step of the wall clock counts as its correction.
+const SYNCHRONIZATION_PERIOD_MS: i128 = 120_000;
+
 /// What the running peers' clocks show.
 pub(crate) struct PeerTimes {
     /// The time that f + 1 wall clocks have reached.
@@ -30,6 +33,8 @@ pub(crate) struct LocalClock {
     accepted_origin_ms: Option<i128>,
     /// The highest origin of certified time. Unless that is ahead, it is below the true origin.
     certified_origin_ms: Option<i128>,
+    /// The monotonic time until which a step is followed at once.
+    synchronization_end_ms: Option<i128>,
     /// The monotonic time since which a forward step of the wall clock is ignored.
     step_start_ms: Option<i128>,
     ignored_step_ms: u64,
@@ -40,6 +45,13 @@ pub(crate) struct LocalClock {
 }
 
 impl LocalClock {
+    /// A machine that has run the ledger before may boot with the time of its shutdown, which
+    /// certified time does not expose. That time deserves no more trust than the first step.
+    pub fn new(now: Now, is_restart: bool) -> Self {
+        let end_ms = now.monotonic.as_millis() as i128 + SYNCHRONIZATION_PERIOD_MS;
+        Self { synchronization_end_ms: is_restart.then_some(end_ms), ..Self::default() }
+    }
+
     /// Returns the time to sign.
     pub fn compute_reading(&mut self, now: Now, certified_time_ms: u64, peers: &PeerTimes) -> u64 {
         let monotonic_ms = now.monotonic.as_millis() as i128;
@@ -54,9 +66,16 @@ impl LocalClock {
         let tolerance_ms = i128::from(MAX_CLOCK_OFFSET_MS);
         let was_slow = accepted_origin_ms + tolerance_ms < certified_origin_ms;
         let is_confirmed = now.unix_ms.saturating_sub(peers.reading_ms) <= MAX_CLOCK_OFFSET_MS;
+        let is_first_correction = (self.synchronization_end_ms)
+            .take_if(|_| step_ms.abs() > tolerance_ms)
+            .is_some_and(|end_ms| monotonic_ms < end_ms);
         // Once `step_age_ms` reaches `step_ms`, ignoring a correct step has cost as much as
         // following a wrong one would.
-        if was_slow || is_confirmed || step_ms <= tolerance_ms.max(step_age_ms) {
+        if was_slow
+            || is_confirmed
+            || is_first_correction
+            || step_ms <= tolerance_ms.max(step_age_ms)
+        {
             self.accepted_origin_ms =
                 Some(accepted_origin_ms.min(certified_origin_ms).max(wall_origin_ms));
             (self.step_start_ms, self.ignored_step_ms) = (None, 0);

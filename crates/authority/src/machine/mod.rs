@@ -162,7 +162,7 @@ impl Authority {
             pool: CommitmentPool::new(&limits, &committee),
             overdue: OverdueReports::new(&limits, &committee),
             recent_updates: RecentUpdates::default(),
-            clock_readings: ClockReadings::default(),
+            clock_readings: ClockReadings::new(now, recovered.stored_through.0 > 0),
             fence_requests: [(index, nonce)].into(),
             chain: CutChain::new(&genesis),
             voted_cuts: VecDeque::new(),

@@ -5,6 +5,8 @@ use quorumsync_types::*;
 use crate::fixture::*;
 
 const DAY_MS: u64 = 86_400_000;
+/// After a restart, any first step within this time is followed.
+const SYNCHRONIZATION_PERIOD_MS: u64 = 120_000;
 
 fn receive_reading(node: &mut Node, sender: u16, unix_ms: u64) {
     let clock = node.peers.sign(sender, ClockReading { unix_ms, number: node.peers.head.number });
@@ -82,7 +84,7 @@ fn correction_of_a_clock_that_started_behind_certified_time_is_signed_at_once() 
     let mut node = Node::new();
     node.now.unix_ms -= DAY_MS;
     let mut node = node.restart();
-    node.advance_ms(1000);
+    node.advance_ms(SYNCHRONIZATION_PERIOD_MS);
     node.now.unix_ms += DAY_MS + 600_000;
     assert_near(exchange_readings(&mut node, &[], 500), node.now.unix_ms);
 }
@@ -90,10 +92,26 @@ fn correction_of_a_clock_that_started_behind_certified_time_is_signed_at_once() 
 #[test]
 fn correction_after_a_halt_is_signed_at_once_if_the_peers_readings_confirm_it() {
     let mut node = Node::new().restart();
+    node.advance_ms(SYNCHRONIZATION_PERIOD_MS);
     let true_ms = node.now.unix_ms + 80_000;
     exchange_readings(&mut node, &[true_ms; 2], 4000);
     node.now.unix_ms += 80_000;
     assert_near(exchange_readings(&mut node, &[true_ms + 4000; 2], 500), node.now.unix_ms);
+}
+
+#[test]
+fn only_the_first_step_soon_after_a_restart_is_signed_without_confirmation() {
+    for (wait_ms, step_count, ignored_ms) in
+        [(4000, 1, 0), (4000, 2, DAY_MS), (SYNCHRONIZATION_PERIOD_MS, 1, DAY_MS)]
+    {
+        let mut node = Node::new().restart();
+        node.advance_ms(wait_ms);
+        for _ in 0..step_count {
+            node.now.unix_ms += DAY_MS;
+            node.advance_ms(500);
+        }
+        assert_near(exchange_readings(&mut node, &[], 500), node.now.unix_ms - ignored_ms);
+    }
 }
 
 #[test]
