@@ -16,6 +16,7 @@ enum Behavior {
     Save,
     SaveDifferentUpdate,
     ForgeReceipt,
+    ForgeReceiptAfter(Duration),
     Hang,
     Reject(ErrorCode),
     AcceptFirstUpdateOnly,
@@ -37,6 +38,9 @@ async fn create_reply(ledger: &TestLedger, behavior: Behavior, updates: &[Update
     };
     let saved = updates.iter().map(save).collect();
     let mut proof = prove_updates(ledger, updates);
+    if let Behavior::ForgeReceiptAfter(delay) = behavior {
+        tokio::time::sleep(delay).await;
+    }
     let (results, proof) = match behavior {
         Behavior::Hang => std::future::pending().await,
         Behavior::Reject(code) => (vec![reject(code); updates.len()], None),
@@ -48,7 +52,7 @@ async fn create_reply(ledger: &TestLedger, behavior: Behavior, updates: &[Update
         Behavior::SaveDifferentUpdate => {
             (saved, Some(prove_updates(ledger, &[create_transfer(ledger, 0, 2)])))
         }
-        Behavior::ForgeReceipt => {
+        Behavior::ForgeReceipt | Behavior::ForgeReceiptAfter(_) => {
             proof.checkpoint.certificate.signatures.pop();
             (saved, Some(proof))
         }
@@ -111,6 +115,19 @@ async fn one_faulty_authority_does_not_prevent_a_receipt() {
                 .await;
         assert_eq!(committee.submit(2).await, [Ok(0), Ok(1)]);
     }
+}
+
+#[tokio::test]
+async fn authority_that_fails_just_before_the_resend_is_tried_last() {
+    let policy = RetryPolicy { resend_after: Duration::from_secs(1), ..NO_TIMED_RESEND };
+    let fault = Behavior::ForgeReceiptAfter(Duration::from_millis(600));
+    let committee =
+        MockCommittee::start([fault, Behavior::Save, Behavior::Save, Behavior::Save], policy).await;
+    for _ in 0..2 {
+        assert_eq!(committee.submit(1).await, [Ok(0)]);
+    }
+    let received = committee.received.lock().unwrap();
+    assert_eq!(received.iter().filter(|&&(index, _)| index == 0).count(), 1);
 }
 
 #[tokio::test]

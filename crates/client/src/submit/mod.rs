@@ -147,6 +147,12 @@ impl Client {
                     let is_any_pending = batch.is_any_pending(&attempt);
                     if !is_follow_up {
                         schedule.handle_reply(authority, follow_up.is_some());
+                        // A failure just before the resend costs as much as no reply.
+                        let timeout = self.policy.resend_after;
+                        let is_late = (timeout / 2..timeout).contains(&Instant::elapsed(&sent_at));
+                        if is_late && is_any_pending && follow_up.is_none() {
+                            self.suspects.lock().record_timeout(authority);
+                        }
                     } else if is_any_pending {
                         self.suspects.lock().record_timeout(authority);
                     }
