@@ -66,8 +66,14 @@ impl Caller {
 
     /// Charges `bytes` to the client until the result is dropped, which happens once it is sent.
     pub fn charge_reply(&self, bytes: Bytes) -> HttpResult<Bytes> {
+        let byte_count = bytes.len();
+        self.charge_buffer(bytes, byte_count)
+    }
+
+    /// Charges `byte_count` to the client until the result, which holds `bytes`, is dropped.
+    pub fn charge_buffer(&self, bytes: Bytes, byte_count: usize) -> HttpResult<Bytes> {
         // The line of even the largest checkpoint must fit, or no stream could pass it.
-        let byte_count = bytes.len().min(MAX_TOTAL_REPLY_BYTES / 8);
+        let byte_count = byte_count.min(MAX_TOTAL_REPLY_BYTES / 8);
         let permit = self.acquire_permit(&self.limits.reply_bytes, byte_count, "reply buffers")?;
         Ok(Bytes::from_owner(ChargedReply { bytes: shrink_buffer(bytes), _permit: permit }))
     }

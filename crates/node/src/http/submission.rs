@@ -167,20 +167,24 @@ impl Submission {
                 Ok(encode(&store.prove_inclusion(number, &indexes)?))
             })
         });
-        let proofs = collect_proofs(reads, |proof| caller.charge_reply(proof)).await?;
+        let proofs =
+            collect_proofs(reads, |proof, byte_count| caller.charge_buffer(proof, byte_count))
+                .await?;
         Ok(SubmitReply { ledger_id: caller.context.committee.ledger_id(), results, proofs })
     }
 }
 
 /// Charges each proof before it reads the next, since the proofs can be a hundred times as large as
-/// their request.
+/// their request. The charge covers its Base64 copy too, which exists before the proof is freed.
 async fn collect_proofs(
     reads: impl Iterator<Item = impl Future<Output = HttpResult<Vec<u8>>>>,
-    charge_reply: impl Fn(Bytes) -> HttpResult<Bytes>,
+    charge_buffer: impl Fn(Bytes, usize) -> HttpResult<Bytes>,
 ) -> HttpResult<Vec<Base64>> {
     let mut proofs = Vec::new();
     for read in reads {
-        proofs.push(Base64(charge_reply(read.await?.into())?));
+        let proof = read.await?;
+        let byte_count = proof.len() + proof.len().div_ceil(3) * 4;
+        proofs.push(Base64(charge_buffer(proof.into(), byte_count)?));
     }
     Ok(proofs)
 }
@@ -208,18 +212,18 @@ mod tests {
 
     #[tokio::test]
     async fn no_proof_is_read_beyond_the_share_of_its_client() {
-        let (read_count, free_bytes) = (Cell::new(0), Cell::new(250_usize));
+        let (read_count, free_bytes) = (Cell::new(0), Cell::new(500_usize));
         let reads = (0..1_000).map(|_| async {
             read_count.update(|count| count + 1);
             Ok(vec![0; 100])
         });
-        let charge_reply = |proof: Bytes| {
-            let remaining = free_bytes.get().checked_sub(proof.len());
+        let charge_buffer = |proof, byte_count| {
+            let remaining = free_bytes.get().checked_sub(byte_count);
             free_bytes
                 .set(remaining.ok_or_else(|| HttpError::new(ErrorCode::RateLimited, "full"))?);
             Ok(proof)
         };
-        assert!(collect_proofs(reads, charge_reply).await.is_err());
+        assert!(collect_proofs(reads, charge_buffer).await.is_err());
         assert_eq!(read_count.get(), 3);
     }
 }
