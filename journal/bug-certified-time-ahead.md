@@ -14,6 +14,14 @@ Rejected by argument: a genesis timestamp of zero, which would give two ledgers 
 which would stop an authority with a slow clock; and moving certified time back, which would revive updates that were reported as expired.
 So time that is already ahead can only be waited out.
 
+**No fix is possible** for a majority that starts with clocks that are ahead. Clocks that are a day ahead give the same inputs as a halt of a day, after which time must
+advance. Once that time is certified, a mirror may have told a client that an update has expired for good, and the client may have paid again. Admitting any update with an
+earlier expiry could then pay twice, and no node knows which answers were given. `updates_are_accepted_once_clocks_that_were_ahead_from_the_start_are_corrected`
+therefore stays an expected failure.
+
+A later code review (by a model) found that a clock that had started ahead followed any step up to that error after its correction, because the accepted time never
+fell. It now falls, though not below certified time.
+
 **Tests.** `authority/tests/authority/clocks.rs` and `cli/tests/cli/certified_time.rs`.
 
 **Cost.** If most authorities' boot clocks miss a pause, certified time lags for as long again, unless they are restarted.

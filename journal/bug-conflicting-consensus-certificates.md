@@ -12,7 +12,12 @@ finalization does replace the proposal, but the assertion runs only for views ab
 |---|---|
 | Every sequence of three out of two notarizations and two finalizations of one view, with and without restarts and an own vote: 256 runs | 0 |
 | The votes and certificates of six conflicting histories, with random loss, reordering, timeouts and restarts: 5,000 seeds | 0 |
+| Votes and certificates that three of four keys sign for arbitrary views, parents and digests, with timeouts and restarts: 8,000 seeds | 0 |
+
+We also read the assertions of the voter and the batcher. The others that mention a conflict concern the node's own votes, which no peer can supply, or a second
+verdict on one notarization, which is requested once.
 
 **Fix.** None. The node still waits 10 s for sync to find a fork if the engine stops.
 
-**Test.** `conflicting_votes_and_certificates_do_not_stop_the_engine` runs 200 of those seeds, to guard upgrades of the library.
+**Tests.** `conflicting_votes_and_certificates_do_not_stop_the_engine` and `arbitrary_certificates_of_a_faulty_quorum_do_not_stop_the_engine` each run 200
+of those seeds, to guard upgrades of the library.

@@ -18,6 +18,10 @@ A code review (by a model) suspected two more of this kind, and tests confirmed 
 - A valid cut could hold 1,024 commitments of one update each, while in a committee of four a peer serves about 200 at once and 50 a second. A cut now
   holds at most that burst. With 40 authorities the limit is still 1,024.
 
+Dropping had a fault of its own. After many failed views the engine's timeouts are 32 times as long, so one burst of requests left every 19 s. An authority that had missed
+3,000 skipped views needed 381 s of virtual time. Requests now wait for as long as that timeout, and it needs 112 s, including the stretched views that follow
+(`authority_recovers_from_thousands_of_skipped_views`).
+
 **Tests.** `authority/tests/authority/pulls.rs`, and `certificates_of_many_skipped_views_are_requested_at_a_bounded_rate` in `ordering`.
 
 **Cost.** Small committees have a stricter validity rule. With 40 authorities, one fetches at most six missed certificates a second from each peer.

@@ -11,8 +11,13 @@
 Rejected by argument: cuts with f + 1 readings, with which f liars and one fast clock could move time ahead for good; and confirmation by peers' *readings*,
 because substituted readings would then sustain each other. Hence the message `WallClock`.
 
-An authority that starts with a slow clock after a halt still holds time back by the length of that halt, if its reading is needed. It has the same
-inputs as one with a correct clock that hears only a liar and a fast clock. Beyond 30 s of lag, the authorities report it and are not ready.
+**A start after a halt.** At first, an authority that started with a slow clock still held time back by the length of the halt. It now adopts the lowest
+time of its peers after 5 s, if the running authorities are a quorum and only a majority, its peers outnumber it, and no peer has agreed with its reading
+since its start. Only 3 of 4 meet these conditions.
+
+It then has the same inputs as one with a correct clock that hears only a liar and a fast clock, so no rule serves both. We chose the case with two faults over the
+one with four: a liar, a fast clock, a silent authority and a restart at once can now move time ahead. A reading that a peer has confirmed is never replaced, so a
+later pause that both local clocks miss still needs a corrected clock or a restart.
 
 **Tests.** `authority/tests/authority/clocks.rs`.
 
