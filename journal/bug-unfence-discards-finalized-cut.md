@@ -28,4 +28,6 @@ replies already. It now also waits for that cut, so that its probe replies cover
 for one more fsync.
 
 **What remains.** A signer may know that its cut is final only through a later cut, whose bodies it has yet to pull. If every other
-disk is lost within that time, the signed cut is still replaced. No run has shown this.
+disk is lost within that time, the signed cut is still replaced. No simulated run has shown this. Taking that later finalization would halt
+the ledger on a cut that nobody can build, and withholding the signature would keep a lagging authority from signing at all.
+`signature_follows_a_buildable_finalization_although_a_later_cut_lacks_bodies` is the expected failure.

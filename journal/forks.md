@@ -33,3 +33,7 @@ for sync to find a fork before it exits. No input has reached that assertion; se
 
 Two finalized chains of which only one is certified halt just the authorities on the other. Mirrors cannot verify
 finalizations, and no answer was wrong.
+
+A probe reply carries only a height. A mirror on an abandoned branch can therefore answer `current` if it reconnects while the other
+branch has exactly its height: a lower one [satisfies no probe](bug-quorum-on-old-backups.md), and a higher one makes it fetch the conflict. That lasts
+until the next checkpoint or poll, and needs a ledger that has already forked. This is from reading the code.

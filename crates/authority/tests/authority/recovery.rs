@@ -371,3 +371,35 @@ fn copies_of_one_process_sign_different_commitments_at_different_positions() {
     });
     assert_ne!(first, second);
 }
+
+/// Finalizes two cuts, of which the second lacks its bodies. Returns whether the first is unsigned, or
+/// the log proves it final without the second.
+fn is_signature_backed_by_log(is_finalized_directly: bool) -> bool {
+    let mut node = Node::new();
+    let signed = node.create_cut(&[]);
+    let digest = signed.compute_digest();
+    if is_finalized_directly {
+        node.finalize_cut(signed);
+    } else {
+        node.receive_from(2, AuthorityMessage::Cut(signed.clone().into()));
+        node.peers.finalize_cut(signed);
+    }
+    let withheld = node.peers.create_commitment(3, 1);
+    node.finalize_cut(node.create_cut(&[withheld]));
+    let has_signed = node.list_checkpoint_votes().iter().any(|vote| vote.number.0 == 2);
+    assert!(has_signed || !is_finalized_directly);
+    let is_proof = |record: &LogRecord| matches!(record, LogRecord::Finalization(logged) if logged.digest == digest);
+    !has_signed || node.disk.state.records.iter().any(is_proof)
+}
+
+#[test]
+fn signature_follows_a_logged_finalization_of_its_cut() {
+    assert!(is_signature_backed_by_log(true));
+}
+
+/// An expected failure: see journal/bug-unfence-discards-finalized-cut.md.
+#[test]
+#[should_panic(expected = "no logged finalization can be built")]
+fn signature_follows_a_buildable_finalization_although_a_later_cut_lacks_bodies() {
+    assert!(is_signature_backed_by_log(false), "no logged finalization can be built");
+}
