@@ -18,7 +18,10 @@ pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
         add_problem(ProblemKind::Behind, cause.to_string());
     }
     if sync.damaged_item_count > 0 {
-        let detail = format!("chunks and manifests that await repair: {}", sync.damaged_item_count);
+        let detail = format!(
+            "chunks, manifests and index files that await repair: {}",
+            sync.damaged_item_count
+        );
         add_problem(ProblemKind::DamagedData, detail);
     }
     if !sync.banned_peers.is_empty() {

@@ -3,7 +3,8 @@
 //! The header comes from the manifest log or from peers. The state, from which index rebuilds and
 //! exports replay, comes from the next snapshot by reverting the checkpoints in between, and the
 //! base's state root confirms it. An index run holds the earlier balances. Where a run is damaged,
-//! the transfers are reverted one by one, with their certified outcomes from peers.
+//! the transfers are reverted one by one, with their certified outcomes from peers. An index rebuild
+//! can ask for the state of any later checkpoint in the same way.
 
 use std::collections::BTreeMap;
 
@@ -36,8 +37,8 @@ struct RevertedState {
 pub(super) struct BaseRestorer {
     progress: Option<RevertedState>,
     received_outcomes: BTreeMap<CheckpointNumber, Vec<Outcome>>,
-    /// A base whose state the index did not yield. It is not attempted again.
-    failed_base: Option<CheckpointNumber>,
+    /// A checkpoint whose state the index did not yield. It is not attempted again.
+    failed_number: Option<CheckpointNumber>,
     /// A base with a legacy root. No snapshot can hold its state, so only a rebuild computes it.
     legacy_base: CheckpointNumber,
 }
@@ -95,19 +96,22 @@ impl BaseRestorer {
     ) -> Result<bool> {
         let (shared, index, progress) = (&reader.shared, reader.get_index(), self.progress.take());
         let base = index.base;
-        let mut files = shared.snapshots.list_files(base.number..).into_iter();
+        let awaited_number = rebuilder.get_awaited_number().map(|number| number.max(base.number));
+        let number = awaited_number.unwrap_or(base.number);
+        let mut files = shared.snapshots.list_files(number..).into_iter();
         let Some(oldest) = files.find(|file| !file.is_damaged()).map(|file| file.header.number)
         else {
             return Ok(false);
         };
-        let may_write = ![CheckpointNumber::GENESIS, self.legacy_base].contains(&base.number)
+        let may_write = number == base.number
+            && ![CheckpointNumber::GENESIS, self.legacy_base].contains(&number)
             && measure_write_ahead_limit(reader) >= compute_state_bytes(&shared.genesis, &base);
-        if [Some(oldest), self.failed_base].contains(&Some(base.number))
-            || !(may_write || rebuilder.is_awaiting_base_state())
+        if [Some(oldest), self.failed_number].contains(&Some(number))
+            || !(may_write || awaited_number.is_some())
         {
             return Ok(false);
         }
-        let Some(mut state) = progress.filter(|state| state.number >= base.number) else {
+        let Some(mut state) = progress.filter(|state| state.number >= number) else {
             let replay = shared.snapshots.load_newest(oldest..=oldest)?;
             self.progress = replay.map(|replay| RevertedState {
                 number: replay.header.number,
@@ -116,9 +120,9 @@ impl BaseRestorer {
             });
             return Ok(true);
         };
-        if state.number > base.number {
+        if state.number > number {
             let run = &index.get_runs_from(state.number)[0];
-            let target = run.span.first.previous().max(base.number);
+            let target = run.span.first.previous().max(number);
             let result = if run.is_damaged() {
                 self.revert_checkpoints(reader, &mut state, target, awaited)
             } else {
@@ -129,22 +133,26 @@ impl BaseRestorer {
             self.progress = Some(state);
             return Ok(skip_unavailable(result)?.is_some() && awaited.is_empty());
         }
+        let Some(header) = skip_unavailable(reader.read_header(number))? else {
+            self.progress = Some(state);
+            return Ok(false);
+        };
         let RevertedState { mut balances, mut opened_keys, .. } = state;
-        balances.truncate(base.account_count as usize);
-        opened_keys.truncate((base.account_count - shared.genesis.account_count) as usize);
-        match LedgerState::from_legacy_columns(&shared.genesis, &base, balances, opened_keys) {
+        balances.truncate(header.account_count as usize);
+        opened_keys.truncate((header.account_count - shared.genesis.account_count) as usize);
+        match LedgerState::from_legacy_columns(&shared.genesis, &header, balances, opened_keys) {
             Ok(state) => {
-                let replay = Replay::new(base, state);
-                if replay.state.has_legacy_root() {
-                    self.legacy_base = base.number;
+                let replay = Replay::new(header, state);
+                if may_write && replay.state.has_legacy_root() {
+                    self.legacy_base = number;
                 } else if may_write {
                     ignore_disk_full(StoreEditor::new(shared)?.write_base(&replay))?;
                 }
-                rebuilder.offer_base_state(replay);
+                rebuilder.offer_state(replay);
             }
             Err(error) => {
-                tracing::warn!(base = %base.number, %error, "cannot recompute the state of the base");
-                self.failed_base = Some(base.number);
+                tracing::warn!(checkpoint = %number, %error, "cannot recompute an earlier state");
+                self.failed_number = Some(number);
             }
         }
         Ok(false)

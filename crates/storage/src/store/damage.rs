@@ -22,7 +22,7 @@ pub enum Damage {
     Manifest(CheckpointNumber),
     /// Writing the chunk repairs it.
     Chunk(ChunkPosition),
-    /// The outcomes of a checkpoint, if neither its index run nor an earlier state is intact.
+    /// The outcomes of a checkpoint, if its index run is damaged and no earlier state is near.
     /// Writing them repairs it.
     Outcomes(CheckpointNumber),
 }

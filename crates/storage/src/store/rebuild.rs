@@ -1,8 +1,9 @@
 //! Recomputes damaged index runs from the log, in bounded steps.
 //!
 //! A run holds balances, so its rebuild replays the log from the newest earlier snapshot, or from
-//! genesis, on a state of its own. If neither is readable, it awaits the recomputed state of the
-//! base. Meanwhile only the queries that need the run are unavailable.
+//! genesis, on a state of its own. If neither is readable, or a later snapshot is nearer, it also
+//! asks for a state that is reverted from that snapshot, and continues from whichever reaches the
+//! run first. Meanwhile only the queries that need the run are unavailable.
 
 use std::sync::Arc;
 
@@ -20,18 +21,19 @@ use crate::error::Result;
 pub(super) struct IndexRebuilder {
     /// The damaged run being rebuilt, and the replay that approaches it or is within it.
     progress: Option<(Arc<Run>, Replay)>,
-    /// The damaged run that no intact snapshot precedes.
-    blocked_run: Option<Arc<Run>>,
+    /// The damaged run for which a reverted state is requested.
+    awaiting_run: Option<Arc<Run>>,
 }
 
 impl IndexRebuilder {
-    pub(super) fn is_awaiting_base_state(&self) -> bool {
-        self.blocked_run.is_some()
+    /// Returns the checkpoint whose state would shorten or unblock the rebuild.
+    pub(super) fn get_awaited_number(&self) -> Option<CheckpointNumber> {
+        self.awaiting_run.as_ref().map(|run| run.span.first.previous())
     }
 
-    /// Continues from `replay`, the recomputed state of the base, if a rebuild awaits it.
-    pub(super) fn offer_base_state(&mut self, replay: Replay) {
-        if let Some(run) = self.blocked_run.take() {
+    /// Continues from `replay`, the state of the awaited checkpoint, if there is one.
+    pub(super) fn offer_state(&mut self, replay: Replay) {
+        if let Some(run) = self.awaiting_run.take() {
             self.progress = Some((run, replay));
         }
     }
@@ -43,7 +45,7 @@ impl IndexRebuilder {
         reader: &StoreReader,
         scrubbed_through: CheckpointNumber,
     ) -> Result<bool> {
-        let was_blocked = self.blocked_run.take().is_some();
+        let was_awaiting = self.awaiting_run.take().is_some();
         let Some(damaged) = reader.get_index().runs.iter().find(|run| run.is_damaged()).cloned()
         else {
             // The scrub finds damaged runs one at a time, so the replay is kept until its pass ends.
@@ -68,24 +70,30 @@ impl IndexRebuilder {
                 replay
             }
             _ => {
-                if !was_blocked {
+                if !was_awaiting {
                     tracing::warn!(%first, %last, "rebuilding a damaged part of the history index");
                 }
                 let mut replay = snapshots.load_newest(start_numbers)?;
-                if replay.is_none() && base == CheckpointNumber::GENESIS && !was_blocked {
+                if replay.is_none() && base == CheckpointNumber::GENESIS && !was_awaiting {
                     let result = snapshots.load_genesis();
                     replay = result.inspect_err(|error| tracing::warn!("{error}")).ok();
                 }
                 let Some(replay) = replay else {
-                    self.blocked_run = Some(damaged);
-                    return Ok(!was_blocked);
+                    self.awaiting_run = Some(damaged);
+                    return Ok(!was_awaiting);
                 };
                 replay
             }
         };
         let (damaged, replay) = self.progress.insert((damaged, replay));
-        match advance_rebuild(reader, &editor, damaged, replay) {
-            Err(error) if !error.is_fatal() => Ok(false),
+        let result = advance_rebuild(reader, &editor, damaged, replay);
+        let remaining_count = first.previous().0.saturating_sub(replay.header.number.0);
+        let nearer_files = snapshots.list_files(first..CheckpointNumber(first.0 + remaining_count));
+        if nearer_files.iter().any(|file| !file.is_damaged()) {
+            self.awaiting_run = Some(damaged.clone());
+        }
+        match result {
+            Err(error) if !error.is_fatal() => Ok(!was_awaiting && self.awaiting_run.is_some()),
             result => result.map(|()| true),
         }
     }

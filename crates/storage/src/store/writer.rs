@@ -72,6 +72,8 @@ pub struct StoreWriter {
     scrubber: Scrubber,
     base_restorer: BaseRestorer,
     rebuilder: IndexRebuilder,
+    /// As of the last step of maintenance, since counting visits every run.
+    damaged_run_count: usize,
 }
 
 impl StoreWriter {
@@ -92,6 +94,7 @@ impl StoreWriter {
             scrubber: Scrubber::resume_after(marker.scrubbed_through),
             base_restorer: BaseRestorer::default(),
             rebuilder: IndexRebuilder::default(),
+            damaged_run_count: 0,
         }
     }
 
@@ -109,6 +112,7 @@ impl StoreWriter {
         }
         self.commit_while(Self::has_uncommitted)?;
         self.completeness.run_initial_steps(&self.reader)?;
+        self.damaged_run_count = self.reader.get_index().count_damaged_runs();
         self.get_marker().write_file(&self.reader.shared.directory)
     }
 
@@ -135,9 +139,12 @@ impl StoreWriter {
         last != CheckpointNumber::GENESIS && self.stateless_base.is_none()
     }
 
-    /// Counts the items of [`StoreReader::list_damage`], and those whose repair is not yet durable.
+    /// Counts the items of [`StoreReader::list_damage`], those whose repair is not yet durable, and
+    /// the index runs that await a rebuild.
     pub fn count_damaged_items(&self) -> usize {
-        self.reader.list_damage().len() + self.reader.shared.damage.count_unsynced_repairs()
+        self.reader.list_damage().len()
+            + self.reader.shared.damage.count_unsynced_repairs()
+            + self.damaged_run_count
     }
 
     /// A full disk does not prevent a start: the driver's later commits continue from here.
@@ -311,6 +318,12 @@ impl StoreWriter {
     /// Prunes, and does one bounded step of the completeness check, of index rebuilding or of
     /// scrubbing. Call it about once a second.
     pub fn run_maintenance(&mut self) -> Result<MaintenanceStatus> {
+        let status = self.run_maintenance_step();
+        self.damaged_run_count = self.reader.get_index().count_damaged_runs();
+        status
+    }
+
+    fn run_maintenance_step(&mut self) -> Result<MaintenanceStatus> {
         self.reclaim_space()?;
         if self.is_history_complete() && self.reader.shared.damage.is_repaired() {
             let sealed = seal_segments(&self.reader, &self.sealed);

@@ -8,6 +8,7 @@ mod directory;
 mod evidence;
 mod history;
 mod hung_writes;
+mod index_rebuilds;
 mod legacy_root;
 mod node;
 mod oracle;

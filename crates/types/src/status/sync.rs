@@ -42,7 +42,7 @@ pub struct SyncStatus {
     pub feed_child_count: u64,
     /// Nodes against which this node holds evidence.
     pub banned_peers: Vec<NodeId>,
-    /// Damaged chunks and manifests that await repair.
+    /// Damaged chunks, manifests and index files that await repair.
     pub damaged_item_count: u64,
     pub probe_latencies: ProbeLatencies,
     pub counters: SyncCounters,

@@ -237,6 +237,10 @@ impl IndexView {
         }
     }
 
+    pub(super) fn count_damaged_runs(&self) -> usize {
+        self.runs.iter().filter(|run| run.is_damaged()).count()
+    }
+
     pub(super) fn get_runs_from(&self, number: CheckpointNumber) -> &[Arc<Run>] {
         &self.runs[self.runs.partition_point(|run| run.span.last < number)..]
     }
