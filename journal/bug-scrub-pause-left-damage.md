@@ -14,3 +14,6 @@ log.
 `crates/storage/tests/storage/repairs.rs`.
 
 **Cost.** A node with a short log reads up to 2 MiB/s without pause, as one with a long log always did.
+
+**Rerun.** On real processes, a bit of a mirror's chunk file and one of its manifest file were flipped 13 s before a shutdown.
+`verify` then passed, and failed with commit c4975ef.

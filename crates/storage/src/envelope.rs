@@ -1,8 +1,6 @@
 //! The checksummed wrapper with which every file begins: a four-byte kind, the format version,
 //! the ledger ID, a Borsh value, and the CRC-32 of all that precedes it.
 
-use std::thread;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{FORMAT_VERSION, LedgerId, encode};
 
@@ -10,6 +8,7 @@ use crate::{
     DataDirectory, StorageError,
     directory::{DataFile, TEMPORARY_SUFFIX},
     error::Result,
+    parallel::filter_in_parallel,
 };
 
 /// The size of an envelope without its value.
@@ -19,9 +18,6 @@ pub(crate) const ENVELOPE_OVERHEAD: usize = 4 + 2 + 32 + 4;
 const MAX_ENVELOPE_BYTES: u64 = 1024;
 /// The kind, the format version and the ledger ID.
 const PREFIX_BYTES: usize = ENVELOPE_OVERHEAD - size_of::<u32>();
-/// A long history has hundreds of thousands of files, and each costs a read of the device.
-const CHECK_THREAD_COUNT: usize = 32;
-const MIN_FILES_PER_THREAD: usize = 64;
 
 /// The magic number of one kind of file.
 pub(crate) type FileKind = [u8; 4];
@@ -79,13 +75,7 @@ impl DataDirectory {
     ) -> Result<()> {
         let mut names = self.list_directory(subdirectory)?;
         names.retain(|name| !name.ends_with(TEMPORARY_SUFFIX));
-        let parts =
-            names.chunks(names.len().div_ceil(CHECK_THREAD_COUNT).max(MIN_FILES_PER_THREAD));
-        thread::scope(|scope| {
-            let check_part = |part: &[String]| part.iter().try_for_each(|name| check(name));
-            let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || check_part(part))));
-            threads.into_iter().try_for_each(|thread| thread.join().expect("a check panicked"))
-        })
+        filter_in_parallel(&names, |name| check(name).map(|()| false)).map(drop)
     }
 
     /// Tells whether the envelope at `offset` names this ledger and format version. If so it is

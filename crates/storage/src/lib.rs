@@ -14,6 +14,7 @@ mod error;
 mod evidence;
 pub mod file_system;
 mod incident_log;
+mod parallel;
 mod record;
 mod state_file;
 mod store;

@@ -18,14 +18,17 @@ use super::{
 use crate::{
     StorageError,
     error::{Result, ignore_disk_full, skip_unavailable},
+    parallel::filter_in_parallel,
 };
 
 /// The manifests, chunks and seals that one step reads or writes. New checkpoints wait for a step.
 const ITEMS_PER_STEP: u64 = 32;
-/// What opening and syncing a file counts as.
+/// What opening a file counts as.
 const ITEMS_PER_FILE: u64 = 4;
 /// A chunk counts as one more item for each this many bytes.
 const BYTES_PER_ITEM: u64 = 64 << 10;
+/// The segments that one step syncs and whose seals it reads, concurrently.
+const ADOPTED_SEGMENTS_PER_STEP: usize = 256;
 /// A start does this many steps itself, which suffice for a small store.
 const INITIAL_STEP_COUNT: usize = 32;
 
@@ -48,6 +51,9 @@ pub(super) struct CompletenessCheck {
     last: CheckpointHeader,
     /// The segments follow from the header of the base, so the check waits while that is lost.
     has_listed_segments: bool,
+    /// Segments that this process has yet to sync.
+    unadopted: VecDeque<Segment>,
+    /// Synced segments that lack a valid seal.
     unchecked: VecDeque<Segment>,
     /// Segments with reported damage, which are checked again after its repair.
     incomplete: Vec<Segment>,
@@ -61,6 +67,7 @@ impl CompletenessCheck {
         Self {
             last,
             has_listed_segments: false,
+            unadopted: VecDeque::new(),
             unchecked: VecDeque::new(),
             incomplete: Vec::new(),
             scan: None,
@@ -69,7 +76,10 @@ impl CompletenessCheck {
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.has_listed_segments && self.unchecked.is_empty() && self.incomplete.is_empty()
+        self.has_listed_segments
+            && self.unadopted.is_empty()
+            && self.unchecked.is_empty()
+            && self.incomplete.is_empty()
     }
 
     pub(super) fn run_initial_steps(&mut self, reader: &StoreReader) -> Result<()> {
@@ -87,9 +97,18 @@ impl CompletenessCheck {
             let Ok(base) = reader.get_index().require_base_header() else { return Ok(false) };
             let manifests = manifest_log::list_segments(base.number, self.last.number);
             let chunks = chunk_log::list_segments(&base, &self.last);
-            self.unchecked.extend(manifests.map(Segment::Manifests));
-            self.unchecked.extend(chunks.map(Segment::Chunks));
+            self.unadopted.extend(manifests.map(Segment::Manifests));
+            self.unadopted.extend(chunks.map(Segment::Chunks));
             self.has_listed_segments = true;
+        }
+        let segment_count = self.unadopted.len().min(ADOPTED_SEGMENTS_PER_STEP);
+        let segments = Vec::from_iter(self.unadopted.iter().take(segment_count).copied());
+        let unsealed =
+            filter_in_parallel(&segments, |&segment| self.adopt_segment(reader, segment))?;
+        self.unchecked.extend(unsealed);
+        self.unadopted.drain(..segment_count);
+        if !self.unadopted.is_empty() {
+            return Ok(true);
         }
         let damage = &reader.shared.damage;
         if damage.is_repaired() {
@@ -111,6 +130,34 @@ impl CompletenessCheck {
         Ok(false)
     }
 
+    /// Syncs `segment`, and tells whether its content has to be verified.
+    fn adopt_segment(&self, reader: &StoreReader, segment: Segment) -> Result<bool> {
+        let (shared, base) = (&reader.shared, reader.get_index().base);
+        match segment {
+            Segment::Manifests(number) => {
+                shared.manifests.adopt_segment(number)?;
+                Ok(!shared.manifests.is_sealed(number, base.number)?)
+            }
+            Segment::Chunks(number) => {
+                shared.chunks.adopt_segment(number)?;
+                Ok(self.read_sealed_through(reader, number, &base)? < self.last.number)
+            }
+        }
+    }
+
+    fn read_sealed_through(
+        &self,
+        reader: &StoreReader,
+        segment: u64,
+        base: &CheckpointHeader,
+    ) -> Result<CheckpointNumber> {
+        // A copy can have a seal from before a deallocation, and content from after it.
+        if may_deallocate_blocks(reader, base, &self.last) {
+            return Ok(base.number);
+        }
+        reader.shared.chunks.read_sealed_through(segment, base.number)
+    }
+
     /// Tells whether `segment` holds all its manifests, and the log a certificate for each.
     /// `None` means that the step ended before that was known.
     fn check_manifests(&mut self, reader: &StoreReader, segment: u64) -> Result<Option<bool>> {
@@ -121,7 +168,6 @@ impl CompletenessCheck {
             _ if last <= base => return Ok(Some(true)),
             Some(scan) => scan,
             None => {
-                manifests.adopt_segment(segment)?;
                 if manifests.is_sealed(segment, base)? {
                     return Ok(Some(true));
                 }
@@ -154,13 +200,7 @@ impl CompletenessCheck {
         let mut scan = match scan {
             Some(scan) => scan,
             None => {
-                chunks.adopt_segment(segment)?;
-                // A copy can have a seal from before a deallocation, and content from after it.
-                let sealed_through = if may_deallocate_blocks(reader, &base, &self.last) {
-                    base.number
-                } else {
-                    chunks.read_sealed_through(segment, base.number)?
-                };
+                let sealed_through = self.read_sealed_through(reader, segment, &base)?;
                 if sealed_through >= self.last.number {
                     return Ok(Some(true));
                 }

@@ -1,9 +1,10 @@
 //! Reads while a write has not returned.
 
 use std::{
+    collections::HashSet,
     fmt, io,
     sync::{Arc, Mutex, mpsc},
-    thread,
+    thread::{self, ThreadId},
     time::Duration,
 };
 
@@ -25,6 +26,8 @@ struct BlockingFileSystem {
     /// If set, the next open of a manifest segment for writing notifies the sender, and then blocks
     /// until the receiver disconnects.
     channels: Mutex<Option<(mpsc::Sender<()>, mpsc::Receiver<()>)>>,
+    /// The threads that have opened a file.
+    thread_ids: Mutex<HashSet<ThreadId>>,
 }
 
 impl fmt::Display for BlockingFileSystem {
@@ -35,6 +38,7 @@ impl fmt::Display for BlockingFileSystem {
 
 impl FileSystem for BlockingFileSystem {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        self.thread_ids.lock().unwrap().insert(thread::current().id());
         let is_append = mode == OpenMode::Write && path.starts_with("manifests/");
         let channels = self.channels.lock().unwrap().take_if(|_| is_append);
         if let Some((blocked_sender, resume_receiver)) = channels {
@@ -90,7 +94,11 @@ fn hung_manifest_append_blocks_no_read() {
     let history = History::generate(2, Shape::SMALL);
     let disk = MemoryFileSystem::new(2);
     drop(Node::open(&disk, &history).unwrap());
-    let disk = Arc::new(BlockingFileSystem { inner: disk, channels: Mutex::default() });
+    let disk = Arc::new(BlockingFileSystem {
+        thread_ids: Mutex::default(),
+        inner: disk,
+        channels: Mutex::default(),
+    });
     let directory =
         DataDirectory::open(disk.clone(), history.ledger.committee.ledger_id()).unwrap();
     let mut node = Node::open_in(&directory, &history).unwrap();
@@ -120,4 +128,18 @@ fn hung_manifest_append_blocks_no_read() {
     result.expect("the manifest reads waited for the append");
     node.sync_all().unwrap();
     node.assert_all_reads_correct();
+}
+
+#[test]
+fn a_start_overlaps_the_syncs_of_its_sealed_segments() {
+    let shape =
+        Shape { checkpoint_count: 24_000, max_update_count: 0, window_length: 250, ..Shape::SMALL };
+    let (history, inner) = (History::generate(1, shape), MemoryFileSystem::new(1));
+    Node::open_synced(&inner, &history).scrub_and_repair(1).unwrap();
+    let (channels, thread_ids) = Default::default();
+    let disk = Arc::new(BlockingFileSystem { inner, channels, thread_ids });
+    let directory =
+        DataDirectory::open(disk.clone(), history.ledger.committee.ledger_id()).unwrap();
+    assert!(Node::open_in(&directory, &history).unwrap().writer.is_history_complete());
+    assert!(disk.thread_ids.lock().unwrap().len() > 1);
 }

@@ -1,0 +1,29 @@
+//! Overlaps operations on many files. A long history has hundreds of thousands, and each operation
+//! mostly waits for the device.
+
+use std::thread;
+
+use crate::error::Result;
+
+const MAX_THREAD_COUNT: usize = 32;
+/// With at most this many items no thread starts, so a small store's I/O has a fixed order.
+const MIN_ITEMS_PER_THREAD: usize = 8;
+
+/// Returns the items for which `condition` holds, in order, or else the first error.
+pub(crate) fn filter_in_parallel<T: Sync>(
+    items: &[T],
+    condition: impl Fn(&T) -> Result<bool> + Sync,
+) -> Result<Vec<&T>> {
+    let evaluate = |part: &[T]| part.iter().map(&condition).collect::<Result<Vec<_>>>();
+    let mut parts = items.chunks(items.len().div_ceil(MAX_THREAD_COUNT).max(MIN_ITEMS_PER_THREAD));
+    let first_part = parts.next().unwrap_or_default();
+    let results = thread::scope(|scope| {
+        let threads = Vec::from_iter(parts.map(|part| scope.spawn(|| evaluate(part))));
+        let mut results = evaluate(first_part)?;
+        for thread in threads {
+            results.extend(thread.join().expect("an operation on a file panicked")?);
+        }
+        Result::Ok(results)
+    })?;
+    Ok(items.iter().zip(results).filter_map(|(item, is_match)| is_match.then_some(item)).collect())
+}
