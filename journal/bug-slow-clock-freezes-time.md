@@ -16,7 +16,8 @@ time of its peers after 5 s, if the running authorities are a quorum and only a 
 since its start. Only 3 of 4 meet these conditions.
 
 It then has the same inputs as one with a correct clock that hears only a liar and a fast clock, so no rule serves both. We chose the case with two faults over the
-one with four: a liar, a fast clock, a silent authority and a restart at once can now move time ahead. A reading that a peer has confirmed is never replaced, so a
+one with four: a liar, a fast clock, a silent authority and a restart at once can now move time ahead. So can two fast clocks in place of the first two faults, as a tester (a model) showed;
+most running clocks are then wrong. A bound on the adopted difference would limit that damage, but leave every longer halt unfixed. A reading that a peer has confirmed is never replaced, so a
 later pause that both local clocks miss still needs a corrected clock or a restart.
 
 **Tests.** `authority/tests/authority/clocks.rs`.

@@ -90,6 +90,10 @@ impl ClockReadings {
         self.local_clock.compute_reading(now, certified_time_ms, &peers)
     }
 
+    pub fn end_synchronization_period(&mut self) {
+        self.local_clock.end_synchronization_period();
+    }
+
     pub fn get_ignored_step_ms(&self) -> u64 {
         self.local_clock.get_ignored_step_ms()
     }

@@ -52,6 +52,11 @@ impl LocalClock {
         Self { synchronization_end_ms: is_restart.then_some(end_ms), ..Self::default() }
     }
 
+    /// Call this if the ledger ran during the start. Certified time then exposes a slow clock.
+    pub fn end_synchronization_period(&mut self) {
+        self.synchronization_end_ms = None;
+    }
+
     /// Returns the time to sign.
     pub fn compute_reading(&mut self, now: Now, certified_time_ms: u64, peers: &PeerTimes) -> u64 {
         let monotonic_ms = now.monotonic.as_millis() as i128;

@@ -180,6 +180,11 @@ impl Authority {
                 self.publish_to_feed(entry.digest);
             }
         }
+        let nonce = self.fence_requests.get(&self.index);
+        // A quorum has ordered the nonce of this start without this authority's vote.
+        if !self.is_active() && nonce.is_some_and(|nonce| cut.fences.contains(nonce)) {
+            self.clock_readings.end_synchronization_period();
+        }
         self.record_ordered_fences(&cut);
         self.chain.append_finalized(cut);
     }

@@ -115,6 +115,23 @@ fn only_the_first_step_soon_after_a_restart_is_signed_without_confirmation() {
 }
 
 #[test]
+fn first_step_after_a_restart_is_ignored_if_the_ledger_ran_meanwhile() {
+    for (is_vote_needed, ignored_ms) in [(false, DAY_MS), (true, 0)] {
+        let mut node = Node::new().restart();
+        if is_vote_needed {
+            node.pass_start_check();
+        } else {
+            node.open_intact_journal();
+        }
+        node.advance_ms(1000);
+        let nonce = collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0];
+        node.finalize_cut(Cut { fences: vec![nonce], ..node.create_cut(&[]) });
+        node.now.unix_ms += DAY_MS;
+        assert_near(exchange_readings(&mut node, &[], 500), node.now.unix_ms - ignored_ms);
+    }
+}
+
+#[test]
 fn last_reading_of_a_stopped_authority_does_not_hide_skew() {
     let mut node = Node::new();
     let true_ms = node.now.unix_ms;
