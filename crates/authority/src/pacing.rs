@@ -48,9 +48,14 @@ impl Pacing {
 
     /// Follows the median interval between finalizations, or a stall of more than a failed view.
     pub fn update_slowdown(&mut self, now: Duration) {
-        let stall = now - self.last_finalization_time;
+        let stall = self.get_stall_duration(now);
         let interval = self.finalization_intervals.compute_percentile(50).max(stall / 4);
         self.slowdown = (interval.div_duration_f64(CUT_INTERVAL) as u32).clamp(1, MAX_SLOWDOWN);
+    }
+
+    /// The time since the last finalization.
+    pub fn get_stall_duration(&self, now: Duration) -> Duration {
+        now - self.last_finalization_time
     }
 
     /// The factor by which cuts are slower than usual.

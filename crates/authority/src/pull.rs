@@ -53,6 +53,8 @@ pub(crate) struct MissingItem {
     /// The leader that proposed the target, which holds it if it is honest.
     pub leader: Option<AuthorityIndex>,
     pub byte_count: u32,
+    /// No request is sent once the pull has made this many attempts.
+    pub max_attempt_count: u32,
 }
 
 impl MissingItem {
@@ -64,7 +66,7 @@ impl MissingItem {
         // The owner has withheld the commitment, or its link is congested.
         holders.remove(entry.owner);
         let target = PullTarget::Commitment(entry.digest);
-        Self { target, holders, leader, byte_count: entry.byte_count }
+        Self { target, holders, leader, byte_count: entry.byte_count, max_attempt_count: u32::MAX }
     }
 
     pub fn for_cut(digest: CutDigest, leader: Option<AuthorityIndex>) -> Self {
@@ -73,6 +75,7 @@ impl MissingItem {
             holders: AuthoritySet::default(),
             leader,
             byte_count: 0,
+            max_attempt_count: u32::MAX,
         }
     }
 }
@@ -86,7 +89,14 @@ struct Pull {
     /// The lowest is the most urgent.
     priority: usize,
     attempt_count: u32,
+    max_attempt_count: u32,
     deadline: Duration,
+}
+
+impl Pull {
+    fn is_active(&self) -> bool {
+        self.is_in_window && self.attempt_count < self.max_attempt_count
+    }
 }
 
 /// The open pulls. Their number is bounded, since only valid cuts and overdue reports name targets.
@@ -117,7 +127,8 @@ impl Puller {
     ) {
         let mut previous = std::mem::take(&mut self.pulls);
         let mut window_byte_count = 0;
-        for (index, MissingItem { target, holders, leader, byte_count }) in (1..).zip(items) {
+        for (index, item) in (1..).zip(items) {
+            let MissingItem { target, holders, leader, byte_count, max_attempt_count } = item;
             let priority = if matches!(target, PullTarget::Cut(_)) { 0 } else { index };
             let is_in_window =
                 !has_arrived(target) && (byte_count == 0 || window_byte_count < WINDOW_BYTES);
@@ -129,6 +140,7 @@ impl Puller {
                 holders,
                 leader,
                 is_in_window,
+                max_attempt_count,
                 priority,
                 attempt_count: 0,
                 deadline: now + FIRST_PULL_DELAY,
@@ -137,6 +149,7 @@ impl Puller {
                 is_in_window,
                 priority,
                 holders,
+                max_attempt_count,
                 ..pull
             });
             self.pulls.entry(target).or_insert(pull);
@@ -144,7 +157,7 @@ impl Puller {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.pulls.values().filter(|pull| pull.is_in_window).map(|pull| pull.deadline).min()
+        self.pulls.values().filter(|pull| pull.is_active()).map(|pull| pull.deadline).min()
     }
 
     /// Returns the requests that are due. The first goes to a random holder, since the leader's
@@ -157,7 +170,7 @@ impl Puller {
         peers: &[AuthorityIndex],
         rng: &mut impl Rng,
     ) -> Vec<(AuthorityIndex, PullTarget)> {
-        let is_due = |pull: &Pull| pull.is_in_window && pull.deadline <= now;
+        let is_due = |pull: &Pull| pull.is_active() && pull.deadline <= now;
         let mut due_pulls: Vec<_> =
             self.pulls.iter_mut().filter(|(_, pull)| is_due(pull)).collect();
         due_pulls.sort_by_key(|(_, pull)| pull.priority);

@@ -1,11 +1,19 @@
 //! Requests for cuts and commitments by digest, and their replies.
 
+use std::time::Duration;
+
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, Cut, DataClaim, PullTarget, SignedClaim, encoded_len,
+    AuthorityIndex, AuthorityMessage, CUT_INTERVAL, CheckpointNumber, Cut, DataClaim, PullTarget,
+    SignedClaim, encoded_len,
 };
 
 use super::Authority;
 use crate::{budget::Cost, pull::MissingItem};
+
+/// After this long without a finalization, the committee may be waiting for this authority's vote.
+const VOTE_STALL_TIMEOUT: Duration = CUT_INTERVAL.saturating_mul(2);
+/// After this long, sync may have no source for a certified checkpoint.
+const SYNC_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) type MissingData = Vec<MissingItem>;
 
@@ -27,9 +35,28 @@ impl Authority {
                 if holders.len() <= self.committee.max_faulty() && leader.is_none() {
                     signers.clone().for_each(|(&index, _)| holders.insert(index));
                 }
-                MissingItem::for_commitment(entry, holders, leader)
+                let max_attempt_count = self.compute_max_attempts(cut.number);
+                MissingItem {
+                    max_attempt_count,
+                    ..MissingItem::for_commitment(entry, holders, leader)
+                }
             })
             .collect()
+    }
+
+    /// While the committee advances without this authority, its link is probably congested, with
+    /// the owner's copy and earlier replies still in flight. Sync supplies what it does not pull.
+    fn compute_max_attempts(&self, number: CheckpointNumber) -> u32 {
+        let certified_through = self.heights.get_certified_through();
+        let timeout =
+            if number <= certified_through { SYNC_STALL_TIMEOUT } else { VOTE_STALL_TIMEOUT };
+        if self.heights.built_through < certified_through
+            && self.pacing.get_stall_duration(self.now.monotonic) < timeout
+        {
+            self.heights.is_ledger_current().into()
+        } else {
+            u32::MAX
+        }
     }
 
     /// Lists what the next two builds lack. Later cuts can wait, and sync may supply them first.

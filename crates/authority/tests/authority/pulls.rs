@@ -56,3 +56,27 @@ fn one_peer_serves_the_largest_cut_of_tiny_commitments_at_once() {
     requester.advance_ms(100);
     assert_eq!(requester.get_status().built_through, requester.peers.head.number);
 }
+
+#[test]
+fn lagging_authority_repeats_no_pull_until_the_committee_stalls() {
+    let (mut leading, mut lagging) = (Node::new(), Node::new());
+    let count_pulls = |node: &Node| node.get_status().counters.pulls_sent;
+    for _ in 0..40 {
+        let batches = [leading.peers.create_commitment(1, 1)];
+        leading.receive_commitment(&batches[0]);
+        leading.store_checkpoint(&batches);
+        (1..=3).for_each(|sender| lagging.receive_have(sender, &batches));
+        lagging.finalize_cut(leading.peers.head.clone());
+        let certificate = leading.peers.ledger.certify(leading.disk.store.last().unwrap().0.header);
+        lagging.receive_from(1, AuthorityMessage::Certificate(certificate.into()));
+        lagging.advance_ms(250);
+    }
+    // One for each of the next two builds.
+    assert_eq!(count_pulls(&lagging), 2);
+
+    for _ in 0..14 {
+        (1..=3).for_each(|sender| lagging.receive_have(sender, &[]));
+        lagging.advance_ms(250);
+    }
+    assert!(count_pulls(&lagging) > 2);
+}
