@@ -5,10 +5,9 @@ use std::{
     fs::{self, OpenOptions, TryLockError},
     io::{self, IoSlice, Seek, SeekFrom, Write},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
-    time::UNIX_EPOCH,
 };
 
 use parking_lot::Mutex;
@@ -81,11 +80,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
-        let metadata = fs::metadata(self.root.join(path))?;
-        let birth_time =
-            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let birth_time_ns = birth_time.map(|time| time.as_nanos() as u64);
-        Ok(FileIdentity { inode: metadata.ino(), birth_time_ns })
+        FileIdentity::read(&self.root.join(path))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod aligned;
 mod disk;
+mod identity;
 mod memory;
 mod read_only;
 mod timed;
@@ -9,8 +10,8 @@ mod timed;
 use std::{any::Any, fmt, io, ops::Range, sync::Arc};
 
 pub(crate) use aligned::{BounceBuffer, PaddedPart};
-use borsh::{BorshDeserialize, BorshSerialize};
 pub use disk::DiskFileSystem;
+pub use identity::FileIdentity;
 pub use memory::{Corruption, Fault, MemoryFileSystem};
 pub use quorumsync_types::BLOCK_SIZE;
 pub use read_only::ReadOnlyFileSystem;
@@ -28,22 +29,6 @@ pub enum OpenMode {
     Write,
     /// Like `Write`, and existing content is discarded.
     Truncate,
-}
-
-/// The attributes of a file that a rename and a reboot keep, and that a copy does not. The device
-/// number is not among them, because it can change at a reboot.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct FileIdentity {
-    pub inode: u64,
-    /// `None` where the file system or the kernel does not report it.
-    pub birth_time_ns: Option<u64>,
-}
-
-impl FileIdentity {
-    pub fn is_same_file(&self, other: &Self) -> bool {
-        let birth_times = self.birth_time_ns.zip(other.birth_time_ns);
-        self.inode == other.inode && birth_times.is_none_or(|(first, second)| first == second)
-    }
 }
 
 /// One node's data directory. `Display` prints its location for error messages.

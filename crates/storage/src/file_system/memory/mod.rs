@@ -287,7 +287,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
         let disk = self.disk.lock();
-        disk.get_inode(path).map(|_| FileIdentity { inode: disk.copy_count, birth_time_ns: None })
+        disk.get_inode(path).map(|_| FileIdentity::from_inode(disk.copy_count))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {

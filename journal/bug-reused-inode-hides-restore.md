@@ -1,0 +1,17 @@
+# A reused inode number hid a restore
+
+**Found by** an independent tester (a model), from the code. A developer (a model) showed it on real processes, with `statx` disabled.
+
+**Symptom.** On a file system or kernel that reports no birth times, an authority whose anchor had been deleted and restored did not
+fence. On ext4, the first new file took the deleted one's inode number. A [quorum on such backups](bug-quorum-on-old-backups.md) can fork the ledger.
+
+**Cause.** Without a birth time, the identity of the anchor was only its inode number.
+
+**Fix.** The inode's generation then takes the place of the birth time. The two are never compared with each other, so a kernel that begins to
+report birth times fences nobody. Stored records keep their encoding.
+
+**Test.** `copy_with_a_reused_inode_number_and_no_birth_time_is_another_file`. It can tell the files apart only where the temporary directory has generations.
+
+**Cost.** One `unsafe` call, because the system-call library has no wrapper for this request.
+
+**What remains.** A file system that reports neither and reuses inode numbers, as an NFS mount may, is like a block-level copy.
