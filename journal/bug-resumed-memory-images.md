@@ -49,3 +49,7 @@ up to 10 s. Images from the midst of continual resets, whose clocks both stopped
 A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has its old
 watermark, and [its old probe](bug-bounded-read-after-missed-pause.md).
 `memory_image_answers_no_probe_before_its_connections_fail` is the expected failure.
+
+An independent tester (a model) showed that a mirror's image keeps that watermark until it has caught up, and not only for 10 s. An image without
+peers has the inputs of a partitioned mirror, which must keep answering `at_least` and `as_of`. Dropping the watermark after a pause (not built) would
+refuse those reads after every ordinary pause, and miss an image whose clocks stopped. `partitioned_memory_image_of_a_mirror_*` is the expected failure.

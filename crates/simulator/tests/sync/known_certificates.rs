@@ -50,3 +50,15 @@ fn certified_time_reveals_a_pause_that_both_clocks_missed() {
 fn partitioned_mirror_notices_a_pause_that_both_clocks_missed() {
     assert_no_bounded_read(&create_missed_pause(true));
 }
+
+/// An expected failure: see journal/bug-resumed-memory-images.md.
+#[test]
+#[should_panic(expected = "the image kept its old watermark")]
+fn partitioned_memory_image_of_a_mirror_reports_no_lower_watermark() {
+    let mut cluster = create_missed_pause(true);
+    cluster.run_for(15 * SECOND);
+    // The mirror may have stored all that the authorities hold before it returned to the image.
+    let reported = cluster.get_status(authority(0)).stored_through;
+    let watermark = cluster.get_status(MIRROR).watermark;
+    assert!(watermark.is_none_or(|number| number >= reported), "the image kept its old watermark");
+}
