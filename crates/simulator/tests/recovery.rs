@@ -268,6 +268,18 @@ fn checkpoint_whose_signatures_are_in_flight_survives_the_loss_of_every_log() {
     }
 }
 
+/// That time is at most one link delay and a few disk and thread latencies, so it spans three phases.
+#[test]
+fn loss_of_every_log_costs_a_checkpoint_only_while_its_signatures_are_in_flight() {
+    let mut consecutive_loss_count = 0;
+    for (offset_ms, report) in iter_fault_phases(add_loss_of_every_unstored_cut) {
+        consecutive_loss_count =
+            if report.violation.is_some() { consecutive_loss_count + 1 } else { 0 };
+        assert!(consecutive_loss_count <= 3, "offset {offset_ms} ms: {:?}", report.violation);
+        assert_resumed_with_surviving_checkpoints(offset_ms, report);
+    }
+}
+
 #[test]
 fn signed_checkpoint_survives_in_the_pending_log_of_one_signer() {
     let reports = iter_fault_phases(|plan, time_ms| {
@@ -411,14 +423,19 @@ fn add_loss_of_quorum_under_load(plan: &mut Plan) -> u64 {
     time_ms
 }
 
-/// The ledger must resume, unless it knows of a final cut that no disk holds.
+/// The ledger must resume, unless it knows of a final cut that no disk holds. Returns whether it has.
 #[track_caller]
-fn assert_outcome_matches_surviving_data(seed: u64, report: Report) {
+fn assert_outcome_matches_surviving_data(seed: u64, report: Report) -> bool {
     if has_halted(&report) && report.awaits_lost_cut {
+        // No authority may vote below that cut.
+        let detail = &report.violation.as_ref().unwrap().detail;
+        assert_eq!(detail.matches("Some(CatchingUp)").count(), 4, "seed {seed}: {detail}");
+        assert!(!detail.contains("Active"), "seed {seed}: {detail}");
         assert_halted(seed, report.violation);
-    } else {
-        assert_resumed_with_surviving_checkpoints(seed, report);
+        return false;
     }
+    assert_resumed_with_surviving_checkpoints(seed, report);
+    true
 }
 
 fn has_halted(report: &Report) -> bool {
@@ -427,14 +444,11 @@ fn has_halted(report: &Report) -> bool {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load() {
-    for seed in 0..SEED_COUNT {
-        let report = run_unfencing(seed, |plan, _| {
-            let time_ms = add_loss_of_quorum_under_load(plan) + 2_000;
-            add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
-            add_unfencing(plan, time_ms, 0..4);
-        });
-        assert_outcome_matches_surviving_data(seed, report);
-    }
+    assert_surviving_checkpoints_are_kept(|plan, _| {
+        let time_ms = add_loss_of_quorum_under_load(plan) + 2_000;
+        add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
+        add_unfencing(plan, time_ms, 0..4);
+    });
 }
 
 #[test]
@@ -451,6 +465,7 @@ fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
             add_unfencing(plan, time_ms + 2_000, 0..4);
         })
     };
+    let mut resumed_count = 0;
     for seed in 0..SEED_COUNT {
         let report = run_steps(seed, false);
         if has_halted(&report) && report.has_unimported_checkpoint {
@@ -458,8 +473,10 @@ fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
         } else {
             assert_outcome_matches_surviving_data(seed, report);
         }
-        assert_outcome_matches_surviving_data(seed, run_steps(seed, true));
+        resumed_count +=
+            u64::from(assert_outcome_matches_surviving_data(seed, run_steps(seed, true)));
     }
+    assert!(resumed_count > SEED_COUNT / 2, "the import saved {resumed_count} runs");
 }
 
 /// Restores three authorities, and then unfences all without signing states.
@@ -554,6 +571,8 @@ fn ledger_resumes_after_removing_the_journals_and_signing_states_whose_cuts_are_
         let report = run_steps(seed, false);
         if has_halted(&report) && report.awaits_lost_cut {
             // The signing states keep a signed checkpoint from being replaced.
+            let detail = &report.violation.as_ref().unwrap().detail;
+            assert!(detail.contains("Starting, Some(CatchingUp)"), "seed {seed}: {detail}");
             assert_halted(seed, report.violation);
             assert_resumed_with_surviving_checkpoints(seed, run_steps(seed, true));
         } else {
