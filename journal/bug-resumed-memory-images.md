@@ -30,7 +30,8 @@ time. Checks within a minute of each other then shared one wait; `ledger_progres
 That alone gave 7 checkpoints in 30 s, against 109 without resets. The engine now keeps its messages during the check, and restarts only if it is behind: 90.
 
 Another tester (a model) forked the ledger beside a running mirror with images from 5 s after a reset, which reused that expired wait.
-Each check now has its own wait, until checks have followed each other within 6 s for 3 s. Both clocks must agree on those intervals.
+Each check now has its own wait, until checks have followed each other closely for 3 s. Both clocks must agree on those intervals.
+A first version allowed 6 s between their quorums. A tester (a model) halted it with links that were down for 4 s and up for 3 s, so outages now have their own limit.
 Counting checks would not do, because one reset of a large committee can repeat several. Skipping the wait while f + 1 peers keep their
 nonces (not built) would trust images that have yet to notice, and would not help when all connections are reset.
 The case with resets now gives 86 checkpoints, against 116 without them.
@@ -41,7 +42,7 @@ for up to 10 s, although it reported that it was not ready.
 **Tests.** `authority/tests/authority/certificate_wait.rs`; `authority_whose_connections_are_all_replaced_*`, `authority_that_loses_more_than_f_connections_*` and `copies_of_one_process_*` in `authority/tests/authority/recovery.rs`.
 
 **Cost.** An isolated authority shows `starting` and refuses updates. After all connections of a committee fail, the ledger resumes 3 s later.
-So it does after each reset of a needed authority's connections, unless resets are under 6 s apart. If faulty peers hold its last old connections
+So it does after each reset of a needed authority's connections, unless resets are under 10 s apart. If faulty peers hold its last old connections
 and stay silent, it casts no vote for 10 s.
 
 **What remains.** Until more than f of its connections fail, an image has the same memory and inputs as the original had, so it can report that it is ready for

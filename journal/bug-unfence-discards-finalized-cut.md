@@ -10,8 +10,8 @@ unfenced, another checkpoint 48 is certified.
 **Cause.** The fourth authority still had the cut in `pending/`, but the proof that it is final was only in `signing/` and in its
 consensus journal. It discarded the journal, because its newest vote was one to skip view 49.
 
-**Fix.** An authority logs its newest finalization in `pending/` before each signature. A start takes the newest logged one whose
-cut it can build, and so sends it ahead of its start-check replies, also while it is fenced. An unfenced authority waits for those
+**Fix.** An authority logs its newest finalization in `pending/` before each signature. It sends the newest logged one whose
+cut it can build ahead of its start-check replies, also while it is fenced. An unfenced authority waits for those
 replies already. It now also waits for that cut, so that its probe replies cover it.
 
 **Attempts and options that lost.**
@@ -19,6 +19,8 @@ replies already. It now also waits for that cut, so that its probe replies cover
   finalized, and seed 14 still lost the checkpoint at one restore time. The other three are a quorum, and need not wait for its engine.
 - Reading the finalization from the journal (not built). The journal syncs certificates only with the next vote, which can follow the
   signature, and the runbook has operators move it away.
+- Building on that finalization at every start. An independent tester (a model) returned an authority that had been absent while its cut was
+  replaced, and it halted on a fork. Only an unfenced authority now does; `fenced_authority_offers_a_logged_finalization_*` tests it.
 - Taking any logged finalization (not built). One whose cut is on no disk [halts every peer](bug-restore-from-running-authority.md).
 
 **Tests.** `signed_checkpoint_survives_in_the_pending_log_of_one_signer`, and seed 14 of

@@ -9,8 +9,11 @@ pub const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(3);
 /// On a disk that may have been reverted, the first wait also outlasts a mirror's connection attempt
 /// that hangs until the transport's timeouts end it.
 const STALE_DISK_TIMEOUT_FACTOR: u32 = 4;
-/// With a wait of their own, checks at shorter intervals would leave under half the time for votes.
-const MAX_SERIES_INTERVAL: Duration = CERTIFICATE_TIMEOUT.saturating_mul(2);
+/// The longest time from a check's quorum to the next check within a series. A wait of its own and
+/// the 4 s in which the transport notices a stall would leave little of it for votes.
+const MAX_SERIES_UPTIME: Duration = Duration::from_secs(10);
+/// The longest time between the quorums of two checks of a series, which includes the outage.
+const MAX_SERIES_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct CertificateWait {
     timeout: Duration,
@@ -21,7 +24,7 @@ pub(crate) struct CertificateWait {
     series: Option<CheckSeries>,
 }
 
-/// Repeated start checks at intervals of at most [`MAX_SERIES_INTERVAL`].
+/// Repeated start checks that follow each other closely. Its times are those of their quorums.
 #[derive(Clone, Copy)]
 struct CheckSeries {
     first_time: Duration,
@@ -37,8 +40,10 @@ impl CertificateWait {
         self.is_started && self.deadline.is_some_and(|deadline| deadline <= now)
     }
 
-    pub fn begin_check(&mut self) {
-        self.is_started = false;
+    pub fn begin_check(&mut self, now: Now) {
+        if std::mem::take(&mut self.is_started) {
+            self.expire_series(now, MAX_SERIES_UPTIME);
+        }
     }
 
     /// Starts the wait of the current check, unless it has one.
@@ -61,13 +66,18 @@ impl CertificateWait {
     /// Returns whether a path keeps resetting connections, so that further waits would keep the
     /// authority from voting. One reset does not show that, although it may repeat several checks.
     fn extend_series(&mut self, now: Now) -> bool {
-        // Either clock may reveal the time for which a memory image was stored.
-        let series = self.series.filter(|CheckSeries { last_time, .. }| {
-            let wall_interval = Duration::from_millis(now.unix_ms.abs_diff(last_time.unix_ms));
-            wall_interval.max(now.monotonic - last_time.monotonic) <= MAX_SERIES_INTERVAL
-        });
+        self.expire_series(now, MAX_SERIES_INTERVAL);
+        let series = self.series;
         let first_time = series.map_or(now.monotonic, |series| series.first_time);
         self.series = Some(CheckSeries { first_time, last_time: now });
         series.is_some_and(|series| series.last_time.monotonic >= first_time + CERTIFICATE_TIMEOUT)
+    }
+
+    /// Either clock may reveal the time for which a memory image was stored.
+    fn expire_series(&mut self, now: Now, max_age: Duration) {
+        self.series.take_if(|CheckSeries { last_time, .. }| {
+            let wall_age = Duration::from_millis(now.unix_ms.abs_diff(last_time.unix_ms));
+            wall_age.max(now.monotonic.saturating_sub(last_time.monotonic)) > max_age
+        });
     }
 }

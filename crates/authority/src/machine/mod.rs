@@ -111,6 +111,9 @@ pub struct Authority {
     voted_cuts: VecDeque<CutDigest>,
     /// The finalizations in the log that an unstored checkpoint may depend on, oldest first.
     logged_finalizations: VecDeque<Finalization>,
+    /// [`RecoveredState::finalization`], for peers' start checks. Only an unfenced authority builds
+    /// on it: any other may have been absent while an unfenced quorum replaced that cut.
+    recovered_finalization: Option<Finalization>,
     /// The open request of consensus.
     proposal: Option<Proposal>,
     next_proposal_time: Duration,
@@ -167,6 +170,7 @@ impl Authority {
             chain: CutChain::new(&genesis),
             voted_cuts: VecDeque::new(),
             logged_finalizations: VecDeque::new(),
+            recovered_finalization: recovered.finalization,
             proposal: None,
             next_proposal_time: Duration::ZERO,
             puller: Puller::default(),
@@ -191,7 +195,9 @@ impl Authority {
         if let Some(certificate) = recovered.certificate {
             authority.record_certificate(certificate);
         }
-        if let Some(finalization) = recovered.finalization {
+        if authority.is_fence_overridden()
+            && let Some(finalization) = authority.recovered_finalization.take()
+        {
             authority.signing_state.finalization = Some(finalization);
         }
         authority.restore_records(recovered.records);

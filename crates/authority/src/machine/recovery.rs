@@ -181,7 +181,7 @@ impl Authority {
     fn begin_start_check(&mut self) {
         let check = StartCheck::new(self.committee.quorum(), self.index, self.recovery.nonce.body);
         self.recovery.phase = Phase::Checking(check);
-        self.recovery.certificate_wait.begin_check();
+        self.recovery.certificate_wait.begin_check(self.now);
     }
 
     pub(super) fn check_continuity(&mut self, peer: AuthorityIndex, is_connected: bool) {
@@ -261,7 +261,8 @@ impl Authority {
         finalized_round: Round,
     ) {
         self.send_newest_certificate(sender);
-        let finalization = self.signing_state.finalization.clone();
+        let own = self.signing_state.finalization.iter().chain(&self.recovered_finalization);
+        let finalization = own.max_by_key(|own| own.round).cloned();
         if let Some(newer) = finalization.filter(|own| own.round > finalized_round) {
             self.send_message(sender, AuthorityMessage::Finalization(newer));
         }

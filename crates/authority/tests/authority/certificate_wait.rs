@@ -9,10 +9,15 @@ use crate::{fixture::*, recovery::connect_peers};
 
 /// Replaces every connection, as a reset or the return to a memory image does.
 fn reset_connections(node: &mut Node) {
+    interrupt_connections(node, 0);
+}
+
+fn interrupt_connections(node: &mut Node, outage_ms: u64) {
     for index in 1..=3 {
         let (peer, lane) = (AuthorityIndex(index).into(), Lane::Control);
         node.report_network_event(NetworkEvent::Disconnected { peer, lane });
     }
+    node.advance_ms(outage_ms);
     connect_peers(node, &[1, 2, 3]);
     node.answer_start_check(&[(1, 0), (2, 0)]);
 }
@@ -93,7 +98,7 @@ fn start_under_continual_resets() -> Node {
 
 #[test]
 fn continual_resets_share_one_wait_until_either_clock_shows_a_pause() {
-    for (monotonic_ms, wall_ms) in [(6_001, 0), (0, 6_001)] {
+    for (monotonic_ms, wall_ms) in [(10_001, 0), (0, 10_001)] {
         let mut node = start_under_continual_resets();
         node.now.monotonic += Duration::from_millis(monotonic_ms);
         node.now.unix_ms += wall_ms;
@@ -113,4 +118,19 @@ fn authority_that_loses_more_than_f_connections_neither_votes_nor_answers_until_
     assert_eq!((node.list_verdicts(), node.probe_height()), (Vec::new(), None));
     node.answer_start_check(&[(3, 1)]);
     assert_eq!((node.list_verdicts(), node.probe_height()), (vec![true], Some(1)));
+}
+
+#[test]
+fn flapping_links_share_one_wait() {
+    // The second uptime includes the time in which a stall goes unnoticed.
+    for (uptime_ms, outage_ms) in [(3_000, 4_000), (7_000, 20_000)] {
+        let mut node = start_active_node();
+        for _ in 0..3 {
+            node.advance_ms(uptime_ms);
+            interrupt_connections(&mut node, outage_ms);
+        }
+        assert_eq!(measure_wait_s(&mut node), 0, "outages of {outage_ms} ms");
+        interrupt_connections(&mut node, 60_001);
+        assert_eq!(measure_wait_s(&mut node), 3);
+    }
 }

@@ -172,7 +172,8 @@ fn certified_checkpoints_that_exceed_one_window_are_stored_in_several() {
     for _ in 0..3 {
         let cut = Cut { fences: fences.clone(), ..node.create_cut(&[]) };
         node.disk.state.records.push(LogRecord::Cut(cut.clone().into()));
-        node.disk.state.finalization = Some(node.peers.finalize_cut(cut));
+        let signing_state = node.disk.state.signing_state.as_mut().unwrap();
+        signing_state.finalization = Some(node.peers.finalize_cut(cut));
     }
     let mut node = node.restart();
     node.pass_start_check();

@@ -403,3 +403,19 @@ fn signature_follows_a_logged_finalization_of_its_cut() {
 fn signature_follows_a_buildable_finalization_although_a_later_cut_lacks_bodies() {
     assert!(is_signature_backed_by_log(false), "no logged finalization can be built");
 }
+
+#[test]
+fn fenced_authority_offers_a_logged_finalization_and_still_follows_a_replacement_of_its_cut() {
+    let mut node = Node::new();
+    let (finalized_round, cut) = (node.peers.head.get_round(), node.create_cut(&[]));
+    node.finalize_cut(cut.clone());
+    node.disk.state.finalization = node.disk.state.signing_state.take().unwrap().finalization;
+    let mut node = restart_intact(node);
+    node.receive_from(1, AuthorityMessage::StartCheck { nonce: 1, finalized_round });
+    let views = collect_sent!(node, AuthorityMessage::Finalization(newest) => newest.round.view);
+    assert_eq!(views, [2]);
+
+    node.finalize_cut(Cut { view: 3, ..cut });
+    assert!(collect_actions!(node, Action::ReportFork(record) => record).is_empty());
+    assert_eq!(node.get_status().built_through.0, 2);
+}
