@@ -10,3 +10,7 @@ it makes final, which preserves the signatures of a stopped authority's copy. Lo
 **Test.** `unfence_keeps_a_copied_signing_state_only_if_its_cuts_can_be_built`.
 
 **Cost.** Such a finalization no longer stops an operator who gives too low a `--checkpoint`.
+
+**A log far ahead of the store.** A later tester (a model) halted the restore with a copy whose `pending/` and `signing/` were over 32 cuts
+newer than its store. The finalized head stops 32 cuts beyond the store, and the authority signed nothing until its last signed cut was at or below
+that head. It now also signs if that cut descends from the head. `authority_whose_last_signature_is_far_beyond_its_store_*` is the test.

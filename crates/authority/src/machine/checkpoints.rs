@@ -12,7 +12,7 @@ use quorumsync_types::{
 use super::Authority;
 use crate::{
     Action, BuildJob, Job, LogRecord,
-    chain::{HashedCut, MAX_UNSTORED_CUTS},
+    chain::{Ancestry, HashedCut, MAX_UNSTORED_CUTS},
     timings::Milestone,
 };
 
@@ -201,10 +201,13 @@ impl Authority {
 
     /// Whether new signatures agree with the uncertified ones of an earlier process. If the log has
     /// lost their cuts, unfenced authorities may have finalized others at the same numbers.
-    fn is_signed_cut_on_chain(&self) -> bool {
+    fn is_signed_cut_on_chain(&mut self) -> bool {
         let (number, digest) = (self.signing_state.signed_through, self.signing_state.signed_cut);
         number <= self.heights.get_certified_through()
             || self.chain.get_finalized(number).is_some_and(|cut| cut.digest == digest)
+            // The head stays within `MAX_UNSTORED_CUTS` of the store, which may need these signatures.
+            || (number > self.chain.get_head().number
+                && matches!(self.chain.trace_ancestry(digest), Ancestry::Complete(_)))
     }
 
     /// Signs each built checkpoint once its payload and its number are durable.

@@ -184,3 +184,19 @@ fn certified_checkpoints_that_exceed_one_window_are_stored_in_several() {
     assert!(collect_actions!(node, Action::ReportFork(record) => record).is_empty());
     assert_eq!(node.disk.state.stored_through.0, 4);
 }
+
+#[test]
+fn authority_whose_last_signature_is_far_beyond_its_store_signs_the_cuts_before_it() {
+    let mut node = Node::new();
+    for _ in 0..40 {
+        let cut = node.create_cut(&[]);
+        let signing_state = node.disk.state.signing_state.as_mut().unwrap();
+        (signing_state.signed_through, signing_state.signed_cut) =
+            (cut.number, cut.compute_digest());
+        node.disk.state.records.push(LogRecord::Cut(cut.clone().into()));
+        node.peers.finalize_cut(cut);
+    }
+    let mut node = node.restart();
+    node.open_intact_journal();
+    assert_eq!(node.list_checkpoint_votes().first().map(|vote| vote.number.0), Some(2));
+}
