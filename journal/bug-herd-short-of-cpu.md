@@ -21,8 +21,19 @@ the process that waited. The delay of polls read as zero at first too: a new pee
 
 **Cost.** If most of a mirror's peers delay their poll replies, they add up to 500 ms to its timeouts and to the delay that its uploads may cause.
 
-**Not confirmed on real processes.** All runs shared their cores with other work, and none met the scenario's limits. With the timers' lateness
+**On real processes**, the first runs shared their cores with other work, and none met the scenario's limits. With the timers' lateness
 alone, 35 of 40 mirrors were current 29 s after the return, and then relapsed. In one run of the whole fix the ledger itself stalled. In
 another, at a load average of up to 100, no mirror stayed current, nor did any with `ab818bb` at the same time.
 On two cores of its own, the scenario overloads the authorities too: with this fix and with `c4975ef` alike, the ledger made about one
-checkpoint in 2 s, and no sampled moment had a current mirror. It needs more cores or less load before it can tell versions apart.
+checkpoint in 2 s, and no sampled moment had a current mirror.
+
+**On four cores** the scenario tells versions apart. Other work ran on the machine's other four, so the runs are noisy.
+
+| version | the herd was current after | cuts per second during the catch-up |
+|---|---|---|
+| `ab818bb` | 33 s; 21 s | 1.7 to 1.9 |
+| `c4975ef` | not within 44 s | 0.6 |
+| with this fix | 17 s; about 43 s; not within 45 s; not within 36 s | 0.5 to 1.6 |
+
+So the fix helps but does not restore `ab818bb`. The ledger itself slows more, with few failed views, and the profiles of both versions
+are flat and alike.

@@ -10,8 +10,11 @@ share a lane with the chunks that sync fetched for the same checkpoints.
 than 8 checkpoints. A stall lifts that limit, since its vote may then be needed. Signs of congestion on the link itself were
 rejected, because a faulty peer can produce them.
 
-**Test.** `lagging_authority_repeats_no_pull_until_the_committee_stalls` counts 2 pulls, and 72 without the fix. In one run
-of the tester's script the authority lagged by 4 checkpoints after 90 s. The link alone would allow about 13 s: the pulls
-before the first certificate still repeat, and sync downloads what the stream also delivers.
+**Test.** `lagging_authority_repeats_no_pull_until_the_committee_stalls` counts 2 pulls, and 72 without the fix.
+
+**What remains.** With the tester's script the authority now stores the newest checkpoint after 90 to 110 s, and a second
+tester (a model) saw it sign again only after 150 s. The link would allow about 13 s. Pulls still repeat before the first
+certificate and during a failed view, 22 times for 4 commitments, and sync downloads what the stream also delivers.
+`commitment_is_not_pulled_again_while_its_reply_is_arriving` is an expected failure.
 
 **Cost.** If the one holder that it asked fails, a lagging authority votes up to 0.5 s after the last finalization.

@@ -80,3 +80,30 @@ fn lagging_authority_repeats_no_pull_until_the_committee_stalls() {
     }
     assert!(count_pulls(&lagging) > 2);
 }
+
+#[test]
+#[should_panic(expected = "copies were requested")]
+fn commitment_is_not_pulled_again_while_its_reply_is_arriving() {
+    let mut node = Node::with_peers(Peers::with_stream_rate(4, 1000));
+    let batches = [node.peers.create_commitment(1, 100)];
+    (1..=3).for_each(|sender| node.receive_have(sender, &batches));
+    node.finalize_cut(node.create_cut(&batches));
+    node.advance_ms(100);
+    let holder = collect_actions!(
+        node,
+        Action::Send(peer, Message::Authority(AuthorityMessage::Pull(_))) => *peer
+    )[0];
+    // The link carries 15 kB/s, in equal shares for the owner's copy and the reply.
+    let (byte_count, elapsed) = (750, std::time::Duration::from_millis(100));
+    for _ in 0..15 {
+        (1..=3).for_each(|sender| node.receive_have(sender, &[]));
+        for (peer, lane) in [(AuthorityIndex(1).into(), Lane::Live), (holder, Lane::Bulk)] {
+            let lease = Lease::default();
+            let event = NetworkEvent::Receiving { peer, lane, byte_count, elapsed, lease };
+            node.report_network_event(event);
+        }
+        node.advance_ms(100);
+    }
+    let pull_count = node.get_status().counters.pulls_sent;
+    assert!(pull_count <= 2, "{pull_count} copies were requested");
+}
