@@ -278,7 +278,6 @@ fn mirrors_leave_distant_parents_whose_connections_cannot_carry_the_feed() {
 }
 
 #[test]
-#[should_panic(expected = "mirrors stay behind")]
 fn mirrors_recover_on_thin_links_with_long_paths() {
     assert_recovery(&OverloadCase::generate(140).simulate());
 }

@@ -153,6 +153,10 @@ impl Progress {
         self.deficit > TUNING.deficit_threshold
     }
 
+    pub fn is_deficit_at_cap(&self) -> bool {
+        self.measure_deficit() >= 1.0
+    }
+
     /// Returns a value from 0, without a deficit, to 1 at the largest.
     pub fn measure_deficit(&self) -> f64 {
         let threshold = TUNING.deficit_threshold;

@@ -39,6 +39,13 @@ impl State {
         self.peers.iter().filter(move |peer| peer.is_usable(now))
     }
 
+    /// Lists f + 1 other authorities, which include an honest one.
+    pub fn sample_authorities(&self) -> impl Iterator<Item = NodeId> {
+        let authorities =
+            self.list_usable_peers().map(|peer| peer.id).filter(|id| id.is_authority());
+        authorities.take(self.config.committee.max_faulty() + 1)
+    }
+
     /// Returns the delay that any message may have, as when this node, its peers or a proxy wait for the
     /// CPU. Only a longer delay of live traffic shows congestion.
     pub fn estimate_jitter(&self) -> Duration {

@@ -59,12 +59,9 @@ static THIN_ZONE_FLOOD: LazyLock<HerdFigures> = LazyLock::new(|| {
 fn flood_of_thin_zone_links_delays_a_herd_by_a_bounded_factor() {
     // Servers that do not pace their replies take 4.5.
     assert!(THIN_ZONE_FLOOD.meets_time_target(2.2, 2.0), "{:?}", *THIN_ZONE_FLOOD);
-    // A lower bound beside the expected failure below, which any share would satisfy.
-    assert!(THIN_ZONE_FLOOD.survivor_current_share >= Some(0.98), "{:?}", *THIN_ZONE_FLOOD);
 }
 
 #[test]
-#[should_panic(expected = "survivors failed reads")]
 fn flood_of_thin_zone_links_leaves_survivors_current() {
     assert_eq!(THIN_ZONE_FLOOD.survivor_current_share, Some(1.0), "survivors failed reads");
 }

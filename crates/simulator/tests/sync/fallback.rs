@@ -80,6 +80,21 @@ fn failure_of_the_largest_sketch_adds_at_most_six_round_trips() {
     assert_eq!((counters.largest_sketches_failed, counters.feed_parents_replaced), (2, 1));
 }
 
+/// A read waits for one second. The first delay is just within the sketch's timeout.
+#[test]
+fn junk_root_that_delays_its_replies_is_replaced_without_a_stall() {
+    for delay in [Duration::from_millis(450), Duration::from_secs(60)] {
+        let mut cluster = start_with_edge_zone(5);
+        measure_longest_pause(&mut cluster, 5, false);
+        assert_eq!(cluster.get_status(MIRROR).feed_parent, Some(ROOT));
+        cluster.set_fault([ROOT], Fault::Drip(delay));
+        let pause = measure_longest_pause(&mut cluster, 10, true);
+        assert!(pause < Duration::from_secs(1), "paused for {pause:?} with a delay of {delay:?}");
+        assert_eq!(cluster.get_counters(MIRROR).feed_parents_replaced, 1, "delay {delay:?}");
+        cluster.wait_until_current(MIRROR, CHECKPOINT_INTERVAL);
+    }
+}
+
 #[test]
 fn parent_with_wrong_updates_or_sketches_is_replaced_after_three_checkpoints() {
     for (fault, junk_count) in [(None, 990), (Some(Fault::BadSketch), 0)] {

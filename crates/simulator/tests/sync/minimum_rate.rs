@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU64, time::Duration};
 
-use quorumsync_types::{DataRequest, Message, NodeId, SyncMessage};
+use quorumsync_types::{DataRequest, Message, NodeId, Parameters, SyncMessage};
 
 use crate::{Fault, MILLISECOND, authority, chain::UPDATE_BYTES, cluster::Cluster, mirror};
 
@@ -32,6 +32,25 @@ fn corrections_and_slow_reads_leave_a_lagging_mirror_half_of_the_ledger_rate() {
         let rate = (cluster.get_counters(LAGGING).update_bytes_by_range - initial_bytes) / 4;
         assert!(rate > LEDGER_RATE * 45 / 100, "{rate} B/s with reads of {read_latency:?}");
     }
+}
+
+#[test]
+fn child_that_reports_delay_does_not_lower_the_minimum_rate() {
+    // The uplink has no room for a second child, and one stream's rate exceeds half of the ledger's.
+    const UPDATE_COUNT: usize = 250;
+    let mut cluster = Cluster::start(1, 1, 2);
+    cluster.stop_node(LAGGING);
+    cluster.get_replica(SERVER).uplink_bytes_per_second = 1_250_000;
+    cluster.set_fault([CHILDREN[0]], Fault::DelayAcks(Duration::ZERO));
+    cluster.run_load(100, UPDATE_COUNT);
+    assert_eq!(cluster.get_status(SERVER).feed_child_count, 1);
+    cluster.set_fault([CHILDREN[0]], Fault::DelayAcks(70 * MILLISECOND));
+    cluster.start_node(LAGGING);
+    cluster.run_load(8, UPDATE_COUNT);
+    let initial_bytes = cluster.get_counters(SERVER).bytes_served;
+    cluster.run_load(32, UPDATE_COUNT);
+    let rate = (cluster.get_counters(SERVER).bytes_served - initial_bytes) / 8;
+    assert!(rate > Parameters::default().stream_byte_rate * 9 / 10, "{rate} B/s");
 }
 
 fn pull_every_update(cluster: &mut Cluster, checkpoint_count: u32) {

@@ -63,7 +63,6 @@ fn false_feed_timestamps_cannot_hold_downloads_below_the_required_pace() {
 }
 
 #[test]
-#[should_panic(expected = "remains after outage")]
 fn false_feed_timestamps_cannot_hold_downloads_back_on_a_narrow_link() {
     assert_catch_up_despite_false_timestamps(2_100_000);
 }

@@ -384,6 +384,11 @@ impl Fetcher {
             let is_available = source.is_responsive(now) && !self.has_request(key, peer.id);
             (is_available && is_eligible(peer, latency)).then_some((cost, peer.tiebreaker, peer))
         });
-        candidates.min_by_key(|&(cost, tiebreaker, _)| (cost, tiebreaker)).map(|(.., peer)| peer)
+        // Any number of mirrors may withhold, each for one timeout.
+        let prefers_authority = state.progress.is_deficit_at_cap();
+        let best = candidates.min_by_key(|&(cost, tiebreaker, peer)| {
+            (prefers_authority && !peer.id.is_authority(), cost, tiebreaker)
+        });
+        best.map(|(.., peer)| peer)
     }
 }

@@ -213,7 +213,9 @@ impl Picker {
                     return round.choose_rare_chunk(peer, &mut picker.rng);
                 }
                 let position = view_available(round.missing.unrequested(), peer).find_oldest()?;
-                if class == Class::Zone {
+                // Mirrors that have not been asked yet look fast, and there may be any number of them.
+                let is_last_resort = class == Class::Authority && progress.is_deficit_at_cap();
+                if class == Class::Zone || is_last_resort {
                     return Some(position);
                 }
                 let cheaper_latency = round.estimate_cheaper_latency(position, class)?;

@@ -91,6 +91,12 @@ impl Child {
         !self.is_suspended
     }
 
+    /// Children that share a full uplink are suspended in turn, so this outlasts a suspension.
+    pub fn is_lagging(&self, now: Duration) -> bool {
+        self.is_congested(now)
+            || self.lagged_at.is_some_and(|time| now < time + TUNING.feed_timeout)
+    }
+
     pub fn has_lagged_recently(&self, now: Duration) -> bool {
         self.lagged_at.is_some_and(|time| now < time + TUNING.request_expiry)
     }

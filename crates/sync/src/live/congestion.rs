@@ -11,6 +11,9 @@ use quorumsync_types::CheckpointNumber;
 
 use crate::{state::State, tuning::TUNING};
 
+/// The longest wait for a feed that delivers, but does not gain.
+pub(crate) const MAX_FEED_WAIT: Duration = TUNING.feed_timeout.saturating_mul(4);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LateFeedDecision {
     /// The feed is silent, so a fetch causes no duplicates.
@@ -70,7 +73,7 @@ impl FeedCongestion {
         if lag + 1 < *known_lag || self.busy_at > *gained_at {
             (*gained_at, *known_lag) = (now, lag);
         }
-        let deadline = *gained_at + TUNING.feed_timeout * if is_streaming { 4 } else { 1 };
+        let deadline = *gained_at + if is_streaming { MAX_FEED_WAIT } else { TUNING.feed_timeout };
         if now < deadline {
             return LateFeedDecision::WaitUntil(deadline);
         }

@@ -2,8 +2,11 @@
 //!
 //! Connections share a link equally, so a few downloads starve a feed that needs most of it. The feed's
 //! checkpoints would then have to be downloaded too, by this mirror and by all below it.
+//!
+//! The delay is the parent's word, so it holds back only the downloads beyond a rate that this mirror
+//! needs, or has measured itself.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use quorumsync_types::{CUT_INTERVAL, CheckpointNumber, MAX_CHUNK_BYTES, NodeId};
 
@@ -17,6 +20,8 @@ const GROWTH_PER_MARKER: f64 = 1.02;
 const MIN_FEED_SHARE: f64 = 0.25;
 /// One that needs more than this share makes the link narrow.
 const NARROW_FEED_SHARE: f64 = 0.45;
+/// During a deficit, the feed and the downloads together may use this share of the link at any delay.
+const DEFICIT_LINK_SHARE: f64 = 0.9;
 
 /// The one-way queueing delay from the parent, as in LEDBAT (RFC 6817).
 #[derive(Debug)]
@@ -35,8 +40,8 @@ pub(crate) struct FeedDelay {
     limit: Option<(f64, Duration)>,
     /// When downloads were last in flight.
     downloaded_at: Duration,
-    /// For how long the mirror has had a parent since it last held every known checkpoint.
-    yield_time: Duration,
+    /// The bytes that may be in flight at any delay. It is set from a deficit until the gap is closed.
+    credit_bytes: Option<f64>,
     updated_at: Duration,
     /// A lower bound on this mirror's link that no peer can lower. It decays slowly.
     link_rate: Meter,
@@ -47,7 +52,7 @@ pub(crate) struct FeedDelay {
 impl Default for FeedDelay {
     fn default() -> Self {
         let (parent, base_offset_s, delays_s, sampled_at, limit) = Default::default();
-        let (target_at_sample, settled_at, downloaded_at, yield_time, updated_at) =
+        let (target_at_sample, settled_at, downloaded_at, credit_bytes, updated_at) =
             Default::default();
         let [link_rate, transfer_time] = [TUNING.quota_period, TUNING.short_period].map(Meter::new);
         Self {
@@ -59,7 +64,7 @@ impl Default for FeedDelay {
             limit,
             settled_at,
             downloaded_at,
-            yield_time,
+            credit_bytes,
             updated_at,
             link_rate,
             transfer_time,
@@ -121,9 +126,13 @@ impl FeedDelay {
         state.progress.get_ledger_rate() < NARROW_FEED_SHARE * self.link_rate.get_sum(state.now())
     }
 
+    /// Returns for how much longer the connection from the parent may be in TCP's slow start.
+    pub fn estimate_start_time(&self, state: &State) -> Duration {
+        self.settled_at.saturating_sub(state.clock.reading.monotonic)
+    }
+
     fn may_exceed_share(&self, state: &State, share: f64) -> bool {
-        self.yield_time < 2 * TUNING.long_period
-            && state.progress.get_ledger_rate() >= share * self.link_rate.get_sum(state.now())
+        state.progress.get_ledger_rate() >= share * self.link_rate.get_sum(state.now())
     }
 
     pub fn is_delayed(&self, state: &State) -> bool {
@@ -140,25 +149,48 @@ impl FeedDelay {
         self.delays_s[0].min(self.delays_s[1]) > max_delay.as_secs_f64()
     }
 
+    /// Notes the arrival of `checkpoint_count` missing checkpoints, by any path.
+    pub fn record_delivery(&mut self, state: &State, checkpoint_count: f64) {
+        if let Some(credit_bytes) = &mut self.credit_bytes {
+            *credit_bytes -= checkpoint_count * state.progress.estimate_checkpoint_bytes() as f64;
+        }
+    }
+
     /// Returns `None` if downloads need not yield.
-    ///
-    /// The timestamps are a peer's word. They count only if this mirror's own measurements can explain a
-    /// delay, and only for a bounded time.
     pub fn limit_downloads(
         &mut self,
         state: &State,
         in_flight_bytes: u64,
     ) -> Option<DownloadLimit> {
         let (now, progress) = (state.now(), &state.progress);
+        let elapsed = now - mem::replace(&mut self.updated_at, now);
+        let limit = self.compute_limit(state, in_flight_bytes);
+        let credit_bytes = self.credit_bytes.take().or(progress.has_deficit().then_some(0.0));
+        let (Some(limit), Some(credit_bytes), true) = (limit, credit_bytes, progress.is_lagging())
+        else {
+            return limit;
+        };
+        let rate = (TUNING.required_pace * progress.get_ledger_rate())
+            .max(DEFICIT_LINK_SHARE * self.link_rate.get_sum(now));
+        // More at once would starve the feeds of this mirror and of its sources.
+        let max_bytes =
+            rate * (TUNING.download_queue_time + state.peers.get_max_round_trip()).as_secs_f64();
+        let credit_bytes =
+            (credit_bytes + rate * elapsed.as_secs_f64()).clamp(-max_bytes, max_bytes);
+        self.credit_bytes = Some(credit_bytes);
+        Some(DownloadLimit {
+            max_bytes: limit.max_bytes.max(credit_bytes as u64),
+            source: limit.source.filter(|_| !progress.is_deficit_at_cap()),
+        })
+    }
+
+    /// Returns the limit that follows from the parent's timestamps. They count only if this mirror's
+    /// own measurements can explain a delay.
+    fn compute_limit(&mut self, state: &State, in_flight_bytes: u64) -> Option<DownloadLimit> {
+        let now = state.now();
         if in_flight_bytes > 2 * TUNING.min_cost_bytes {
             self.downloaded_at = now;
         }
-        if progress.stored.number >= progress.target {
-            self.yield_time = Duration::ZERO;
-        } else if self.parent.is_some() {
-            self.yield_time += now - self.updated_at;
-        }
-        self.updated_at = now;
         // In a chain of relays, an upload delays the feed of the child and a download that of the parent.
         // Chunks from the parent make both one transfer, so the link's spare rate is not spent twice.
         // A parent that offers nothing loses that privilege.

@@ -17,7 +17,7 @@ mod subscription;
 mod update_set;
 
 pub(crate) use attempt::Summary;
-pub(crate) use congestion::{FeedCongestion, LateFeedDecision};
+pub(crate) use congestion::{FeedCongestion, LateFeedDecision, MAX_FEED_WAIT};
 pub(crate) use delay::FeedDelay;
 pub(crate) use late::IncompleteGuesses;
 pub(crate) use parent_pace::ParentPace;

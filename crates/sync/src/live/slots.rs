@@ -78,7 +78,7 @@ impl Slots {
     /// Tells whether every child lags although it reads its feed, and the uplink may be the cause.
     pub fn is_overloaded(&self, state: &State) -> bool {
         self.is_uplink_narrow(state)
-            && self.children.values().all(|child| child.is_congested(state.now()))
+            && self.children.values().all(|child| child.is_lagging(state.now()))
     }
 
     /// Returns whether the acknowledgement is that of a child's feed.

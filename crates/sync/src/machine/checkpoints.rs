@@ -9,7 +9,7 @@ use super::SyncMachine;
 use crate::{
     Job, Payload, StoreReport,
     fetch::{Item, SnapshotDownload, WindowDemand},
-    live::{FeedPool, LateFeedDecision, Resolution},
+    live::{FeedPool, LateFeedDecision, MAX_FEED_WAIT, Resolution},
     progress::is_recent,
     timers::Timer,
     tuning::TUNING,
@@ -98,6 +98,7 @@ impl SyncMachine {
         let now = self.state.now();
         self.state.progress.record_delivery(byte_count, checkpoint_count, now);
         self.fetcher.retry_budget.record_useful_bytes(byte_count);
+        self.feed_delay.record_delivery(&self.state, checkpoint_count);
     }
 
     pub(super) fn handle_store_report(&mut self, mut report: StoreReport) {
@@ -154,12 +155,21 @@ impl SyncMachine {
         let progress = &mut self.state.progress;
         let lacks_manifests = windows[0].is_some() && progress.verified.number < progress.target;
         let lacks_chunks = self.reconciler.has_attempts() || !self.fetcher.missing.is_empty();
-        let awaits_feed = is_link_wide && self.timers.is_running(Timer::Admission);
+        let awaits_feed =
+            (is_link_wide || progress.is_lagging()) && self.timers.is_running(Timer::Admission);
         let is_awaiting = accepts_chunks && (lacks_manifests || lacks_chunks || awaits_feed);
         progress.set_awaiting_peers(is_awaiting, now);
         // A parent decides how late its feed is, so it must not cost more than the largest deficit.
-        let is_yielding = is_awaiting && (awaits_feed || limit.is_some());
-        if is_yielding && progress.measure_deficit() >= 1.0 && is_link_wide {
+        // A narrow link does worse without a feed, and keeps it while it has anything else to download.
+        let may_leave = match is_link_wide {
+            true => awaits_feed || limit.is_some(),
+            false => {
+                awaits_feed
+                    && !lacks_chunks
+                    && self.feed_delay.estimate_start_time(&self.state).is_zero()
+            }
+        };
+        if is_awaiting && may_leave && self.state.progress.is_deficit_at_cap() {
             self.subscription.suspend_feed(&self.state, &mut self.events);
         }
     }
@@ -245,6 +255,7 @@ impl SyncMachine {
             // In a chain of narrow links, another peer's manifest often precedes the parent's push.
             let is_complete = guess.update_count() >= manifest.header.update_count as usize;
             let is_link_busy = self.feed_congestion.is_busy(state)
+                || self.feed_delay.estimate_start_time(state) > MAX_FEED_WAIT
                 || self.feed_delay.is_link_narrow(state)
                     && (is_complete || !self.fetcher.missing.is_empty());
             self.subscription.score_checkpoint(
@@ -270,7 +281,9 @@ impl SyncMachine {
         let (number, update_count) =
             (manifest.header.number, manifest.header.update_count as usize);
         let missing_count = update_count.saturating_sub(self.pool.count_updates(&manifest.cut));
+        // Slow start on a long path outlasts the wait, and would begin again with the next parent.
         if missing_count == 0
+            || self.feed_delay.estimate_start_time(state) > MAX_FEED_WAIT
             || self.subscription.get_pushed_through().is_none_or(|last| last >= number)
         {
             return false;

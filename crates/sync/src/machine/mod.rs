@@ -390,8 +390,7 @@ impl SyncMachine {
             return peers;
         }
         if state.is_authority() {
-            let authorities = state.list_usable_peers().map(|peer| peer.id);
-            peers.extend(authorities.take(state.config.committee.max_faulty() + 1));
+            peers.extend(state.sample_authorities());
         } else if !peers.is_empty() || !state.progress.is_lagging() {
             peers.extend(self.subscription.parent());
         }

@@ -7,6 +7,7 @@ mod ingress;
 mod live_delay;
 mod request_history;
 mod scheduler;
+mod spare_uplink;
 mod window;
 
 pub(crate) use advertiser::Advertiser;

@@ -2,13 +2,15 @@
 //!
 //! Requests share the upload window by weighted fair queueing. The corrections of feed children bypass
 //! it, and precede all but a minimum rate of the others, which holds even when the window is closed.
+//! So do, up to the ledger's rate, a mirror's replies about the newest checkpoints.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
-    DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES,
-    MAX_WINDOW_BYTES, MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage, TokenBucket,
+    ChunkPosition, DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES,
+    MAX_UPDATE_BYTES, MAX_WINDOW_BYTES, MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage,
+    TokenBucket,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -41,6 +43,10 @@ pub(crate) struct UploadScheduler {
     pub is_uplink_narrow: bool,
     /// When the minimum rate requires the next reply.
     min_rate_due_at: Duration,
+    /// When the replies for which reads wait will have used up their exemption from the window.
+    exempt_until: Duration,
+    /// The share of the window, and of that exemption, that this node's own store allows.
+    window_share: f64,
 }
 
 impl UploadScheduler {
@@ -58,6 +64,8 @@ impl UploadScheduler {
             window: UploadWindow::new(rng),
             is_uplink_narrow: false,
             min_rate_due_at: Duration::ZERO,
+            exempt_until: Duration::ZERO,
+            window_share: 1.0,
         }
     }
 
@@ -98,6 +106,7 @@ impl UploadScheduler {
             weight *= (self.queue.count_senders() as f64 / authority_count as f64 - 1.0).max(1.0);
         }
         let cost = (estimate_reply_bytes(&request, &state.progress) as f64 / weight) as u64;
+        let is_live = is_live || weight > TUNING.min_weight && self.exempt_request(state, &request);
         let queue = if is_live { &mut self.live_queue } else { &mut self.queue };
         let Err(request) = queue.push(flow, cost, request) else { return true };
         // Pulls are too large for the control lane, and their sender has a timeout.
@@ -105,6 +114,30 @@ impl UploadScheduler {
             events.send_message(peer, SyncMessage::Busy(request));
         }
         false
+    }
+
+    /// Returns whether `request` bypasses the window because its sender's reads wait for it. A window
+    /// that is full of a herd's replies can stay closed for longer than a read waits. Such requests
+    /// together get as much as one feed child.
+    fn exempt_request(&mut self, state: &State, request: &DataRequest) -> bool {
+        let (now, progress) = (state.now(), &state.progress);
+        let (DataRequest::Window { first: number, .. }
+        | DataRequest::Chunk(ChunkPosition { checkpoint: number, .. })) = *request
+        else {
+            return false;
+        };
+        let is_exempt = is_recent(number, progress.target)
+            && !state.is_authority()
+            && !self.is_uplink_narrow
+            && !self.window.has_capacity(self.window_share)
+            && self.exempt_until < now + TUNING.feed_timeout;
+        if is_exempt {
+            let rate =
+                (self.window_share * progress.get_ledger_rate()).max(compute_min_rate(state));
+            let duration = compute_duration(estimate_reply_bytes(request, progress), rate);
+            self.exempt_until = self.exempt_until.max(now) + duration;
+        }
+        is_exempt
     }
 
     pub fn is_flooding(&self, peer: NodeId, now: Duration) -> bool {
@@ -175,6 +208,7 @@ impl UploadScheduler {
         window_share: f64,
     ) -> (Vec<(ReplyTicket, DataRequest)>, Option<Duration>) {
         let (now, mut started) = (state.clock.reading.monotonic, Vec::new());
+        self.window_share = window_share;
         let mut deadline = self.window.advance(state, events, live_peers);
         while self.running_job_count < TUNING.max_running_reads
             && let Some((flow, request, is_paced)) =
@@ -188,6 +222,7 @@ impl UploadScheduler {
             *self.unsent_bytes.entry(flow).or_default() += cost;
             if is_paced {
                 self.window.reserve_bytes(flow, cost);
+                self.window.spare_uplink.charge_reply(cost, state.now());
                 *self.reading_bytes.entry(flow).or_default() += cost;
             }
             let is_min_rate = is_paced && self.min_rate_due_at <= now;
@@ -195,10 +230,15 @@ impl UploadScheduler {
                 // A late start is made up for.
                 let earliest = now.saturating_sub(TUNING.timeout_margin);
                 self.min_rate_due_at = self.min_rate_due_at.max(earliest)
-                    + compute_duration(cost, self.compute_min_rate(state));
+                    + compute_duration(cost, compute_min_rate(state));
             }
             let FlowId { peer, lane } = flow;
             started.push((ReplyTicket { peer, lane, cost, is_paced, is_min_rate }, request));
+        }
+        let is_limited = self.is_feed_starved()
+            || self.window.count_in_flight() >= self.window.live_delay.get_limit();
+        if state.is_authority() && is_limited && !self.queue.is_empty() {
+            self.window.spare_uplink.record_wait(state.now());
         }
         (started, deadline)
     }
@@ -220,8 +260,8 @@ impl UploadScheduler {
             budget.charge(now, cost);
         }
         if ticket.is_min_rate {
-            let [actual, estimated] = [cost, ticket.cost]
-                .map(|cost| compute_duration(cost, self.compute_min_rate(state)));
+            let [actual, estimated] =
+                [cost, ticket.cost].map(|cost| compute_duration(cost, compute_min_rate(state)));
             self.min_rate_due_at = (self.min_rate_due_at + actual).saturating_sub(estimated);
         }
         if ticket.is_paced {
@@ -229,7 +269,7 @@ impl UploadScheduler {
             *self.reading_bytes.entry(flow).or_default() -= ticket.cost;
             // A refusal is no larger than its request.
             if !matches!(reply, Message::Sync(SyncMessage::Refusal(_))) {
-                self.window.record_reply(flow, cost);
+                self.window.record_reply(flow, (byte_count, cost), state.now());
             }
         }
         self.clients.entry(flow.peer).and_modify(|client| client.record_reply(state, cost));
@@ -238,20 +278,6 @@ impl UploadScheduler {
 
     pub fn handle_sent(&mut self, ticket: ReplyTicket) {
         *self.unsent_bytes.entry(ticket.get_flow()).or_default() -= ticket.cost;
-    }
-
-    /// An authority is the source of last resort, so it serves half the ledger's rate at any delay. No
-    /// bound rests on a mirror's rate, which must fit beside its feeds.
-    fn compute_min_rate(&self, state: &State) -> f64 {
-        let stream_rate = state.config.parameters.stream_byte_rate as f64;
-        let ledger_share = state.progress.get_ledger_rate() * TUNING.min_rate_share;
-        let rate = stream_rate.max(ledger_share);
-        match (state.is_authority(), self.is_feed_starved()) {
-            (true, false) => rate,
-            (true, true) => ledger_share.max(rate / 8.0),
-            (false, false) => rate / 2.0,
-            (false, true) => rate / 8.0,
-        }
     }
 
     /// Returns the next request that may start, and whether it is paced. Otherwise lowers `deadline` to
@@ -263,8 +289,13 @@ impl UploadScheduler {
         deadline: &mut Option<Duration>,
     ) -> Option<(FlowId, DataRequest, bool)> {
         let now = state.now();
-        let has_capacity = self.window.has_capacity(window_share) && !self.is_feed_starved();
-        let (flow_count, min_rate) = (self.queue.count_senders(), self.compute_min_rate(state));
+        let spare_at = self.window.find_spare_time(window_share);
+        if !self.queue.is_empty() {
+            *deadline = find_next_deadline(now, [*deadline, spare_at]);
+        }
+        let has_capacity = self.window.has_capacity(window_share) && !self.is_feed_starved()
+            || spare_at.is_some_and(|time| time <= now);
+        let (flow_count, min_rate) = (self.queue.count_senders(), compute_min_rate(state));
         let budget_at = self.budget.as_ref().map_or(Duration::ZERO, TokenBucket::ready_at);
         let [budget_at, min_rate_due_at] = [budget_at, self.min_rate_due_at]
             .map(|time| time.saturating_sub(state.clock.paused_time));
@@ -318,6 +349,13 @@ impl ReplyTicket {
     fn get_flow(&self) -> FlowId {
         FlowId { peer: self.peer, lane: self.lane }
     }
+}
+
+/// An authority is the source of last resort, so it serves half the ledger's rate at any delay.
+fn compute_min_rate(state: &State) -> f64 {
+    let stream_rate = state.config.parameters.stream_byte_rate as f64;
+    let rate = stream_rate.max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
+    if state.is_authority() { rate } else { rate / 2.0 }
 }
 
 fn compute_duration(byte_count: u64, bytes_per_second: f64) -> Duration {

@@ -15,7 +15,7 @@ use quorumsync_types::{Lane, NodeId, Samples, SyncMessage};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use super::{FlowId, live_delay::LiveDelay};
+use super::{FlowId, live_delay::LiveDelay, spare_uplink::SpareUplink};
 use crate::{
     estimator::{Estimator, Sample, Transfer},
     events::Events,
@@ -30,10 +30,19 @@ struct Batch {
     flow: FlowId,
     nonce: u64,
     transfer: Transfer,
+    payload: Payload,
     sent_at: Duration,
     round_trip: Duration,
     is_demand_limited: bool,
     is_overdue: bool,
+}
+
+/// What replies put on the link. A rate from their cost, or from the later time of their `AckRequest`,
+/// would be no lower bound.
+#[derive(Clone, Copy, Debug)]
+struct Payload {
+    byte_count: u64,
+    first_sent_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,14 +59,17 @@ pub(super) struct Flow {
 #[derive(Debug)]
 pub(super) struct UploadWindow {
     pub live_delay: LiveDelay,
+    pub spare_uplink: SpareUplink,
+    /// Limits the use of `spare_uplink` by the delay to other authorities.
+    committee_delay: LiveDelay,
     /// Unlike the estimator's rate, it is a lower bound on the uplink's.
     pub max_reply_rate: f64,
     rng: ChaCha8Rng,
     estimator: Estimator,
     /// The bytes of running jobs and of `unmarked_bytes`.
     reserved_bytes: u64,
-    /// Bytes that were sent since the last `AckRequest` of their flow.
-    unmarked_bytes: BTreeMap<FlowId, u64>,
+    /// The cost of the replies that were sent since the last `AckRequest` of their flow.
+    unmarked_bytes: BTreeMap<FlowId, (u64, Payload)>,
     /// Unacknowledged, in order of sending.
     batches: VecDeque<Batch>,
     /// At most one entry per certified identity and lane.
@@ -69,9 +81,11 @@ pub(super) struct UploadWindow {
 impl UploadWindow {
     pub fn new(rng: ChaCha8Rng) -> Self {
         let (live_delay, estimator, unmarked_bytes, batches, flows, latencies) = Default::default();
-        let (reserved_bytes, median_latency) = Default::default();
+        let (spare_uplink, committee_delay, reserved_bytes, median_latency) = Default::default();
         Self {
             live_delay,
+            spare_uplink,
+            committee_delay,
             max_reply_rate: 0.0,
             rng,
             estimator,
@@ -94,7 +108,16 @@ impl UploadWindow {
 
     /// Tells whether less than `share` of the window is in use.
     pub fn has_capacity(&self, share: f64) -> bool {
-        (self.count_in_flight() as f64) < share * self.compute_limit() as f64
+        (self.count_in_flight() as f64) < share * self.compute_limit(&self.live_delay) as f64
+    }
+
+    /// Returns when a reply may start although the feed children allow none, within `share` of the window.
+    pub fn find_spare_time(&self, share: f64) -> Option<Duration> {
+        if self.spare_uplink.is_bursting() {
+            return Some(Duration::ZERO);
+        }
+        let limit = share * self.compute_limit(&self.committee_delay) as f64;
+        self.spare_uplink.get_due_time().filter(|_| (self.count_in_flight() as f64) < limit)
     }
 
     /// Reserves the estimated size of a reply whose job starts.
@@ -102,6 +125,7 @@ impl UploadWindow {
         self.reserved_bytes += byte_count;
         self.flows.entry(flow).or_default().unacknowledged_bytes += byte_count;
         self.live_delay.record_in_flight(self.count_in_flight());
+        self.committee_delay.record_in_flight(self.count_in_flight());
     }
 
     pub fn release_bytes(&mut self, flow: FlowId, byte_count: u64) {
@@ -109,10 +133,13 @@ impl UploadWindow {
         self.flows.entry(flow).or_default().unacknowledged_bytes -= byte_count;
     }
 
-    /// Counts a reply until it is acknowledged.
-    pub fn record_reply(&mut self, flow: FlowId, byte_count: u64) {
-        self.reserve_bytes(flow, byte_count);
-        *self.unmarked_bytes.entry(flow).or_default() += byte_count;
+    /// Counts a reply of `byte_count` bytes as `cost` until it is acknowledged.
+    pub fn record_reply(&mut self, flow: FlowId, (byte_count, cost): (u64, u64), now: Duration) {
+        self.reserve_bytes(flow, cost);
+        let empty = (0, Payload { byte_count: 0, first_sent_at: now });
+        let (total_cost, payload) = self.unmarked_bytes.entry(flow).or_insert(empty);
+        *total_cost += cost;
+        payload.byte_count += byte_count;
     }
 
     /// Replies yield to the live traffic with `live_peers`. Returns the next deadline.
@@ -124,9 +151,19 @@ impl UploadWindow {
     ) -> Option<Duration> {
         let now = state.now();
         self.request_acks(state, events);
-        self.live_delay.set_peers(live_peers, self.count_in_flight());
-        self.live_delay.record_in_flight(self.count_in_flight());
-        let mut deadline = self.live_delay.advance(state, events, || self.rng.next_u64());
+        let child_count = live_peers.iter().filter(|peer| !peer.is_authority()).count();
+        let mut deadline = self.spare_uplink.advance(state, child_count, self.median_latency);
+        let is_active = self.spare_uplink.is_active();
+        let authorities = Vec::from_iter(state.sample_authorities().filter(|_| is_active));
+        let in_flight_bytes = self.count_in_flight();
+        for (delay, peers) in
+            [(&mut self.live_delay, live_peers), (&mut self.committee_delay, authorities)]
+        {
+            delay.set_peers(peers, in_flight_bytes);
+            delay.record_in_flight(in_flight_bytes);
+            let sample_at = delay.advance(state, events, || self.rng.next_u64());
+            deadline = deadline.into_iter().chain(sample_at).min();
+        }
         let timeout = self.median_latency * TUNING.timeout_factor + TUNING.timeout_margin;
         let timeout = timeout.min(TUNING.request_expiry);
         for batch in self.batches.iter_mut().filter(|batch| !batch.is_overdue) {
@@ -159,7 +196,9 @@ impl UploadWindow {
         let now = state.now();
         let Some(batch) = self.take_batch(|batch| (batch.nonce, batch.flow) == (nonce, flow))
         else {
-            return flow.lane == Lane::Live && self.live_delay.handle_ack(state, flow.peer, nonce);
+            return flow.lane == Lane::Live
+                && (self.live_delay.handle_ack(state, flow.peer, nonce)
+                    | self.committee_delay.handle_ack(state, flow.peer, nonce));
         };
         self.close_batch(&batch);
         let (latency, entry) = (now - batch.sent_at, self.flows.entry(flow).or_default());
@@ -169,8 +208,12 @@ impl UploadWindow {
         let round_trip = self.estimate_round_trip(state, flow);
         let sample = Sample { latency, round_trip, is_demand_limited: batch.is_demand_limited };
         self.estimator.record_delivery(batch.transfer, is_measurable.then_some(sample));
-        let rate = batch.transfer.byte_count as f64 / latency.as_secs_f64().max(1e-3);
-        self.max_reply_rate = self.max_reply_rate.max(rate);
+        if is_measurable {
+            let Payload { byte_count, first_sent_at } = batch.payload;
+            let rate = byte_count as f64 / (now - first_sent_at).as_secs_f64().max(1e-3);
+            self.max_reply_rate = self.max_reply_rate.max(rate);
+            self.spare_uplink.record_delivery(byte_count, first_sent_at, now);
+        }
         self.latencies.add_sample(latency);
         self.median_latency = self.latencies.compute_percentile(50);
         true
@@ -180,10 +223,10 @@ impl UploadWindow {
         self.reserved_bytes + self.estimator.get_in_flight_bytes()
     }
 
-    fn compute_limit(&self) -> u64 {
+    fn compute_limit(&self, delay: &LiveDelay) -> u64 {
         let bounds = &TUNING.pipeline_bytes;
         let depth = self.estimator.compute_depth(TUNING.upload_queue_time);
-        depth.clamp(*bounds.start(), *bounds.end()).min(self.live_delay.get_limit())
+        depth.clamp(*bounds.start(), *bounds.end()).min(delay.get_limit())
     }
 
     pub fn estimate_round_trip(&self, state: &State, flow: FlowId) -> Duration {
@@ -195,7 +238,7 @@ impl UploadWindow {
 
     fn request_acks(&mut self, state: &State, events: &mut Events) {
         let is_demand_limited = self.has_capacity(0.5);
-        for (flow, byte_count) in mem::take(&mut self.unmarked_bytes) {
+        for (flow, (byte_count, payload)) in mem::take(&mut self.unmarked_bytes) {
             let nonce = self.rng.next_u64();
             events.send_message(flow.peer, SyncMessage::AckRequest { lane: flow.lane, nonce });
             self.reserved_bytes -= byte_count;
@@ -203,6 +246,7 @@ impl UploadWindow {
                 flow,
                 nonce,
                 transfer: self.estimator.start_transfer(byte_count),
+                payload,
                 sent_at: state.now(),
                 round_trip: self.estimate_round_trip(state, flow),
                 is_demand_limited,

@@ -1,0 +1,87 @@
+//! The documented bound on catch-up, for mirrors whose only useful peers are the honest authorities.
+
+use std::time::Duration;
+
+use quorumsync_harness::byzantine::{Adversary, Fault, FaultSwitch};
+use quorumsync_harness::sweep::OverloadCase;
+use quorumsync_simulator::{HerdHost, Interceptor, InterceptorContext, Role, run_herd_simulation};
+
+/// Late enough to show congestion, and too early for the child to count as lagging.
+const CHILD_ACK_DELAY: Duration = Duration::from_millis(70);
+/// The lag of a mirror that is near the head.
+const MAX_LIVE_LAG: Duration = Duration::from_secs(2);
+
+/// Half of the honest authorities' uplinks, less their two feeds, carries the required pace of the herd.
+fn create_case(authority_count: u16, herd_size: u32, live_mbit_s: f64) -> OverloadCase {
+    let honest_count = authority_count - (authority_count - 1) / 3;
+    OverloadCase {
+        authority_count,
+        // The others occupy the authorities' feed slots.
+        mirror_count: herd_size + 2 * u32::from(honest_count),
+        affected_count: herd_size,
+        is_remote: true,
+        live_mbit_s,
+        link_mbit_s: 12.0 * live_mbit_s,
+        authority_link_mbit_s: 2.0
+            * live_mbit_s
+            * (1.25 * f64::from(herd_size) / f64::from(honest_count) + 2.0),
+        account_count: 1000,
+        duration_s: 25,
+        ..OverloadCase::DEFAULT
+    }
+}
+
+/// f authorities are down. Each returning mirror advertises everything and withholds it, so the others
+/// see only faulty mirrors. From their return on, feed children acknowledge late.
+fn assert_catch_up_within_bound(case: OverloadCase) {
+    let mut plan = case.create_plan();
+    plan.time_limit = 4 * (plan.outage + Duration::from_secs(4));
+    plan.network.zone_bytes_per_second *= u64::from(case.affected_count);
+    plan.reads_per_second = 0.2;
+    let (authorities, mirrors) = plan.hosts.split_at_mut(case.authority_count.into());
+    for (index, host) in authorities.iter_mut().enumerate() {
+        host.plan.served_bytes_per_second = None;
+        host.loses_power_at =
+            (index < (usize::from(case.authority_count) - 1) / 3).then_some(Duration::ZERO);
+    }
+    mirrors.iter_mut().for_each(|host| host.plan.role = Role::Byzantine);
+
+    let [child_switch, herd_switch] = [(); 2].map(|()| FaultSwitch::default());
+    child_switch.set_fault(Some(Fault::DelayAcks(Duration::ZERO)));
+    herd_switch.set_fault(Some(Fault::AdvertiseAndWithhold));
+    let is_returning = |host: &HerdHost| host.returns_at.is_some();
+    let create_interceptor = |context: InterceptorContext| -> Box<dyn Interceptor> {
+        let switch = if is_returning(&plan.hosts[context.host]) {
+            child_switch.set_fault(Some(Fault::DelayAcks(CHILD_ACK_DELAY)));
+            &herd_switch
+        } else {
+            &child_switch
+        };
+        Box::new(Adversary::with_fixed_fault(context, switch.clone()))
+    };
+    let reports = run_herd_simulation(&plan, &create_interceptor);
+
+    let herd = plan.hosts.iter().zip(&reports).filter(|(host, _)| is_returning(host));
+    let times = Vec::from_iter(herd.clone().filter_map(|(_, report)| {
+        report.lags.iter().find(|&&(_, lag)| lag <= MAX_LIVE_LAG).map(|&(time, _)| time)
+    }));
+    let max_lag = herd.filter_map(|(_, report)| report.lags.last().map(|&(_, lag)| lag)).max();
+    println!("slowest catch-up {:?}; largest lag at the end {max_lag:?}", times.iter().max());
+    assert_eq!(
+        times.len(),
+        case.affected_count as usize,
+        "mirrors that caught up within {:?}; the largest lag is {max_lag:?}",
+        plan.time_limit
+    );
+}
+
+#[test]
+fn unaided_herd_catches_up_although_feed_children_report_delay() {
+    assert_catch_up_within_bound(create_case(4, 16, 8.0));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn unaided_herd_of_300_mirrors_catches_up() {
+    assert_catch_up_within_bound(create_case(40, 300, 8.0));
+}
