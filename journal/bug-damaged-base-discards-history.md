@@ -24,3 +24,8 @@ problem to two damaged files.
 
 **Cost.** The mirror answers `behind` until it has the header. One that lost every snapshot also downloads the
 checkpoints of its outage. Deleting the `.base` file no longer makes an authority accept a pruned mirror's directory.
+
+**A regression of the fix**, found by an independent tester (a model). One damaged run stands for all missing index files, and
+pruning ended only at the end of a run. A mirror that had lost its index so kept expired history, filled its volume, and
+could neither rebuild the run nor advance. Pruning now also ends inside a damaged run, at its last expired header
+(`expired_history_is_pruned_although_one_gap_spans_the_whole_index`).

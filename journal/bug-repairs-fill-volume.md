@@ -9,8 +9,8 @@ until the disk was full, and stayed at `disk_full`. A crash during a pruning on 
 failed write need not cause. It also dated missing index files by the checkpoint after them, which may not have expired.
 With the disk full of repairs, the store could not advance to change either.
 
-**Fix.** A store that lacks its base's state and its first index file prunes at once, and dates that file by its last
-header. `committed` also records the base.
+**Fix.** A store that lacks its base's state and its first index file prunes at once, and dates that file by its
+headers. `committed` also records the base.
 
 **Option that lost.** Holding repairs back while space is low would leave a tight volume's real damage unrepaired.
 

@@ -7,6 +7,8 @@ use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{
     StoreEditor, StoreReader,
+    index::Run,
+    replay::get_replay_cost,
     snapshot::{SNAPSHOTS_PER_RETENTION, SnapshotFile},
     space::{deallocate_pruned_blocks, measure_write_ahead_limit},
 };
@@ -14,7 +16,7 @@ use crate::error::{Result, ignore_disk_full, skip_unavailable};
 
 enum NewBase {
     Snapshot(Arc<SnapshotFile>),
-    /// The end of an index run at which no snapshot was kept, and the snapshot that follows it.
+    /// A checkpoint at which no snapshot was kept, and the snapshot that follows it.
     Header(CheckpointNumber, Arc<SnapshotFile>),
 }
 
@@ -66,13 +68,12 @@ fn find_new_base(reader: &StoreReader, retention_ms: u64, is_urgent: bool) -> Op
         return Some(NewBase::Snapshot(file.clone()));
     }
     let next_snapshot = files.into_iter().next()?;
-    // The timestamp of a missing run is only a bound. It may be that of history which a pruning
-    // removed before a crash, and for whose repair there is no space.
-    let expired_run_count = index.runs.partition_point(|run| {
-        is_expired(run.span.max_timestamp_ms)
-            || run.is_damaged()
-                && reader.read_header(run.span.last).is_ok_and(|last| is_expired(last.timestamp_ms))
-    });
+    let expired_run_count = index.runs.partition_point(|run| is_expired(run.span.max_timestamp_ms));
+    if let Some(run) = index.runs.get(expired_run_count).filter(|run| is_urgent && run.is_damaged())
+        && let Some(number) = find_base_within_run(reader, run, is_expired)
+    {
+        return Some(NewBase::Header(number, next_snapshot));
+    }
     let last_expired = index.runs[..expired_run_count].last()?.span;
 
     // The base's state can rebuild the index, so it is kept through the usual wait for the next
@@ -88,6 +89,29 @@ fn find_new_base(reader: &StoreReader, retention_ms: u64, is_urgent: bool) -> Op
         && last_expired.max_timestamp_ms - index.base.timestamp_ms > 2 * interval_ms;
     (!has_base_state(reader) || is_overdue || is_urgent)
         .then_some(NewBase::Header(last_expired.last, next_snapshot))
+}
+
+/// Returns the last expired checkpoint of the damaged `run`, if pruning through it is worthwhile.
+/// One such run stands for any number of missing files, and there may be no space to rebuild them.
+fn find_base_within_run(
+    reader: &StoreReader,
+    run: &Run,
+    is_expired: impl Fn(u64) -> bool,
+) -> Option<CheckpointNumber> {
+    let base = reader.get_index().base;
+    let (mut expired, mut end) = (base, run.span.last.next());
+    while expired.number.next() < end {
+        let middle = CheckpointNumber(expired.number.0.midpoint(end.0));
+        match reader.read_header(middle) {
+            Ok(header) if is_expired(header.timestamp_ms) => expired = header,
+            _ => end = middle,
+        }
+    }
+    let is_worthwhile = expired.number == run.span.last
+        || get_replay_cost(&expired) - get_replay_cost(&base)
+            >= reader.shared.options.run_byte_count
+        || measure_write_ahead_limit(reader) == 0;
+    (is_worthwhile && expired.number > base.number).then_some(expired.number)
 }
 
 /// On a full disk, the expired data is removed first to make space for the base. After a crash in

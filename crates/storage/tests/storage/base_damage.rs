@@ -235,3 +235,38 @@ fn a_store_that_forgot_a_base_which_has_just_expired_prunes_through_it_again() {
     }
     assert_eq!(open_node(&disk, &history).reader.get_pruned_through(), base);
 }
+
+#[test]
+fn expired_history_is_pruned_although_one_gap_spans_the_whole_index() {
+    let (mut history, intact_disk) = (History::generate(4, SHAPE), MemoryFileSystem::new(4));
+    start_from_snapshot(&intact_disk, &history);
+    let (snapshot, expected) = (create_snapshot(&history, 130), CheckpointNumber(70));
+    let expected_ms = history.get_checkpoint(expected).manifest.header.timestamp_ms;
+    history.retention_ms = Some(snapshot.header().timestamp_ms - expected_ms - 1);
+    let disk = intact_disk.create_backup();
+    corrupt_all_snapshots(&disk, Corruption::Delete);
+    list_runs(&disk).iter().for_each(|path| disk.corrupt_file(path, Corruption::Delete).unwrap());
+    let mut node = open_node(&disk, &history);
+    node.writer.install_snapshot(&snapshot).unwrap();
+    assert_eq!(node.reader.get_pruned_through(), expected);
+    node.scrub_and_repair(8).unwrap();
+    assert_repairs_after(expected, node, &disk);
+}
+
+#[test]
+fn a_store_without_space_rebuilds_its_index_while_pruning_advances_through_the_gap() {
+    let (history, disk) = (generate_pruned_history(6, SHAPE), MemoryFileSystem::new(6));
+    open_node(&disk, &history).sync_through(CheckpointNumber(120)).unwrap();
+    for path in list_runs(&disk).into_iter().chain([find_base_path(&disk)]) {
+        disk.corrupt_file(&path, Corruption::Delete).unwrap();
+    }
+    let mut node = open_node(&disk, &history);
+    for last in (123..=200).step_by(SHAPE.window_length) {
+        disk.set_capacity(disk.get_used_bytes() + (32 << 10));
+        node.sync_through(CheckpointNumber(last)).unwrap();
+        node.scrub_and_repair(1).unwrap();
+        node.count_unavailable_reads();
+    }
+    assert_eq!(node.writer.count_damaged_items(), 0);
+    node.assert_all_reads_correct();
+}
