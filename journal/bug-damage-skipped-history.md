@@ -13,3 +13,8 @@ and answered 410 for what it had held.
 `crates/simulator/tests/sync/disks.rs`.
 
 **Cost.** None.
+
+**A remainder**, found by another independent tester (a model). A mirror measured its outage from where damage had ended its
+replay, so it could skip after an outage shorter than `retention_s`. It now measures from the last committed checkpoint, and
+dates that by the index if its manifest is lost too. The tests are `damage_after_the_newest_snapshot_does_not_count_as_an_outage`
+and `the_index_dates_a_history_whose_snapshots_and_manifests_are_lost`.

@@ -33,5 +33,8 @@ damaged, and a start replays from an earlier one or from genesis.
 **The remainder.** A second tester (a model) showed that a pruned mirror with no other snapshot started empty, as it did on
 the old release. Its disk holds no certified hash of page 0. It now loads such a snapshot if the balances sum to the supply,
 which reveals any damage to one balance, and has no watermark until a complete root confirms the state. The first checkpoint
-after the upgrade has one. If that root differs, the node discards the snapshot and exits once. Until then exports still
-refuse the snapshot. Two tests in `cli/tests/cli/legacy_root.rs` cover the intact file and both kinds of damage.
+after the upgrade has one. If that root differs, the node discards the snapshot and exits once. Two tests in `cli/tests/cli/legacy_root.rs` cover the intact file and both kinds of damage.
+
+**Still open.** Exports start only from a snapshot with a complete root, so they never reach that mirror's earlier history,
+although its HTTP reads do. They would have to revert from a later snapshot, which was not tried.
+`pruned_mirror_exports_the_history_that_has_only_legacy_snapshots` is expected to fail.

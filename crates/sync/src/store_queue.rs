@@ -27,6 +27,8 @@ pub(crate) struct StoreQueue {
     pub write_ahead_limit: Option<u64>,
     /// Whether an earlier process stored checkpoints.
     pub is_store_used: bool,
+    /// The timestamp of the last of those checkpoints.
+    pub held_timestamp_ms: u64,
     retry_at: Duration,
     commit_at: Option<Duration>,
     uncommitted_bytes: usize,

@@ -140,3 +140,13 @@ fn balances_that_a_legacy_root_omits_are_withheld_until_a_complete_root_confirms
         assert_eq!(open_node_store(PRUNED_MIRROR).1.get_stored_through().0 > 28, is_intact);
     }
 }
+
+#[test]
+#[should_panic(expected = "holds no history before")]
+fn pruned_mirror_exports_the_history_that_has_only_legacy_snapshots() {
+    let processes = extract_legacy_root_data();
+    keep_only_legacy_snapshot(&processes, [0; 3]);
+    let mut command =
+        create_command("export updates mirror-1/data --from 13 --genesis genesis.json");
+    run_command(command.current_dir(&processes.directory)).unwrap();
+}

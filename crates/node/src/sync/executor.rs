@@ -41,7 +41,7 @@ impl SyncExecutor {
         let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
         machine.set_write_ahead_limit(writer.get_write_ahead_limit());
         machine.set_history_complete(writer.is_history_complete());
-        machine.set_store_used(writer.has_held_checkpoints());
+        machine.set_store_used(writer.has_held_checkpoints(), writer.get_held_timestamp_ms());
         machine.set_pruned_through(store.get_pruned_through());
         if let Some(certificate) = read_newest_certificate(&store, &committee) {
             machine.record_stored_certificate(&certificate);

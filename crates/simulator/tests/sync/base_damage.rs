@@ -88,3 +88,20 @@ fn a_mirror_that_forgot_its_base_does_not_fill_its_volume_with_expired_history()
     cluster.start_node(MIRROR);
     cluster.wait_until_current(MIRROR, 120 * SECOND);
 }
+
+#[test]
+fn damage_after_the_newest_snapshot_does_not_count_as_an_outage() {
+    // The mirror holds 50 s of history and no snapshot, and misses 50 s.
+    let mut cluster = Cluster::start(7, 4, 1);
+    cluster.run_load(200, 4);
+    cluster.stop_node(MIRROR);
+    cluster.run_load(200, 4);
+    assert!(cluster.get_process(authority(0)).store.read_snapshot_offer().unwrap().is_some());
+    let replica = cluster.get_replica(MIRROR);
+    (replica.starts_from_snapshot, replica.retention_ms) = (true, Some(55_000));
+    let file = replica.disk.open_file("chunks/000000000000.chunks", OpenMode::Write).unwrap();
+    file.write_at(2 * 4096, b"damage").unwrap();
+    cluster.start_node(MIRROR);
+    cluster.wait_until_current(MIRROR, 30 * SECOND);
+    assert!(cluster.get_status(MIRROR).oldest_checkpoint <= Some(CheckpointNumber(200)));
+}

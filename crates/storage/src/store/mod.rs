@@ -82,6 +82,14 @@ struct Shared {
 }
 
 impl Shared {
+    /// Dates the end of the files by the manifest of `last`, or by the index if that is damaged.
+    fn find_end_timestamp(&self, last: CheckpointNumber) -> Result<u64> {
+        match self.manifests.read_entry(last)? {
+            Some(entry) => Ok(entry.manifest.header.timestamp_ms),
+            None => self.run_files.find_max_timestamp(),
+        }
+    }
+
     fn sync_logs(&self) -> Result<()> {
         self.chunks.sync()?;
         self.manifests.sync()?;

@@ -23,11 +23,9 @@ pub(super) fn is_history_retained(
     base: &CheckpointHeader,
     snapshot: &CheckpointHeader,
 ) -> Result<bool> {
-    let (shared, mut timestamp_ms) = (&reader.shared, base.timestamp_ms);
+    let shared = &reader.shared;
     let last = shared.manifests.find_last_certified(base.number)?;
-    if let Some(entry) = shared.manifests.read_entry(last)? {
-        timestamp_ms = entry.manifest.header.timestamp_ms;
-    }
+    let timestamp_ms = shared.find_end_timestamp(last)?.max(base.timestamp_ms);
     let is_expired =
         |retention_ms: u64| timestamp_ms.saturating_add(retention_ms) < snapshot.timestamp_ms;
     Ok(base.number < snapshot.number && !shared.options.retention_ms.is_some_and(is_expired))

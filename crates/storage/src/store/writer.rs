@@ -64,6 +64,8 @@ pub struct StoreWriter {
     previously_committed: CheckpointNumber,
     /// The base of the files on disk, while the store counts as empty for lack of a state.
     pub(super) stateless_base: Option<CheckpointHeader>,
+    /// The timestamp of `previously_committed` if damage ended the replay before it, or else 0.
+    lost_timestamp_ms: u64,
     completeness: CompletenessCheck,
     /// Whether the start loaded a snapshot with a legacy root, and no complete root has followed.
     is_state_unconfirmed: bool,
@@ -82,6 +84,7 @@ impl StoreWriter {
         Self {
             previously_committed: marker.committed_through,
             stateless_base: None,
+            lost_timestamp_ms: 0,
             completeness: CompletenessCheck::new(replay.header),
             is_state_unconfirmed: replay.state.has_legacy_root(),
             sealed: replay.header,
@@ -111,6 +114,10 @@ impl StoreWriter {
             self.commit_while(Self::is_waiting_for_commit)?;
         }
         self.commit_while(Self::has_uncommitted)?;
+        let last = self.previously_committed.min(self.reader.get_manifests_through());
+        if last > self.reader.get_stored_through() {
+            self.lost_timestamp_ms = self.reader.shared.find_end_timestamp(last)?;
+        }
         self.completeness.run_initial_steps(&self.reader)?;
         self.damaged_run_count = self.reader.get_index().count_damaged_runs();
         self.get_marker().write_file(&self.reader.shared.directory)
@@ -137,6 +144,11 @@ impl StoreWriter {
     pub fn has_held_checkpoints(&self) -> bool {
         let last = self.previously_committed.max(self.reader.get_manifests_through());
         last != CheckpointNumber::GENESIS && self.stateless_base.is_none()
+    }
+
+    /// Returns the timestamp of the last checkpoint that the store holds, or held before damage.
+    pub fn get_held_timestamp_ms(&self) -> u64 {
+        self.lost_timestamp_ms.max(self.reader.get_stored_header().timestamp_ms)
     }
 
     /// Counts the items of [`StoreReader::list_damage`], those whose repair is not yet durable, and

@@ -270,3 +270,17 @@ fn a_store_without_space_rebuilds_its_index_while_pruning_advances_through_the_g
     assert_eq!(node.writer.count_damaged_items(), 0);
     node.assert_all_reads_correct();
 }
+
+#[test]
+fn the_index_dates_a_history_whose_snapshots_and_manifests_are_lost() {
+    let (mut history, disk) = (History::generate(4, SHAPE), MemoryFileSystem::new(4));
+    let base = start_from_snapshot(&disk, &history);
+    corrupt_all_snapshots(&disk, Corruption::Delete);
+    disk.corrupt_file("manifests/000000000000.manifests", Corruption::Delete).unwrap();
+    let snapshot = create_snapshot(&history, 130);
+    let base_ms = history.get_checkpoint(base).manifest.header.timestamp_ms;
+    history.retention_ms = Some(snapshot.header().timestamp_ms - base_ms);
+    let mut node = open_node(&disk, &history);
+    node.writer.install_snapshot(&snapshot).unwrap();
+    assert_eq!(node.reader.get_pruned_through(), base);
+}

@@ -28,9 +28,10 @@ impl SyncMachine {
         self.advance_snapshot();
     }
 
-    /// A used store is not empty, even if damage keeps it at genesis. Call it before
-    /// [`Self::start_from_snapshot`].
-    pub fn set_store_used(&mut self, is_used: bool) {
+    /// A used store is not empty, even if damage keeps it at genesis, and its outage began no earlier
+    /// than `held_timestamp_ms`. Call it before [`Self::start_from_snapshot`].
+    pub fn set_store_used(&mut self, is_used: bool, held_timestamp_ms: u64) {
+        self.store_queue.held_timestamp_ms = held_timestamp_ms;
         self.store_queue.is_store_used = is_used;
     }
 
@@ -121,7 +122,8 @@ impl SyncMachine {
         let Some(policy) = &mut self.snapshot_policy else { return };
         let min_timestamp_ms = match policy.retention {
             _ if stored.number == CheckpointNumber::GENESIS && !self.store_queue.is_store_used => 0,
-            Some(retention) => stored.timestamp_ms.saturating_add(retention.as_millis() as u64 + 1),
+            Some(retention) => (stored.timestamp_ms.max(self.store_queue.held_timestamp_ms))
+                .saturating_add(retention.as_millis() as u64 + 1),
             None => return,
         };
         // Writes that were queued before the search can still advance the store.

@@ -210,6 +210,13 @@ impl RunFiles {
         Ok(())
     }
 
+    /// Returns the latest timestamp that the name of a file states, or 0.
+    pub(crate) fn find_max_timestamp(&self) -> Result<u64> {
+        let names = self.directory.list_directory(DIRECTORY)?;
+        let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
+        Ok(spans.map(|span| span.max_timestamp_ms).max().unwrap_or(0))
+    }
+
     pub(crate) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {
         *self.removed_through.lock() = base;
         let names = self.directory.list_directory(DIRECTORY)?;
