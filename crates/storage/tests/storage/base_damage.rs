@@ -227,8 +227,8 @@ fn the_index_is_rebuilt_although_the_genesis_balances_are_unreadable() {
 fn a_store_that_forgot_a_base_which_has_just_expired_prunes_through_it_again() {
     let disk = MemoryFileSystem::new(1);
     let (mut history, base) = prune_once(&disk);
-    let [base_ms, stored_ms] = [base, CheckpointNumber(100)]
-        .map(|number| history.get_checkpoint(number).manifest.header.timestamp_ms);
+    let base_ms = history.get_checkpoint(base).manifest.header.timestamp_ms;
+    let stored_ms = open_node(&disk, &history).reader.get_stored_header().timestamp_ms;
     history.retention_ms = Some(stored_ms - base_ms - 1);
     for path in [&find_base_path(&disk), "committed"] {
         disk.corrupt_file(path, Corruption::Delete).unwrap();
