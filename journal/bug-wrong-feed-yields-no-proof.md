@@ -19,7 +19,8 @@ Rejected by argument: fetching the commitment after a failed sketch, which needs
 and sending every digest, which adds 6% to the feed.
 
 **Tests.** `simulator/tests/sync/feed_frames.rs`. Junk no longer reaches a guess, so three tests needed another cause for a failed sketch, with
-the same limits. Two in `fallback.rs` publish updates that are ordered but not admitted. `reconciliation-blowup` uses the new behavior `junk_sketches`.
+the same limits. Two in `fallback.rs` publish updates that are ordered but not admitted. `reconciliation-blowup` uses the new behavior `junk_sketches`,
+which a simulated test covers. The scenario itself has since run only on a machine that carried a tenth of its load, where it missed every target.
 
 **Cost.** The encoding of frames changed. A batch grows by 34 bytes, and by 36 for each omitted update. A mirror hashes each update once more,
 instead of the whole frame.

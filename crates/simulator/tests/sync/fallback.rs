@@ -96,6 +96,17 @@ fn junk_root_that_delays_its_replies_is_replaced_without_a_stall() {
 }
 
 #[test]
+fn junk_sketches_make_the_largest_sketch_fail_without_a_stall() {
+    let mut cluster = start_with_edge_zone(5);
+    measure_longest_pause(&mut cluster, 9, false);
+    cluster.set_fault([ROOT], Fault::JunkSketches);
+    let pause = measure_longest_pause(&mut cluster, 5, false);
+    assert!(pause <= CHECKPOINT_INTERVAL + 6 * ROUND_TRIP, "paused for {pause:?}");
+    let counters = cluster.get_counters(MIRROR);
+    assert_eq!((counters.largest_sketches_failed, counters.feed_parents_replaced), (2, 1));
+}
+
+#[test]
 fn parent_with_wrong_updates_or_sketches_is_replaced_after_three_checkpoints() {
     for (fault, junk_count) in [(None, 990), (Some(Fault::BadSketch), 0)] {
         let mut cluster = Cluster::start_with_feed(6, 1);

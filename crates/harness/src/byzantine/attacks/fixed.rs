@@ -11,6 +11,7 @@ use quorumsync_types::{
     SignedClaim, SyncMessage, Update, UpdateDigest, testing::TestLedger,
 };
 
+use super::sketches::JunkSketches;
 use crate::byzantine::attack::{Attack, Outgoing};
 use crate::byzantine::context::Context;
 
@@ -31,6 +32,11 @@ impl Attack for FaultSwitch {
         mut outgoing: Outgoing,
     ) -> Option<Outgoing> {
         if let Some(fault) = *self.0.lock().expect("no holder of the lock panics") {
+            if fault == Fault::JunkSketches {
+                let forgeries =
+                    JunkSketches { rate_multiple: 2.2 }.forge_outbound(context, &outgoing);
+                return forgeries.map_or(Some(outgoing), |mut forgeries| forgeries.pop());
+            }
             outgoing.delay +=
                 fault.alter_message(&mut outgoing.message, &context.identity, &context.ledger)?;
         }
@@ -81,6 +87,8 @@ pub enum Fault {
     ForgeFeed,
     /// As a root, replaces each update of the feed with this many uncertified ones.
     JunkFeed(u8),
+    /// The behavior `junk_sketches`, as `scenarios/reconciliation-blowup.toml` sets it.
+    JunkSketches,
 }
 
 impl Fault {
