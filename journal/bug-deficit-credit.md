@@ -12,3 +12,6 @@ further one counts as 250 ms.
 **Tests.** `deliveries_that_trail_frequent_checkpoints_cause_a_deficit` and `frozen_certified_time_does_not_inflate_the_ledger_rate`.
 
 **Cost.** The first 80 frozen checkpoints still raise the rate by a third.
+
+**The detection of frozen time never fired.** A later tester (a model) read that each timestamp exceeds its parent's by at least 1 ms, while the
+fix and its test assumed equal ones. A step of 1 ms now counts as frozen, and the test uses it.

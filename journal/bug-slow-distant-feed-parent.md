@@ -5,12 +5,15 @@
 **Cause.** They had subscribed across zones, where loss limits one TCP connection to less than the ledger's rate. A lagging mirror blames a late
 feed on its own downloads, so it never scored the parent, and its downloads yielded to that feed.
 
-**Fix.** A lagging mirror that waits or yields leaves a parent in another zone once it is 2 s of the ledger short of 1.1 times its rate, provided
-that a peer in its zone has a free slot. The failure of an authority in another zone no longer ends the preference for the mirror's own.
+**Fix.** A lagging mirror leaves a parent in another zone once it has waited for its feed or yielded to it for 1.8 s, provided that a peer in its zone
+has a free slot. The failure of an authority in another zone no longer ends the preference for the mirror's own.
 
-**What failed.** Applying the rule to every parent left 21 to 24 of 24 mirrors behind in seeds 4, 24, 37 and 65, and 14 to 24 with a pace of 0.9.
-In a chain of thin links one late relay makes all below it late, and they all left at once.
+**What failed.** Applying the rule to every parent left 21 to 24 of 24 mirrors behind in seeds 4, 24, 37 and 65. In a chain of thin links one late
+relay makes all below it late, and they all left at once.
+
+Leaving only below 1.1 times the ledger's pace let a mirror of seed 65 hover at a lag of 5 to 11 for good. That showed only once the pace was measured
+in certified time: the herd simulator's chunks hold far fewer bytes than they stand for, so there any rate of useful bytes is near zero.
 
 **Test.** `mirrors_leave_distant_parents_whose_connections_cannot_carry_the_feed`.
 
-**Cost.** Duplicates in seed 186 rose from 2.7% to 4.4%.
+**Cost.** Duplicates in seed 186 rose from 2.7% to about 4%.

@@ -283,7 +283,6 @@ fn mirrors_recover_on_thin_links_with_long_paths() {
 }
 
 #[test]
-#[should_panic(expected = "mirrors stay behind")]
 fn herd_recovers_although_paths_between_zones_are_long_and_lossy() {
     assert_recovery(&OverloadCase::generate(182).simulate());
 }

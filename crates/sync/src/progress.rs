@@ -21,7 +21,7 @@ pub(crate) enum Mode {
     Live,
     /// Behind, but within the feed horizon: the feed supplies new checkpoints while the gap closes.
     Recovering,
-    /// Without a feed, until the replica is within a quarter of the horizon.
+    /// Without a feed, until the replica is within a quarter of the horizon, or three at the largest deficit.
     CatchingUp,
 }
 
@@ -45,7 +45,7 @@ pub(crate) struct Progress {
     ledger_growth: [Meter; 3],
     /// The verified certified time, continued at the nominal pace wherever that was frozen.
     ledger_time: Duration,
-    /// The verified checkpoints since certified time last advanced.
+    /// The verified checkpoints since certified time last advanced by more than the minimum.
     frozen_count: u64,
     /// The certified time by which deliveries trail the required pace. Only waiting for peers adds to it.
     deficit: Duration,
@@ -90,9 +90,11 @@ impl Progress {
     pub fn raise_target(&mut self, number: CheckpointNumber) {
         self.target = self.target.max(number);
         let lag = self.target.0 - self.get_base().number.0;
+        // Chunks alone may never close the gap, and a feed does not count against a server's budget.
+        let max_lag = TUNING.feed_horizon / 4 * if self.is_deficit_at_cap() { 3 } else { 1 };
         self.mode = match self.mode {
             _ if lag <= RECENT_CHECKPOINT_COUNT && self.snapshot.is_none() => Mode::Live,
-            Mode::CatchingUp if lag > TUNING.feed_horizon / 4 => Mode::CatchingUp,
+            Mode::CatchingUp if lag > max_lag => Mode::CatchingUp,
             _ if lag <= TUNING.feed_horizon + self.prefetched.len() as u64 => Mode::Recovering,
             _ => Mode::CatchingUp,
         };
@@ -105,7 +107,9 @@ impl Progress {
         let checkpoint_count = header.number.0 - self.verified.number.0;
         let nominal_span = CUT_INTERVAL * checkpoint_count as u32;
         let span_ms = header.timestamp_ms.saturating_sub(self.verified.timestamp_ms);
-        self.frozen_count = if span_ms == 0 { self.frozen_count + checkpoint_count } else { 0 };
+        // A timestamp exceeds its parent's by at least 1 ms.
+        self.frozen_count =
+            if span_ms <= checkpoint_count { self.frozen_count + checkpoint_count } else { 0 };
         // Faulty leaders can hold the time back too, but not for this many checkpoints in a row.
         let is_frozen = self.frozen_count > TUNING.feed_horizon;
         let span = if is_frozen { nominal_span } else { Duration::from_millis(span_ms) };
@@ -186,9 +190,14 @@ impl Progress {
         (self.get_ledger_rate() * CUT_INTERVAL.as_secs_f64()) as usize
     }
 
+    /// Returns the certified time that recent deliveries cover in each second.
+    pub fn measure_pace(&self, now: Duration) -> f64 {
+        self.delivered_time.get_rate(now)
+    }
+
     /// Extrapolates the recent gain on the ledger, if there is any.
     pub fn estimate_time_left_s(&self, now: Duration) -> Option<u64> {
-        let gain = self.delivered_time.get_rate(now) - 1.0;
+        let gain = self.measure_pace(now) - 1.0;
         let interval = self.compute_mean_interval().min(CUT_INTERVAL);
         let lag_s = (self.target.0 - self.stored.number.0) as f64 * interval.as_secs_f64();
         (self.is_lagging() && gain > 0.0).then(|| (lag_s / gain).ceil() as u64)
@@ -254,7 +263,7 @@ mod tests {
         let mut progress = Progress::new(TestLedger::new(1, 1, 2).genesis.to_header());
         verify_checkpoints(&mut progress, 1000, 250);
         for index in 0..2000 {
-            verify_checkpoints(&mut progress, 1, 0);
+            verify_checkpoints(&mut progress, 1, 1);
             let rate = progress.get_ledger_rate();
             assert!((3900.0..6000.0).contains(&rate), "{rate} B/s at frozen checkpoint {index}");
         }

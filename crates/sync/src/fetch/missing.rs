@@ -40,6 +40,10 @@ impl MissingChunks {
         self.chunks.is_empty()
     }
 
+    pub(super) fn count_chunks(&self) -> usize {
+        self.chunks.len()
+    }
+
     pub fn contains(&self, position: ChunkPosition) -> bool {
         self.chunks.contains_key(&position)
     }

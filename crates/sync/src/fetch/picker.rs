@@ -29,6 +29,10 @@ use crate::{
     tuning::TUNING,
 };
 
+/// A source in another zone may be slower than an authority in this one by this share of the time
+/// that all missing chunks need.
+const MAX_DELAY_SHARE: f64 = 0.15;
+
 /// This replica and those of its peers that would import the same chunks from one class.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Importers {
@@ -117,6 +121,9 @@ impl Picker {
             .filter(|peer| requests.get_source(peer.id, Lane::Bulk).is_responsive(now))
             .map(|peer| (peer, Class::new(peer, &state.progress)))
             .collect();
+        if state.progress.is_lagging() {
+            remove_slow_remote_sources(state, requests, missing, &mut sources);
+        }
         let is_parent = |&(peer, _): &(&Peer, Class)| {
             Some(peer.id) == self.limit.and_then(|limit| limit.source)
                 && is_recent(peer.stored_through, state.progress.stored.number)
@@ -424,6 +431,32 @@ impl Round<'_> {
         });
         candidates.min().map(|(due_at, _, position)| (position, due_at))
     }
+}
+
+/// Removes the sources in other zones that are too slow for the remaining backlog. The store could
+/// otherwise never come closer to the head than their latency.
+fn remove_slow_remote_sources(
+    state: &State,
+    requests: &RequestTable,
+    missing: &MissingChunks,
+    sources: &mut Vec<(&Peer, Class)>,
+) {
+    let progress = &state.progress;
+    let measure_latency = |peer: &Peer| {
+        requests.get_source(peer.id, Lane::Bulk).estimator.estimate_duration(REQUEST_UNIT_BYTES)
+    };
+    let authorities = sources.iter().filter(|(peer, _)| peer.id.is_authority() && peer.is_in_zone);
+    let Some(latency) = authorities.filter_map(|(peer, _)| measure_latency(peer)).min() else {
+        return;
+    };
+    let byte_count = missing.count_chunks() as u64 * progress.compute_mean_chunk_bytes();
+    let rate = progress.get_ledger_rate() * progress.measure_pace(state.now()).max(1.0);
+    let max_latency_s = (latency + TUNING.short_period).as_secs_f64()
+        + byte_count as f64 / rate.max(1.0) * MAX_DELAY_SHARE;
+    sources.retain(|(peer, _)| {
+        peer.is_in_zone
+            || measure_latency(peer).is_none_or(|latency| latency.as_secs_f64() <= max_latency_s)
+    });
 }
 
 pub(super) fn count_importers(own_id: NodeId, peers: impl Iterator<Item = NodeId>) -> Importers {

@@ -147,7 +147,8 @@ impl SyncMachine {
 
         let is_held_back =
             accepts_chunks && (limit.is_some() || self.timers.is_running(Timer::Admission));
-        if self.parent_pace.review_parent(&self.state, self.subscription.parent(), is_held_back) {
+        if self.parent_timeout.review_parent(&self.state, self.subscription.parent(), is_held_back)
+        {
             self.subscription.replace_parent(&self.state, &mut self.events);
         }
 

@@ -27,8 +27,8 @@ use crate::{
     freshness::Freshness,
     late_claims::LateClaims,
     live::{
-        FeedCongestion, FeedDelay, FeedPool, FeedRelay, IncompleteGuesses, ParentPace, Reconciler,
-        Subscription,
+        FeedCongestion, FeedDelay, FeedPool, FeedRelay, IncompleteGuesses, ParentTimeout,
+        Reconciler, Subscription,
     },
     peers::{Directory, Discovery, PeerTable, Poller, register_with},
     progress::{Mode, Progress},
@@ -66,7 +66,7 @@ pub struct SyncMachine {
     incomplete: IncompleteGuesses,
     feed_congestion: FeedCongestion,
     feed_delay: FeedDelay,
-    parent_pace: ParentPace,
+    parent_timeout: ParentTimeout,
 
     /// Verified checkpoints that await admission, in order, each with the time of its verification.
     backlog: VecDeque<(CertifiedCheckpoint, Duration)>,
@@ -107,7 +107,7 @@ impl SyncMachine {
             incomplete: IncompleteGuesses::default(),
             feed_congestion: FeedCongestion::default(),
             feed_delay: FeedDelay::default(),
-            parent_pace: ParentPace::default(),
+            parent_timeout: ParentTimeout::default(),
             backlog: VecDeque::new(),
             fetcher: Fetcher::new(fork_rng()),
             repairer: Repairer::default(),

@@ -1,4 +1,4 @@
-//! Detects a feed parent in another zone with which a lagging mirror does not gain.
+//! Limits how long a feed parent in another zone holds a lagging mirror back.
 //!
 //! Such a mirror waits for a late feed and yields to it, since its own downloads may be the cause. But
 //! one connection between zones may carry less than the ledger, and then the feed is late for good.
@@ -10,19 +10,17 @@ use quorumsync_types::NodeId;
 
 use crate::{peers::Peer, state::State};
 
-/// A multiple of the ledger's rate. It is below the required pace, which thin links do not reach.
-const MIN_PACE: f64 = 1.1;
-const MAX_SHORTFALL: Duration = Duration::from_secs(2);
+const MAX_HELD_BACK_TIME: Duration = Duration::from_millis(1_800);
 
 #[derive(Debug, Default)]
-pub(crate) struct ParentPace {
+pub(crate) struct ParentTimeout {
     parent: Option<NodeId>,
-    /// The seconds of the ledger by which deliveries trail [`MIN_PACE`].
-    shortfall_s: f64,
+    /// Since the mirror began to lag with this parent.
+    held_back_time: Duration,
     updated_at: Duration,
 }
 
-impl ParentPace {
+impl ParentTimeout {
     /// Returns whether `parent` is to be replaced, which takes a free slot in the zone. `is_held_back`
     /// tells whether the mirror now waits for its feed or yields to it.
     pub fn review_parent(
@@ -31,21 +29,16 @@ impl ParentPace {
         parent: Option<NodeId>,
         is_held_back: bool,
     ) -> bool {
-        let (now, progress) = (state.now(), &state.progress);
-        let elapsed = now - mem::replace(&mut self.updated_at, now);
-        if mem::replace(&mut self.parent, parent) != parent || !progress.is_lagging() {
-            self.shortfall_s = 0.0;
+        let elapsed = state.now() - mem::replace(&mut self.updated_at, state.now());
+        if mem::replace(&mut self.parent, parent) != parent || !state.progress.is_lagging() {
+            self.held_back_time = Duration::ZERO;
             return false;
         }
-        let pace = progress.useful_bytes.get_rate(now) / progress.get_ledger_rate().max(1.0);
-        if is_held_back || pace > MIN_PACE {
-            self.shortfall_s =
-                (self.shortfall_s + (MIN_PACE - pace) * elapsed.as_secs_f64()).max(0.0);
-        }
+        self.held_back_time += elapsed * u32::from(is_held_back);
         let is_alternative = |peer: &Peer| {
             peer.is_in_zone && peer.feed_offer.is_some_and(|offer| offer.has_free_slot())
         };
-        self.shortfall_s > MAX_SHORTFALL.as_secs_f64()
+        self.held_back_time > MAX_HELD_BACK_TIME
             && parent.and_then(|id| state.peers.get(id)).is_some_and(|peer| !peer.is_in_zone)
             && state.list_usable_peers().any(is_alternative)
     }

@@ -1,0 +1,16 @@
+# A herd never reached its feed when the paths between zones were long and lossy
+
+**Found by** the simulator's sweep, in seed 182: 1% loss on paths of 1 s, and two zones whose one authority serves 1.25 times the ledger's rate.
+All 24 mirrors stayed 35 to 140 checkpoints behind.
+
+**Causes.** A chunk from another zone took 10 to 25 s, yet every responsive source got one. So the store stayed that far from the head,
+and a mirror subscribes only at a lag of 20. Without those sources the authority's budget left almost no gain, although its feed is
+outside that budget.
+
+**Fix.** A source in another zone is skipped once its latency is too long for the remaining backlog. A mirror whose deficit is at the cap subscribes at a lag of 60.
+
+**What failed.** The first rule alone recovered only the zone with two authorities.
+
+**Test.** `herd_recovers_although_paths_between_zones_are_long_and_lossy`.
+
+**Cost.** The last chunks of such a catch-up come from the zone's authorities.
