@@ -13,8 +13,8 @@ minimum rate: 800 ms for each chunk before it, at one neighbor after another.
 are excluded, and so is a relay with a narrow uplink. Earlier attempts had changed whom the requester asks; see
 [bug-uploads-starve-feed.md](bug-uploads-starve-feed.md).
 
-**Test.** The same, with its seed and limits. Other seeds were run only with a first version, which also exempted requests at an open
-window: seeds 6 and 8 passed, and seed 7 answered 99.93%. With that version `burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu`
+**Test.** The same, with its seed and limits. Seeds 2 to 8 answer every read too. A first version also exempted requests at an open
+window, and seed 7 answered 99.93%. With that version `burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu`
 failed by chance. All mirrors had recovered after 2 s, but one received no read for 4.5 s, and a mirror counts as current only at its next read.
 
 **Cost.** A mirror may upload one ledger rate more than its window allows. Peers that use that up leave the others with the old behavior.
