@@ -286,3 +286,9 @@ fn mirrors_recover_on_thin_links_with_long_paths() {
 fn herd_recovers_although_paths_between_zones_are_long_and_lossy() {
     assert_recovery(&OverloadCase::generate(182).simulate());
 }
+
+#[test]
+#[should_panic(expected = "mirrors stay behind")]
+fn sweep_seed_323_ends_with_every_mirror_current() {
+    assert_recovery(&OverloadCase::generate(323).simulate());
+}
