@@ -11,3 +11,6 @@ ten overlapping windows filled the link. Besides, a late push was taken for a tr
 **Test.** `mirror_on_a_slow_link_catches_up_while_empty_checkpoints_continue`. Without the fix its lag returns to over 200.
 
 **Cost.** If the pending window is withheld, the next request waits until it is overdue.
+
+**What remains.** An independent tester (a model) saw the mirror hold every chunk after 87 s, and then stay 7 to 17 checkpoints behind on a
+full link for the remaining minute of two runs. The test sends no reads and allows that lag. Late pushes may still be fetched again as windows.
