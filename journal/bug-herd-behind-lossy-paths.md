@@ -14,3 +14,9 @@ outside that budget.
 **Test.** `herd_recovers_although_paths_between_zones_are_long_and_lossy`.
 
 **Cost.** The last chunks of such a catch-up come from the zone's authorities.
+
+**The fix let one authority exclude every remote source.** A code review (by a model) found that any authority that claims the zone set the
+latency limit, and that a skipped source is never measured again. One that served four checkpoints quickly and then froze its height stopped the
+download for good. Now that authority must offer the oldest missing chunk, and at the deficit's cap no authority is skipped. The tests are
+`fast_authority_with_a_frozen_height_does_not_exclude_slow_remote_sources` and `authority_below_the_required_pace_does_not_exclude_slower_remote_authorities`.
+A faulty authority that offers everything can still exclude slow remote mirrors, and until the deficit reaches its cap slow remote authorities too.

@@ -23,6 +23,7 @@ mod peer_delays;
 mod proof_sizes;
 mod random;
 mod range;
+mod remote_sources;
 mod replica;
 mod resumption;
 mod retention;

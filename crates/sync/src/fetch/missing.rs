@@ -67,6 +67,10 @@ impl MissingChunks {
         self.chunks.get(&position)
     }
 
+    pub(super) fn get_oldest(&self) -> Option<ChunkPosition> {
+        self.chunks.keys().next().copied()
+    }
+
     pub(super) fn get_newest(&self) -> Option<ChunkPosition> {
         self.chunks.keys().next_back().copied()
     }

@@ -434,7 +434,8 @@ impl Round<'_> {
 }
 
 /// Removes the sources in other zones that are too slow for the remaining backlog. The store could
-/// otherwise never come closer to the head than their latency.
+/// otherwise never come closer to the head than their latency. The zone's authority may be faulty, so it
+/// must offer the oldest missing chunk, and at the deficit's cap no authority is removed.
 fn remove_slow_remote_sources(
     state: &State,
     requests: &RequestTable,
@@ -445,7 +446,9 @@ fn remove_slow_remote_sources(
     let measure_latency = |peer: &Peer| {
         requests.get_source(peer.id, Lane::Bulk).estimator.estimate_duration(REQUEST_UNIT_BYTES)
     };
-    let authorities = sources.iter().filter(|(peer, _)| peer.id.is_authority() && peer.is_in_zone);
+    let Some(oldest) = missing.get_oldest() else { return };
+    let authorities = (sources.iter())
+        .filter(|(peer, _)| peer.id.is_authority() && peer.is_in_zone && peer.has_chunk(oldest));
     let Some(latency) = authorities.filter_map(|(peer, _)| measure_latency(peer)).min() else {
         return;
     };
@@ -455,6 +458,7 @@ fn remove_slow_remote_sources(
         + byte_count as f64 / rate.max(1.0) * MAX_DELAY_SHARE;
     sources.retain(|(peer, _)| {
         peer.is_in_zone
+            || peer.id.is_authority() && progress.is_deficit_at_cap()
             || measure_latency(peer).is_none_or(|latency| latency.as_secs_f64() <= max_latency_s)
     });
 }
