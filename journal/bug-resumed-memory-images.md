@@ -36,6 +36,11 @@ Counting checks would not do, because one reset of a large committee can repeat 
 nonces (not built) would trust images that have yet to notice, and would not help when all connections are reset.
 The case with resets now gives 86 checkpoints, against 116 without them.
 
+A code review (by a model) found that the limit for outages also let images from an outage of flapping links skip the wait for 60 s, with
+correct clocks. A process in an outage runs its retry timer and an image does not, so a gap of over 3 s between two retries, on either clock,
+now ends the shared wait. Comparing the two clocks (not built) would miss a stopped process or a suspended machine, where both advance.
+`image_from_an_outage_of_flapping_links_waits_again` tests it. Under flapping links, such a pause costs the waits of a new series.
+
 An authority that has lost more than f connections also neither votes nor answers probes until old ones confirm it. It used to do both
 for up to 10 s, although it reported that it was not ready.
 
@@ -46,7 +51,7 @@ So it does after each reset of a needed authority's connections, unless resets a
 and stay silent, it casts no vote for 10 s.
 
 **What remains.** Until more than f of its connections fail, an image has the same memory and inputs as the original had, so it can report that it is ready for
-up to 10 s. Images from the midst of continual resets, whose clocks both stopped, have the inputs of one more reset, and skip the wait as that must.
+up to 10 s. Images from the midst of continual resets, whose clocks both show a pause of at most 3 s, have the inputs of one more reset, and skip the wait as that must.
 A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has its old
 watermark, and [its old probe](bug-bounded-read-after-missed-pause.md).
 `memory_image_answers_no_probe_before_its_connections_fail` is the expected failure.

@@ -14,6 +14,9 @@ const STALE_DISK_TIMEOUT_FACTOR: u32 = 4;
 const MAX_SERIES_UPTIME: Duration = Duration::from_secs(10);
 /// The longest time between the quorums of two checks of a series, which includes the outage.
 const MAX_SERIES_INTERVAL: Duration = Duration::from_secs(60);
+/// The longest time between two inputs within a series. A running process has its retry timer
+/// during an outage too, and a stored memory image has none.
+const MAX_SERIES_PAUSE: Duration = CERTIFICATE_TIMEOUT;
 
 pub(crate) struct CertificateWait {
     timeout: Duration,
@@ -24,11 +27,15 @@ pub(crate) struct CertificateWait {
     series: Option<CheckSeries>,
 }
 
-/// Repeated start checks that follow each other closely. Its times are those of their quorums.
+/// Repeated start checks that follow each other closely.
 #[derive(Clone, Copy)]
 struct CheckSeries {
+    /// The time of the first check's quorum.
     first_time: Duration,
+    /// The time of the last check's quorum.
     last_time: Now,
+    /// When the process was last known to run.
+    last_tick_time: Now,
 }
 
 impl CertificateWait {
@@ -44,6 +51,13 @@ impl CertificateWait {
         if std::mem::take(&mut self.is_started) {
             self.expire_series(now, MAX_SERIES_UPTIME);
         }
+    }
+
+    /// Ends the series if the process was paused. Call it well within each [`MAX_SERIES_PAUSE`].
+    pub fn record_tick(&mut self, now: Now) {
+        self.series.take_if(|series| {
+            measure_age(std::mem::replace(&mut series.last_tick_time, now), now) > MAX_SERIES_PAUSE
+        });
     }
 
     /// Starts the wait of the current check, unless it has one.
@@ -66,18 +80,21 @@ impl CertificateWait {
     /// Returns whether a path keeps resetting connections, so that further waits would keep the
     /// authority from voting. One reset does not show that, although it may repeat several checks.
     fn extend_series(&mut self, now: Now) -> bool {
+        self.record_tick(now);
         self.expire_series(now, MAX_SERIES_INTERVAL);
         let series = self.series;
         let first_time = series.map_or(now.monotonic, |series| series.first_time);
-        self.series = Some(CheckSeries { first_time, last_time: now });
+        self.series = Some(CheckSeries { first_time, last_time: now, last_tick_time: now });
         series.is_some_and(|series| series.last_time.monotonic >= first_time + CERTIFICATE_TIMEOUT)
     }
 
-    /// Either clock may reveal the time for which a memory image was stored.
     fn expire_series(&mut self, now: Now, max_age: Duration) {
-        self.series.take_if(|CheckSeries { last_time, .. }| {
-            let wall_age = Duration::from_millis(now.unix_ms.abs_diff(last_time.unix_ms));
-            wall_age.max(now.monotonic.saturating_sub(last_time.monotonic)) > max_age
-        });
+        self.series.take_if(|series| measure_age(series.last_time, now) > max_age);
     }
+}
+
+/// Either clock may reveal the time for which a memory image was stored.
+fn measure_age(time: Now, now: Now) -> Duration {
+    let wall_age = Duration::from_millis(now.unix_ms.abs_diff(time.unix_ms));
+    wall_age.max(now.monotonic.saturating_sub(time.monotonic))
 }

@@ -195,6 +195,7 @@ impl Authority {
     }
 
     pub(super) fn retry_recovery(&mut self) {
+        self.recovery.certificate_wait.record_tick(self.now);
         if self.recovery.continuity.has_timed_out(self.now.monotonic) {
             self.restart_recovery();
         } else {

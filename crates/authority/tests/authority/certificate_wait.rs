@@ -12,11 +12,15 @@ fn reset_connections(node: &mut Node) {
     interrupt_connections(node, 0);
 }
 
-fn interrupt_connections(node: &mut Node, outage_ms: u64) {
+fn disconnect_peers(node: &mut Node) {
     for index in 1..=3 {
         let (peer, lane) = (AuthorityIndex(index).into(), Lane::Control);
         node.report_network_event(NetworkEvent::Disconnected { peer, lane });
     }
+}
+
+fn interrupt_connections(node: &mut Node, outage_ms: u64) {
+    disconnect_peers(node);
     node.advance_ms(outage_ms);
     connect_peers(node, &[1, 2, 3]);
     node.answer_start_check(&[(1, 0), (2, 0)]);
@@ -132,5 +136,27 @@ fn flapping_links_share_one_wait() {
         assert_eq!(measure_wait_s(&mut node), 0, "outages of {outage_ms} ms");
         interrupt_connections(&mut node, 60_001);
         assert_eq!(measure_wait_s(&mut node), 3);
+    }
+}
+
+#[test]
+fn image_from_an_outage_of_flapping_links_waits_again() {
+    for (monotonic_ms, wall_ms) in [(0, 4_000), (4_000, 0), (4_000, 4_000), (30_000, 30_000)] {
+        // Either a timeout or the quorum is the first input after the image resumes.
+        for delay_ms in [0, 1_000] {
+            let mut node = start_under_continual_resets();
+            disconnect_peers(&mut node);
+            node.advance_ms(1_000);
+            node.now.monotonic += Duration::from_millis(monotonic_ms);
+            node.now.unix_ms += wall_ms;
+            interrupt_connections(&mut node, delay_ms);
+            assert_eq!(measure_wait_s(&mut node), 3, "{monotonic_ms}, {wall_ms}, {delay_ms} ms");
+
+            for _ in 0..3 {
+                node.advance_ms(3_000);
+                interrupt_connections(&mut node, 4_000);
+            }
+            assert_eq!(measure_wait_s(&mut node), 0, "the links still flap");
+        }
     }
 }
