@@ -33,3 +33,8 @@ for one more fsync.
 disk is lost within that time, the signed cut is still replaced. No simulated run has shown this. Taking that later finalization would halt
 the ledger on a cut that nobody can build, and withholding the signature would keep a lagging authority from signing at all.
 `signature_follows_a_buildable_finalization_although_a_later_cut_lacks_bodies` is the expected failure.
+
+**Bounds of the tests.** A code review (by a model) found that the tests of `unfence` had lost bounds with this fix. They again limit the
+seeds that halt or lose a checkpoint, repeat each loss 60 ms earlier and later, and count an import only if it ends a halt without any loss.
+An unfenced authority may replace no signature whose cut a signer still holds. Two gaps remain in the checker: a run ends when an unstored
+checkpoint is replaced, and the excuse for a halt relies on the authorities' status and counts only signers as holders of a cut.

@@ -202,10 +202,36 @@ fn assert_resumed_with_surviving_checkpoints(seed: u64, report: Report) {
     }
 }
 
-/// For faults that take the pending log from a whole quorum.
-fn assert_surviving_checkpoints_are_kept(add_faults: impl Fn(&mut Plan, u64)) {
+/// For faults that delete every signer's record of a checkpoint before it is stored. That window
+/// is at most one link delay and a few disk and thread latencies, so a seed that hits it must resume
+/// without any loss on both sides of it.
+fn assert_ledger_resumes_outside_signature_window(
+    max_lost_count: usize,
+    add_faults: impl Fn(&mut Plan, u64),
+) {
+    let mut lost_seeds = Vec::new();
     for seed in 0..SEED_COUNT {
-        assert_resumed_with_surviving_checkpoints(seed, run_unfencing(seed, &add_faults));
+        let report = run_unfencing(seed, &add_faults);
+        if report.violation.is_some() {
+            assert_resumed_with_surviving_checkpoints(seed, report);
+            assert_no_loss_beside_fault_time(seed, &add_faults);
+            lost_seeds.push(seed);
+        }
+    }
+    assert!(
+        lost_seeds.len() <= max_lost_count,
+        "more than {max_lost_count} seeds lost a checkpoint: {lost_seeds:?}"
+    );
+}
+
+/// Moves the faults by the length of the signature window, in both directions.
+fn assert_no_loss_beside_fault_time(seed: u64, add_faults: impl Fn(&mut Plan, u64)) {
+    let window_ms = LONG_LINK_DELAY_MS as i64 + 10;
+    for offset_ms in [-window_ms, window_ms] {
+        let report = run_unfencing(seed, |plan, time_ms| {
+            add_faults(plan, time_ms.saturating_add_signed(offset_ms))
+        });
+        assert_eq!(report.violation, None, "seed {seed}, offset {offset_ms} ms");
     }
 }
 
@@ -256,7 +282,7 @@ fn add_loss_of_every_unstored_cut(plan: &mut Plan, time_ms: u64) {
 
 #[test]
 fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
-    assert_surviving_checkpoints_are_kept(add_loss_of_every_unstored_cut);
+    assert_ledger_resumes_outside_signature_window(2, add_loss_of_every_unstored_cut);
 }
 
 /// An expected failure: see journal/bug-unfence-replaces-receipt.md.
@@ -271,13 +297,20 @@ fn checkpoint_whose_signatures_are_in_flight_survives_the_loss_of_every_log() {
 /// That time is at most one link delay and a few disk and thread latencies, so it spans three phases.
 #[test]
 fn loss_of_every_log_costs_a_checkpoint_only_while_its_signatures_are_in_flight() {
-    let mut consecutive_loss_count = 0;
+    let (mut loss_count, mut consecutive_loss_count) = (0, 0);
     for (offset_ms, report) in iter_fault_phases(add_loss_of_every_unstored_cut) {
         consecutive_loss_count =
             if report.violation.is_some() { consecutive_loss_count + 1 } else { 0 };
         assert!(consecutive_loss_count <= 3, "offset {offset_ms} ms: {:?}", report.violation);
+        if report.violation.is_some() {
+            loss_count += 1;
+            assert_no_loss_beside_fault_time(0, |plan, time_ms| {
+                add_loss_of_every_unstored_cut(plan, time_ms + offset_ms)
+            });
+        }
         assert_resumed_with_surviving_checkpoints(offset_ms, report);
     }
+    assert!(loss_count <= 6, "{loss_count} phases of two intervals lost a checkpoint");
 }
 
 #[test]
@@ -294,7 +327,7 @@ fn signed_checkpoint_survives_in_the_pending_log_of_one_signer() {
 
 #[test]
 fn ledger_resumes_from_stores_alone() {
-    assert_surviving_checkpoints_are_kept(|plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         let deletions = ["signing/", "pending/", "retained/", "consensus/"].map(DeleteFiles);
         add_actions(plan, time_ms, 0..4, &deletions);
         add_unfencing(plan, time_ms, 0..4);
@@ -315,7 +348,7 @@ fn add_loss_of_quorum(plan: &mut Plan, time_ms: u64) -> u64 {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
-    assert_surviving_checkpoints_are_kept(|plan, time_ms| {
+    assert_ledger_resumes(|plan, time_ms| {
         let time_ms = add_loss_of_quorum(plan, time_ms);
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
@@ -415,27 +448,26 @@ fn quorum_on_block_level_copies_stays_halted_although_every_newer_node_is_down()
 }
 
 /// Wipes all authorities but the first while they certify checkpoints. Returns the time of the loss.
-fn add_loss_of_quorum_under_load(plan: &mut Plan) -> u64 {
-    let time_ms = 2_000 + plan.seed * 53 % 3_000;
+fn add_loss_of_quorum_under_load(plan: &mut Plan, offset_ms: i64) -> u64 {
+    let time_ms = (2_000 + plan.seed * 53 % 3_000).saturating_add_signed(offset_ms);
     add_fault(plan, time_ms - 600, FaultAction::CutLinks(vec![[0, 1], [0, 2]]));
     add_actions(plan, time_ms, 1..4, &[WipeDisk]);
     add_fault(plan, time_ms, FaultAction::CutLinks(Vec::new()));
     time_ms
 }
 
-/// The ledger must resume, unless it knows of a final cut that no disk holds. Returns whether it has.
+/// The ledger must resume, unless it knows of a final cut that no disk holds.
 #[track_caller]
-fn assert_outcome_matches_surviving_data(seed: u64, report: Report) -> bool {
+fn assert_outcome_matches_surviving_data(seed: u64, report: Report) {
     if has_halted(&report) && report.awaits_lost_cut {
         // No authority may vote below that cut.
         let detail = &report.violation.as_ref().unwrap().detail;
         assert_eq!(detail.matches("Some(CatchingUp)").count(), 4, "seed {seed}: {detail}");
         assert!(!detail.contains("Active"), "seed {seed}: {detail}");
         assert_halted(seed, report.violation);
-        return false;
+    } else {
+        assert_resumed_with_surviving_checkpoints(seed, report);
     }
-    assert_resumed_with_surviving_checkpoints(seed, report);
-    true
 }
 
 fn has_halted(report: &Report) -> bool {
@@ -444,8 +476,9 @@ fn has_halted(report: &Report) -> bool {
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load() {
-    assert_surviving_checkpoints_are_kept(|plan, _| {
-        let time_ms = add_loss_of_quorum_under_load(plan) + 2_000;
+    assert_ledger_resumes_outside_signature_window(1, |plan, time_ms| {
+        let offset_ms = time_ms as i64 - compute_fault_time_ms(plan.seed) as i64;
+        let time_ms = add_loss_of_quorum_under_load(plan, offset_ms) + 2_000;
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 0..4);
     });
@@ -455,7 +488,7 @@ fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load(
 fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
     let run_steps = |seed, imports_store| {
         run_unfencing(seed, |plan, _| {
-            let time_ms = add_loss_of_quorum_under_load(plan);
+            let time_ms = add_loss_of_quorum_under_load(plan, 0);
             // The surviving authority would otherwise fetch the last checkpoints from the fourth.
             add_fault(plan, time_ms - 600, FaultAction::Partition(vec![0]));
             add_fault(plan, time_ms, FaultAction::Partition(Vec::new()));
@@ -468,13 +501,15 @@ fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
     let mut resumed_count = 0;
     for seed in 0..SEED_COUNT {
         let report = run_steps(seed, false);
-        if has_halted(&report) && report.has_unimported_checkpoint {
+        let needs_import = has_halted(&report);
+        if needs_import && report.has_unimported_checkpoint {
             assert_halted(seed, report.violation);
         } else {
             assert_outcome_matches_surviving_data(seed, report);
         }
-        resumed_count +=
-            u64::from(assert_outcome_matches_surviving_data(seed, run_steps(seed, true)));
+        let report = run_steps(seed, true);
+        resumed_count += u64::from(needs_import && report.violation.is_none());
+        assert_outcome_matches_surviving_data(seed, report);
     }
     assert!(resumed_count > SEED_COUNT / 2, "the import saved {resumed_count} runs");
 }
@@ -492,7 +527,7 @@ fn add_restore_of_quorum(plan: &mut Plan, backup_time_ms: u64) {
 
 #[test]
 fn unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer() {
-    assert_surviving_checkpoints_are_kept(add_restore_of_quorum);
+    assert_ledger_resumes(add_restore_of_quorum);
 }
 
 #[test]
@@ -532,7 +567,7 @@ fn add_unfencing_after_deletion(
 
 #[test]
 fn ledger_resumes_after_a_crash_while_unfenced_authorities_discard_their_journals() {
-    assert_surviving_checkpoints_are_kept(|plan, time_ms| {
+    assert_ledger_resumes_outside_signature_window(2, |plan, time_ms| {
         let directories = ["signing/", "pending/", "retained/"];
         let time_ms = add_unfencing_after_deletion(plan, time_ms, &directories);
         let crash = FailDisk { after_mutation_count: plan.seed % 8, fault: Fault::Crash };
@@ -567,9 +602,11 @@ fn ledger_resumes_after_removing_the_journals_and_signing_states_whose_cuts_are_
             }
         })
     };
+    let mut halted_count = 0;
     for seed in 0..SEED_COUNT {
         let report = run_steps(seed, false);
         if has_halted(&report) && report.awaits_lost_cut {
+            halted_count += 1;
             // The signing states keep a signed checkpoint from being replaced.
             let detail = &report.violation.as_ref().unwrap().detail;
             assert!(detail.contains("Starting, Some(CatchingUp)"), "seed {seed}: {detail}");
@@ -579,4 +616,5 @@ fn ledger_resumes_after_removing_the_journals_and_signing_states_whose_cuts_are_
             assert_eq!(report.violation, None, "seed {seed}");
         }
     }
+    assert!(halted_count <= SEED_COUNT / 4, "{halted_count} runs stayed halted");
 }

@@ -116,11 +116,11 @@ impl Checker {
 
     pub fn allow_unfence_losses(&mut self, index: HostIndex) {
         self.signed_before_unfence = self.get_certified_through();
+        let max_buildable = self.find_max_buildable();
         let certificates = self.hosts.iter().flatten().map(|host| host.manifests_through);
-        self.kept_before_unfence = certificates.fold(self.find_max_buildable(), Ord::max);
-        let max_stored_through = self.find_max_stored_through();
+        self.kept_before_unfence = certificates.fold(max_buildable, Ord::max);
         if let Some(host) = &mut self.hosts[index] {
-            host.votes.record_unfence(max_stored_through);
+            host.votes.record_unfence(max_buildable);
         }
     }
 

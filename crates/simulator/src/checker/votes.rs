@@ -39,12 +39,12 @@ impl VoteChecker {
         self.fenced_through = self.newest_round.filter(|_| is_detectable);
     }
 
-    /// After a data loss, forgets the signatures above `max_stored_through`.
-    pub fn record_unfence(&mut self, max_stored_through: CheckpointNumber) {
+    /// After a data loss, forgets the signatures above `max_buildable`.
+    pub fn record_unfence(&mut self, max_buildable: CheckpointNumber) {
         self.is_unfenced = true;
         self.fenced_through = None;
         if self.is_recovering {
-            self.checkpoint_votes.retain(|&number, _| number <= max_stored_through);
+            self.checkpoint_votes.retain(|&number, _| number <= max_buildable);
         }
     }
 
