@@ -18,3 +18,8 @@ and answered 410 for what it had held.
 replay, so it could skip after an outage shorter than `retention_s`. It now measures from the last committed checkpoint, and
 dates that by the index if its manifest is lost too. The tests are `damage_after_the_newest_snapshot_does_not_count_as_an_outage`
 and `the_index_dates_a_history_whose_snapshots_and_manifests_are_lost`.
+
+A code review (by a model) found that a manifest log that had lost its end hid the damage from that measurement. The index
+lacks the checkpoints after its last run, so the file `committed` now also holds the timestamp of its checkpoint, in former padding.
+The manifests and the index still date a store whose `committed` is lost or comes from an earlier release. The tests are
+`a_store_whose_manifests_are_lost_keeps_the_timestamp_of_its_last_commit` and `the_last_commit_dates_a_history_*`.

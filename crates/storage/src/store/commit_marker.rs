@@ -3,6 +3,7 @@
 //! The file is written after the logs are synced and is never synced itself, so it is a lower
 //! bound.
 
+use borsh::BorshDeserialize;
 use quorumsync_types::{BLOCK_SIZE, CheckpointNumber};
 
 use crate::{
@@ -16,7 +17,9 @@ pub(super) const PATH: &str = "committed";
 const KIND: FileKind = *b"QSCM";
 const SCRUB_KIND: FileKind = *b"QSSC";
 const BASE_KIND: FileKind = *b"QSBA";
+const TIMESTAMP_KIND: FileKind = *b"QSTS";
 const ENVELOPE_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<CheckpointNumber>();
+const TIMESTAMP_OFFSET: usize = 3 * ENVELOPE_SIZE;
 
 /// The content of the file: one envelope for each field.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,10 +30,12 @@ pub(super) struct CommitMarker {
     pub(super) scrubbed_through: CheckpointNumber,
     /// Stands in for the name of a deleted base. It is written only if the store is pruned.
     pub(super) pruned_through: CheckpointNumber,
+    /// The timestamp of `committed_through`, which outlasts a loss of its manifest.
+    pub(super) timestamp_ms: u64,
 }
 
 impl CommitMarker {
-    /// A missing or damaged field reads as genesis.
+    /// A missing or damaged field reads as 0.
     pub(super) fn read(directory: &DataDirectory) -> Result<Self> {
         Ok(Self {
             committed_through: read_commit_marker(directory)?.unwrap_or_default(),
@@ -38,6 +43,7 @@ impl CommitMarker {
                 .unwrap_or_default(),
             pruned_through: read_number(directory, BASE_KIND, 2 * ENVELOPE_SIZE)?
                 .unwrap_or_default(),
+            timestamp_ms: read_number(directory, TIMESTAMP_KIND, TIMESTAMP_OFFSET)?.unwrap_or(0),
         })
     }
 
@@ -47,16 +53,18 @@ impl CommitMarker {
         if self.pruned_through != CheckpointNumber::GENESIS {
             block.extend(directory.encode_envelope(BASE_KIND, &self.pruned_through));
         }
+        block.resize(TIMESTAMP_OFFSET, 0);
+        block.extend(directory.encode_envelope(TIMESTAMP_KIND, &self.timestamp_ms));
         // Only a write of the whole block succeeds if the block is unreadable.
         block.resize(BLOCK_SIZE, 0);
         let file = directory.open_writable(PATH, OpenMode::Write);
         ignore_disk_full(file.and_then(|file| file.write_at(0, &block)))
     }
 
-    /// Writes the file again unless it holds `committed_through` and `pruned_through`.
+    /// Writes the file again unless it holds every field but `scrubbed_through`.
     pub(super) fn restore_file(self, directory: &DataDirectory) -> Result<()> {
         if read_commit_marker(directory)? == Some(self.committed_through)
-            && Self::read(directory)?.pruned_through == self.pruned_through
+            && self == (Self { scrubbed_through: self.scrubbed_through, ..Self::read(directory)? })
         {
             return Ok(());
         }
@@ -69,11 +77,11 @@ pub(super) fn read_commit_marker(directory: &DataDirectory) -> Result<Option<Che
     read_number(directory, KIND, 0)
 }
 
-fn read_number(
+fn read_number<T: BorshDeserialize>(
     directory: &DataDirectory,
     kind: FileKind,
     offset: usize,
-) -> Result<Option<CheckpointNumber>> {
+) -> Result<Option<T>> {
     let bytes = directory.read_range(PATH, offset as u64, ENVELOPE_SIZE)?;
     directory.decode_envelope(kind, PATH, &bytes.unwrap_or_default())
 }

@@ -82,12 +82,11 @@ struct Shared {
 }
 
 impl Shared {
-    /// Dates the end of the files by the manifest of `last`, or by the index if that is damaged.
+    /// Dates the end of the files by the manifest of `last`, or by the index if that is later.
     fn find_end_timestamp(&self, last: CheckpointNumber) -> Result<u64> {
-        match self.manifests.read_entry(last)? {
-            Some(entry) => Ok(entry.manifest.header.timestamp_ms),
-            None => self.run_files.find_max_timestamp(),
-        }
+        let entry = self.manifests.read_entry(last)?;
+        let manifest_ms = entry.map_or(0, |entry| entry.manifest.header.timestamp_ms);
+        Ok(manifest_ms.max(self.run_files.find_max_timestamp()?))
     }
 
     fn sync_logs(&self) -> Result<()> {

@@ -21,11 +21,13 @@ use crate::error::Result;
 pub(super) fn is_history_retained(
     reader: &StoreReader,
     base: &CheckpointHeader,
+    committed_timestamp_ms: u64,
     snapshot: &CheckpointHeader,
 ) -> Result<bool> {
     let shared = &reader.shared;
     let last = shared.manifests.find_last_certified(base.number)?;
-    let timestamp_ms = shared.find_end_timestamp(last)?.max(base.timestamp_ms);
+    let timestamp_ms =
+        shared.find_end_timestamp(last)?.max(base.timestamp_ms).max(committed_timestamp_ms);
     let is_expired =
         |retention_ms: u64| timestamp_ms.saturating_add(retention_ms) < snapshot.timestamp_ms;
     Ok(base.number < snapshot.number && !shared.options.retention_ms.is_some_and(is_expired))

@@ -64,8 +64,8 @@ pub struct StoreWriter {
     previously_committed: CheckpointNumber,
     /// The base of the files on disk, while the store counts as empty for lack of a state.
     pub(super) stateless_base: Option<CheckpointHeader>,
-    /// The timestamp of `previously_committed` if damage ended the replay before it, or else 0.
-    lost_timestamp_ms: u64,
+    /// The timestamp of `previously_committed`, or 0 if no file states it.
+    previous_timestamp_ms: u64,
     completeness: CompletenessCheck,
     /// Whether the start loaded a snapshot with a legacy root, and no complete root has followed.
     is_state_unconfirmed: bool,
@@ -84,7 +84,7 @@ impl StoreWriter {
         Self {
             previously_committed: marker.committed_through,
             stateless_base: None,
-            lost_timestamp_ms: 0,
+            previous_timestamp_ms: marker.timestamp_ms,
             completeness: CompletenessCheck::new(replay.header),
             is_state_unconfirmed: replay.state.has_legacy_root(),
             sealed: replay.header,
@@ -114,9 +114,11 @@ impl StoreWriter {
             self.commit_while(Self::is_waiting_for_commit)?;
         }
         self.commit_while(Self::has_uncommitted)?;
-        let last = self.previously_committed.min(self.reader.get_manifests_through());
-        if last > self.reader.get_stored_through() {
-            self.lost_timestamp_ms = self.reader.shared.find_end_timestamp(last)?;
+        // The marker of an earlier release has no timestamp.
+        if self.previously_committed > self.reader.get_stored_through() {
+            let last = self.previously_committed.min(self.reader.get_manifests_through());
+            let end_timestamp_ms = self.reader.shared.find_end_timestamp(last)?;
+            self.previous_timestamp_ms = self.previous_timestamp_ms.max(end_timestamp_ms);
         }
         self.completeness.run_initial_steps(&self.reader)?;
         self.damaged_run_count = self.reader.get_index().count_damaged_runs();
@@ -129,6 +131,7 @@ impl StoreWriter {
             scrubbed_through: self.scrubber.get_resume_point(&self.reader),
             pruned_through: (self.stateless_base)
                 .map_or_else(|| self.reader.get_pruned_through(), |base| base.number),
+            timestamp_ms: self.get_held_timestamp_ms(),
         }
     }
 
@@ -148,7 +151,7 @@ impl StoreWriter {
 
     /// Returns the timestamp of the last checkpoint that the store holds, or held before damage.
     pub fn get_held_timestamp_ms(&self) -> u64 {
-        self.lost_timestamp_ms.max(self.reader.get_stored_header().timestamp_ms)
+        self.previous_timestamp_ms.max(self.reader.get_stored_header().timestamp_ms)
     }
 
     /// Counts the items of [`StoreReader::list_damage`], those whose repair is not yet durable, and
@@ -186,7 +189,7 @@ impl StoreWriter {
         let state = LedgerState::from_columns(&reader.shared.genesis, &header, balances, keys)?;
         let replay = Replay::new(header, state);
         if let Some(base) = self.stateless_base
-            && stateless::is_history_retained(&reader, &base, &header)?
+            && stateless::is_history_retained(&reader, &base, self.previous_timestamp_ms, &header)?
         {
             stateless::publish_state(&reader, base, &replay)?;
             *self = Self::new(reader, replay, self.get_marker());
@@ -204,7 +207,8 @@ impl StoreWriter {
     fn remove_stateless_history(&mut self) -> Result<()> {
         if self.stateless_base.is_some() {
             stateless::remove_all_files(&self.reader)?;
-            (self.stateless_base, self.previously_committed) = Default::default();
+            (self.stateless_base, self.previously_committed, self.previous_timestamp_ms) =
+                Default::default();
             self.reclaim_space()?;
         }
         Ok(())

@@ -284,3 +284,38 @@ fn the_index_dates_a_history_whose_snapshots_and_manifests_are_lost() {
     node.writer.install_snapshot(&snapshot).unwrap();
     assert_eq!(node.reader.get_pruned_through(), base);
 }
+
+#[test]
+fn a_store_whose_manifests_are_lost_keeps_the_timestamp_of_its_last_commit() {
+    let (history, disk) = (History::generate(4, SHAPE), MemoryFileSystem::new(4));
+    // The only index run and its snapshot end near checkpoint 60.
+    let open_node = || Node::open_with_run_percent(&disk, &history, 30).unwrap();
+    let last = CheckpointNumber(102);
+    open_node().sync_through(last).unwrap();
+    disk.corrupt_file("manifests/000000000000.manifests", Corruption::Delete).unwrap();
+    let last_ms = history.get_checkpoint(last).manifest.header.timestamp_ms;
+    // The first start rewrites `committed`.
+    for _ in 0..2 {
+        let node = open_node();
+        assert!(node.reader.get_manifests_through() < last);
+        assert_eq!(node.writer.get_held_timestamp_ms(), last_ms);
+    }
+}
+
+#[test]
+fn the_last_commit_dates_a_history_whose_snapshots_manifests_and_index_are_lost() {
+    let (mut history, disk) = (History::generate(4, SHAPE), MemoryFileSystem::new(4));
+    let base = start_from_snapshot(&disk, &history);
+    corrupt_all_snapshots(&disk, Corruption::Delete);
+    for path in disk.list_files() {
+        if path.starts_with("manifests/") || path.starts_with("index/") {
+            disk.corrupt_file(&path, Corruption::Delete).unwrap();
+        }
+    }
+    let snapshot = create_snapshot(&history, 130);
+    let last_ms = history.get_checkpoint(CheckpointNumber(100)).manifest.header.timestamp_ms;
+    history.retention_ms = Some(snapshot.header().timestamp_ms - last_ms);
+    let mut node = open_node(&disk, &history);
+    node.writer.install_snapshot(&snapshot).unwrap();
+    assert_eq!(node.reader.get_pruned_through(), base);
+}
