@@ -17,3 +17,9 @@ in certified time: the herd simulator's chunks hold far fewer bytes than they st
 **Test.** `mirrors_leave_distant_parents_whose_connections_cannot_carry_the_feed`.
 
 **Cost.** Duplicates in seed 186 rose from 2.7% to about 4%.
+
+**The fix kept a zone without an authority behind.** The sweep found it in seed 323, where all 24 mirrors stayed behind on thin links. Mirrors left
+the authorities for each other, so the zone had 3 feeds from outside instead of 10, in long chains. The rule now applies only if a usable authority is
+in the zone. Requiring a current alternative instead took 79 s, with 20 relapses, against 33 s. The test is
+`sweep_seed_323_ends_with_every_mirror_current`. In such a zone the timeout no longer replaces a slow distant parent, and a faulty
+authority that claims the zone turns it on again.

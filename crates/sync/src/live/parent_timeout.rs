@@ -21,8 +21,9 @@ pub(crate) struct ParentTimeout {
 }
 
 impl ParentTimeout {
-    /// Returns whether `parent` is to be replaced, which takes a free slot in the zone. `is_held_back`
-    /// tells whether the mirror now waits for its feed or yields to it.
+    /// Returns whether `parent` is to be replaced, which takes a free slot and an authority in the zone:
+    /// without one, every feed crosses zones. `is_held_back` tells whether the mirror now waits for its
+    /// feed or yields to it.
     pub fn review_parent(
         &mut self,
         state: &State,
@@ -41,5 +42,6 @@ impl ParentTimeout {
         self.held_back_time > MAX_HELD_BACK_TIME
             && parent.and_then(|id| state.peers.get(id)).is_some_and(|peer| !peer.is_in_zone)
             && state.list_usable_peers().any(is_alternative)
+            && state.list_usable_peers().any(|peer| peer.is_in_zone && peer.id.is_authority())
     }
 }
