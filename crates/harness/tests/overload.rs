@@ -288,7 +288,12 @@ fn herd_recovers_although_paths_between_zones_are_long_and_lossy() {
 }
 
 #[test]
-#[should_panic(expected = "mirrors stay behind")]
 fn sweep_seed_323_ends_with_every_mirror_current() {
     assert_recovery(&OverloadCase::generate(323).simulate());
+}
+
+#[test]
+#[should_panic(expected = "mirrors stay behind")]
+fn sweep_seed_229_ends_with_every_mirror_current() {
+    assert_recovery(&OverloadCase::generate(229).simulate());
 }
