@@ -231,7 +231,9 @@ def test_database_is_unlocked_while_the_mirror_sends(cluster: Cluster, tmp_path:
 def test_once_does_not_succeed_before_a_round_has(cluster: Cluster, tmp_path: Path) -> None:
     command = Exchange(cluster, 1, tmp_path / "deposits.db").build_command()
     options = ["--once", "--opening-checkpoint=1000000000"]
-    with start_process(*command, *options, stderr=subprocess.PIPE) as process:
+    # A shell makes its background jobs ignore SIGINT, and their children inherit that.
+    launcher = ["env", "--default-signal=INT"]
+    with start_process(*launcher, *command, *options, stderr=subprocess.PIPE) as process:
         assert process.stderr
         assert "is before --opening-checkpoint 1000000000" in process.stderr.readline()
         process.send_signal(signal.SIGINT)
