@@ -277,6 +277,8 @@ fn the_index_dates_a_history_whose_snapshots_and_manifests_are_lost() {
     let base = start_from_snapshot(&disk, &history);
     corrupt_all_snapshots(&disk, Corruption::Delete);
     disk.corrupt_file("manifests/000000000000.manifests", Corruption::Delete).unwrap();
+    // The timestamp in `committed`, its fourth envelope, would date the history too.
+    disk.open_file("committed", OpenMode::Write).unwrap().write_at(150, &[0; 50]).unwrap();
     let snapshot = create_snapshot(&history, 130);
     let base_ms = history.get_checkpoint(base).manifest.header.timestamp_ms;
     history.retention_ms = Some(snapshot.header().timestamp_ms - base_ms);
