@@ -35,6 +35,13 @@ the old release. Its disk holds no certified hash of page 0. It now loads such a
 which reveals any damage to one balance, and has no watermark until a complete root confirms the state. The first checkpoint
 after the upgrade has one. If that root differs, the node discards the snapshot and exits once. Two tests in `cli/tests/cli/legacy_root.rs` cover the intact file and both kinds of damage.
 
-**Still open.** Exports start only from a snapshot with a complete root, so they never reach that mirror's earlier history,
-although its HTTP reads do. They would have to revert from a later snapshot, which was not tried.
-`pruned_mirror_exports_the_history_that_has_only_legacy_snapshots` is expected to fail.
+**Exports.** They started only from a snapshot with a complete root, so they never reached that mirror's earlier history. An export
+that finds none now reverts the index from the oldest snapshot to the base, as a node does. Outcomes are certified, so that suffices for
+`export updates`. `export balances` also needs a complete root: that of the base, or a later one to which it replays a copy of the state.
+`pruned_mirror_exports_the_history_that_has_only_legacy_snapshots` was an expected failure, and
+`export_prints_no_balance_that_only_legacy_roots_cover` covers damage that keeps the supply. Each such export repeats the reversion.
+
+**Small volumes.** A code review (by a model) suspected that a pruning mirror could not sync a long range of legacy roots, because pruning ends at a
+snapshot and none was written. `pruning_store_syncs_legacy_roots_beyond_the_size_of_its_volume` confirmed it: the volume filled for good. A mirror with
+`retention_s` now writes those snapshots, with the complete root that it computed as their checksum, and never serves them. That adds 74 bytes to
+such a file, which earlier versions ignore as before.

@@ -96,7 +96,7 @@ impl LedgerState {
     }
 
     /// Tells whether the last checked root is a legacy root, as docs/formats.md defines it. That
-    /// omits the first 2,048 balances, so it supports neither a balance proof nor a snapshot.
+    /// omits the first 2,048 balances, so it supports neither a balance proof nor a snapshot for peers.
     pub fn has_legacy_root(&self) -> bool {
         self.has_legacy_root
     }
@@ -124,6 +124,11 @@ impl LedgerState {
 
     fn update_complete_root(&mut self) -> Digest {
         self.tree.update_root(&self.balances);
+        self.get_complete_root()
+    }
+
+    /// Returns the root over every balance. Nothing may have executed since the last root check.
+    pub fn get_complete_root(&self) -> Digest {
         compute_state_root(self.tree.get_root(), self.keys_digest)
     }
 

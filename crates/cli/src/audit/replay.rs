@@ -9,17 +9,23 @@ use quorumsync_types::{CheckpointHeader, CheckpointNumber, Outcome};
 
 use super::certified_log::{CertifiedLog, Checkpoint, describe_damage};
 
+/// The checkpoints between two root checks, while no complete root has matched.
+const CONFIRMATION_STEP_LENGTH: u64 = 1024;
+
 /// The state at a certified checkpoint.
+#[derive(Clone)]
 pub struct Replay<'a> {
     log: &'a CertifiedLog,
     header: CheckpointHeader,
     state: LedgerState,
+    /// Whether a complete root has matched this state or an earlier one. Outcomes are certified anyway.
+    are_balances_confirmed: bool,
 }
 
 impl<'a> Replay<'a> {
     /// Returns the state at checkpoint `number`.
     pub fn load(log: &'a CertifiedLog, number: CheckpointNumber) -> Result<Self> {
-        let (header, state) = log.archive.load_snapshot(number)?;
+        let (header, state) = log.archive.load_state(number)?;
         if header != log.genesis.to_header() {
             // A pruned store lacks the manifest of its base, so the child's authenticates it.
             let certified_number = header.number.next().min(log.archive.get_manifests_through());
@@ -30,7 +36,8 @@ impl<'a> Replay<'a> {
                 header.number
             );
         }
-        let mut replay = Self { log, header, state };
+        let mut replay =
+            Self { log, header, are_balances_confirmed: !state.has_legacy_root(), state };
         replay.advance_through(number, |_, _| Ok(()), Ok)?;
         Ok(replay)
     }
@@ -52,11 +59,28 @@ impl<'a> Replay<'a> {
                 })
                 .try_for_each(|result| consume(result?))
         })?;
-        Ok(self.state.check_state_root(&self.header)?)
+        self.state.check_state_root(&self.header)?;
+        self.are_balances_confirmed |= !self.state.has_legacy_root();
+        Ok(())
     }
 
-    pub fn get_balances(&self) -> &[u64] {
-        self.state.get_balances()
+    /// Returns the balances. If only legacy roots have matched so far, a copy of the state first
+    /// advances to a complete root. Transfers only add and subtract, so that confirms this state too.
+    pub fn confirm_balances(&self) -> Result<&[u64]> {
+        if !self.are_balances_confirmed {
+            let (mut later, last) = (self.clone(), self.log.archive.get_committed_through());
+            while !later.are_balances_confirmed {
+                ensure!(
+                    later.header.number < last,
+                    "checkpoints {} to {last} have legacy roots, which omit the first 2,048 \
+                     balances; let the node store a later checkpoint",
+                    self.header.number
+                );
+                let step_last = CheckpointNumber(later.header.number.0 + CONFIRMATION_STEP_LENGTH);
+                later.advance_through(step_last.min(last), |_, _| Ok(()), Ok)?;
+            }
+        }
+        Ok(self.state.get_balances())
     }
 
     /// After one error every later call fails too, because its parent is missing.

@@ -61,6 +61,7 @@ impl Command {
 fn export_balances(source: &Source, as_of: Option<CheckpointNumber>, format: Format) -> Result<()> {
     let (log, checkpoint) = source.open_log(as_of)?;
     let replay = Replay::load(&log, checkpoint)?;
+    let balances = replay.confirm_balances()?;
     format.print_header(BalanceRow::COLUMNS)?;
     let encode_block =
         |(balances, first_account): (&[u64], u64)| {
@@ -68,8 +69,7 @@ fn export_balances(source: &Source, as_of: Option<CheckpointNumber>, format: For
                 BalanceRow { checkpoint, account: AccountId(account), balance: Amount(balance) }
             }))
         };
-    let blocks =
-        replay.get_balances().chunks(BALANCES_PER_BLOCK).zip((0..).step_by(BALANCES_PER_BLOCK));
+    let blocks = balances.chunks(BALANCES_PER_BLOCK).zip((0..).step_by(BALANCES_PER_BLOCK));
     thread::scope(|scope| {
         blocks.parallel_map_scoped(scope, encode_block).try_for_each(|block| print_block(block?))
     })

@@ -5,7 +5,9 @@ use std::{fs, sync::Arc};
 
 use quorumsync_client::api::Consistency;
 use quorumsync_node::StorageSettings;
-use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, open_store};
+use quorumsync_storage::{
+    DataDirectory, DiskFileSystem, StoreOptions, StoreReader, StoreWriter, open_store,
+};
 use quorumsync_types::{testing::*, *};
 
 use crate::{
@@ -97,6 +99,27 @@ async fn pruned_mirror_whose_only_snapshot_has_a_legacy_root_keeps_its_history()
     assert_eq!(reply.context.oldest_checkpoint, Some(CheckpointNumber(13)));
 }
 
+fn open_node_store(processes: &NodeProcesses, node: NodeId) -> (StoreWriter, StoreReader) {
+    let ledger = processes.layout.ledger();
+    let disk = DiskFileSystem::new(processes.layout.get_data_directory(node)).unwrap();
+    let directory = DataDirectory::open(Arc::new(disk), ledger.committee.ledger_id());
+    let (balances, options) = (ledger.create_accounts().balances, StoreOptions::default());
+    open_store(&directory.unwrap(), &ledger.genesis, move || Ok(balances.clone()), options).unwrap()
+}
+
+/// Returns an empty checkpoint with a complete root, which follows the last one of `source`.
+fn certify_next_checkpoint(processes: &NodeProcesses, source: &StoreReader) -> VerifiedWindow {
+    let ledger = processes.layout.ledger();
+    let mut builder = source.restore_builder(ledger.create_accounts().keys, |_| None).unwrap();
+    let cut = Cut {
+        number: builder.get_header().number.next(),
+        timestamp_ms: builder.get_header().timestamp_ms + 1,
+        allowances: vec![Allowance::default(); 5],
+        ..Cut::default()
+    };
+    ledger.certify_window(vec![builder.build(cut, []).manifest])
+}
+
 #[test]
 fn balances_that_a_legacy_root_omits_are_withheld_until_a_complete_root_confirms_them() {
     // The supply reveals the first damage, and only a complete root the second.
@@ -104,13 +127,7 @@ fn balances_that_a_legacy_root_omits_are_withheld_until_a_complete_root_confirms
         let processes = extract_legacy_root_data();
         keep_only_legacy_snapshot(&processes, changes);
         let ledger = processes.layout.ledger();
-        let open_node_store = |node| {
-            let disk = DiskFileSystem::new(processes.layout.get_data_directory(node)).unwrap();
-            let directory = DataDirectory::open(Arc::new(disk), ledger.committee.ledger_id());
-            let (balances, options) = (ledger.create_accounts().balances, StoreOptions::default());
-            open_store(&directory.unwrap(), &ledger.genesis, move || Ok(balances.clone()), options)
-                .unwrap()
-        };
+        let open_node_store = |node| open_node_store(&processes, node);
         let (mut writer, reader) = open_node_store(PRUNED_MIRROR);
         assert_eq!(reader.get_stored_through().0 >= 28, is_loaded);
         if !is_loaded {
@@ -119,20 +136,11 @@ fn balances_that_a_legacy_root_omits_are_withheld_until_a_complete_root_confirms
         assert!(!writer.is_history_complete());
 
         let source = open_node_store(MIRROR).1;
-        let mut builder = source.restore_builder(ledger.create_accounts().keys, |_| None).unwrap();
-        let cut = Cut {
-            number: builder.get_header().number.next(),
-            timestamp_ms: builder.get_header().timestamp_ms + 1,
-            allowances: vec![Allowance::default(); 5],
-            ..Cut::default()
-        };
         while let Some(window) = source.read_window(reader.get_manifests_through().next()).unwrap()
         {
             writer.append_window(&window.verify(&ledger.committee).unwrap()).unwrap();
         }
-        writer
-            .append_window(&ledger.certify_window(vec![builder.build(cut, []).manifest]))
-            .unwrap();
+        writer.append_window(&certify_next_checkpoint(&processes, &source)).unwrap();
         let is_intact = changes == [0; 3];
         assert_eq!(writer.commit().is_ok(), is_intact);
         assert_eq!(writer.is_history_complete(), is_intact);
@@ -141,12 +149,59 @@ fn balances_that_a_legacy_root_omits_are_withheld_until_a_complete_root_confirms
     }
 }
 
+fn run_export(processes: &NodeProcesses, arguments: &str) -> Result<String, String> {
+    let mut command = create_command(&format!("export {arguments} --genesis genesis.json"));
+    run_command(command.current_dir(&processes.directory))
+}
+
 #[test]
-#[should_panic(expected = "holds no history before")]
 fn pruned_mirror_exports_the_history_that_has_only_legacy_snapshots() {
     let processes = extract_legacy_root_data();
     keep_only_legacy_snapshot(&processes, [0; 3]);
-    let mut command =
-        create_command("export updates mirror-1/data --from 13 --genesis genesis.json");
-    run_command(command.current_dir(&processes.directory)).unwrap();
+    for (kind, range) in [
+        ("updates", "--from 13 --through 32"),
+        ("balances", "--as-of 12"),
+        ("balances", "--as-of 30"),
+    ] {
+        let [expected, actual] = [MIRROR, PRUNED_MIRROR]
+            .map(|node| run_export(&processes, &format!("{kind} {node}/data {range}")).unwrap());
+        assert!(expected.lines().count() > 1 && actual == expected, "{kind} {range}");
+    }
+    let error = run_export(&processes, "updates mirror-1/data --from 12").unwrap_err();
+    assert!(error.contains("holds no history before checkpoint 13"), "{error}");
+}
+
+#[test]
+fn export_prints_no_balance_that_only_legacy_roots_cover() {
+    for changes in [[0; 3], [0, -1, 1]] {
+        let (processes, is_intact) = (extract_legacy_root_data(), changes == [0; 3]);
+        let export_balances =
+            |node: NodeId| run_export(&processes, &format!("balances {node}/data --as-of 30"));
+        let expected = export_balances(MIRROR).unwrap();
+        let check_export = || match export_balances(PRUNED_MIRROR) {
+            Ok(actual) => assert!(is_intact && actual == expected),
+            Err(error) => assert!(!is_intact && error.contains("state root"), "{error}"),
+        };
+        // The base has a complete root.
+        keep_only_legacy_snapshot(&processes, changes);
+        check_export();
+
+        let directory = processes.layout.get_data_directory(PRUNED_MIRROR);
+        let get_path = |name| directory.join("snapshots").join(name);
+        fs::remove_file(get_path("000000000012.base")).unwrap();
+        fs::rename(get_path("000000000028.snapshot"), get_path("000000000028.base")).unwrap();
+        let error = export_balances(PRUNED_MIRROR).unwrap_err();
+        assert!(error.contains("have legacy roots"), "{error}");
+        run_export(&processes, "updates mirror-1/data --from 29").unwrap();
+
+        // The first checkpoint after the upgrade has a complete root.
+        let (mut writer, source) = open_node_store(&processes, MIRROR);
+        writer.append_window(&certify_next_checkpoint(&processes, &source)).unwrap();
+        writer.commit().unwrap();
+        for path in ["manifests/000000000000.manifests", "committed"] {
+            fs::copy(processes.layout.get_data_directory(MIRROR).join(path), directory.join(path))
+                .unwrap();
+        }
+        check_export();
+    }
 }

@@ -8,16 +8,20 @@ use quorumsync_types::{
 };
 
 use super::{
+    base_state::RevertedState,
     chunk_log::{ChunkLog, ChunkSlot},
     commit_marker::read_commit_marker,
+    index::RunFiles,
     manifest_log::ManifestLog,
+    replay::Replay,
     snapshot::{self, Snapshots, find_base_number},
 };
 use crate::{DataDirectory, FileSystem, StorageError, error::Result};
 
-/// What a data directory holds, read from any thread with no recovery, index or repair.
+/// What a data directory holds, read from any thread with no recovery or repair.
 pub struct Archive {
     directory: DataDirectory,
+    genesis: Genesis,
     manifests: ManifestLog,
     chunks: ChunkLog,
     snapshots: Snapshots,
@@ -50,6 +54,7 @@ impl Archive {
         Ok(Self {
             manifests: ManifestLog::open(&directory, newest_snapshot)?,
             chunks: ChunkLog::open(&directory, 0)?,
+            genesis: genesis.clone(),
             snapshots,
             pruned_through,
             committed_through: marker.map(|number| number.max(newest_snapshot)),
@@ -128,6 +133,36 @@ impl Archive {
             }
         };
         Ok((replay.header, replay.state))
+    }
+
+    /// Like [`Self::load_snapshot`], but recomputes the state of the base if no snapshot with a
+    /// complete root is left at or before `number`. That state can have a legacy root.
+    pub fn load_state(&self, number: CheckpointNumber) -> Result<(CheckpointHeader, LedgerState)> {
+        match self.load_snapshot(number) {
+            Err(StorageError::Pruned { .. }) if number < self.pruned_through => {
+                Err(StorageError::Pruned { through: self.pruned_through })
+            }
+            Err(error @ StorageError::Pruned { .. }) => match self.recompute_base() {
+                Ok(Some(replay)) => Ok((replay.header, replay.state)),
+                Ok(None) | Err(StorageError::Unavailable { .. }) => Err(error),
+                Err(error) => Err(error),
+            },
+            result => result,
+        }
+    }
+
+    /// Reverts the index from the oldest snapshot. Returns `None` if there is none, or if the header
+    /// of the base is lost.
+    fn recompute_base(&self) -> Result<Option<Replay>> {
+        let number = self.pruned_through;
+        let base = self.snapshots.list_files(number..=number).pop();
+        let Some((base, oldest)) = base.zip(self.snapshots.load_oldest()?) else { return Ok(None) };
+        let (run_files, mut state) =
+            (RunFiles::open(&self.directory)?, RevertedState::new(&oldest));
+        for run in run_files.list_runs(&base.header, &oldest.header)?.iter().rev() {
+            state.revert_run(&run_files, run, run.span.first.previous())?;
+        }
+        state.into_replay(&self.genesis, base.header).map(Some)
     }
 
     /// Fails if the store is pruned or started from a snapshot.

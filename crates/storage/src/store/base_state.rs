@@ -10,11 +10,12 @@ use std::collections::BTreeMap;
 
 use quorumsync_ledger::{LedgerState, list_decoded, revert_transfers};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Outcome, PublicKey, compute_outcomes_root,
+    CheckpointHeader, CheckpointNumber, Genesis, Outcome, PublicKey, compute_outcomes_root,
 };
 
 use super::{
     Damage, StoreEditor, StoreReader,
+    index::{Run, RunFiles},
     pruning::remove_history_through,
     rebuild::IndexRebuilder,
     replay::{Replay, STEP_BYTES, get_replay_cost},
@@ -27,10 +28,39 @@ use crate::error::{Result, ignore_disk_full, skip_unavailable};
 const MAX_AWAITED_CHECKPOINTS: usize = 64;
 
 /// The state at checkpoint `number`, followed by the accounts that were opened later.
-struct RevertedState {
+pub(super) struct RevertedState {
     number: CheckpointNumber,
     balances: Vec<u64>,
     opened_keys: Vec<PublicKey>,
+}
+
+impl RevertedState {
+    pub(super) fn new(replay: &Replay) -> Self {
+        Self {
+            number: replay.header.number,
+            balances: replay.state.get_balances().to_vec(),
+            opened_keys: replay.state.get_opened_keys().to_vec(),
+        }
+    }
+
+    /// Moves to checkpoint `target`, which is within `run` or directly precedes it.
+    pub(super) fn revert_run(
+        &mut self,
+        run_files: &RunFiles,
+        run: &Run,
+        target: CheckpointNumber,
+    ) -> Result<()> {
+        run_files.revert_balances(run, target, &mut self.balances).map(|()| self.number = target)
+    }
+
+    /// Fails unless the state matches `header`; see [`LedgerState::from_legacy_columns`].
+    pub(super) fn into_replay(self, genesis: &Genesis, header: CheckpointHeader) -> Result<Replay> {
+        let Self { mut balances, mut opened_keys, .. } = self;
+        balances.truncate(header.account_count as usize);
+        opened_keys.truncate((header.account_count - genesis.account_count) as usize);
+        let state = LedgerState::from_legacy_columns(genesis, &header, balances, opened_keys)?;
+        Ok(Replay::new(header, state))
+    }
 }
 
 #[derive(Default)]
@@ -39,7 +69,7 @@ pub(super) struct BaseRestorer {
     received_outcomes: BTreeMap<CheckpointNumber, Vec<Outcome>>,
     /// A checkpoint whose state the index did not yield. It is not attempted again.
     failed_number: Option<CheckpointNumber>,
-    /// A base with a legacy root. No snapshot can hold its state, so only a rebuild computes it.
+    /// A base with a legacy root. Nothing confirms its reverted state, so that is not written.
     legacy_base: CheckpointNumber,
 }
 
@@ -113,11 +143,7 @@ impl BaseRestorer {
         }
         let Some(mut state) = progress.filter(|state| state.number >= number) else {
             let replay = shared.snapshots.load_newest(oldest..=oldest)?;
-            self.progress = replay.map(|replay| RevertedState {
-                number: replay.header.number,
-                balances: replay.state.get_balances().to_vec(),
-                opened_keys: replay.state.get_opened_keys().to_vec(),
-            });
+            self.progress = replay.as_ref().map(RevertedState::new);
             return Ok(true);
         };
         if state.number > number {
@@ -126,9 +152,8 @@ impl BaseRestorer {
             let result = if run.is_damaged() {
                 self.revert_checkpoints(reader, &mut state, target, awaited)
             } else {
-                let result = shared.run_files.revert_balances(run, target, &mut state.balances);
                 // The next step reverts a run that has turned out to be damaged.
-                skip_unavailable(result.map(|()| state.number = target)).map(drop)
+                skip_unavailable(state.revert_run(&shared.run_files, run, target)).map(drop)
             };
             self.progress = Some(state);
             return Ok(skip_unavailable(result)?.is_some() && awaited.is_empty());
@@ -137,12 +162,8 @@ impl BaseRestorer {
             self.progress = Some(state);
             return Ok(false);
         };
-        let RevertedState { mut balances, mut opened_keys, .. } = state;
-        balances.truncate(header.account_count as usize);
-        opened_keys.truncate((header.account_count - shared.genesis.account_count) as usize);
-        match LedgerState::from_legacy_columns(&shared.genesis, &header, balances, opened_keys) {
-            Ok(state) => {
-                let replay = Replay::new(header, state);
+        match state.into_replay(&shared.genesis, header) {
+            Ok(replay) => {
                 if may_write && replay.state.has_legacy_root() {
                     self.legacy_base = number;
                 } else if may_write {

@@ -386,7 +386,7 @@ impl StoreWriter {
     fn is_snapshot_due(&self) -> bool {
         !self.unpublished_runs.is_empty()
             && self.replay.batch.is_empty()
-            && self.reader.shared.snapshots.is_due(&self.replay)
+            && self.reader.shared.snapshots.is_due(&self.replay, self.reader.shared.options)
     }
 
     fn is_waiting_for_commit(&self) -> bool {

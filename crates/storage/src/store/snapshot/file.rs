@@ -1,5 +1,6 @@
 //! One snapshot: an envelope with the checkpoint's header, then the balance column, then the keys
-//! opened since genesis. The header's state root is the checksum of both columns.
+//! opened since genesis. The header's state root is the checksum of both columns. A legacy
+//! root is not, so a second envelope then follows with the complete root that this node computed.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -19,6 +20,7 @@ use crate::{
 };
 
 const KIND: FileKind = *b"QSSN";
+const COMPLETE_ROOT_KIND: FileKind = *b"QSCR";
 
 pub(crate) struct SnapshotFile {
     pub(crate) header: CheckpointHeader,
@@ -106,9 +108,14 @@ impl SnapshotFile {
         let envelope = self.directory.encode_envelope(KIND, &self.header);
         let balances = bytemuck::cast_slice(state.get_balances());
         let keys = bytemuck::cast_slice(state.get_opened_keys());
+        let trailer = if state.has_legacy_root() {
+            self.directory.encode_envelope(COMPLETE_ROOT_KIND, &state.get_complete_root())
+        } else {
+            Vec::new()
+        };
         self.directory
             .write_replacement(&self.get_path(), |file| {
-                file.write_uncached(&[&envelope, balances, keys])
+                file.write_uncached(&[&envelope, balances, keys, &trailer])
             })?
             .install()
     }
@@ -163,6 +170,10 @@ impl SnapshotFile {
 
     /// Returns `None` if the columns are damaged.
     pub(super) fn load_state(&self, genesis: &Genesis) -> Result<Option<Replay>> {
+        if let Some(root) = self.read_complete_root()? {
+            let replay = self.load_legacy_state(genesis)?;
+            return Ok(replay.filter(|replay| replay.state.get_complete_root() == root));
+        }
         self.load_columns(|balances, keys| {
             LedgerState::from_columns(genesis, &self.header, balances, keys).ok()
         })
@@ -173,6 +184,13 @@ impl SnapshotFile {
         self.load_columns(|balances, keys| {
             LedgerState::from_legacy_columns(genesis, &self.header, balances, keys).ok()
         })
+    }
+
+    /// Returns `None` unless this node wrote the file at a legacy root, and the trailer is intact.
+    fn read_complete_root(&self) -> Result<Option<Digest>> {
+        let length = ENVELOPE_OVERHEAD + size_of::<Digest>();
+        let bytes = self.read_range(self.get_column_offsets()[2], length)?.unwrap_or_default();
+        self.directory.decode_envelope(COMPLETE_ROOT_KIND, &self.get_path(), &bytes)
     }
 
     fn load_columns(
@@ -192,7 +210,7 @@ impl SnapshotFile {
         Ok(create_state(balances, keys).map(|state| Replay::new(self.header, state)))
     }
 
-    /// Returns `None` if the file is damaged.
+    /// Returns `None` if the file is damaged or has a legacy root.
     pub(crate) fn read_digests(&self, genesis: &Genesis) -> Result<Option<SnapshotDigests>> {
         Ok(self.lock_served_scan(genesis)?.as_ref().map(|scan| scan.digests.clone()))
     }
@@ -219,10 +237,10 @@ impl SnapshotFile {
         }
     }
 
-    /// The guard holds `None` if the file is damaged.
+    /// The guard holds `None` if the file is damaged, or has a legacy root, which proves too little.
     fn lock_served_scan(&self, genesis: &Genesis) -> Result<MutexGuard<'_, Option<SnapshotScan>>> {
         let mut scan = self.served_scan.lock();
-        if scan.is_none() || self.is_damaged() {
+        if self.is_damaged() || (scan.is_none() && self.read_complete_root()?.is_none()) {
             *scan = self.scan_all_parts(genesis)?;
         }
         Ok(scan)
@@ -253,7 +271,9 @@ impl SnapshotFile {
                 (parts.len() - digests.balance_parts.len()) as u32,
             ));
         let Some((offset, bytes)) = self.read_column(part)? else {
-            if digests.check_state_root(&self.header).is_err() || !self.has_intact_envelope()? {
+            let state_root = self.read_complete_root()?.unwrap_or(self.header.state_root);
+            let header = CheckpointHeader { state_root, ..self.header };
+            if digests.check_state_root(&header).is_err() || !self.has_intact_envelope()? {
                 self.report_damage();
             }
             return Ok(None);

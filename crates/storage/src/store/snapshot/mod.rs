@@ -157,9 +157,19 @@ impl Snapshots {
     /// Loads the newest snapshot that matches a legacy root. It still counts as damaged, since its
     /// first 2,048 balances are unconfirmed.
     fn load_newest_legacy(&self) -> Result<Option<Replay>> {
-        let files = self.list_files(..);
-        let load = |file: &Arc<SnapshotFile>| file.load_legacy_state(&self.genesis).transpose();
-        files.iter().rev().find_map(load).transpose()
+        self.load_first_match(self.list_files(..).iter().rev())
+    }
+
+    /// Loads the oldest snapshot that matches a complete or a legacy root.
+    pub(super) fn load_oldest(&self) -> Result<Option<Replay>> {
+        self.load_first_match(self.list_files(..).iter())
+    }
+
+    fn load_first_match<'a>(
+        &self,
+        mut files: impl Iterator<Item = &'a Arc<SnapshotFile>>,
+    ) -> Result<Option<Replay>> {
+        files.find_map(|file| file.load_legacy_state(&self.genesis).transpose()).transpose()
     }
 
     /// Frees the columns of all snapshots. The change is not durable.
@@ -177,9 +187,9 @@ impl Snapshots {
     }
 
     /// Tells whether enough log precedes `replay` since the last undamaged snapshot.
-    pub(super) fn is_due(&self, replay: &Replay) -> bool {
-        // The state root is a snapshot's only checksum.
-        if replay.state.has_legacy_root() {
+    pub(super) fn is_due(&self, replay: &Replay, options: StoreOptions) -> bool {
+        // No peer can use a snapshot at a legacy root, but pruning needs one.
+        if replay.state.has_legacy_root() && options.retention_ms.is_none() {
             return false;
         }
         let scheduled = *self.scheduled.lock();
