@@ -15,4 +15,8 @@ place while the node was stopped. One `syncfs` would make a start wait for the w
 
 **Test.** `a_start_overlaps_the_syncs_of_its_sealed_segments` in `crates/storage/tests/storage/hung_writes.rs`.
 
-**Cost.** The time still grows with the history, by about 0.3 ms per file. That is the price of finding gaps at the start.
+**Still open.** The time still grows with the history, by about 0.3 ms per file, so a node that keeps months of it misses the
+restart target of 2 s by minutes. No start can avoid that growth and still find a short file before it reports a watermark. Writing an older version over a
+file, as `cp` and `rsync --inplace` do, changes only that file's inode. A start that does not examine the file therefore gets the same inputs as one on
+an intact store. Only the constant could fall, with a record of each file's length and change time in place of the sync and the reads; that was not tried.
+`file_operations_of_a_start_do_not_grow_with_the_history` is expected to fail.

@@ -229,10 +229,19 @@ impl DataDirectory {
         extension: &str,
         is_obsolete: impl Fn(u64) -> bool,
     ) -> Result<()> {
+        let paths = self.list_numbered_paths(path, extension, is_obsolete)?;
+        paths.iter().try_for_each(|path| self.remove_file(path))
+    }
+
+    pub(crate) fn list_numbered_paths(
+        &self,
+        path: &str,
+        extension: &str,
+        condition: impl Fn(u64) -> bool,
+    ) -> Result<Vec<String>> {
         let numbers = parse_numbered_names(&self.list_directory(path)?, extension);
-        let mut obsolete = numbers.into_iter().filter(|&number| is_obsolete(number));
-        obsolete
-            .try_for_each(|number| self.remove_file(&format_numbered_path(path, number, extension)))
+        let numbers = numbers.into_iter().filter(|&number| condition(number));
+        Ok(numbers.map(|number| format_numbered_path(path, number, extension)).collect())
     }
 
     /// Removes `path` if it exists. The removal is not yet durable.

@@ -203,12 +203,12 @@ impl ChunkLog {
         })
     }
 
-    /// Removes the segments that hold no chunk of a checkpoint after `base`.
-    pub(super) fn remove_through(&self, base: &CheckpointHeader) -> Result<()> {
+    /// Returns the paths of the segments that hold no chunk of a checkpoint after `base`.
+    pub(super) fn release_through(&self, base: &CheckpointHeader) -> Result<Vec<String>> {
         // A repaired chunk is pending until the next commit.
         self.mark_published(base.number);
         let first = get_next_segment(base);
-        self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
+        self.directory.list_numbered_paths(DIRECTORY, EXTENSION, |segment| segment < first)
     }
 
     /// Frees the blocks through `base` in the segment that continues after it.

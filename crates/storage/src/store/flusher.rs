@@ -5,6 +5,9 @@ use std::sync::Arc;
 use super::Shared;
 use crate::{directory::SyncQueue, error::Result};
 
+/// Bounds the duration of one flush.
+const MAX_REMOVALS_PER_FLUSH: usize = 64;
+
 /// Flushes of different targets can run at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlushTarget {
@@ -12,14 +15,16 @@ pub enum FlushTarget {
     Chunks,
     /// A new snapshot, and the syncs of complete index runs and chunk segments.
     CompleteFiles,
+    /// The removal of pruned files.
+    ObsoleteFiles,
 }
 
 impl FlushTarget {
-    pub const ALL: [Self; 2] = [Self::Chunks, Self::CompleteFiles];
+    pub const ALL: [Self; 3] = [Self::Chunks, Self::CompleteFiles, Self::ObsoleteFiles];
 }
 
 /// Writes a store's files from other threads. Using it is optional: the writer does what is left
-/// when its staging area is full, or at its next commit.
+/// when its staging area is full, at its next commit, or when it needs the space of pruned files.
 #[derive(Clone)]
 pub struct StoreFlusher {
     pub(super) shared: Arc<Shared>,
@@ -34,6 +39,7 @@ impl StoreFlusher {
                 self.shared.snapshots.is_scheduled()
                     || !self.list_sync_queues().into_iter().all(SyncQueue::is_empty)
             }
+            FlushTarget::ObsoleteFiles => !self.shared.obsolete_files.is_empty(),
         }
     }
 
@@ -44,6 +50,10 @@ impl StoreFlusher {
                 let Shared { snapshots, published, options, .. } = &*self.shared;
                 snapshots.write_scheduled(published, *options)?;
                 self.list_sync_queues().into_iter().try_for_each(SyncQueue::sync_files)
+            }
+            FlushTarget::ObsoleteFiles => {
+                let mut indexes = 0..MAX_REMOVALS_PER_FLUSH;
+                self.shared.obsolete_files.remove_while(|| indexes.next().is_some())
             }
         }
     }

@@ -23,7 +23,7 @@ use quorumsync_types::{
     encode,
 };
 
-use super::cache::Cache;
+use super::{cache::Cache, segment_cache::SegmentCache};
 use crate::{
     DataDirectory,
     directory::{DataFile, FileContent, UnsyncedFiles, format_numbered_path, parse_numbered_names},
@@ -38,7 +38,6 @@ const EXTENSION: &str = "manifests";
 const KIND: FileKind = *b"QSMF";
 const HEADER_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<u32>();
 const CHECKPOINTS_PER_SEGMENT: u64 = 1024;
-const MAX_LOADED_SEGMENTS: usize = 256;
 const ENTRY_CACHE_BYTES: usize = 2 << 20;
 /// The tag of checkpoint 0, which has no manifest.
 const SEAL_TAG: u64 = 0;
@@ -82,8 +81,9 @@ pub(super) struct ManifestLog {
     /// Held while a segment or its table changes, so a table never misses a record. It is locked
     /// before `tables`.
     update_lock: Mutex<()>,
-    /// Never held during a write, so a hung write blocks no read of an intact record.
-    tables: Mutex<BTreeMap<u64, SegmentTable>>,
+    /// Never held during I/O, so a hung write blocks no read of an intact record, and a slow scan
+    /// of one segment no use of another.
+    tables: Mutex<SegmentCache<SegmentTable>>,
     entries: Cache<CheckpointNumber, ManifestEntry>,
     unsynced: Mutex<UnsyncedFiles>,
 }
@@ -107,7 +107,7 @@ impl ManifestLog {
             directory: directory.clone(),
             last_number: AtomicU64::default(),
             update_lock: Mutex::default(),
-            tables: Mutex::default(),
+            tables: Mutex::new(SegmentCache::new()),
             entries: Cache::new(ENTRY_CACHE_BYTES),
             unsynced: Mutex::default(),
         })
@@ -163,12 +163,12 @@ impl ManifestLog {
         self.last_number.fetch_max(base.0, Ordering::Release);
     }
 
-    /// Removes the segments that hold no checkpoint after `base`.
-    pub(super) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {
+    /// Unloads the segments that hold no checkpoint after `base`, and returns their paths.
+    pub(super) fn release_through(&self, base: CheckpointNumber) -> Result<Vec<String>> {
         let first = get_segment(base.next());
         let _update_guard = self.update_lock.lock();
-        self.tables.lock().retain(|&segment, _| segment >= first);
-        self.directory.remove_numbered_files(DIRECTORY, EXTENSION, |segment| segment < first)
+        self.tables.lock().remove_segments(|segment| segment < first);
+        self.directory.list_numbered_paths(DIRECTORY, EXTENSION, |segment| segment < first)
     }
 
     pub(super) fn sync(&self) -> Result<()> {
@@ -222,8 +222,9 @@ impl ManifestLog {
         }
         Ok(self.read_from_disk(number)?.map(|(entry, byte_count)| {
             let tables = self.tables.lock();
-            let location =
-                tables.get(&get_segment(number)).and_then(|table| table.locations.get(&number));
+            let location = tables
+                .get_value(get_segment(number))
+                .and_then(|table| table.locations.get(&number));
             // A concurrent append may have added the certificate that `entry` lacks.
             let is_superseded = entry.signatures.is_empty()
                 && location.is_some_and(|location| location.has_certificate);
@@ -270,12 +271,12 @@ impl ManifestLog {
     /// Makes the next read scan `segment` again, which also checks its header.
     pub(super) fn unload_segment(&self, segment: u64) {
         let _update_guard = self.update_lock.lock();
-        self.tables.lock().remove(&segment);
+        self.tables.lock().remove_segments(|other| other == segment);
     }
 
     pub(super) fn unload_all_segments(&self) {
         let _update_guard = self.update_lock.lock();
-        self.tables.lock().clear();
+        self.tables.lock().remove_segments(|_| true);
     }
 
     /// Runs `update` on a copy of the table of `segment`, while reads use the original. The copy
@@ -288,7 +289,7 @@ impl ManifestLog {
         let _update_guard = self.update_lock.lock();
         let mut table = self.with_table(segment, |table| Ok(table.clone()))?;
         let result = update(&mut table);
-        self.tables.lock().insert(segment, table);
+        self.tables.lock().insert_value(segment, table);
         result
     }
 
@@ -297,14 +298,8 @@ impl ManifestLog {
         segment: u64,
         access: impl FnOnce(&SegmentTable) -> Result<T>,
     ) -> Result<T> {
-        let mut tables = self.tables.lock();
-        if let Some(table) = tables.get(&segment) {
-            return access(table);
-        }
-        if tables.len() >= MAX_LOADED_SEGMENTS {
-            tables.pop_first();
-        }
-        access(tables.entry(segment).or_insert(self.scan_segment(segment)?))
+        let slot = self.tables.lock().acquire_slot(segment);
+        access(slot.get_or_load(|| self.scan_segment(segment))?)
     }
 
     fn scan_segment(&self, segment: u64) -> Result<SegmentTable> {

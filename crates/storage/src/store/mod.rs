@@ -15,6 +15,7 @@ mod flusher;
 mod history;
 mod index;
 mod manifest_log;
+mod obsolete_files;
 mod proofs;
 mod pruning;
 mod reader;
@@ -22,6 +23,7 @@ mod rebuild;
 mod replay;
 mod restore;
 mod scrub;
+mod segment_cache;
 mod skip;
 mod snapshot;
 mod space;
@@ -46,6 +48,7 @@ use self::{
     damage::DamageReports,
     index::{IndexView, RunFiles},
     manifest_log::ManifestLog,
+    obsolete_files::ObsoleteFiles,
     snapshot::{Published, PublishedLock, Snapshots, StoreEditor},
 };
 use crate::{DataDirectory, error::Result};
@@ -77,6 +80,7 @@ struct Shared {
     chunks: ChunkLog,
     run_files: RunFiles,
     snapshots: Snapshots,
+    obsolete_files: ObsoleteFiles,
     damage: DamageReports,
     published: PublishedLock,
 }
@@ -140,6 +144,7 @@ pub fn open_store(
         chunks: ChunkLog::open(directory, options.chunk_cache_byte_count)?,
         run_files,
         snapshots,
+        obsolete_files: ObsoleteFiles::new(directory),
         damage: DamageReports::default(),
         published: PublishedLock::new(Published { state: replay.state.clone(), index }),
     });

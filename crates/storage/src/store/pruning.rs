@@ -10,7 +10,7 @@ use super::{
     index::Run,
     replay::get_replay_cost,
     snapshot::{SNAPSHOTS_PER_RETENTION, SnapshotFile},
-    space::{deallocate_pruned_blocks, measure_write_ahead_limit},
+    space::{deallocate_pruned_blocks, free_needed_space, measure_write_ahead_limit},
 };
 use crate::error::{Result, ignore_disk_full, skip_unavailable};
 
@@ -22,6 +22,7 @@ enum NewBase {
 
 /// Prunes the history that has left the retention period, in certified time.
 pub(super) fn prune_expired(reader: &StoreReader) -> Result<()> {
+    free_needed_space(reader)?;
     // A read that raced with the previous pruning may have taken a removed file for damage.
     reader.shared.damage.remove_through(reader.get_pruned_through());
     let Some(retention_ms) = reader.shared.options.retention_ms else { return Ok(()) };
@@ -169,7 +170,7 @@ fn prune_through(
 /// `base` is already durable.
 pub(super) fn remove_history_through(reader: &StoreReader, base: CheckpointHeader) -> Result<()> {
     remove_chunks_and_index_through(reader, base)?;
-    reader.shared.manifests.remove_through(base.number)
+    remove_files(reader, reader.shared.manifests.release_through(base.number)?)
 }
 
 fn remove_chunks_and_index_through(reader: &StoreReader, base: CheckpointHeader) -> Result<()> {
@@ -181,7 +182,12 @@ fn remove_chunks_and_index_through(reader: &StoreReader, base: CheckpointHeader)
         (index.base, index.runs) = (base, index.get_runs_from(base.number.next()).into());
     }
     shared.damage.remove_through(base.number);
-    shared.chunks.remove_through(&base)?;
+    remove_files(reader, shared.chunks.release_through(&base)?)?;
     deallocate_pruned_blocks(reader, &base)?;
-    shared.run_files.remove_through(base.number)
+    remove_files(reader, shared.run_files.release_through(base.number)?)
+}
+
+fn remove_files(reader: &StoreReader, paths: Vec<String>) -> Result<()> {
+    reader.shared.obsolete_files.add_paths(paths)?;
+    free_needed_space(reader)
 }

@@ -40,6 +40,12 @@ pub(super) fn deallocate_pruned_blocks(
     Ok(())
 }
 
+/// While space is low, removes pruned files without waiting for the flusher.
+pub(super) fn free_needed_space(reader: &StoreReader) -> Result<()> {
+    let is_space_low = || measure_write_ahead_limit(reader) < LOW_SPACE_BYTES;
+    reader.shared.obsolete_files.remove_while(is_space_low)
+}
+
 /// Returns how many bytes of the chunk log after `stored_through` can be written in any order.
 ///
 /// One snapshot and one index run may be due at once. Half of the other free space is left for the

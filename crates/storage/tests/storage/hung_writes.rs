@@ -1,92 +1,41 @@
-//! Reads while a write has not returned.
+//! Operations while another one has not returned.
 
 use std::{
     collections::HashSet,
-    fmt, io,
     sync::{Arc, Mutex, mpsc},
-    thread::{self, ThreadId},
+    thread,
     time::Duration,
 };
 
-use quorumsync_storage::{
-    DataDirectory, FileIdentity, FileSystem, MemoryFileSystem,
-    file_system::{File, LockGuard, OpenMode},
-};
+use quorumsync_storage::{DataDirectory, MemoryFileSystem, file_system::OpenMode};
 use quorumsync_types::CheckpointNumber;
 
 use crate::{
     history::{History, Shape},
     node::Node,
+    observed::open_observed_directory,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
-struct BlockingFileSystem {
-    inner: MemoryFileSystem,
-    /// If set, the next open of a manifest segment for writing notifies the sender, and then blocks
-    /// until the receiver disconnects.
-    channels: Mutex<Option<(mpsc::Sender<()>, mpsc::Receiver<()>)>>,
-    /// The threads that have opened a file.
-    thread_ids: Mutex<HashSet<ThreadId>>,
-}
+/// If set, the next matching open notifies the sender, and then blocks until the receiver disconnects.
+type Channels = Arc<Mutex<Option<(mpsc::Sender<()>, mpsc::Receiver<()>)>>>;
 
-impl fmt::Display for BlockingFileSystem {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.inner.fmt(formatter)
-    }
-}
-
-impl FileSystem for BlockingFileSystem {
-    fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn File>> {
-        self.thread_ids.lock().unwrap().insert(thread::current().id());
-        let is_append = mode == OpenMode::Write && path.starts_with("manifests/");
-        let channels = self.channels.lock().unwrap().take_if(|_| is_append);
+fn open_blocking_directory(
+    disk: &MemoryFileSystem,
+    history: &History,
+    is_match: fn(&str, OpenMode) -> bool,
+) -> (DataDirectory, Channels) {
+    let channels = Channels::default();
+    let shared_channels = channels.clone();
+    let directory = open_observed_directory(disk, history, move |path, mode| {
+        let channels = shared_channels.lock().unwrap().take_if(|_| is_match(path, mode));
         if let Some((blocked_sender, resume_receiver)) = channels {
             blocked_sender.send(()).unwrap();
             resume_receiver.recv().unwrap_err();
         }
-        self.inner.open_file(path, mode)
-    }
-
-    fn try_lock(&self) -> io::Result<Option<LockGuard>> {
-        self.inner.try_lock()
-    }
-
-    fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
-        self.inner.read_identity(path)
-    }
-
-    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        self.inner.rename_file(from, to)
-    }
-
-    fn remove_file(&self, path: &str) -> io::Result<()> {
-        self.inner.remove_file(path)
-    }
-
-    fn create_directory(&self, path: &str) -> io::Result<()> {
-        self.inner.create_directory(path)
-    }
-
-    fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
-        self.inner.list_directory(path)
-    }
-
-    fn find_root_entry(&self) -> io::Result<Option<String>> {
-        self.inner.find_root_entry()
-    }
-
-    fn sync_directory(&self, path: &str) -> io::Result<()> {
-        self.inner.sync_directory(path)
-    }
-
-    fn get_available_bytes(&self) -> Option<u64> {
-        self.inner.get_available_bytes()
-    }
-
-    fn generate_salt(&self) -> u32 {
-        self.inner.generate_salt()
-    }
+    });
+    (directory, channels)
 }
 
 #[test]
@@ -94,13 +43,9 @@ fn hung_manifest_append_blocks_no_read() {
     let history = History::generate(2, Shape::SMALL);
     let disk = MemoryFileSystem::new(2);
     drop(Node::open(&disk, &history).unwrap());
-    let disk = Arc::new(BlockingFileSystem {
-        thread_ids: Mutex::default(),
-        inner: disk,
-        channels: Mutex::default(),
+    let (directory, channels) = open_blocking_directory(&disk, &history, |path, mode| {
+        mode == OpenMode::Write && path.starts_with("manifests/")
     });
-    let directory =
-        DataDirectory::open(disk.clone(), history.ledger.committee.ledger_id()).unwrap();
     let mut node = Node::open_in(&directory, &history).unwrap();
     let (last_window, earlier_windows) = history.windows.split_last().unwrap();
     let manifests_through = earlier_windows.last().unwrap().last_number();
@@ -110,7 +55,7 @@ fn hung_manifest_append_blocks_no_read() {
     let (blocked_sender, blocked_receiver) = mpsc::channel();
     let (resume_sender, resume_receiver) = mpsc::channel();
     let (result_sender, result_receiver) = mpsc::channel();
-    *disk.channels.lock().unwrap() = Some((blocked_sender, resume_receiver));
+    *channels.lock().unwrap() = Some((blocked_sender, resume_receiver));
     let result = thread::scope(|scope| {
         scope.spawn(|| node.writer.append_window(last_window).unwrap());
         blocked_receiver.recv_timeout(TIMEOUT).unwrap();
@@ -131,15 +76,45 @@ fn hung_manifest_append_blocks_no_read() {
 }
 
 #[test]
+fn hung_read_of_an_old_manifest_segment_blocks_no_commit() {
+    let shape =
+        Shape { checkpoint_count: 2_400, max_update_count: 0, window_length: 100, ..Shape::SMALL };
+    let (history, disk) = (History::generate(1, shape), MemoryFileSystem::new(1));
+    let mut node = Node::open_with_run_percent(&disk, &history, 5).unwrap();
+    node.sync_through(CheckpointNumber(2_300)).unwrap();
+    node.scrub_and_repair(1).unwrap();
+    drop(node);
+    let (directory, channels) =
+        open_blocking_directory(&disk, &history, |path, _| path.contains("000000000000.manifests"));
+    let mut node = Node::open_in(&directory, &history).unwrap();
+    let reader = node.reader.clone();
+
+    let (blocked_sender, blocked_receiver) = mpsc::channel();
+    let (resume_sender, resume_receiver) = mpsc::channel();
+    let (result_sender, result_receiver) = mpsc::channel();
+    *channels.lock().unwrap() = Some((blocked_sender, resume_receiver));
+    let result = thread::scope(|scope| {
+        scope.spawn(|| reader.read_header(CheckpointNumber(1)).unwrap());
+        blocked_receiver.recv_timeout(TIMEOUT).unwrap();
+        scope.spawn(|| result_sender.send(node.sync_all()).unwrap());
+        let result = result_receiver.recv_timeout(TIMEOUT);
+        drop(resume_sender);
+        result
+    });
+    result.expect("the commit waited for the read").unwrap();
+}
+
+#[test]
 fn a_start_overlaps_the_syncs_of_its_sealed_segments() {
     let shape =
         Shape { checkpoint_count: 24_000, max_update_count: 0, window_length: 250, ..Shape::SMALL };
     let (history, inner) = (History::generate(1, shape), MemoryFileSystem::new(1));
     Node::open_synced(&inner, &history).scrub_and_repair(1).unwrap();
-    let (channels, thread_ids) = Default::default();
-    let disk = Arc::new(BlockingFileSystem { inner, channels, thread_ids });
-    let directory =
-        DataDirectory::open(disk.clone(), history.ledger.committee.ledger_id()).unwrap();
+    let thread_ids = Arc::new(Mutex::new(HashSet::new()));
+    let shared_ids = thread_ids.clone();
+    let directory = open_observed_directory(&inner, &history, move |_, _| {
+        shared_ids.lock().unwrap().insert(thread::current().id());
+    });
     assert!(Node::open_in(&directory, &history).unwrap().writer.is_history_complete());
-    assert!(disk.thread_ids.lock().unwrap().len() > 1);
+    assert!(thread_ids.lock().unwrap().len() > 1);
 }

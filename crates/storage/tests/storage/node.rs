@@ -50,6 +50,14 @@ impl<'a> Node<'a> {
         let header = history.get_checkpoint(history.get_last_number()).manifest.header;
         let run_byte_count =
             (header.cumulative_byte_count + (header.number.0 << 15)) * run_percent / 100;
+        Self::open_with_run_bytes(directory, history, run_byte_count)
+    }
+
+    pub fn open_with_run_bytes(
+        directory: &DataDirectory,
+        history: &'a History,
+        run_byte_count: u64,
+    ) -> Result<Self> {
         let balances = history.balances[0].clone();
         let (writer, reader) = open_store(
             directory,

@@ -146,7 +146,8 @@ impl RunFiles {
         let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
         let (spans, unreplayed): (Vec<_>, _) = spans.partition(|span| span.last <= snapshot.number);
         let (mut runs, mut end) = (Vec::new(), (base.number, base.timestamp_ms));
-        for span in spans {
+        // Pruned runs are left to `release_through`.
+        for span in spans.into_iter().filter(|span| span.last > base.number) {
             if span.first <= end.0 {
                 self.directory.remove_file(&span.format_path())?;
                 continue;
@@ -217,13 +218,12 @@ impl RunFiles {
         Ok(spans.map(|span| span.max_timestamp_ms).max().unwrap_or(0))
     }
 
-    pub(crate) fn remove_through(&self, base: CheckpointNumber) -> Result<()> {
+    /// Returns the paths of the runs through `base`, whose absence is no damage from now on.
+    pub(crate) fn release_through(&self, base: CheckpointNumber) -> Result<Vec<String>> {
         *self.removed_through.lock() = base;
         let names = self.directory.list_directory(DIRECTORY)?;
         let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
-        spans
-            .filter(|span| span.last <= base)
-            .try_for_each(|span| self.directory.remove_file(&span.format_path()))
+        Ok(spans.filter(|span| span.last <= base).map(|span| span.format_path()).collect())
     }
 
     pub(crate) fn remove_run(&self, run: &Run) -> Result<()> {
