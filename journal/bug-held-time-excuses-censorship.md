@@ -16,3 +16,7 @@ for the rest of one run of faulty leaders, and only for that stream.
 gains nothing up to 13 authorities, and it would let clocks decide refusals.
 
 **Test.** `leaders_that_hold_time_back_gain_no_excuse_for_censorship_in_forty`.
+
+**A larger burst** would close the gap without clocks: 5 s plus 0.6 s for each of f leaders, so 6 s instead of 2 s in a committee of 4. It was rejected by
+calculation. The longest excused omission is 2.4 s, with 13 authorities, and it hits a stream that already has 4 s of backlog. In exchange, every faulty
+stream of a small committee could order up to three times as much at once, at any time.

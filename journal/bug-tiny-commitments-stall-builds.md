@@ -19,3 +19,6 @@ timestamp, which advances in steps of up to 250 ms and would delay honest commit
 `full_cut_may_omit_an_entry_only_if_its_stream_has_an_equal_share` needs a higher stream rate now, since 13 streams could no longer fill its cut.
 
 **Cost.** A stricter validity rule. A faulty peer can cause 125 signatures a second instead of 32 to 52.
+
+An upgrade can meet a notarized cut that breaks the new rule. It does no harm, since voters validate only the proposal and not its ancestors
+(`notarized_cut_above_the_limit_of_one_stream_is_extended_and_built`).

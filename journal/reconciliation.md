@@ -105,8 +105,8 @@ children's. Four levels down, a mirror so dropped an honest parent.
 drip 1.17, 1.21; flood 1.06, 1.08; waves 1.11, 1.11; wrong data 1.30, 1.13; mixed links 1.23, 1.19; sources die 0.99, 1.01.
 With D: zone 0.98, drip 1.19, flood 1.05, waves 1.09. After a 10 s outage, four seeds took 2.2-2.4 s before and 2.3-2.6 s after.
 
-**Open.** A junk root that also delays its replies can use up the timeouts of a sketch and of the pulls, which grow with
-their bytes to more than 1 s. No behavior of the harness was run that way.
+**A junk root that also delays its replies** was suspected of using up the timeouts of a sketch and of the pulls, which grow with
+their bytes. In `junk_root_that_delays_its_replies_is_replaced_without_a_stall` it is replaced, and the mirror pauses for less than 1 s.
 
 ## Faulty sources
 

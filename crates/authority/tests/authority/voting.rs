@@ -149,3 +149,23 @@ fn holder_that_ignored_a_pull_is_not_asked_first_again() {
     let (first, later) = (list_asked(1, 300), list_asked(16, 100));
     assert_eq!((later.len(), later.contains(&first[0])), (16, false));
 }
+
+/// An earlier release may have notarized it just before the upgrade.
+#[test]
+fn notarized_cut_above_the_limit_of_one_stream_is_extended_and_built() {
+    let mut node = Node::with_peers(Peers::with_stream_rate(4, 1000));
+    let batches = Vec::from_iter((0..150).map(|_| node.peers.create_commitment(3, 1)));
+    batches.iter().for_each(|batch| node.receive_commitment(batch));
+    let entries = batches.iter().map(|batch| batch.commitment.to_cut_entry()).collect();
+    let parent = Cut { entries, ..node.create_cut(&batches) };
+    let verdict = node.peers.apply_rules(0, |rules| rules.validate_cut(&parent));
+    assert!(matches!(verdict, Err(InvalidCut::TooManyEntries { .. })), "{verdict:?}");
+    node.receive_from(2, AuthorityMessage::Cut(parent.clone().into()));
+    node.peers.finalize_cut(parent);
+
+    let child = node.create_cut(&[]);
+    node.request_verdict(&child);
+    assert_eq!(node.list_verdicts(), [true]);
+    node.finalize_cut(child);
+    assert_eq!(node.get_status().built_through, node.peers.head.number);
+}

@@ -52,6 +52,24 @@ fn timeouts_grow_on_a_slow_network_and_shrink_again() {
     assert_eq!(cluster.get_consensus(0).get_timeout_multiplier(), 1);
 }
 
+/// Each rotation has one view that times out and three fast ones, which halve the multiplier.
+#[test]
+fn longest_timeouts_shrink_again_beside_a_leader_that_never_proposes() {
+    let mut cluster = Cluster::start(3);
+    cluster.processing_times.fill(Duration::from_secs(1000));
+    let get_multipliers = |cluster: &Cluster| {
+        let running = cluster.nodes.iter().flat_map(|node| &node.consensus);
+        Vec::from_iter(running.map(|consensus| consensus.get_timeout_multiplier()))
+    };
+    cluster.run_until(|cluster| get_multipliers(cluster) == [32; 4]);
+    cluster.processing_times[..3].fill(Duration::ZERO);
+    let start_time = cluster.now;
+    cluster.run_until(|cluster| get_multipliers(cluster) == [1; 4]);
+    let duration = cluster.now - start_time;
+    // Two views of 32 s may precede the first fast one, and 31 s of timeouts follow it.
+    assert!(duration < Duration::from_secs(100), "the recovery took {duration:?}");
+}
+
 #[test]
 fn four_failed_leaders_in_a_row_cost_less_than_two_timeouts_of_virtual_time() {
     let mut cluster = Cluster::start_with_size(7, 13);
