@@ -17,8 +17,13 @@ since its start. Only 3 of 4 meet these conditions.
 
 It then has the same inputs as one with a correct clock that hears only a liar and a fast clock, so no rule serves both. We chose the case with two faults over the
 one with four: a liar, a fast clock, a silent authority and a restart at once can now move time ahead. So can two fast clocks in place of the first two faults, as a tester (a model) showed;
-most running clocks are then wrong. A bound on the adopted difference would limit that damage, but leave every longer halt unfixed. A reading that a peer has confirmed is never replaced, so a
+most running clocks are then wrong. A reading that a peer has confirmed is never replaced, so a
 later pause that both local clocks miss still needs a corrected clock or a restart.
+
+That jump had no limit, and nobody can undo it, whereas a lag ends once the clock is corrected. So an authority now adopts at most 10 minutes, unless its clock is behind certified
+time and thus known to be wrong (`two_clocks_that_are_far_ahead_do_not_raise_the_third`). A smaller error then costs less than 10 minutes of refused updates.
+Since the inputs are the same, **no fix is possible** that also serves a clock that boots with the time of a recent shutdown.
+`two_clocks_that_are_minutes_ahead_do_not_raise_the_third` is an expected failure. After a longer shutdown, such a clock holds time back until it is corrected or the fourth authority returns.
 
 **Tests.** `authority/tests/authority/clocks.rs`.
 

@@ -5,8 +5,10 @@ use quorumsync_types::*;
 use crate::fixture::*;
 
 const DAY_MS: u64 = 86_400_000;
-/// After a restart, any first step within this time is followed.
+/// After a restart, any first step within this time is followed once it has lasted for
+/// [`FIRST_STEP_DELAY_MS`].
 const SYNCHRONIZATION_PERIOD_MS: u64 = 120_000;
+const FIRST_STEP_DELAY_MS: u64 = 10_000;
 
 fn receive_reading(node: &mut Node, sender: u16, unix_ms: u64) {
     let clock = node.peers.sign(sender, ClockReading { unix_ms, number: node.peers.head.number });
@@ -108,7 +110,7 @@ fn only_the_first_step_soon_after_a_restart_is_signed_without_confirmation() {
         node.advance_ms(wait_ms);
         for _ in 0..step_count {
             node.now.unix_ms += DAY_MS;
-            node.advance_ms(500);
+            node.advance_ms(FIRST_STEP_DELAY_MS + 500);
         }
         assert_near(exchange_readings(&mut node, &[], 500), node.now.unix_ms - ignored_ms);
     }
@@ -127,8 +129,31 @@ fn first_step_after_a_restart_is_ignored_if_the_ledger_ran_meanwhile() {
         let nonce = collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0];
         node.finalize_cut(Cut { fences: vec![nonce], ..node.create_cut(&[]) });
         node.now.unix_ms += DAY_MS;
+        node.advance_ms(FIRST_STEP_DELAY_MS);
         assert_near(exchange_readings(&mut node, &[], 500), node.now.unix_ms - ignored_ms);
     }
+}
+
+/// Restarts into a halt, and steps the clock a day ahead for `duration_ms`.
+fn assert_step_after_a_halt_is_not_signed(duration_ms: u64) {
+    let mut node = Node::new().restart();
+    node.advance_ms(4000);
+    node.now.unix_ms += DAY_MS;
+    assert_near(exchange_readings(&mut node, &[], duration_ms), node.now.unix_ms - DAY_MS);
+    node.now.unix_ms -= DAY_MS;
+    assert_near(exchange_readings(&mut node, &[], 15_000), node.now.unix_ms);
+}
+
+#[test]
+fn brief_step_just_after_a_restart_into_a_halt_is_not_signed() {
+    assert_step_after_a_halt_is_not_signed(9000);
+}
+
+/// An expected failure: see journal/bug-corrected-clock-ignored.md.
+#[test]
+#[should_panic(expected = "the reading is off by 86")]
+fn longer_step_just_after_a_restart_into_a_halt_is_not_signed() {
+    assert_step_after_a_halt_is_not_signed(60_000);
 }
 
 #[test]
@@ -219,7 +244,7 @@ fn fast_clock_and_a_liar_raise_no_reading_that_a_peer_has_confirmed() {
     // The time until the third peer is first heard, and the time for which it then runs.
     for (silence_ms, duration_ms) in [(0, 30_000), (0, 500), (4000, 500)] {
         let mut node = Node::new().restart();
-        let fast_ms = node.now.unix_ms + DAY_MS;
+        let fast_ms = node.now.unix_ms + 300_000;
         exchange_readings(&mut node, &[fast_ms; 2], silence_ms.max(500));
         let true_ms = node.now.unix_ms;
         exchange_readings(&mut node, &[fast_ms, fast_ms, true_ms], duration_ms);
@@ -233,6 +258,34 @@ fn slow_clock_does_not_hold_time_back_after_a_halt_beside_a_stopped_authority() 
     let true_ms = node.now.unix_ms + 300_000;
     node.now.unix_ms = true_ms - 600_000;
     assert_near(exchange_readings(&mut node.restart(), &[true_ms; 2], 30_000), true_ms + 30_000);
+}
+
+/// Restarts with a correct clock beside two peers whose clocks are `offset_ms` ahead.
+fn assert_fast_peers_are_not_followed(offset_ms: u64) {
+    let mut node = Node::new().restart();
+    let fast_ms = node.now.unix_ms + offset_ms;
+    assert_near(exchange_readings(&mut node, &[fast_ms; 2], 20_000), node.now.unix_ms);
+}
+
+#[test]
+fn two_clocks_that_are_far_ahead_do_not_raise_the_third() {
+    assert_fast_peers_are_not_followed(610_000);
+    assert_fast_peers_are_not_followed(DAY_MS);
+}
+
+/// An expected failure: see journal/bug-slow-clock-freezes-time.md.
+#[test]
+#[should_panic(expected = "the reading is off by 29")]
+fn two_clocks_that_are_minutes_ahead_do_not_raise_the_third() {
+    assert_fast_peers_are_not_followed(295_000);
+}
+
+#[test]
+fn clock_behind_certified_time_does_not_hold_time_back_after_a_long_halt() {
+    let mut node = Node::new();
+    let true_ms = node.now.unix_ms + DAY_MS;
+    node.now.unix_ms -= 600_000;
+    assert_near(exchange_readings(&mut node.restart(), &[true_ms; 2], 7000), true_ms + 7000);
 }
 
 /// An expected failure: see journal/bug-certified-time-ahead.md.
