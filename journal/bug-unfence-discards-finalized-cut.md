@@ -29,12 +29,15 @@ replies already. It now also waits for that cut, so that its probe replies cover
 **Cost.** One more record for each checkpoint, of about 2 kB at 40 authorities. If no commitment shares its write, the signature waits
 for one more fsync.
 
-**What remains.** A signer may know that its cut is final only through a later cut, whose bodies it has yet to pull. If every other
-disk is lost within that time, the signed cut is still replaced. No simulated run has shown this. Taking that later finalization would halt
-the ledger on a cut that nobody can build, and withholding the signature would keep a lagging authority from signing at all.
-`signature_follows_a_buildable_finalization_although_a_later_cut_lacks_bodies` is the expected failure.
+## The logged finalization could not be built
 
-**Bounds of the tests.** A code review (by a model) found that the tests of `unfence` had lost bounds with this fix. They again limit the
-seeds that halt or lose a checkpoint, repeat each loss 60 ms earlier and later, and count an import only if it ends a halt without any loss.
-An unfenced authority may replace no signature whose cut a signer still holds. Two gaps remain in the checker: a run ends when an unstored
-checkpoint is replaced, and the excuse for a halt relies on the authorities' status and counts only signers as holders of a cut.
+A signer logged its newest finalization, which could be that of a later cut whose bodies it had yet to pull. If every other disk was lost
+within that time, the signed cut was still replaced. A code review (by a model) found this; no simulated run has shown it.
+
+Taking that later finalization would halt the ledger on a cut that nobody can build, and waiting for the newest one to become buildable would keep a lagging
+authority from signing at all. An authority now remembers its last 33 finalizations. It signs through the newest cut that it is building and that has a finalization of its own, and logs that one.
+A cut without one is signed together with the next that has one. The exception is a head that has stopped 32 cuts beyond the store,
+since only those signatures let it advance; voters pause after four uncertified cuts, so that takes a restore.
+
+`signature_follows_a_buildable_finalization_although_a_later_cut_lacks_bodies` and `lagging_authority_signs_each_cut_*` failed before.
+The cost: the signature for a cut that was finalized only through a later one waits for that one's bodies.

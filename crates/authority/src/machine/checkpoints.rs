@@ -225,13 +225,7 @@ impl Authority {
         } else {
             built_through
         };
-        if logged_through > self.signing_state.signed_through.max(certified_through)
-            && let Some(cut) = self.chain.get_finalized(logged_through)
-        {
-            self.signing_state.raise_signed_through(logged_through, cut.digest);
-            self.writes.store_signing_state(&self.signing_state);
-            self.log_finalization();
-        }
+        self.prepare_signatures(logged_through);
         let unsigned = self.certifier.iter_built(voted_through.max(certified_through));
         let votes: Vec<_> = unsigned.take_while(|vote| vote.number <= signable_through).collect();
         for vote in votes {
@@ -244,12 +238,39 @@ impl Authority {
         }
     }
 
-    fn log_finalization(&mut self) {
-        if let Some(finalization) = self.signing_state.finalization.clone()
-            && self.logged_finalizations.back() != Some(&finalization)
+    /// Raises the signing state to the newest cut through `logged_through` that has a finalization of
+    /// its own, and logs that. A later cut's would be of no use to a disk that lacks its bodies.
+    fn prepare_signatures(&mut self, logged_through: CheckpointNumber) {
+        let after = self.signing_state.signed_through.max(self.heights.get_certified_through());
+        // No later cut can be built until these are certified.
+        let max_number = self.heights.get_settled_through().0 + MAX_UNSTORED_CUTS;
+        let cuts = self.chain.iter_finalized(after).take_while(|cut| cut.number <= logged_through);
+        let signable = cuts
+            .map(|cut| (cut, self.find_finalization(cut.digest)))
+            .filter(|(cut, finalization)| finalization.is_some() || cut.number.0 >= max_number);
+        let Some((cut, finalization)) = signable.last() else { return };
+        let finalization = finalization.or(self.signing_state.finalization.as_ref()).cloned();
+        self.signing_state.raise_signed_through(cut.number, cut.digest);
+        self.writes.store_signing_state(&self.signing_state);
+        if let Some(finalization) = finalization
+            && !self.logged_finalizations.contains(&finalization)
         {
             self.writes.append_record(LogRecord::Finalization(finalization.clone()));
             self.retain_finalization(finalization);
+        }
+    }
+
+    fn find_finalization(&self, digest: CutDigest) -> Option<&Finalization> {
+        let earlier = self.replaced_finalizations.iter().chain(&self.logged_finalizations);
+        let mut known = self.signing_state.finalization.iter().chain(earlier);
+        known.find(|finalization| finalization.digest == digest)
+    }
+
+    /// Makes `finalization` the newest, and keeps the previous one for a signature that is still due.
+    pub(super) fn replace_finalization(&mut self, finalization: Finalization) {
+        self.replaced_finalizations.truncate(MAX_UNSTORED_CUTS as usize);
+        if let Some(previous) = self.signing_state.finalization.replace(finalization) {
+            self.replaced_finalizations.push_front(previous);
         }
     }
 

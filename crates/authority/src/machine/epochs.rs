@@ -1,9 +1,21 @@
 //! Starts one consensus engine for each epoch.
 
-use quorumsync_types::{AuthorityMessage, ConsensusCommand, ConsensusFloor, CutDigest, Round};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
-use super::Authority;
-use crate::{EpochStart, WriteId, compute_leader_schedule};
+use quorumsync_types::{
+    AuthorityIndex, AuthorityMessage, ConsensusCommand, ConsensusFloor, CutDigest, Finalization,
+    Round,
+};
+
+use super::{Authority, pulls::MissingData};
+use crate::{EpochStart, WriteId, chain::Ancestry, compute_leader_schedule, pull::MissingItem};
+
+/// Peers repeat a finalization that this authority still lacks.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct EngineState {
@@ -23,6 +35,8 @@ pub(super) struct EngineState {
     epoch_write: WriteId,
     /// The write that ends the override of `unfence`.
     pub override_end_write: WriteId,
+    /// By sender, a verified finalization of an epoch that no known cut starts, with its expiry.
+    deferred_finalizations: BTreeMap<AuthorityIndex, (Finalization, Duration)>,
 }
 
 impl EngineState {
@@ -34,6 +48,54 @@ impl EngineState {
 }
 
 impl Authority {
+    /// A finalization of a later epoch ends all votes in this one, but it may be from a branch that
+    /// `unfence` replaced. So it waits until its cut is known to extend the head, which is as safe as
+    /// any delay of a message. An unfenced authority has yet to choose its branch.
+    pub(super) fn accept_peer_finalization(
+        &mut self,
+        sender: AuthorityIndex,
+        finalization: Finalization,
+    ) {
+        if self.is_epoch_known(finalization.round.epoch) || self.is_fence_overridden() {
+            return self.record_finalization(finalization);
+        }
+        self.pacing.record_finalization(self.now.monotonic);
+        let expiry = self.now.monotonic + DEFERRAL_TIMEOUT;
+        self.engine.deferred_finalizations.insert(sender, (finalization, expiry));
+    }
+
+    fn is_epoch_known(&self, epoch: u64) -> bool {
+        epoch <= self.chain.get_head().get_child_epoch().max(self.signing_state.get_epoch())
+    }
+
+    pub(super) fn is_deferred(&self, finalization: &Finalization) -> bool {
+        self.engine.deferred_finalizations.values().any(|(deferred, _)| {
+            (deferred.round, deferred.digest) == (finalization.round, finalization.digest)
+        })
+    }
+
+    /// Records those that the chain has reached. Returns the cuts that the others lack.
+    pub(super) fn resolve_deferred_finalizations(&mut self) -> MissingData {
+        let mut missing_digests = BTreeSet::new();
+        for (sender, (finalization, expiry)) in mem::take(&mut self.engine.deferred_finalizations) {
+            if expiry <= self.now.monotonic {
+                continue;
+            }
+            let ancestry = self.chain.trace_ancestry(finalization.digest);
+            if matches!(ancestry, Ancestry::Complete(_))
+                || self.is_epoch_known(finalization.round.epoch)
+            {
+                self.record_finalization(finalization);
+                continue;
+            }
+            if let Ancestry::Missing(digest) = ancestry {
+                missing_digests.insert(digest);
+            }
+            self.engine.deferred_finalizations.insert(sender, (finalization, expiry));
+        }
+        missing_digests.into_iter().map(|digest| MissingItem::for_cut(digest, None)).collect()
+    }
+
     /// Moves the signing state to the epoch of the head's children, unless that is over too.
     pub(super) fn enter_epoch(&mut self) {
         let head = self.chain.get_head();
@@ -84,7 +146,7 @@ impl Authority {
         let schedule: Vec<_> = leaders.iter().map(|leader| leader.0).collect();
         tracing::info!(epoch, after_view = floor.get_round().view, ?schedule, "voting");
         self.engine.running_epoch = Some(epoch);
-        let discard_journal = std::mem::take(&mut self.engine.is_journal_obsolete);
+        let discard_journal = mem::take(&mut self.engine.is_journal_obsolete);
         self.send_consensus_command(ConsensusCommand::Start { floor, leaders, discard_journal });
     }
 

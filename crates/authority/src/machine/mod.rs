@@ -111,6 +111,8 @@ pub struct Authority {
     voted_cuts: VecDeque<CutDigest>,
     /// The finalizations in the log that an unstored checkpoint may depend on, oldest first.
     logged_finalizations: VecDeque<Finalization>,
+    /// The predecessors of the signing state's finalization, newest first.
+    replaced_finalizations: VecDeque<Finalization>,
     /// [`RecoveredState::finalization`], for peers' start checks. Only an unfenced authority builds
     /// on it: any other may have been absent while an unfenced quorum replaced that cut.
     recovered_finalization: Option<Finalization>,
@@ -170,6 +172,7 @@ impl Authority {
             chain: CutChain::new(&genesis),
             voted_cuts: VecDeque::new(),
             logged_finalizations: VecDeque::new(),
+            replaced_finalizations: VecDeque::new(),
             recovered_finalization: recovered.finalization,
             proposal: None,
             next_proposal_time: Duration::ZERO,
@@ -283,7 +286,8 @@ impl Authority {
     /// Takes every step from finalization to storage whose inputs are present.
     fn advance_chain(&mut self) {
         if self.heights.is_builder_loaded() {
-            let mut missing = self.extend_finalized_chain();
+            let mut missing = self.resolve_deferred_finalizations();
+            missing.extend(self.extend_finalized_chain());
             missing.extend(self.list_missing_ordered_commitments());
             missing.extend(self.advance_proposal());
             missing.extend(self.list_missing_overdue_commitments());

@@ -65,7 +65,7 @@ impl Authority {
         sender: AuthorityIndex,
         finalization: Finalization,
     ) {
-        if finalization.round <= self.get_finalized_round() {
+        if finalization.round <= self.get_finalized_round() || self.is_deferred(&finalization) {
             return;
         }
         if !self.verifier.verify_finalization(&finalization) {
@@ -73,13 +73,13 @@ impl Authority {
                 format!("finalization of view {} does not verify", finalization.round.view);
             return self.report_incident(sender, IncidentKind::InvalidMessage, detail);
         }
-        self.record_finalization(finalization);
+        self.accept_peer_finalization(sender, finalization);
         self.advance_chain();
     }
 
-    fn record_finalization(&mut self, finalization: Finalization) {
+    pub(super) fn record_finalization(&mut self, finalization: Finalization) {
         if finalization.round > self.get_finalized_round() {
-            self.signing_state.finalization = Some(finalization);
+            self.replace_finalization(finalization);
             self.pacing.record_finalization(self.now.monotonic);
         }
     }

@@ -160,3 +160,12 @@ fn image_from_an_outage_of_flapping_links_waits_again() {
         }
     }
 }
+
+/// An expected failure: see journal/bug-resumed-memory-images.md.
+#[test]
+#[should_panic(expected = "the image skipped the wait")]
+fn image_from_flapping_links_waits_again_although_both_clocks_stopped() {
+    let mut image = start_under_continual_resets();
+    interrupt_connections(&mut image, 1_000);
+    assert_eq!(measure_wait_s(&mut image), 3, "the image skipped the wait");
+}

@@ -385,11 +385,24 @@ fn is_signature_backed_by_log(is_finalized_directly: bool) -> bool {
         node.peers.finalize_cut(signed);
     }
     let withheld = node.peers.create_commitment(3, 1);
-    node.finalize_cut(node.create_cut(&[withheld]));
-    let has_signed = node.list_checkpoint_votes().iter().any(|vote| vote.number.0 == 2);
+    node.finalize_cut(node.create_cut(std::slice::from_ref(&withheld)));
+    let has_signed = list_signed_numbers(&node).contains(&2);
     assert!(has_signed || !is_finalized_directly);
-    let is_proof = |record: &LogRecord| matches!(record, LogRecord::Finalization(logged) if logged.digest == digest);
-    !has_signed || node.disk.state.records.iter().any(is_proof)
+    let is_backed = !has_signed || has_logged_finalization(&node, digest);
+
+    node.receive_commitment(&withheld);
+    assert_eq!(list_signed_numbers(&node), [2, 3]);
+    is_backed
+}
+
+fn list_signed_numbers(node: &Node) -> Vec<u64> {
+    node.list_checkpoint_votes().iter().map(|vote| vote.number.0).collect()
+}
+
+fn has_logged_finalization(node: &Node, digest: CutDigest) -> bool {
+    let mut records = node.disk.state.records.iter();
+    records
+        .any(|record| matches!(record, LogRecord::Finalization(logged) if logged.digest == digest))
 }
 
 #[test]
@@ -397,11 +410,36 @@ fn signature_follows_a_logged_finalization_of_its_cut() {
     assert!(is_signature_backed_by_log(true));
 }
 
-/// An expected failure: see journal/bug-unfence-discards-finalized-cut.md.
 #[test]
-#[should_panic(expected = "no logged finalization can be built")]
 fn signature_follows_a_buildable_finalization_although_a_later_cut_lacks_bodies() {
     assert!(is_signature_backed_by_log(false), "no logged finalization can be built");
+}
+
+#[test]
+fn lagging_authority_signs_each_cut_with_its_own_finalization() {
+    let mut node = Node::new();
+    let cuts = [1, 2, 3].map(|owner| {
+        let batch = node.peers.create_commitment(owner, 1);
+        node.finalize_cut(node.create_cut(std::slice::from_ref(&batch)));
+        (batch, node.peers.head.compute_digest())
+    });
+    for (number, (batch, digest)) in (2..).zip(cuts) {
+        node.receive_commitment(&batch);
+        assert_eq!(list_signed_numbers(&node).last(), Some(&number));
+        assert!(has_logged_finalization(&node, digest), "checkpoint {number}");
+    }
+}
+
+#[test]
+fn authority_whose_only_finalization_is_far_beyond_its_store_signs_the_cuts_before_it() {
+    let mut node = Node::new();
+    for _ in 0..40 {
+        let cut = node.create_cut(&[]);
+        node.disk.state.records.push(LogRecord::Cut(cut.clone().into()));
+        let finalization = node.peers.finalize_cut(cut);
+        node.disk.state.signing_state.as_mut().unwrap().finalization = Some(finalization);
+    }
+    assert_eq!(list_signed_numbers(&restart_intact(node)).first(), Some(&2));
 }
 
 #[test]
@@ -418,4 +456,65 @@ fn fenced_authority_offers_a_logged_finalization_and_still_follows_a_replacement
     node.finalize_cut(Cut { view: 3, ..cut });
     assert!(collect_actions!(node, Action::ReportFork(record) => record).is_empty());
     assert_eq!(node.get_status().built_through.0, 2);
+}
+
+/// Returns a cut that ends epoch 0 after the head, its child, and the finalization of that child.
+fn create_next_epoch(node: &mut Node) -> ([Cut; 2], Finalization) {
+    let last = Cut { ends_epoch: true, ..node.create_cut(&[]) };
+    node.peers.finalize_cut(last.clone());
+    let first = node.create_cut(&[]);
+    ([last, first.clone()], node.peers.finalize_cut(first))
+}
+
+fn supply_cuts(node: &mut Node, cuts: [Cut; 2]) {
+    for cut in cuts.into_iter().rev() {
+        node.receive_from(3, AuthorityMessage::Cut(cut.into()));
+    }
+}
+
+#[test]
+fn finalization_of_a_later_epoch_counts_once_its_cut_extends_the_head() {
+    let mut node = Node::new();
+    let (cuts, finalization) = create_next_epoch(&mut node);
+    node.receive_from(3, AuthorityMessage::Finalization(finalization.clone()));
+    supply_cuts(&mut node, cuts);
+    assert_eq!(list_signed_numbers(&node), [2, 3]);
+    assert_eq!(node.list_engine_starts(), [(finalization.round, false)]);
+}
+
+#[test]
+fn finalization_of_a_later_epoch_of_a_replaced_branch_stops_no_authority() {
+    for (supplies_cuts, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (cuts, finalization) = create_next_epoch(&mut Node::new());
+        let mut node = Node::new();
+        node.store_checkpoint(&[]);
+        if restarts {
+            node = restart_intact(node);
+        }
+        node.receive_from(3, AuthorityMessage::Finalization(finalization));
+        if supplies_cuts {
+            supply_cuts(&mut node, cuts);
+        }
+        if restarts {
+            node.answer_start_check(&[(1, 2), (2, 2)]);
+            assert_eq!(node.list_engine_starts(), [(Round { epoch: 0, view: 2 }, false)]);
+        }
+        node.request_verdict(&node.create_cut(&[]));
+        assert_eq!(node.list_verdicts(), [true]);
+        assert!(collect_actions!(node, Action::ReportFork(record) => record).is_empty());
+    }
+}
+
+/// An expected failure: see journal/bug-replaced-finalization-halts.md.
+#[test]
+#[should_panic(expected = "a replaced finalization stopped the votes")]
+fn finalization_of_a_later_view_of_a_replaced_branch_stops_no_authority() {
+    let (mut node, mut replaced) = (Node::new(), Node::new());
+    replaced.advance_ms(50);
+    replaced.finalize_cut(replaced.create_cut(&[]));
+    let finalization = replaced.peers.finalize_cut(replaced.create_cut(&[]));
+    node.store_checkpoint(&[]);
+    node.receive_from(3, AuthorityMessage::Finalization(finalization));
+    node.request_verdict(&node.create_cut(&[]));
+    assert_eq!(node.list_verdicts(), [true], "a replaced finalization stopped the votes");
 }
