@@ -10,7 +10,8 @@ fence. On ext4, the first new file took the deleted one's inode number. A [quoru
 **Fix.** The inode's generation then takes the place of the birth time. The two are never compared with each other, so a kernel that begins to
 report birth times fences nobody. Stored records keep their encoding.
 
-**Test.** `copy_with_a_reused_inode_number_and_no_birth_time_is_another_file`. It can tell the files apart only where the temporary directory has generations.
+**Test.** `copy_with_a_reused_inode_number_and_no_birth_time_is_another_file`. It fails without the fix, but only where the temporary directory has generations.
+On ext4 it requires them, so that a broken request cannot pass for a file system without any.
 
 **Cost.** One `unsafe` call, because the system-call library has no wrapper for this request.
 

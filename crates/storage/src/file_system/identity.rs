@@ -86,7 +86,9 @@ mod tests {
         fs::write(&path, []).unwrap();
         assert!(original.is_same_file(&read_identity(&new_path)));
         // Some file systems, such as tmpfs, report no generation.
-        let has_generation = read_generation(&path).is_some();
+        const EXT4_MAGIC: u64 = 0xEF53;
+        let is_ext4 = rustix::fs::statfs(&path).unwrap().f_type as u64 == EXT4_MAGIC;
+        let has_generation = is_ext4 || read_generation(&path).is_some();
         assert_eq!(original.is_same_file(&read_identity(&path)), !has_generation);
     }
 
