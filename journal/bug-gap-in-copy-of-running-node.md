@@ -36,6 +36,4 @@ the scrub finds that.
 authorities stopped below the gap. `unfence` would have accepted the copy, because it compared only the last checkpoint. It now finishes the
 check of the history first, and refuses a gap: `unfence_refuses_a_store_with_a_gap_below_its_snapshot`.
 
-**What remains.** Authorities fetch only from each other, so the operator must import that mirror's store, which
-`imported_store_of_a_mirror_fills_a_gap_in_the_only_backup` tests. Nothing is lost meanwhile. Fetching from mirrors has not been tried: it would
-expose every authority's downloads to all mirrors. `gap_that_only_a_mirror_can_fill_needs_no_import` is the expected failure.
+Authorities now [fetch such a gap from mirrors](bug-history-only-on-mirrors.md).

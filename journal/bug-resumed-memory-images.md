@@ -52,10 +52,25 @@ and stay silent, it casts no vote for 10 s.
 
 **What remains.** Until more than f of its connections fail, an image has the same memory and inputs as the original had, so it can report that it is ready for
 up to 10 s. Images from the midst of continual resets, whose clocks both show a pause of at most 3 s, have the inputs of one more reset, and skip the wait as that must.
-A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has its old
-watermark, and [its old probe](bug-bounded-read-after-missed-pause.md).
+A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has
+[its old probe](bug-bounded-read-after-missed-pause.md).
 `memory_image_answers_no_probe_before_its_connections_fail` is the expected failure.
 
-An independent tester (a model) showed that a mirror's image keeps that watermark until it has caught up, and not only for 10 s. An image without
-peers has the inputs of a partitioned mirror, which must keep answering `at_least` and `as_of`. Dropping the watermark after a pause (not built) would
-refuse those reads after every ordinary pause, and miss an image whose clocks stopped. `partitioned_memory_image_of_a_mirror_*` is the expected failure.
+The shared wait can last through an outage of 60 s. Any rule that lets an authority vote under resets that are under 3 s apart lets it vote
+less than 3 s after a reset, and an image from that moment has the same inputs. Waiting for the mirrors that were connected before (not built) would let one
+dead mirror halt a flapping committee. `image_from_flapping_links_waits_again_although_both_clocks_stopped` is the expected failure.
+
+A faulty peer that silently holds an image's last old connection only delays the new start check by 10 s, during which the image neither votes nor answers
+(`authority_that_loses_more_than_f_connections_*`). To confirm an image, f faulty peers must answer, and with the image they are more than f.
+
+## A mirror's image kept its watermark while it caught up
+
+An independent tester (a model) showed that a mirror's image reported its old watermark until it had caught up. The watermark needed only that some probe
+of the process had once been satisfied.
+
+A mirror now has no watermark while it knows of a later checkpoint than its own, if it has lost its connections to more than f authorities since its last satisfied probe.
+f faulty authorities can cause neither condition. A mirror that reconnects during a halt regains its watermark once it holds all that it has heard of.
+`memory_image_of_a_mirror_has_no_watermark_*` failed before. The cost: after a partition, a mirror answers `at_least` and `as_of` with `behind` until it has caught up, as after a restart.
+
+An image that hears of no later checkpoint has the inputs of a partitioned mirror, which must keep answering those reads. Dropping the watermark after a pause (not built) would
+refuse them after every ordinary pause, and miss an image whose clocks stopped. `partitioned_memory_image_of_a_mirror_*` is the expected failure.

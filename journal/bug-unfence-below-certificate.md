@@ -9,7 +9,7 @@ although manifests run ahead of chunks. The runbook compared `stored_through`, n
 **Fix.** Both machines start with the store's newest certificate, and [mirrors send theirs](bug-quorum-on-old-backups.md). `unfence`
 refuses a store with a certificate beyond its last complete checkpoint.
 
-**Tests.** `unfencing_below_the_height_of_a_mirror_*` and `unfencing_without_an_import_*` in `simulator/tests/recovery.rs` used to
-require the fork, and now require a halt without any inconsistent vote. See also `unfence_requires_the_store_to_end_exactly_at_the_given_checkpoint`.
+**Tests.** `unfencing_below_the_height_of_a_mirror_*` in `simulator/tests/recovery.rs` used to
+require the fork, and now requires a halt without any inconsistent vote. See also `unfence_requires_the_store_to_end_exactly_at_the_given_checkpoint`.
 
-**Cost.** The ledger stays halted until the updates are imported, and [for good](bug-no-way-on-after-lost-updates.md) if no disk has them.
+**Cost.** The ledger stays halted until the updates [arrive](bug-history-only-on-mirrors.md), and [for good](bug-no-way-on-after-lost-updates.md) if no disk has them.

@@ -50,6 +50,9 @@ struct AuthorityReplies {
     satisfied_probe: Option<Probe>,
     /// Replies that the store has not reached, ascending in both probe and height.
     pending: VecDeque<(Probe, CheckpointNumber)>,
+    is_connected: bool,
+    /// When a control connection was last closed or replaced.
+    disconnected_at: Option<Duration>,
 }
 
 impl AuthorityReplies {
@@ -128,6 +131,22 @@ impl Freshness {
     pub fn get_fresh_reading(&self) -> Option<Now> {
         self.fresh_probe
             .map(|probe| Now { monotonic: probe.sent_at, unix_ms: probe.sent_at_unix_ms })
+    }
+
+    /// Records that the control connection to `peer` was closed, opened or replaced.
+    pub fn record_connection(&mut self, peer: NodeId, is_open: bool, now: Duration) {
+        if let Some(index) = peer.as_authority()
+            && let Some(responder) = self.responders.get_mut(index.as_usize())
+            && std::mem::replace(&mut responder.is_connected, is_open)
+        {
+            responder.disconnected_at = Some(now);
+        }
+    }
+
+    /// Counts the authorities whose connection has ended since the newest satisfied probe was sent.
+    pub fn count_lost_connections(&self) -> usize {
+        let fresh_at = self.fresh_at();
+        self.responders.iter().filter(|responder| responder.disconnected_at > fresh_at).count()
     }
 
     pub fn request_probe(&mut self, now: Duration, after: Duration) {

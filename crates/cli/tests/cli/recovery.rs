@@ -5,8 +5,8 @@ use std::fs;
 use quorumsync::testnet::Layout;
 use quorumsync_client::api::StatusReply;
 use quorumsync_types::{
-    AuthorityIndex, AuthorityPhase, CheckpointDigest, CheckpointNumber, Cut, NodeId, Round,
-    testing::TestLedger,
+    AuthorityIndex, AuthorityPhase, CheckpointDigest, CheckpointNumber, Cut, NodeId, RecoveryStep,
+    Round, testing::TestLedger,
 };
 
 use crate::{
@@ -179,7 +179,7 @@ async fn create_stopped_cluster() -> (NodeProcesses, CheckpointNumber) {
 }
 
 #[tokio::test]
-async fn second_init_of_every_authority_halts_below_the_certificate_of_a_mirror() {
+async fn second_init_of_every_authority_fetches_the_history_of_a_mirror_and_signs_nothing() {
     let (mut processes, saved) = create_stopped_cluster().await;
     for node in processes.list_authorities() {
         fs::remove_dir_all(processes.layout.get_data_directory(node)).unwrap();
@@ -190,11 +190,12 @@ async fn second_init_of_every_authority_halts_below_the_certificate_of_a_mirror(
     wait_until_stored(&mut processes, &[MIRROR], saved).await;
     processes.start_nodes(&processes.list_authorities());
     for node in processes.list_authorities() {
-        let names_cause = |status: &StatusReply| {
-            let mut details = status.problems.iter().map(|problem| &problem.detail);
-            details.any(|detail| detail.starts_with("starting: catching up from checkpoint 0"))
+        let has_fetched_history = |status: &StatusReply| {
+            let step = status.authority.as_ref().and_then(|authority| authority.recovery_step);
+            status.stored_through >= saved && step == Some(RecoveryStep::AwaitingFinalization)
         };
-        let status = wait_for_status(&processes.urls[&node], names_cause).await.authority.unwrap();
+        let status = wait_for_status(&processes.urls[&node], has_fetched_history).await;
+        let status = status.authority.unwrap();
         assert!(status.certified_through >= saved && status.signed_through.0 == 0, "{status:?}");
     }
 }

@@ -62,3 +62,26 @@ fn partitioned_memory_image_of_a_mirror_reports_no_lower_watermark() {
     let watermark = cluster.get_status(MIRROR).watermark;
     assert!(watermark.is_none_or(|number| number >= reported), "the image kept its old watermark");
 }
+
+#[test]
+fn memory_image_of_a_mirror_has_no_watermark_from_its_first_reply_until_it_has_caught_up() {
+    let mut cluster = create_missed_pause(true);
+    let reported = cluster.get_status(authority(0)).stored_through;
+    cluster.reset_connections(MIRROR);
+    cluster.get_replica(MIRROR).partition_side = 0;
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status(MIRROR);
+    assert!(status.stored_through < reported && status.target >= reported, "{status:?}");
+    assert_eq!(status.watermark, None);
+
+    cluster.get_replica(MIRROR).fsync_latency = Default::default();
+    cluster.wait_until_current(MIRROR, 70 * SECOND);
+    assert_eq!(cluster.get_status(MIRROR).watermark, Some(reported));
+}
+
+#[test]
+fn lagging_mirror_keeps_its_watermark_while_its_connections_last() {
+    let status = create_missed_pause(false).get_status(MIRROR);
+    assert!(status.stored_through < status.target, "{status:?}");
+    assert_eq!(status.watermark, Some(status.stored_through));
+}

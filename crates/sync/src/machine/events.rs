@@ -32,7 +32,11 @@ impl SyncMachine {
                 peers.remove_peer(id, now);
                 self.fetcher.remove_source(id);
                 self.subscription.remove_upstream_peer(&self.state, &mut self.events, id);
-                if self.advertiser.followers().contains(&id) || self.relay.has_child(id) {
+                // A mirror needs its connections to every authority.
+                if self.advertiser.followers().contains(&id)
+                    || self.relay.has_child(id)
+                    || self.state.is_authority()
+                {
                     self.events.send_message(id, SyncMessage::Poll { follow: false });
                 } else {
                     self.events.actions.push_back(Action::Disconnect(id));

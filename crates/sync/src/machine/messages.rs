@@ -22,9 +22,14 @@ impl SyncMachine {
         let (now, Some(peer)) = (self.state.now(), self.state.peers.get_mut(id)) else { return };
         if lane == Lane::Control {
             peer.record_connect(now);
+            self.freshness.record_connection(id, true, self.state.clock.reading.monotonic);
             self.certificates.handle_connect(id);
             self.events.emit(Event::Poll { id, follow: peer.is_followed });
             return register_with(&self.state, &mut self.events, id);
+        }
+        if self.state.is_authority() && !id.is_authority() {
+            // The transport has dropped the requests that preceded this connection.
+            self.fetcher.cancel_requests(id, &[lane]);
         }
         self.fetcher.handle_connect(id, lane);
         if let Some(download) = self.snapshot.as_mut().filter(|_| lane == Lane::Bulk) {
@@ -47,6 +52,7 @@ impl SyncMachine {
         }
         self.fetcher.cancel_requests(id, &Lane::ALL);
         self.advertiser.remove_follower(id);
+        self.freshness.record_connection(id, false, state.clock.reading.monotonic);
         if let Some(download) = &mut self.snapshot {
             download.handle_disconnect(id);
         }
@@ -194,6 +200,9 @@ impl SyncMachine {
     }
 
     fn handle_poll(&mut self, peer: NodeId, follow: bool) {
+        if follow && peer.is_authority() && !self.state.is_authority() {
+            self.open_download_lanes(peer);
+        }
         let state = &self.state;
         self.directory.refresh_entry(peer, state.now());
         self.fork.handle_poll(peer);

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod events;
 mod messages;
+mod mirror_sources;
 mod snapshots;
 mod status;
 
@@ -15,7 +16,7 @@ use quorumsync_types::{
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::snapshots::SnapshotPolicy;
+use self::{mirror_sources::MirrorSources, snapshots::SnapshotPolicy};
 use crate::{
     Action, Command, Completion, Job, SyncConfig,
     certificates::CertificateExchange,
@@ -72,6 +73,7 @@ pub struct SyncMachine {
     backlog: VecDeque<(CertifiedCheckpoint, Duration)>,
     fetcher: Fetcher,
     repairer: Repairer,
+    mirror_sources: MirrorSources,
     snapshot_policy: Option<SnapshotPolicy>,
     snapshot: Option<SnapshotDownload>,
     store_queue: StoreQueue,
@@ -111,6 +113,7 @@ impl SyncMachine {
             backlog: VecDeque::new(),
             fetcher: Fetcher::new(fork_rng()),
             repairer: Repairer::default(),
+            mirror_sources: MirrorSources::default(),
             snapshot_policy: None,
             snapshot: None,
             store_queue: StoreQueue::default(),
@@ -195,6 +198,7 @@ impl SyncMachine {
                 self.relay.send_to_children(events, SyncMessage::SketchOffer(number))
             }
             Completion::DamageListed(damage) => {
+                self.mirror_sources.record_damage(&damage);
                 self.repairer.handle_damage(state, events, damage, &mut self.fetcher.missing)
             }
             Completion::ChunkLocated(Some(chunk)) => {
@@ -276,7 +280,8 @@ impl SyncMachine {
     fn run_periodic_tasks(&mut self) {
         let (now, state, events) = (self.state.now(), &self.state, &mut self.events);
         let is_mirror = !state.is_authority();
-        if self.timers.take_expired(Timer::Tick, now) {
+        let is_tick = self.timers.take_expired(Timer::Tick, now);
+        if is_tick {
             self.timers.set_deadline(Timer::Tick, now + TUNING.tick);
             let Progress { mode, stored, .. } = &state.progress;
             let jitter = state.estimate_jitter();
@@ -316,6 +321,9 @@ impl SyncMachine {
                 });
             }
             self.schedule_audit();
+        }
+        if is_tick && !is_mirror {
+            self.review_mirror_sources();
         }
         self.apply_events();
     }

@@ -54,8 +54,14 @@ impl SyncMachine {
 
     /// A mirror has no watermark until a probe is satisfied, because its disk may be older than a
     /// watermark that it reported before this start. For that reason an authority never has one.
+    ///
+    /// A process that resumes from an old memory image loses its connections. After that, any later
+    /// checkpoint that it hears of may be one that it has reported.
     pub fn get_watermark(&self) -> Option<CheckpointNumber> {
-        self.get_fresh_time().map(|_| self.get_stored_through())
+        let stored_through = self.get_stored_through();
+        let may_be_old = stored_through < self.state.progress.target
+            && self.freshness.count_lost_connections() > self.state.config.committee.max_faulty();
+        self.get_fresh_time().filter(|_| !may_be_old).map(|_| stored_through)
     }
 
     pub fn get_status(&self) -> SyncStatus {
