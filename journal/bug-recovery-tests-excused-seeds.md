@@ -9,19 +9,23 @@ their seeds. Any change of timing moved the counts, and some losses had never be
 **Trace.** The plan with a crash after `unfence` lost a checkpoint on 27 of 192 seeds. In each, the quorum was complete 0 to 51 ms before the
 deletion, on links of 50 ms, and the seed passed with the faults 60 ms earlier and later. Of the three untraced seeds, 91 is among these; 42 and 65 no longer lose anything.
 
-**Fix.** No test excuses a number of seeds or exempts one. The checker records which authorities signed each checkpoint, which of them have lost
-their pending log since, and which stores hold its certificate. It reports a loss as `UnstoredCheckpoint` only if none of these was left at
-`unfence`; every other loss fails. A halt passes only if an authority knows of a final cut that no disk holds, or if a mirror's store was
-not imported. The unavoidable loss is an expected failure, whose faults move through two checkpoint intervals and so cannot miss it.
+**Fix.** The simulator reads all disks before and after each fault, and before each `unfence`. From the logs, the signing states and the stores it derives
+what the faults destroyed: a cut that a certificate or signing state still names, a signed cut that nothing names, or only the proof that a cut is final.
+That verdict precedes the outcome and uses no status. A run in which nothing was destroyed must resume without any violation. Every other run belongs to an
+expected failure of its scenario, which first requires that nothing else broke. If none of its runs fails, it searches later seeds, so timing cannot flip it.
 
-With these rules the tests showed [one avoidable loss](bug-unfence-discards-finalized-cut.md), which the earlier rule had put in the same class.
+The ordinary tests also keep their limits on the number of such runs, and repeat each 60 ms earlier and later. The checker follows the new branch after a replacement,
+so those runs must converge too, and it notices a replacement from the signatures alone.
+
+**What it showed.**
+- [One avoidable loss](bug-unfence-discards-finalized-cut.md), and [one avoidable halt](bug-history-only-on-mirrors.md).
+- Seed 1 of `ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped` replaced a checkpoint unnoticed. Cut links held back its signatures until all signers
+  were wiped. The old checker saw that only if a probe happened to be answered before the replacement. That seed is now an expected failure.
+- Seed 30 of the wipe under load, which CI does not assert, halts with every authority active at a view whose cut none holds. The runbook's next step is for that case.
+  The verdict does not read consensus journals, so such a halt fails a test's first 16 seeds.
 
 **Attempts.** A first version required each losing seed to pass with its faults 60 ms earlier and later, and dropped all counts. An
-independent tester (a model) found that less strict. With the counts back, three tests flipped on changes to sync.
+independent tester (a model) found that less strict. A second excused a halt if an authority's status named a cut beyond every signer's log. An independent
+review (by a model) showed that this accepted halts on cuts that every log held.
 
-An independent review (by a model) then found the rule for halts too weak, because it counts only signers as holders of a cut. So an accepted
-halt must also show its phase, most imports must resume, and a new test bounds the time in which a loss is possible.
-
-**Cost.** Three tests that allowed no loss now allow the unavoidable one: `ledger_resumes_from_stores_alone`, `unfenced_quorum_keeps_the_checkpoints_of_a_reachable_peer`
-and `ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped`. Their faults can cause it, as seed 22 of the last does. A halt still
-passes if only an authority that has not signed holds the certified cut.
+**Cost.** The counts can still flip when timing changes.

@@ -15,7 +15,7 @@ waits for every authority that is not named in `--absent`, so that their certifi
 **What remains.** If wiped, absent and faulty authorities make a quorum, a checkpoint can exist on no reachable disk. Without a
 receipt, the operator and all reachable nodes then have the same inputs as if it had never been signed, where `unfence` must resume.
 Whoever kept its certificate can later halt every node, because it is a true proof of a fork. Ignoring such proofs would hide real forks.
-`checkpoint_whose_signatures_are_in_flight_survives_the_loss_of_every_log` is the expected failure.
+A finalization [is no such proof](bug-replaced-finalization-halts.md). The `checkpoint_*` tests in `simulator/tests/recovery.rs` are the expected failures.
 
 The avoidable part is [fixed](bug-unfence-discards-finalized-cut.md): one signer's pending log now keeps a checkpoint. An authority that
 only voted for the cut cannot stand in for a signer. It has the same disk as in a run where that view was skipped and the lost

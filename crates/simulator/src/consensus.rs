@@ -15,11 +15,9 @@ use quorumsync_types::{
 };
 
 use crate::{
-    ADVERSARY_ACCOUNTS, Effect, HostAction, HostIndex, Interceptor, InterceptorContext,
-    InterceptorFactory, Plan, Process, Property, Report, Role, Simulation, Violation, Workload,
-    checker::Checker,
-    clients::Clients,
-    convergence::{Convergence, awaits_lost_cut},
+    ADVERSARY_ACCOUNTS, DiskInspection, Effect, Host, HostAction, HostIndex, Interceptor,
+    InterceptorContext, InterceptorFactory, Plan, Process, Property, Report, Role, Simulation,
+    Violation, Workload, checker::Checker, clients::Clients, convergence::Convergence,
 };
 
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,10 +34,8 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
             let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
             Err(Violation { property: Property::Robustness, detail: format!("panic: {text}") })
         });
-    let awaits_lost_cut = awaits_lost_cut(&simulation);
     let Simulation { scheduler, workload, mut trace, mut statistics, .. } = simulation;
     let ConsensusWorkload { checker, clients, saved_proof_count, .. } = workload;
-    let has_unimported_checkpoint = checker.has_unimported_checkpoint();
     let header = checker.history.get_newest_header();
     header.compute_digest().hash(&mut trace);
     statistics.add_count("checkpoints", header.number.0);
@@ -50,9 +46,8 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
     let is_beyond_f = 3 * rolled_back_count >= u64::from(plan.count_authorities());
     statistics.add_count("runs_beyond_f_rollbacks", is_beyond_f.into());
     Report {
+        data_loss: checker.get_data_loss(),
         violation: checker.conclude_run(result.err()),
-        awaits_lost_cut,
-        has_unimported_checkpoint,
         end_time: scheduler.now,
         trace_hash: trace.finish(),
         latencies: clients.recorder.latencies,
@@ -140,6 +135,15 @@ impl Workload for ConsensusWorkload<'_> {
         self.checker.allow_data_loss(host, action);
     }
 
+    fn inspect_disks(&mut self, occasion: DiskInspection, hosts: &[Host]) {
+        match occasion {
+            _ if !self.plan.allows_unfence_losses => {}
+            DiskInspection::BeforeLoss => self.checker.observe_disks_before_loss(hosts),
+            DiskInspection::AfterLoss => self.checker.observe_disks_after_loss(hosts),
+            DiskInspection::BeforeUnfence => self.checker.observe_disks_before_unfence(hosts),
+        }
+    }
+
     fn observe_unfence(&mut self, host: HostIndex) {
         if self.plan.allows_unfence_losses {
             self.checker.allow_unfence_losses(host);
@@ -157,7 +161,7 @@ impl Workload for ConsensusWorkload<'_> {
         effect: &Effect,
     ) -> Result<(), Violation> {
         match effect {
-            Effect::Send { message, .. } => self.checker.observe_message(now, host, message),
+            Effect::Send { message, .. } => self.checker.observe_message(now, host, message)?,
             Effect::Certify(window, chunks) => self.checker.observe_window(now, window, chunks)?,
             Effect::SaveEvidence(evidence) => {
                 self.saved_proof_count += 1;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumsync_storage::StoreReader;
-use quorumsync_types::{CheckpointNumber, Round, SyncStatus};
+use quorumsync_types::{CheckpointNumber, SyncStatus};
 
 use crate::{
     HostPlan, Role, Simulation, Violation,
@@ -54,20 +54,6 @@ impl Convergence {
             ))
         })
     }
-}
-
-/// See [`crate::Report::awaits_lost_cut`].
-pub(crate) fn awaits_lost_cut(simulation: &ConsensusSimulation) -> bool {
-    let checker = &simulation.workload.checker;
-    let buildable = checker.find_max_buildable();
-    let buildable_round = checker.history.get_checkpoint(buildable).map(|known| known.round);
-    let tasks = simulation.hosts.iter().flat_map(|host| host.process.as_ref()?.authority.as_ref());
-    tasks.map(|task| task.machine.get_status()).any(|status| {
-        let finalized_round = Round { epoch: status.epoch, view: status.finalized_view };
-        status.signed_through.max(status.certified_through) > buildable
-            || buildable_round
-                .is_some_and(|round| round.epoch == status.epoch && finalized_round > round)
-    })
 }
 
 fn find_unmet_host_condition(

@@ -14,8 +14,8 @@ use quorumsync_types::AuthorityIndex;
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
-    FaultAction, HostAction, HostIndex, InterceptorContext, Statistics, Violation, Workload,
-    cpu_costs,
+    DiskInspection, FaultAction, HostAction, HostIndex, InterceptorContext, Statistics, Violation,
+    Workload, cpu_costs,
     process::{Input, Process},
     report::ensure,
     scheduler::Event,
@@ -50,18 +50,22 @@ impl<W: Workload> Simulation<W> {
         if matches!(action, RestoreDirectories { .. }) && !self.workload.can_lose_data(index) {
             return Ok(());
         }
-        if let WipeDisk
-        | RestoreDisk
-        | CopyDisk { .. }
-        | TruncateVoteLogs
-        | CorruptDisk(_)
-        | DeleteFiles(_)
-        | RestoreDirectories { .. } = action
-        {
+        let loses_data = matches!(
+            action,
+            WipeDisk
+                | RestoreDisk
+                | CopyDisk { .. }
+                | TruncateVoteLogs
+                | CorruptDisk(_)
+                | DeleteFiles(_)
+                | RestoreDirectories { .. }
+        );
+        if loses_data {
             self.kill_process(index);
             if !self.workload.can_lose_data(index) {
                 return Ok(());
             }
+            self.workload.inspect_disks(DiskInspection::BeforeLoss, &self.hosts);
             self.workload.observe_data_loss(index, action);
             self.statistics.add_count("disks_damaged", 1);
         }
@@ -150,6 +154,9 @@ impl<W: Workload> Simulation<W> {
                 self.network.reset_connections(&mut self.scheduler, index)
             }
         }
+        if loses_data {
+            self.workload.inspect_disks(DiskInspection::AfterLoss, &self.hosts);
+        }
         Ok(())
     }
 
@@ -161,6 +168,7 @@ impl<W: Workload> Simulation<W> {
     }
 
     fn unfence_authority(&mut self, index: HostIndex, absent: Option<HostIndex>) {
+        self.workload.inspect_disks(DiskInspection::BeforeUnfence, &self.hosts);
         let ((directory, authority), ledger) = (self.open_stopped_authority(index), &self.ledger);
         let balances = ledger.create_accounts().balances;
         let load_balances = move || Ok(balances.clone());

@@ -37,6 +37,6 @@ pub use latencies::Latencies;
 pub use network::TcpPlan;
 pub use plan::*;
 pub use process::{Effect, Process, RealStore, SyncTask};
-pub use report::{Property, Report, Statistics, Violation};
+pub use report::{DataLoss, Property, Report, Statistics, Violation};
 pub use simulation::Simulation;
-pub use workload::Workload;
+pub use workload::{DiskInspection, Workload};

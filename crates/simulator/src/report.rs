@@ -66,15 +66,25 @@ impl Statistics {
     }
 }
 
+/// Why all disks together cannot continue the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DataLoss {
+    /// A store's certificate or a signing state names a cut that no disk can build.
+    KnownCut,
+    /// A quorum signed a checkpoint whose cut no disk can build or names.
+    SignedCut,
+    /// A quorum signed a checkpoint, and only voters that cannot tell that it is final hold a cut of
+    /// that number.
+    Finality,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     /// The first violation, which ends the run.
     pub violation: Option<Violation>,
-    /// Whether the run ended with an authority that knows of a final cut which no store and none of
-    /// its signers holds. That is a valid reason for a halt.
-    pub awaits_lost_cut: bool,
-    /// Whether the run ended with a checkpoint that only mirrors store.
-    pub has_unimported_checkpoint: bool,
+    /// What the faults had destroyed before `unfence`, in a plan that allows such losses. It does not
+    /// depend on what the nodes do afterwards.
+    pub data_loss: Option<DataLoss>,
     /// The virtual time at which the run ended.
     pub end_time: Duration,
     /// A hash of the time of every event and of the certified history, to compare replays.

@@ -5,9 +5,18 @@ use std::time::Duration;
 use quorumsync_types::{CheckpointNumber, Envelope, Identity, Message, encoded_len};
 
 use crate::{
-    Effect, HostAction, HostIndex, Interceptor, InterceptorContext, Process, SizeOnlyStore,
+    Effect, Host, HostAction, HostIndex, Interceptor, InterceptorContext, Process, SizeOnlyStore,
     Violation,
 };
+
+/// When a [`Workload`] sees the disks of all hosts.
+#[derive(Clone, Copy, Debug)]
+pub enum DiskInspection {
+    BeforeLoss,
+    AfterLoss,
+    /// Also if `unfence` then refuses.
+    BeforeUnfence,
+}
 
 /// Selects the source of checkpoints, the store and the attackers of a [`crate::Simulation`], and
 /// observes it. All times are virtual.
@@ -40,6 +49,8 @@ pub trait Workload {
     }
 
     fn observe_data_loss(&mut self, _host: HostIndex, _action: HostAction) {}
+
+    fn inspect_disks(&mut self, _occasion: DiskInspection, _hosts: &[Host]) {}
 
     fn observe_unfence(&mut self, _host: HostIndex) {}
 

@@ -1,10 +1,10 @@
 //! Authorities that return with old, damaged or intact disks, and the operator's `unfence`.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::OnceLock, time::Duration};
 
 use quorumsync_authority::CERTIFICATE_TIMEOUT;
 use quorumsync_simulator::{
-    FaultAction,
+    DataLoss, FaultAction,
     HostAction::{self, *},
     Plan, Property, Report, Role, Violation, draw_partial_restore, run_simulation,
 };
@@ -193,57 +193,121 @@ fn assert_ledger_resumes(add_faults: impl Fn(&mut Plan, u64)) {
     }
 }
 
-/// Requires that the ledger has resumed, with every checkpoint of which a store kept the certificate
-/// or a signer the cut. The checker derives those from the run's votes, stores and faults.
-#[track_caller]
-fn assert_resumed_with_surviving_checkpoints(seed: u64, report: Report) {
-    if let Some(violation) = report.violation {
-        assert_eq!(violation.property, Property::UnstoredCheckpoint, "seed {seed}: {violation}");
-    }
+/// Runs of faults that can destroy every copy of a checkpoint. The simulator decides from the disks
+/// whether they have, before `unfence`. If not, an ordinary test requires the ledger to resume with
+/// nothing lost. Every other run belongs to an expected failure.
+struct LossScenario {
+    /// Takes the index of the run, and the milliseconds by which to move its faults.
+    run: fn(u64, i64) -> Report,
+    run_count: u64,
+    reports: OnceLock<Vec<Report>>,
 }
 
-/// For faults that delete every signer's record of a checkpoint before it is stored. That window
-/// is at most one link delay and a few disk and thread latencies, so a seed that hits it must resume
-/// without any loss on both sides of it.
-fn assert_ledger_resumes_outside_signature_window(
-    max_lost_count: usize,
-    add_faults: impl Fn(&mut Plan, u64),
-) {
-    let mut lost_seeds = Vec::new();
-    for seed in 0..SEED_COUNT {
-        let report = run_unfencing(seed, &add_faults);
-        if report.violation.is_some() {
-            assert_resumed_with_surviving_checkpoints(seed, report);
-            assert_no_loss_beside_fault_time(seed, &add_faults);
-            lost_seeds.push(seed);
+/// The longest time from a quorum's signatures to the first store: one link delay, and a few disk and
+/// thread latencies.
+const SIGNATURE_WINDOW_MS: i64 = LONG_LINK_DELAY_MS as i64 + 10;
+/// The phases of two checkpoint intervals, in steps that cannot miss that window on long links.
+const PHASE_COUNT: u64 = 500 / PHASE_STEP_MS;
+const PHASE_STEP_MS: u64 = LONG_LINK_DELAY_MS / 2;
+const UNPROVEN_LOSSES: &[DataLoss] = &[DataLoss::SignedCut, DataLoss::Finality];
+
+impl LossScenario {
+    const fn new(run_count: u64, run: fn(u64, i64) -> Report) -> Self {
+        Self { run, run_count, reports: OnceLock::new() }
+    }
+
+    fn iter_reports(&self) -> impl Iterator<Item = (u64, &Report)> {
+        let run_all = || (0..self.run_count).map(|index| (self.run)(index, 0)).collect();
+        (0..).zip(self.reports.get_or_init(run_all))
+    }
+
+    /// Returns the other runs: at most `max_excluded_count`, each with one of `possible_losses`.
+    fn assert_surviving_data_is_kept(
+        &self,
+        max_excluded_count: usize,
+        possible_losses: &[DataLoss],
+    ) -> Vec<u64> {
+        let mut excluded = Vec::new();
+        for (index, report) in self.iter_reports() {
+            if let Some(loss) = report.data_loss {
+                assert!(possible_losses.contains(&loss), "run {index}: {loss:?}");
+                excluded.push(index);
+            } else {
+                assert_eq!(report.violation, None, "run {index}");
+            }
         }
+        assert!(excluded.len() <= max_excluded_count, "the faults destroyed data in {excluded:?}");
+        excluded
     }
-    assert!(
-        lost_seeds.len() <= max_lost_count,
-        "more than {max_lost_count} seeds lost a checkpoint: {lost_seeds:?}"
-    );
+
+    /// Also requires that only faults within [`SIGNATURE_WINDOW_MS`] destroy a checkpoint.
+    fn assert_no_loss_outside_signature_window(&self, max_excluded_count: usize) -> Vec<u64> {
+        let excluded = self.assert_surviving_data_is_kept(max_excluded_count, UNPROVEN_LOSSES);
+        for &index in &excluded {
+            for offset_ms in [-SIGNATURE_WINDOW_MS, SIGNATURE_WINDOW_MS] {
+                let violation = (self.run)(index, offset_ms).violation;
+                assert_eq!(violation, None, "run {index}, offset {offset_ms} ms");
+            }
+        }
+        excluded
+    }
+
+    /// Returns the runs with one of `losses`. If none of them violates `property`, adds the first later
+    /// run that does, so that an expected failure does not depend on timing.
+    fn select_reports(&self, losses: &[DataLoss], property: Property) -> Vec<(u64, Report)> {
+        let is_selected =
+            |(_, report): &(_, Report)| report.data_loss.is_some_and(|loss| losses.contains(&loss));
+        let reports = self.iter_reports().map(|(index, report)| (index, report.clone()));
+        let mut selected = Vec::from_iter(reports.filter(is_selected));
+        let is_violation = |(_, report): &(_, Report)| {
+            report.violation.as_ref().is_some_and(|violation| violation.property == property)
+        };
+        if !selected.iter().any(is_violation) {
+            let further = (self.run_count..400).map(|index| (index, (self.run)(index, 0)));
+            selected.extend(further.filter(is_selected).find(is_violation));
+        }
+        selected
+    }
+
+    /// Panics with "a destroyed checkpoint was replaced" only if each such run then resumed, and
+    /// broke no other promise.
+    fn assert_destroyed_checkpoints_are_kept(&self) {
+        let reports =
+            self.select_reports(UNPROVEN_LOSSES, Property::UnstoredCheckpoint).into_iter();
+        let violations =
+            Vec::from_iter(reports.filter_map(|(index, report)| Some((index, report.violation?))));
+        for (index, violation) in &violations {
+            assert_eq!(
+                violation.property,
+                Property::UnstoredCheckpoint,
+                "run {index}: {violation}"
+            );
+        }
+        assert!(violations.is_empty(), "a destroyed checkpoint was replaced: {violations:?}");
+    }
+
+    /// Panics with "the ledger halted at a destroyed cut" only if each such halt broke no promise, and
+    /// passes `check_halt`.
+    fn assert_ledger_passes_destroyed_cuts(&self, check_halt: impl Fn(u64, &str)) {
+        let mut halted = self.select_reports(&[DataLoss::KnownCut], Property::Liveness);
+        halted.retain(|(_, report)| report.violation.is_some());
+        for (index, report) in &halted {
+            assert_halted(*index, report.violation.clone());
+            check_halt(*index, &report.violation.as_ref().unwrap().detail);
+        }
+        let indexes = Vec::from_iter(halted.iter().map(|(index, _)| index));
+        assert!(indexes.is_empty(), "the ledger halted at a destroyed cut in {indexes:?}");
+    }
 }
 
-/// Moves the faults by the length of the signature window, in both directions.
-fn assert_no_loss_beside_fault_time(seed: u64, add_faults: impl Fn(&mut Plan, u64)) {
-    let window_ms = LONG_LINK_DELAY_MS as i64 + 10;
-    for offset_ms in [-window_ms, window_ms] {
-        let report = run_unfencing(seed, |plan, time_ms| {
-            add_faults(plan, time_ms.saturating_add_signed(offset_ms))
-        });
-        assert_eq!(report.violation, None, "seed {seed}, offset {offset_ms} ms");
-    }
+fn run_with_offset(seed: u64, offset_ms: i64, add_faults: impl Fn(&mut Plan, u64)) -> Report {
+    run_unfencing(seed, |plan, time_ms| add_faults(plan, time_ms.saturating_add_signed(offset_ms)))
 }
 
-/// Moves the faults through two checkpoint intervals, in steps that cannot miss the time for which
-/// signatures are in flight on long links.
-fn iter_fault_phases(add_faults: impl Fn(&mut Plan, u64)) -> impl Iterator<Item = (u64, Report)> {
-    (0..500).step_by(LONG_LINK_DELAY_MS as usize / 2).map(move |offset_ms| {
-        let report = run_unfencing(0, |plan, time_ms| {
-            add_long_links(plan);
-            add_faults(plan, time_ms + offset_ms)
-        });
-        (offset_ms, report)
+fn run_phase(phase: u64, offset_ms: i64, add_faults: impl Fn(&mut Plan, u64)) -> Report {
+    run_with_offset(0, offset_ms, |plan, time_ms| {
+        add_long_links(plan);
+        add_faults(plan, time_ms + phase * PHASE_STEP_MS)
     })
 }
 
@@ -280,49 +344,52 @@ fn add_loss_of_every_unstored_cut(plan: &mut Plan, time_ms: u64) {
     add_unfencing(plan, time_ms, 0..4);
 }
 
+static LOSS_OF_LOGS: LossScenario = LossScenario::new(SEED_COUNT, |seed, offset_ms| {
+    run_with_offset(seed, offset_ms, add_loss_of_every_unstored_cut)
+});
+
 #[test]
 fn ledger_resumes_when_journals_name_cuts_that_nobody_holds() {
-    assert_ledger_resumes_outside_signature_window(2, add_loss_of_every_unstored_cut);
+    LOSS_OF_LOGS.assert_no_loss_outside_signature_window(2);
+}
+
+static LOSS_OF_LOGS_BY_PHASE: LossScenario = LossScenario::new(PHASE_COUNT, |phase, offset_ms| {
+    run_phase(phase, offset_ms, add_loss_of_every_unstored_cut)
+});
+
+/// The window spans at most three phases of each interval.
+#[test]
+fn loss_of_every_log_costs_a_checkpoint_only_while_its_signatures_are_in_flight() {
+    let phases = LOSS_OF_LOGS_BY_PHASE.assert_no_loss_outside_signature_window(6);
+    assert!(phases.windows(4).all(|run| run[3] - run[0] > 3), "{phases:?}");
 }
 
 /// An expected failure: see journal/bug-unfence-replaces-receipt.md.
 #[test]
-#[should_panic(expected = "UnstoredCheckpoint")]
+#[should_panic(expected = "a destroyed checkpoint was replaced")]
 fn checkpoint_whose_signatures_are_in_flight_survives_the_loss_of_every_log() {
-    for (offset_ms, report) in iter_fault_phases(add_loss_of_every_unstored_cut) {
-        assert_eq!(report.violation, None, "offset {offset_ms} ms");
-    }
+    LOSS_OF_LOGS_BY_PHASE.assert_destroyed_checkpoints_are_kept();
 }
 
-/// That time is at most one link delay and a few disk and thread latencies, so it spans three phases.
+/// An expected failure: see journal/bug-unfence-replaces-receipt.md.
 #[test]
-fn loss_of_every_log_costs_a_checkpoint_only_while_its_signatures_are_in_flight() {
-    let (mut loss_count, mut consecutive_loss_count) = (0, 0);
-    for (offset_ms, report) in iter_fault_phases(add_loss_of_every_unstored_cut) {
-        consecutive_loss_count =
-            if report.violation.is_some() { consecutive_loss_count + 1 } else { 0 };
-        assert!(consecutive_loss_count <= 3, "offset {offset_ms} ms: {:?}", report.violation);
-        if report.violation.is_some() {
-            loss_count += 1;
-            assert_no_loss_beside_fault_time(0, |plan, time_ms| {
-                add_loss_of_every_unstored_cut(plan, time_ms + offset_ms)
-            });
-        }
-        assert_resumed_with_surviving_checkpoints(offset_ms, report);
-    }
-    assert!(loss_count <= 6, "{loss_count} phases of two intervals lost a checkpoint");
+#[should_panic(expected = "a destroyed checkpoint was replaced")]
+fn checkpoint_that_only_journals_name_survives_on_every_seed() {
+    LOSS_OF_LOGS.assert_destroyed_checkpoints_are_kept();
 }
 
-#[test]
-fn signed_checkpoint_survives_in_the_pending_log_of_one_signer() {
-    let reports = iter_fault_phases(|plan, time_ms| {
+static ONE_REMAINING_LOG: LossScenario = LossScenario::new(PHASE_COUNT, |phase, offset_ms| {
+    run_phase(phase, offset_ms, |plan, time_ms| {
         add_actions(plan, time_ms, 0..4, &["signing/", "consensus/"].map(DeleteFiles));
         add_actions(plan, time_ms, 1..4, &["pending/", "retained/"].map(DeleteFiles));
         add_unfencing(plan, time_ms, 1..4);
-    });
-    reports.for_each(|(offset_ms, report)| {
-        assert_resumed_with_surviving_checkpoints(offset_ms, report)
-    });
+    })
+});
+
+/// On equal links, the remaining authority signs as soon as the others do.
+#[test]
+fn signed_checkpoint_survives_in_the_pending_log_of_one_signer() {
+    ONE_REMAINING_LOG.assert_surviving_data_is_kept(0, &[]);
 }
 
 #[test]
@@ -346,13 +413,28 @@ fn add_loss_of_quorum(plan: &mut Plan, time_ms: u64) -> u64 {
     loss_time_ms
 }
 
+/// Each seed runs without an import of the mirror's store, and then with one.
+static WIPE_OF_QUORUM: LossScenario = LossScenario::new(2 * SEED_COUNT, |index, offset_ms| {
+    run_with_offset(index / 2, offset_ms, |plan, time_ms| {
+        let time_ms = add_loss_of_quorum(plan, time_ms);
+        if index % 2 == 1 {
+            add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
+        }
+        add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
+    })
+});
+
+/// The cut links can hold back a quorum's signatures until their disks are wiped.
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
-    assert_ledger_resumes(|plan, time_ms| {
-        let time_ms = add_loss_of_quorum(plan, time_ms);
-        add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
-        add_unfencing(plan, time_ms, 1 - plan.seed as usize % 2..4);
-    });
+    WIPE_OF_QUORUM.assert_no_loss_outside_signature_window(2);
+}
+
+/// An expected failure: see journal/bug-unfence-replaces-receipt.md.
+#[test]
+#[should_panic(expected = "a destroyed checkpoint was replaced")]
+fn checkpoint_whose_signatures_never_arrived_survives_the_wipe_of_its_signers() {
+    WIPE_OF_QUORUM.assert_destroyed_checkpoints_are_kept();
 }
 
 /// Leaves one authority with a store that lacks its chunks below a snapshot, as a copy of a running
@@ -377,18 +459,16 @@ fn imported_store_of_a_mirror_fills_a_gap_in_the_only_backup() {
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 0..4);
     });
-    assert_resumed_with_surviving_checkpoints(0, report);
+    assert_eq!(report.violation, None);
 }
 
-/// An expected failure: see journal/bug-gap-in-copy-of-running-node.md.
 #[test]
-#[should_panic(expected = "behind Some(IncompleteHistory)")]
 fn gap_that_only_a_mirror_can_fill_needs_no_import() {
     let report = run_unfencing(0, |plan, _| {
         let time_ms = add_restore_with_gap(plan);
         add_unfencing(plan, time_ms, 0..4);
     });
-    assert_resumed_with_surviving_checkpoints(0, report);
+    assert_eq!(report.violation, None);
 }
 
 /// Requires a halt in which no promise broke, and no authority voted below a certified checkpoint.
@@ -405,6 +485,10 @@ fn unfencing_below_the_height_of_a_mirror_keeps_the_ledger_halted() {
     for (seed, unfenced_hosts) in [(0, 1..4), (3, 0..4)] {
         let report = run_unfencing(seed, |plan, time_ms| {
             let time_ms = add_loss_of_quorum(plan, time_ms);
+            // The mirror's certificate arrives, and its updates never do.
+            let lanes =
+                (0..4).flat_map(|host| [Lane::Live, Lane::Bulk].map(|lane| ([4, host], lane)));
+            add_fault(plan, time_ms, FaultAction::StallStreams(lanes.collect()));
             add_unfencing(plan, time_ms, unfenced_hosts.clone());
         });
         assert_halted(seed, report.violation);
@@ -456,62 +540,77 @@ fn add_loss_of_quorum_under_load(plan: &mut Plan, offset_ms: i64) -> u64 {
     time_ms
 }
 
-/// The ledger must resume, unless it knows of a final cut that no disk holds.
-#[track_caller]
-fn assert_outcome_matches_surviving_data(seed: u64, report: Report) {
-    if has_halted(&report) && report.awaits_lost_cut {
-        // No authority may vote below that cut.
-        let detail = &report.violation.as_ref().unwrap().detail;
-        assert_eq!(detail.matches("Some(CatchingUp)").count(), 4, "seed {seed}: {detail}");
-        assert!(!detail.contains("Active"), "seed {seed}: {detail}");
-        assert_halted(seed, report.violation);
-    } else {
-        assert_resumed_with_surviving_checkpoints(seed, report);
-    }
-}
-
-fn has_halted(report: &Report) -> bool {
-    report.violation.as_ref().is_some_and(|violation| violation.property == Property::Liveness)
-}
-
-#[test]
-fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load() {
-    assert_ledger_resumes_outside_signature_window(1, |plan, time_ms| {
-        let offset_ms = time_ms as i64 - compute_fault_time_ms(plan.seed) as i64;
+static WIPE_UNDER_LOAD: LossScenario = LossScenario::new(SEED_COUNT, |seed, offset_ms| {
+    run_unfencing(seed, |plan, _| {
         let time_ms = add_loss_of_quorum_under_load(plan, offset_ms) + 2_000;
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
         add_unfencing(plan, time_ms, 0..4);
-    });
-}
+    })
+});
 
 #[test]
-fn unfencing_without_an_import_replaces_no_stored_checkpoint() {
-    let run_steps = |seed, imports_store| {
-        run_unfencing(seed, |plan, _| {
-            let time_ms = add_loss_of_quorum_under_load(plan, 0);
-            // The surviving authority would otherwise fetch the last checkpoints from the fourth.
-            add_fault(plan, time_ms - 600, FaultAction::Partition(vec![0]));
-            add_fault(plan, time_ms, FaultAction::Partition(Vec::new()));
-            if imports_store {
-                add_actions(plan, time_ms + 2_000, 1..2, &[CopyDisk { source: 4 }]);
-            }
-            add_unfencing(plan, time_ms + 2_000, 0..4);
-        })
-    };
-    let mut resumed_count = 0;
-    for seed in 0..SEED_COUNT {
-        let report = run_steps(seed, false);
-        let needs_import = has_halted(&report);
-        if needs_import && report.has_unimported_checkpoint {
-            assert_halted(seed, report.violation);
-        } else {
-            assert_outcome_matches_surviving_data(seed, report);
+fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load() {
+    WIPE_UNDER_LOAD.assert_no_loss_outside_signature_window(1);
+}
+
+/// An expected failure: see journal/bug-unfence-replaces-receipt.md.
+#[test]
+#[should_panic(expected = "a destroyed checkpoint was replaced")]
+fn checkpoint_that_only_wiped_authorities_signed_survives() {
+    WIPE_UNDER_LOAD.assert_destroyed_checkpoints_are_kept();
+}
+
+fn run_wipe_beside_partition(seed: u64, offset_ms: i64, imports_store: bool) -> Report {
+    run_unfencing(seed, |plan, _| {
+        let time_ms = add_loss_of_quorum_under_load(plan, offset_ms);
+        // The surviving authority would otherwise fetch the last checkpoints from the fourth.
+        add_fault(plan, time_ms - 600, FaultAction::Partition(vec![0]));
+        add_fault(plan, time_ms, FaultAction::Partition(Vec::new()));
+        if imports_store {
+            add_actions(plan, time_ms + 2_000, 1..2, &[CopyDisk { source: 4 }]);
         }
-        let report = run_steps(seed, true);
-        resumed_count += u64::from(needs_import && report.violation.is_none());
-        assert_outcome_matches_surviving_data(seed, report);
-    }
-    assert!(resumed_count > SEED_COUNT / 2, "the import saved {resumed_count} runs");
+        add_unfencing(plan, time_ms + 2_000, 0..4);
+    })
+}
+
+/// Each seed runs without an import, and then with one.
+static WIPE_BESIDE_PARTITION: LossScenario =
+    LossScenario::new(2 * SEED_COUNT, |index, offset_ms| {
+        let (seed, imports_store) = (index / 2, index % 2 == 1);
+        run_wipe_beside_partition(seed, offset_ms, imports_store)
+    });
+
+#[test]
+fn unfencing_with_or_without_an_import_replaces_no_stored_checkpoint() {
+    let losses = [DataLoss::KnownCut, DataLoss::SignedCut, DataLoss::Finality];
+    let excluded = WIPE_BESIDE_PARTITION.assert_surviving_data_is_kept(usize::MAX, &losses);
+    let mut seeds = Vec::from_iter(excluded.iter().map(|index| index / 2));
+    seeds.dedup();
+    assert!(seeds.len() < SEED_COUNT as usize / 2, "the faults destroyed data on seeds {seeds:?}");
+}
+
+/// An expected failure: see journal/bug-unfence-replaces-receipt.md.
+#[test]
+#[should_panic(expected = "a destroyed checkpoint was replaced")]
+fn checkpoint_that_only_wiped_authorities_held_survives() {
+    WIPE_BESIDE_PARTITION.assert_destroyed_checkpoints_are_kept();
+}
+
+/// An expected failure: see journal/bug-no-way-on-after-lost-updates.md.
+#[test]
+#[should_panic(expected = "the ledger halted at a destroyed cut")]
+fn ledger_resumes_although_a_mirror_has_a_certificate_without_its_updates() {
+    WIPE_BESIDE_PARTITION.assert_ledger_passes_destroyed_cuts(|index, detail| {
+        // `unfence` refuses an authority that has fetched that certificate, which then stays fenced.
+        let fenced_count = detail.matches("Fenced, Some(AwaitingNonce)").count();
+        let expected_count = if index % 2 == 1 { 4 } else { 4 - fenced_count };
+        assert_eq!(
+            detail.matches("Some(CatchingUp)").count(),
+            expected_count,
+            "run {index}: {detail}"
+        );
+        assert!(!detail.contains("Active"), "run {index}: {detail}");
+    });
 }
 
 /// Restores three authorities, and then unfences all without signing states.
@@ -565,9 +664,8 @@ fn add_unfencing_after_deletion(
     time_ms + 3_000
 }
 
-#[test]
-fn ledger_resumes_after_a_crash_while_unfenced_authorities_discard_their_journals() {
-    assert_ledger_resumes_outside_signature_window(2, |plan, time_ms| {
+static CRASH_AFTER_UNFENCE: LossScenario = LossScenario::new(SEED_COUNT, |seed, offset_ms| {
+    run_with_offset(seed, offset_ms, |plan, time_ms| {
         let directories = ["signing/", "pending/", "retained/"];
         let time_ms = add_unfencing_after_deletion(plan, time_ms, &directories);
         let crash = FailDisk { after_mutation_count: plan.seed % 8, fault: Fault::Crash };
@@ -578,7 +676,19 @@ fn ledger_resumes_after_a_crash_while_unfenced_authorities_discard_their_journal
             0..4,
             &[Kill, RepairDisk, Unfence, Start],
         );
-    });
+    })
+});
+
+#[test]
+fn ledger_resumes_after_a_crash_while_unfenced_authorities_discard_their_journals() {
+    CRASH_AFTER_UNFENCE.assert_no_loss_outside_signature_window(2);
+}
+
+/// An expected failure: see journal/bug-unfence-replaces-receipt.md.
+#[test]
+#[should_panic(expected = "a destroyed checkpoint was replaced")]
+fn checkpoint_that_only_journals_name_survives_a_crash_after_unfence() {
+    CRASH_AFTER_UNFENCE.assert_destroyed_checkpoints_are_kept();
 }
 
 #[test]
@@ -590,31 +700,54 @@ fn probe_replies_cover_logged_cuts_after_a_restart_between_unfence_and_readiness
     });
 }
 
-#[test]
-fn ledger_resumes_after_removing_the_journals_and_signing_states_whose_cuts_are_lost() {
-    let run_steps = |seed, removes_signing_states| {
-        run_unfencing(seed, |plan, time_ms| {
-            let time_ms = add_unfencing_after_deletion(plan, time_ms, &["pending/", "retained/"]);
-            add_actions(plan, time_ms + 6_000, 0..4, &[DeleteFiles("consensus/"), Unfence, Start]);
-            if removes_signing_states {
-                let actions = [DeleteFiles("consensus/"), DeleteFiles("signing/"), Unfence, Start];
-                add_actions(plan, time_ms + 12_000, 0..4, &actions);
-            }
-        })
-    };
-    let mut halted_count = 0;
-    for seed in 0..SEED_COUNT {
-        let report = run_steps(seed, false);
-        if has_halted(&report) && report.awaits_lost_cut {
-            halted_count += 1;
-            // The signing states keep a signed checkpoint from being replaced.
-            let detail = &report.violation.as_ref().unwrap().detail;
-            assert!(detail.contains("Starting, Some(CatchingUp)"), "seed {seed}: {detail}");
-            assert_halted(seed, report.violation);
-            assert_resumed_with_surviving_checkpoints(seed, run_steps(seed, true));
-        } else {
-            assert_eq!(report.violation, None, "seed {seed}");
+fn run_removal_of_journals(seed: u64, offset_ms: i64, removes_signing_states: bool) -> Report {
+    run_with_offset(seed, offset_ms, |plan, time_ms| {
+        let time_ms = add_unfencing_after_deletion(plan, time_ms, &["pending/", "retained/"]);
+        add_actions(plan, time_ms + 6_000, 0..4, &[DeleteFiles("consensus/"), Unfence, Start]);
+        if removes_signing_states {
+            let actions = [DeleteFiles("consensus/"), DeleteFiles("signing/"), Unfence, Start];
+            add_actions(plan, time_ms + 12_000, 0..4, &actions);
         }
-    }
-    assert!(halted_count <= SEED_COUNT / 4, "{halted_count} runs stayed halted");
+    })
+}
+
+static REMOVAL_OF_JOURNALS: LossScenario = LossScenario::new(SEED_COUNT, |seed, offset_ms| {
+    run_removal_of_journals(seed, offset_ms, false)
+});
+
+#[test]
+fn ledger_resumes_after_removing_the_journals_whose_cuts_are_lost() {
+    REMOVAL_OF_JOURNALS
+        .assert_surviving_data_is_kept(SEED_COUNT as usize / 4, &[DataLoss::KnownCut]);
+}
+
+/// An expected failure: see journal/bug-no-way-on-after-lost-updates.md.
+#[test]
+#[should_panic(expected = "the ledger halted at a destroyed cut")]
+fn ledger_resumes_although_signing_states_name_a_cut_that_no_log_holds() {
+    REMOVAL_OF_JOURNALS.assert_ledger_passes_destroyed_cuts(|seed, detail| {
+        assert!(detail.contains("Starting, Some(CatchingUp)"), "seed {seed}: {detail}");
+    });
+}
+
+/// Follows the runbook's last step in the runs that halt without it.
+static REMOVAL_OF_SIGNING_STATES: LossScenario =
+    LossScenario::new(SEED_COUNT, |seed, offset_ms| {
+        match REMOVAL_OF_JOURNALS.iter_reports().nth(seed as usize) {
+            Some((_, report)) if report.data_loss.is_none() => report.clone(),
+            _ => run_removal_of_journals(seed, offset_ms, true),
+        }
+    });
+
+#[test]
+fn ledger_resumes_after_also_removing_the_signing_states_whose_cuts_are_lost() {
+    REMOVAL_OF_SIGNING_STATES
+        .assert_surviving_data_is_kept(SEED_COUNT as usize / 4, &[DataLoss::SignedCut]);
+}
+
+/// An expected failure: see journal/bug-unfence-replaces-receipt.md.
+#[test]
+#[should_panic(expected = "a destroyed checkpoint was replaced")]
+fn checkpoint_that_only_signing_states_name_survives_their_removal() {
+    REMOVAL_OF_SIGNING_STATES.assert_destroyed_checkpoints_are_kept();
 }

@@ -12,7 +12,7 @@ use crate::{Violation, report::ensure};
 /// A checkpoint counts as certified as soon as the faulty authorities could complete its
 /// certificate in secret, which may be before any node holds one.
 pub(super) struct FreshnessChecker {
-    required_honest_votes: usize,
+    pub required_honest_votes: usize,
     honest_signers: BTreeMap<CheckpointNumber, BTreeSet<AuthorityIndex>>,
     /// When each new highest checkpoint was certified, ascending.
     certifications: Vec<(Duration, CheckpointNumber)>,
@@ -45,10 +45,6 @@ impl FreshnessChecker {
     pub fn forget_checkpoints_above(&mut self, last_kept: CheckpointNumber) {
         self.honest_signers.retain(|&number, _| number <= last_kept);
         self.certifications.retain(|&(_, number)| number <= last_kept);
-    }
-
-    pub fn get_certified_through(&self) -> CheckpointNumber {
-        self.certifications.last().map(|&(_, number)| number).unwrap_or_default()
     }
 
     /// A mirror answers every read that arrived before `fresh_time` from `stored_through`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, CutDigest, Manifest, Parameters, Round, UpdateId,
+    CheckpointHeader, CheckpointNumber, CutDigest, LedgerId, Manifest, Parameters, Round, UpdateId,
     VerifiedChunk, VerifiedWindow, testing::TestLedger,
 };
 
@@ -20,7 +20,10 @@ pub(crate) struct Checkpoint {
 
 pub(crate) struct History {
     ledger: TestLedger,
+    parameters: Parameters,
     quorum: usize,
+    /// What each checkpoint was built from, if the history may have to be shortened.
+    inputs: Option<Vec<(Manifest, Vec<VerifiedChunk>)>>,
     /// Indexed by number, from genesis.
     checkpoints: Vec<Checkpoint>,
     validity: ValidityChecker,
@@ -28,7 +31,12 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn new(ledger: &TestLedger, parameters: &Parameters, quorum: usize) -> Self {
+    pub fn new(
+        ledger: &TestLedger,
+        parameters: &Parameters,
+        quorum: usize,
+        keeps_inputs: bool,
+    ) -> Self {
         let genesis = Checkpoint {
             header: ledger.genesis.to_header(),
             round: Round::default(),
@@ -36,11 +44,27 @@ impl History {
         };
         Self {
             ledger: ledger.clone(),
+            parameters: parameters.clone(),
             quorum,
+            inputs: keeps_inputs.then(Vec::new),
             checkpoints: vec![genesis],
             validity: ValidityChecker::new(ledger, parameters.max_ttl_ms),
             fairness: FairnessChecker::new(&ledger.genesis, parameters),
         }
+    }
+
+    pub fn forget_checkpoints_above(
+        &mut self,
+        last_kept: CheckpointNumber,
+    ) -> Result<(), Violation> {
+        let inputs = self.inputs.take().expect("the plan allows losses");
+        *self = Self::new(&self.ledger, &self.parameters, self.quorum, true);
+        let mut kept = inputs.iter().take(last_kept.0 as usize);
+        kept.try_for_each(|(manifest, chunks)| self.append_checkpoint(manifest, chunks))
+    }
+
+    pub fn get_ledger_id(&self) -> LedgerId {
+        self.ledger.committee.ledger_id()
     }
 
     pub fn get_checkpoint(&self, number: CheckpointNumber) -> Option<&Checkpoint> {
@@ -61,7 +85,7 @@ impl History {
     }
 
     /// Returns the lowest number at which `window` differs from this history.
-    pub fn find_first_conflict(&self, window: &VerifiedWindow) -> Option<CheckpointNumber> {
+    fn find_first_conflict(&self, window: &VerifiedWindow) -> Option<CheckpointNumber> {
         let mut headers = window.manifests().iter().map(|manifest| manifest.header);
         let conflict = headers.find(|header| {
             self.get_checkpoint(header.number).is_some_and(|known| known.header != *header)
@@ -120,6 +144,9 @@ impl History {
             "checkpoint {} is certified",
             header.number
         );
+        if let Some(inputs) = &mut self.inputs {
+            inputs.push((manifest.clone(), chunks.to_vec()));
+        }
         let chunks = chunks.iter().filter(|chunk| chunk.position().checkpoint == header.number);
         let balances =
             self.validity.execute_checkpoint(&header, chunks.flat_map(|chunk| chunk.bodies()))?;

@@ -1,8 +1,10 @@
 //! Checks every safety promise after every step, from a global view of the cluster.
 
+mod disks;
 mod fairness;
 mod freshness;
 mod history;
+mod losses;
 mod replica;
 mod validity;
 mod votes;
@@ -19,7 +21,9 @@ use quorumsync_types::{
     VerifiedWindow, testing::TestLedger,
 };
 
-use self::{freshness::FreshnessChecker, replica::ReplicaChecker, votes::VoteChecker};
+use self::{
+    freshness::FreshnessChecker, losses::Losses, replica::ReplicaChecker, votes::VoteChecker,
+};
 use crate::{HostAction, HostIndex, Plan, Property, Role, Violation, report::ensure};
 
 pub(crate) struct Checker {
@@ -30,13 +34,10 @@ pub(crate) struct Checker {
     faulty_nodes: BTreeSet<NodeId>,
     /// The honest authorities that ever lost disk contents.
     pub rolled_back_hosts: BTreeSet<HostIndex>,
-    /// The newest checkpoint that a quorum had signed at the last `unfence`.
-    signed_before_unfence: CheckpointNumber,
-    /// The newest checkpoint that any disk could rebuild or prove at the last `unfence`.
-    kept_before_unfence: CheckpointNumber,
+    losses: Losses,
     /// The first one. The run continues, to show whether a promise breaks too.
     vote_violation: Option<Violation>,
-    /// The first answer that missed an unstored checkpoint. The run continues and must converge.
+    /// The first loss of an unstored checkpoint. The run continues and must converge.
     unstored_violation: Option<Violation>,
 }
 
@@ -72,7 +73,7 @@ impl Checker {
         };
         let parameters = plan.checked_parameters.as_ref().unwrap_or(&plan.parameters);
         Self {
-            history: History::new(ledger, parameters, quorum),
+            history: History::new(ledger, parameters, quorum, plan.allows_unfence_losses),
             freshness: FreshnessChecker::new(quorum.saturating_sub(faulty_authority_count)),
             hosts: plan
                 .hosts
@@ -81,8 +82,7 @@ impl Checker {
                 .collect(),
             faulty_nodes,
             rolled_back_hosts: BTreeSet::new(),
-            signed_before_unfence: CheckpointNumber::GENESIS,
-            kept_before_unfence: CheckpointNumber::GENESIS,
+            losses: Losses::default(),
             vote_violation: None,
             unstored_violation: None,
         }
@@ -91,11 +91,6 @@ impl Checker {
     /// Whether the honest `host` has proposed or accepted a cut after `time`.
     pub fn has_notarized_since(&self, host: HostIndex, time: Duration) -> bool {
         self.hosts[host].as_ref().is_some_and(|host| host.last_notarize_time > time)
-    }
-
-    /// Returns the newest checkpoint that a quorum has signed, whether or not any node has stored it.
-    pub fn get_certified_through(&self) -> CheckpointNumber {
-        self.freshness.get_certified_through()
     }
 
     pub fn allow_data_loss(&mut self, index: HostIndex, action: HostAction) {
@@ -115,10 +110,7 @@ impl Checker {
     }
 
     pub fn allow_unfence_losses(&mut self, index: HostIndex) {
-        self.signed_before_unfence = self.get_certified_through();
         let max_buildable = self.find_max_buildable();
-        let certificates = self.hosts.iter().flatten().map(|host| host.manifests_through);
-        self.kept_before_unfence = certificates.fold(max_buildable, Ord::max);
         if let Some(host) = &mut self.hosts[index] {
             host.votes.record_unfence(max_buildable);
         }
@@ -129,25 +121,10 @@ impl Checker {
         self.hosts.iter().flatten().map(|host| host.max_stored_through).max().unwrap_or_default()
     }
 
-    /// Whether only mirrors store the newest stored checkpoint.
-    pub fn has_unimported_checkpoint(&self) -> bool {
-        let newest = self.find_max_stored_through();
-        let mut holders =
-            self.hosts.iter().flatten().filter(|host| host.max_stored_through == newest);
-        holders.all(|host| !host.node.is_authority())
-    }
-
     /// Returns the newest checkpoint that a store holds, or the pending log of one of its signers.
-    pub fn find_max_buildable(&self) -> CheckpointNumber {
+    fn find_max_buildable(&self) -> CheckpointNumber {
         let logged = self.hosts.iter().flatten().map(|host| host.logged_through);
         logged.fold(self.find_max_stored_through(), Ord::max)
-    }
-
-    /// Whether a quorum signed checkpoint `number` before `unfence`, no remaining store had its
-    /// certificate, and every signer had lost its cut.
-    fn is_unstored(&self, number: CheckpointNumber) -> bool {
-        self.find_max_stored_through().max(self.kept_before_unfence) < number
-            && number <= self.signed_before_unfence
     }
 
     /// Iterates over the honest authorities that lost disk contents and are not ready again.
@@ -175,9 +152,6 @@ impl Checker {
     /// Combines the violation that ended the run, if any, with an earlier inconsistent vote.
     pub fn conclude_run(self, last_violation: Option<Violation>) -> Option<Violation> {
         match (last_violation, self.vote_violation) {
-            (Some(Violation { property: Property::UnstoredCheckpoint, .. }), Some(earlier)) => {
-                Some(earlier)
-            }
             (Some(Violation { property, detail }), Some(earlier)) => {
                 Some(Violation { property, detail: format!("{detail}; earlier, {earlier}") })
             }
@@ -192,17 +166,25 @@ impl Checker {
         chunks: &[VerifiedChunk],
     ) -> Result<(), Violation> {
         self.freshness.record_certified(now, window.last_number());
-        self.history.add_window(window, chunks).map_err(|violation| {
-            match (violation.property, self.history.find_first_conflict(window)) {
-                (Property::Durability, Some(number)) if self.is_unstored(number) => {
-                    Violation { property: Property::UnstoredCheckpoint, ..violation }
-                }
-                _ => violation,
-            }
-        })
+        self.history.add_window(window, chunks)
     }
 
-    pub fn observe_message(&mut self, now: Duration, sender: HostIndex, message: &Message) {
+    pub fn observe_message(
+        &mut self,
+        now: Duration,
+        sender: HostIndex,
+        message: &Message,
+    ) -> Result<(), Violation> {
+        if let Message::Authority(AuthorityMessage::CheckpointVote(vote)) = message
+            && self.hosts[sender].as_ref().is_some_and(|host| host.node == vote.signer.into())
+        {
+            self.check_replacement(vote.signer, vote.body)?;
+        }
+        self.check_votes(now, sender, message);
+        Ok(())
+    }
+
+    fn check_votes(&mut self, now: Duration, sender: HostIndex, message: &Message) {
         let Some(HonestHost { node, votes, last_notarize_time, logged_through, .. }) =
             &mut self.hosts[sender]
         else {
