@@ -260,6 +260,19 @@ fn a_store_without_space_rebuilds_its_index_while_pruning_advances_through_the_g
     for path in list_runs(&disk).into_iter().chain([find_base_path(&disk)]) {
         disk.corrupt_file(&path, Corruption::Delete).unwrap();
     }
+    // The index is one gap. Only a lack of space moves the base within it by less than a run.
+    let base = open_node(&disk, &history).reader.get_pruned_through();
+    let get_timestamp = |number| history.get_checkpoint(number).manifest.header.timestamp_ms;
+    let retention_ms = get_timestamp(CheckpointNumber(120)) - get_timestamp(base.next()) - 1;
+    let shorter_history =
+        History { retention_ms: Some(retention_ms), ..generate_pruned_history(6, SHAPE) };
+    let small_disk = disk.create_backup();
+    let mut node = open_node(&small_disk, &shorter_history);
+    assert_eq!(node.reader.get_pruned_through(), base);
+    small_disk.set_capacity(small_disk.get_used_bytes() + (16 << 10));
+    node.writer.run_maintenance().unwrap();
+    assert_eq!(node.reader.get_pruned_through(), base.next());
+
     let mut node = open_node(&disk, &history);
     for last in (123..=200).step_by(SHAPE.window_length) {
         disk.set_capacity(disk.get_used_bytes() + (32 << 10));
@@ -271,14 +284,32 @@ fn a_store_without_space_rebuilds_its_index_while_pruning_advances_through_the_g
     node.assert_all_reads_correct();
 }
 
+/// Zeroes the fourth envelope of `committed`, which earlier releases did not write.
+fn remove_committed_timestamp(disk: &MemoryFileSystem) {
+    disk.open_file("committed", OpenMode::Write).unwrap().write_at(150, &[0; 50]).unwrap();
+}
+
+#[test]
+fn the_manifests_date_the_last_commit_of_an_earlier_release() {
+    let (history, disk) = (History::generate(4, SHAPE), MemoryFileSystem::new(4));
+    let open_node = || Node::open_with_run_percent(&disk, &history, 30).unwrap();
+    let last = CheckpointNumber(102);
+    open_node().sync_through(last).unwrap();
+    remove_committed_timestamp(&disk);
+    disk.corrupt_file("chunks/000000000000.chunks", Corruption::Delete).unwrap();
+    let node = open_node();
+    assert!(node.reader.get_stored_through() < last);
+    let last_ms = history.get_checkpoint(last).manifest.header.timestamp_ms;
+    assert_eq!(node.writer.get_held_timestamp_ms(), last_ms);
+}
+
 #[test]
 fn the_index_dates_a_history_whose_snapshots_and_manifests_are_lost() {
     let (mut history, disk) = (History::generate(4, SHAPE), MemoryFileSystem::new(4));
     let base = start_from_snapshot(&disk, &history);
     corrupt_all_snapshots(&disk, Corruption::Delete);
     disk.corrupt_file("manifests/000000000000.manifests", Corruption::Delete).unwrap();
-    // The timestamp in `committed`, its fourth envelope, would date the history too.
-    disk.open_file("committed", OpenMode::Write).unwrap().write_at(150, &[0; 50]).unwrap();
+    remove_committed_timestamp(&disk);
     let snapshot = create_snapshot(&history, 130);
     let base_ms = history.get_checkpoint(base).manifest.header.timestamp_ms;
     history.retention_ms = Some(snapshot.header().timestamp_ms - base_ms);
