@@ -27,9 +27,13 @@ impl<'a> Replay<'a> {
     pub fn load(log: &'a CertifiedLog, number: CheckpointNumber) -> Result<Self> {
         let (header, state) = log.archive.load_state(number)?;
         if header != log.genesis.to_header() {
-            // A pruned store lacks the manifest of its base, so the child's authenticates it.
-            let certified_number = header.number.next().min(log.archive.get_manifests_through());
-            let certified = log.read_header(certified_number)?;
+            // The child's manifest authenticates the snapshot if its own is pruned or damaged.
+            let certified = match log.read_header(header.number) {
+                Err(_) if header.number < log.archive.get_manifests_through() => {
+                    log.read_header(header.number.next())
+                }
+                result => result,
+            }?;
             ensure!(
                 certified == header || certified.parent_digest == header.compute_digest(),
                 "the snapshot of checkpoint {} is not the certified state",

@@ -2,7 +2,7 @@ use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
 use quorumsync::testnet::Layout;
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
-use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, open_store};
+use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, StoreWriter, open_store};
 use quorumsync_types::{
     testing::{GENESIS_TIMESTAMP_MS, TestLedger},
     *,
@@ -49,15 +49,8 @@ fn store_selected_chunks(
     let root = TempDir::new().unwrap();
     Layout::create(root.path(), ledger.clone()).unwrap();
     let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
-    let directory = DataDirectory::create(file_system, ledger.committee.ledger_id()).unwrap();
-    let balances = ledger.create_accounts().balances;
-    let (mut writer, _) = open_store(
-        &directory,
-        &ledger.genesis,
-        move || Ok(balances.clone()),
-        StoreOptions::default(),
-    )
-    .unwrap();
+    drop(DataDirectory::create(file_system, ledger.committee.ledger_id()).unwrap());
+    let mut writer = open_writer(ledger, &root, StoreOptions::default());
     for window in checkpoints.chunks(window_length) {
         let manifests = window.iter().map(|built| built.manifest.clone()).collect();
         writer.append_window(&ledger.certify_window(manifests)).unwrap();
@@ -71,6 +64,13 @@ fn store_selected_chunks(
     }
     writer.commit().unwrap();
     root
+}
+
+fn open_writer(ledger: &TestLedger, root: &TempDir, options: StoreOptions) -> StoreWriter {
+    let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
+    let directory = DataDirectory::open(file_system, ledger.committee.ledger_id()).unwrap();
+    let balances = ledger.create_accounts().balances;
+    open_store(&directory, &ledger.genesis, move || Ok(balances.clone()), options).unwrap().0
 }
 
 fn run_audit(root: &TempDir, arguments: &str) -> Result<String, String> {
@@ -124,6 +124,32 @@ fn verify_accepts_the_checkpoints_before_the_one_that_it_names() {
     let path = root.path().join("data/chunks/000000000000.chunks");
     fs::File::options().write(true).open(path).unwrap().write_all_at(b"damage", 2 * 4096).unwrap();
     assert_first_damaged("verify --through 7", 2);
+}
+
+#[test]
+fn export_from_a_snapshot_needs_either_its_own_manifest_or_the_next() {
+    let ledger = TestLedger::new(1, 4, 2);
+    for (damaged_index, command) in [
+        (3, "export balances --as-of 3"),
+        (2, "export balances --as-of 3"),
+        (2, "export updates --from 4"),
+    ] {
+        let payloads = (0..4).map(|nonce| pack_chunks(&[sign_transfer(&ledger, nonce)])).collect();
+        let checkpoints = build_checkpoints(&ledger, payloads);
+        let header = encode(&checkpoints[damaged_index].manifest.header);
+        let root = store_checkpoints(&ledger, checkpoints);
+        let expected = run_audit(&root, command).unwrap();
+        // This start replays the log, and keeps the snapshots of the last two checkpoints.
+        open_writer(&ledger, &root, StoreOptions { run_byte_count: 1, ..StoreOptions::default() });
+        assert!(root.path().join("data/snapshots/000000000003.snapshot").exists());
+
+        let path = root.path().join("data/manifests/000000000000.manifests");
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = bytes.windows(header.len()).position(|part| part == header);
+        bytes[offset.unwrap()] ^= 1;
+        fs::write(path, bytes).unwrap();
+        assert_eq!(run_audit(&root, command), Ok(expected));
+    }
 }
 
 #[test]
