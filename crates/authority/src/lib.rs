@@ -8,6 +8,7 @@
 //! docs/protocol.md describes the protocol and gives its safety arguments.
 
 mod action;
+mod arrivals;
 mod authority_set;
 mod budget;
 mod certificate_wait;

@@ -8,6 +8,7 @@ use quorumsync_types::{
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
+    arrivals::SlowArrivals,
     authority_set::AuthoritySet,
     budget::{Budget, Cost},
 };
@@ -26,12 +27,15 @@ const MAX_FAN_OUT: u32 = 4;
 /// The most bytes that are being requested at once. An authority that lacks much is usually behind
 /// a congested link, on which the data is already queued.
 const WINDOW_BYTES: u64 = 2 << 20;
+/// The same for one owner whose stream is arriving slowly, since the first replies take time to show
+/// congestion.
+const SLOW_STREAM_WINDOW_BYTES: u64 = 256 << 10;
 /// The requests to one peer. A faulty leader chooses the number of targets, and the peer charges
 /// requests and votes to one budget, so requests get an eighth of it.
 const REQUESTS_PER_SECOND: u64 = MIN_CONTROL_MESSAGES_PER_SECOND / 8;
 const REQUEST_BURST: u64 = 2 * REQUESTS_PER_SECOND;
-/// The wait of a request whose recipients have no budget left.
-const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(40);
+/// The wait of a request whose recipients have no budget left, or that would add to congestion.
+const DEFERRAL_DELAY: Duration = Duration::from_millis(40);
 
 /// Returns the budget for the replies to one peer's pulls. Its burst holds a whole cut, which is at
 /// most one second of every stream. It covers as many messages as the peer may request: faulty
@@ -48,6 +52,8 @@ pub(crate) fn create_reply_budget(stream_rate: Cost, authority_count: u64) -> Bu
 
 pub(crate) struct MissingItem {
     pub target: PullTarget,
+    /// `None` for a cut.
+    pub owner: Option<AuthorityIndex>,
     /// The peers that claim to hold the target.
     pub holders: AuthoritySet,
     /// The leader that proposed the target, which holds it if it is honest.
@@ -66,12 +72,14 @@ impl MissingItem {
         // The owner has withheld the commitment, or its link is congested.
         holders.remove(entry.owner);
         let target = PullTarget::Commitment(entry.digest);
-        Self { target, holders, leader, byte_count: entry.byte_count, max_attempt_count: u32::MAX }
+        let (owner, byte_count) = (Some(entry.owner), entry.byte_count);
+        Self { target, owner, holders, leader, byte_count, max_attempt_count: u32::MAX }
     }
 
     pub fn for_cut(digest: CutDigest, leader: Option<AuthorityIndex>) -> Self {
         Self {
             target: PullTarget::Cut(digest),
+            owner: None,
             holders: AuthoritySet::default(),
             leader,
             byte_count: 0,
@@ -81,6 +89,7 @@ impl MissingItem {
 }
 
 struct Pull {
+    owner: Option<AuthorityIndex>,
     /// The holder whose reply is awaited.
     asked_holder: Option<AuthorityIndex>,
     holders: AuthoritySet,
@@ -106,6 +115,7 @@ pub(crate) struct Puller {
     /// When each peer last failed to supply in time what it claimed to hold.
     failure_times: BTreeMap<AuthorityIndex, Duration>,
     request_budgets: BTreeMap<AuthorityIndex, TokenBucket>,
+    pub arrivals: SlowArrivals,
 }
 
 impl Puller {
@@ -127,15 +137,24 @@ impl Puller {
     ) {
         let mut previous = std::mem::take(&mut self.pulls);
         let mut window_byte_count = 0;
+        let mut slow_stream_byte_counts = BTreeMap::new();
         for (index, item) in (1..).zip(items) {
-            let MissingItem { target, holders, leader, byte_count, max_attempt_count } = item;
+            let MissingItem { target, owner, holders, leader, byte_count, max_attempt_count } =
+                item;
             let priority = if matches!(target, PullTarget::Cut(_)) { 0 } else { index };
-            let is_in_window =
-                !has_arrived(target) && (byte_count == 0 || window_byte_count < WINDOW_BYTES);
+            let slow_owner = owner.filter(|&owner| self.arrivals.is_stream_arriving(now, owner));
+            let is_in_window = !has_arrived(target)
+                && (byte_count == 0 || window_byte_count < WINDOW_BYTES)
+                && slow_owner.is_none_or(|owner| {
+                    let total: &mut u64 = slow_stream_byte_counts.entry(owner).or_default();
+                    let is_first = std::mem::replace(total, *total + u64::from(byte_count)) == 0;
+                    is_first || *total <= SLOW_STREAM_WINDOW_BYTES
+                });
             if is_in_window {
                 window_byte_count += u64::from(byte_count);
             }
             let new_pull = Pull {
+                owner,
                 asked_holder: None,
                 holders,
                 leader,
@@ -164,10 +183,14 @@ impl Puller {
     /// uplink could not serve every voter in time. Most holders may be Byzantine, so the second goes
     /// to the leader, or without one to several holders. Later ones go in turn to a random
     /// sample of `peers` and to several holders.
+    ///
+    /// A commitment is not requested from a peer whose reply is arriving slowly, nor from any while
+    /// more than `max_slow_sender_count` may be sending it.
     pub fn collect_due_requests(
         &mut self,
         now: Duration,
         peers: &[AuthorityIndex],
+        max_slow_sender_count: usize,
         rng: &mut impl Rng,
     ) -> Vec<(AuthorityIndex, PullTarget)> {
         let is_due = |pull: &Pull| pull.is_active() && pull.deadline <= now;
@@ -176,6 +199,16 @@ impl Puller {
         due_pulls.sort_by_key(|(_, pull)| pull.priority);
         let mut requests = Vec::new();
         for (&target, pull) in due_pulls {
+            let mut peers = peers.to_vec();
+            if let Some(owner) = pull.owner.filter(|_| !peers.is_empty()) {
+                peers.retain(|&peer| !self.arrivals.is_reply_arriving(now, peer));
+                if peers.is_empty()
+                    || self.arrivals.count_senders(now, owner) > max_slow_sender_count
+                {
+                    pull.deadline = now + DEFERRAL_DELAY;
+                    continue;
+                }
+            }
             let attempt_count = pull.attempt_count.saturating_add(1);
             self.failure_times.extend(pull.asked_holder.take().map(|holder| (holder, now)));
             let has_failed_recently = |peer: &AuthorityIndex| {
@@ -206,7 +239,7 @@ impl Puller {
                 self.request_budgets.entry(peer).or_insert_with(create_budget).try_charge(now, 1)
             });
             if recipients.is_empty() && !peers.is_empty() {
-                pull.deadline = now + BUDGET_RETRY_DELAY;
+                pull.deadline = now + DEFERRAL_DELAY;
                 continue;
             }
             (pull.attempt_count, pull.asked_holder) = (attempt_count, holder);

@@ -1,7 +1,9 @@
 //! Which task handles which network event.
 
+use std::sync::Arc;
+
 use quorumsync_transport::Inbound;
-use quorumsync_types::{Message, NetworkEvent};
+use quorumsync_types::{Lease, Message, NetworkEvent};
 
 use crate::event_queues::EventSender;
 
@@ -21,7 +23,14 @@ pub fn route_event(event: NetworkEvent) -> RoutedEvent {
         NetworkEvent::Disconnected { peer, lane } => {
             (Some(NetworkEvent::Disconnected { peer, lane }), Some(event))
         }
-        NetworkEvent::Receiving { .. } => (Some(event), None),
+        NetworkEvent::Receiving { peer, lane, byte_count, elapsed, lease } => {
+            let shared_lease = Arc::new(lease);
+            let create_event = || {
+                let lease = Lease::new(shared_lease.clone());
+                NetworkEvent::Receiving { peer, lane, byte_count, elapsed, lease }
+            };
+            (Some(create_event()), peer.is_authority().then(create_event))
+        }
         NetworkEvent::Received(ref envelope) => match envelope.message {
             Message::Sync(_) | Message::ProbeReply { .. } => (Some(event), None),
             Message::Consensus(_) | Message::Authority(_) | Message::Probe { .. } => {
@@ -57,7 +66,7 @@ impl Inbound for EventRouter {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use quorumsync_types::{Envelope, Lease, MirrorId};
+    use quorumsync_types::{AuthorityIndex, Envelope, Lane, MirrorId};
 
     use super::*;
     use crate::event_queues::create_event_queues;
@@ -75,5 +84,21 @@ mod tests {
         let mut events = Vec::new();
         receiver.receive_batch(&mut events).now_or_never();
         assert_eq!(events.len(), 1);
+    }
+
+    #[test]
+    fn arrival_report_reaches_both_tasks_under_one_lease() {
+        let guard = Arc::new(());
+        let routed = route_event(NetworkEvent::Receiving {
+            peer: AuthorityIndex(1).into(),
+            lane: Lane::Bulk,
+            byte_count: 1,
+            elapsed: std::time::Duration::ZERO,
+            lease: Lease::new(guard.clone()),
+        });
+        drop(routed.sync.unwrap());
+        assert_eq!(Arc::strong_count(&guard), 2);
+        drop(routed.authority.unwrap());
+        assert_eq!(Arc::strong_count(&guard), 1);
     }
 }

@@ -29,6 +29,9 @@ impl Authority {
             NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Live } => {
                 self.peers.entry(index).and_modify(|peer| peer.delivered_through = now.monotonic);
             }
+            NetworkEvent::Receiving { peer: NodeId::Authority(index), lane, .. } => {
+                self.puller.arrivals.record_report(now.monotonic, index, lane);
+            }
             NetworkEvent::Connected { .. }
             | NetworkEvent::Disconnected { .. }
             | NetworkEvent::Receiving { .. } => {}

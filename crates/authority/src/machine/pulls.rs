@@ -12,7 +12,8 @@ use crate::{budget::Cost, pull::MissingItem};
 
 /// After this long without a finalization, the committee may be waiting for this authority's vote.
 const VOTE_STALL_TIMEOUT: Duration = CUT_INTERVAL.saturating_mul(2);
-/// After this long, sync may have no source for a certified checkpoint.
+/// After this long, sync may have no source for a certified checkpoint, and slow senders may be
+/// holding the committee back.
 const SYNC_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) type MissingData = Vec<MissingItem>;
@@ -74,7 +75,13 @@ impl Authority {
         // With a full or hung disk the replies would be dropped.
         let peers: Vec<_> =
             responsive.map(|(&index, _)| index).filter(|_| self.can_append_records()).collect();
-        for (recipient, target) in self.puller.collect_due_requests(now, &peers, &mut self.rng) {
+        // More than f slow senders include an honest one, so this authority's link is the likely cause.
+        let is_stalled = self.pacing.get_stall_duration(now) >= SYNC_STALL_TIMEOUT;
+        let max_slow_sender_count =
+            if is_stalled { usize::MAX } else { self.committee.max_faulty() };
+        for (recipient, target) in
+            self.puller.collect_due_requests(now, &peers, max_slow_sender_count, &mut self.rng)
+        {
             self.counters.pulls_sent += 1;
             self.send_message(recipient, AuthorityMessage::Pull(target));
         }

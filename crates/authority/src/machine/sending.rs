@@ -29,6 +29,10 @@ const SUPPRESSION_PERIOD: Duration = Duration::from_secs(1);
 const RESEND_DELAY: Duration = Duration::from_millis(1500);
 /// The time that a peer gets to check, store and acknowledge a commitment that has arrived.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(500);
+/// A peer that has not signed this many certified checkpoints gets markers.
+const MAX_SIGNING_LAG: u64 = 4;
+/// Such a peer gets no new commitments while its stream is this late. It allows for the 2 s between markers.
+const MAX_STREAM_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct IntakeSchedule {
@@ -48,6 +52,8 @@ struct Delivery {
     last_resend_time: Duration,
     /// When the newest marker to which the peer has replied was sent.
     arrived_through: Duration,
+    /// Since when the peer has been responsive and beyond [`MAX_SIGNING_LAG`].
+    lag_start_time: Option<Duration>,
 }
 
 impl Authority {
@@ -247,8 +253,27 @@ impl Authority {
         for peer in self.peers.values_mut() {
             peer.stream_budget.charge(self.now.monotonic, cost);
         }
-        self.broadcast_message(AuthorityMessage::Commitment(batch.clone()));
+        let message = AuthorityMessage::Commitment(batch.clone());
+        let recipients =
+            Vec::from_iter(self.peers.keys().copied().filter(|&index| !self.is_stream_late(index)));
+        if recipients.len() == self.peers.len() {
+            self.broadcast_message(message);
+        } else {
+            recipients.into_iter().for_each(|index| self.send_message(index, message.clone()));
+        }
         self.hold_commitment(batch, Retention::Unordered, updates);
+    }
+
+    /// Whether a new commitment would reach the peer `index` only after it has pulled or synced a
+    /// copy. If it stays unordered without that peer, it is resent.
+    fn is_stream_late(&self, index: AuthorityIndex) -> bool {
+        self.intake_schedule.deliveries.get(&index).is_some_and(|delivery| {
+            let delivered_through =
+                delivery.arrived_through.max(self.peers[&index].delivered_through);
+            (delivery.lag_start_time).is_some_and(|time| {
+                time.max(delivered_through) + MAX_STREAM_DELAY < self.now.monotonic
+            })
+        })
     }
 
     /// Sends each responsive peer the unordered commitments that it has not acknowledged, of earlier
@@ -264,12 +289,14 @@ impl Authority {
             .iter_unordered(self.index)
             .filter(|held| held.arrival_time + RESEND_DELAY <= now)
             .collect();
-        let mut messages = Vec::new();
+        let (mut messages, certified_through) = (Vec::new(), self.heights.get_certified_through());
         for (&index, peer) in &mut self.peers {
-            if peer.get_recent_progress(now).is_none()
-                || now < peer.next_resend_time
-                || !peer.stream_budget.is_ready(now)
-            {
+            let is_responsive = peer.get_recent_progress(now).is_some();
+            let is_lagging = is_responsive
+                && certified_through.0.saturating_sub(peer.signed_through.0) > MAX_SIGNING_LAG;
+            let delivery = self.intake_schedule.deliveries.entry(index).or_default();
+            delivery.lag_start_time = delivery.lag_start_time.or(Some(now)).filter(|_| is_lagging);
+            if !is_responsive || now < peer.next_resend_time || !peer.stream_budget.is_ready(now) {
                 continue;
             }
             let mut unacknowledged = overdue.iter().filter(|held| !held.holders.contains(index));
@@ -278,11 +305,14 @@ impl Authority {
                     held.arrival_time.max(peer.last_repair_time) <= peer.delivered_through
                 })
                 .collect();
-            let Some(newest) = unacknowledged.next_back() else { continue };
-            let delivery = self.intake_schedule.deliveries.entry(index).or_default();
+            let newest = unacknowledged.next_back();
+            if newest.is_none() && !is_lagging {
+                continue;
+            }
             if !selected.is_empty() {
                 peer.last_repair_time = now;
-            } else if newest.arrival_time.max(delivery.last_resend_time) <= delivery.arrived_through
+            } else if let Some(newest) = newest
+                && newest.arrival_time.max(delivery.last_resend_time) <= delivery.arrived_through
             {
                 selected.push(newest);
             }

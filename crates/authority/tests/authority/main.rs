@@ -10,6 +10,7 @@ mod fork;
 mod hung_disks;
 mod inclusion;
 mod intake;
+mod late_streams;
 mod leadership;
 mod peers;
 mod pulls;

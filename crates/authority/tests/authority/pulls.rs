@@ -82,7 +82,6 @@ fn lagging_authority_repeats_no_pull_until_the_committee_stalls() {
 }
 
 #[test]
-#[should_panic(expected = "copies were requested")]
 fn commitment_is_not_pulled_again_while_its_reply_is_arriving() {
     let mut node = Node::with_peers(Peers::with_stream_rate(4, 1000));
     let batches = [node.peers.create_commitment(1, 100)];
@@ -106,4 +105,56 @@ fn commitment_is_not_pulled_again_while_its_reply_is_arriving() {
     }
     let pull_count = node.get_status().counters.pulls_sent;
     assert!(pull_count <= 2, "{pull_count} copies were requested");
+}
+
+fn report_arrival(node: &mut Node, sender: u16, lane: Lane) {
+    let (peer, lease) = (AuthorityIndex(sender).into(), Lease::default());
+    let (byte_count, elapsed) = (1, std::time::Duration::from_millis(100));
+    node.report_network_event(NetworkEvent::Receiving { peer, lane, byte_count, elapsed, lease });
+}
+
+/// Finalizes a cut with a missing commitment of authority 1. Returns the recipients of the pulls in
+/// the next `duration_ms`, during which messages of `slow_senders` keep arriving.
+fn list_pull_recipients(slow_senders: &[(u16, Lane)], duration_ms: u64) -> Vec<NodeId> {
+    let mut node = Node::with_peers(Peers::with_stream_rate(4, 1000));
+    let batches = [node.peers.create_commitment(1, 100)];
+    (1..=3).for_each(|sender| node.receive_have(sender, &batches));
+    node.finalize_cut(node.create_cut(&batches));
+    for _ in 0..duration_ms / 100 {
+        (1..=3).for_each(|sender| node.receive_have(sender, &[]));
+        slow_senders.iter().for_each(|&(sender, lane)| report_arrival(&mut node, sender, lane));
+        node.advance_ms(100);
+    }
+    collect_actions!(node, Action::Send(peer, Message::Authority(AuthorityMessage::Pull(_))) => *peer)
+}
+
+#[test]
+fn one_slow_sender_delays_no_pull_from_the_others() {
+    for sender in 1..=3 {
+        let recipients = list_pull_recipients(&[(sender, Lane::Live), (sender, Lane::Bulk)], 100);
+        assert_eq!(recipients.len(), 1);
+        assert_ne!(recipients[0], AuthorityIndex(sender).into());
+    }
+}
+
+#[test]
+fn stall_ends_the_wait_for_slow_senders_but_adds_no_request_to_a_busy_one() {
+    let slow_senders = [(1, Lane::Live), (2, Lane::Bulk)];
+    assert_eq!(list_pull_recipients(&slow_senders, 2900), []);
+    let recipients = list_pull_recipients(&slow_senders, 6000);
+    assert!(recipients.contains(&AuthorityIndex(3).into()));
+    assert!(!recipients.contains(&AuthorityIndex(2).into()));
+}
+
+#[test]
+fn large_commitments_of_a_slow_stream_are_pulled_one_at_a_time() {
+    for (lane, expected_count) in [(Lane::Live, 1), (Lane::Bulk, 4)] {
+        let mut node = Node::with_peers(Peers::with_stream_rate(4, 1000));
+        let entries = (0..4).map(|id| CutEntry { byte_count: 200_000, ..create_unknown_entry(id) });
+        (1..=3).for_each(|sender| node.receive_have(sender, &[]));
+        report_arrival(&mut node, 3, lane);
+        node.request_verdict(&node.peers.create_cut(0, START_MS, Vec::new(), entries.collect()));
+        node.advance_ms(100);
+        assert_eq!(node.get_status().counters.pulls_sent, expected_count);
+    }
 }
