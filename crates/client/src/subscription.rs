@@ -1,8 +1,10 @@
 //! A checkpoint stream that outlives its connections.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{collections::HashSet, fmt, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
 use quorumsync_types::{CheckpointNumber, Committee, InvalidData, require_match};
 use reqwest::Response;
 use tokio::time::Instant;
@@ -19,8 +21,12 @@ use crate::{
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 
 /// Yields every checkpoint from a given one on, once and in order, across restarts of the mirror.
-#[derive(Debug)]
 pub struct Subscription {
+    /// Owns the read in progress, so that it outlives a caller's future. The mutex only makes it `Sync`.
+    checkpoints: Mutex<BoxStream<'static, Result<CheckpointUpdates, ClientError>>>,
+}
+
+struct CheckpointReader {
     mirror: NodeClient,
     committee: Arc<Committee>,
     /// `from` is the next checkpoint to yield.
@@ -28,7 +34,6 @@ pub struct Subscription {
     connection: Option<Connection>,
 }
 
-#[derive(Debug)]
 struct Connection {
     response: Response,
     buffer: BytesMut,
@@ -42,12 +47,28 @@ struct Connection {
 impl Subscription {
     /// With `query.proof`, each checkpoint's updates are verified before they are yielded.
     pub fn new(mirror: NodeClient, committee: Arc<Committee>, query: StreamQuery) -> Self {
-        Self { mirror, committee, query, connection: None }
+        let reader = CheckpointReader { mirror, committee, query, connection: None };
+        let checkpoints = futures::stream::unfold(reader, |mut reader| async move {
+            Some((reader.retry_checkpoint().await, reader))
+        });
+        Self { checkpoints: Mutex::new(checkpoints.boxed()) }
     }
 
     /// Waits for the next checkpoint, and reconnects for as long as the mirror is unreachable or
     /// behind. Dropping the future loses nothing, so the caller can add a timeout.
     pub async fn receive_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
+        self.checkpoints.get_mut().next().await.expect("the stream has no end")
+    }
+}
+
+impl fmt::Debug for Subscription {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Subscription").finish_non_exhaustive()
+    }
+}
+
+impl CheckpointReader {
+    async fn retry_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
         loop {
             match self.read_checkpoint().await {
                 Ok(checkpoint) => {

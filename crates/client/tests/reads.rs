@@ -1,11 +1,12 @@
 mod support;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{Json, Router, extract::Query, routing::get};
 use quorumsync_client::{ClientError, Subscription, api::*};
 use quorumsync_types::{testing::TestLedger, *};
 use support::{create_checkpoint_reply, start_mirror};
+use tokio::time::{Instant, timeout};
 
 fn create_committee(seed: u64) -> Arc<Committee> {
     TestLedger::new(seed, 1, 2).committee
@@ -103,4 +104,21 @@ async fn status_without_problems_is_ready_only_if_its_other_fields_agree() {
         let node = start_mirror(Router::new().route("/v1/status", get(Json(reply)))).await;
         assert_eq!(node.get_status().await.unwrap().is_ready(), expected, "{phase:?} {behind:?}");
     }
+}
+
+#[tokio::test]
+async fn subscription_advances_although_each_call_is_dropped_before_the_stream_opens() {
+    let handle_request = async |Query(query): Query<StreamQuery>| {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        encode_line(query.from)
+    };
+    let mirror = start_mirror(Router::new().route("/v1/checkpoints/stream", get(handle_request)));
+    let query = StreamQuery { from: 1, accounts: None, proof: true };
+    let mut subscription = Subscription::new(mirror.await, create_committee(1), query);
+    let (mut numbers, deadline) = (Vec::new(), Instant::now() + Duration::from_secs(10));
+    while numbers.len() < 2 && Instant::now() < deadline {
+        let result = timeout(Duration::from_millis(10), subscription.receive_checkpoint()).await;
+        numbers.extend(result.map(|checkpoint| checkpoint.unwrap().context.checkpoint.0));
+    }
+    assert_eq!(numbers, [1, 2]);
 }
