@@ -4,6 +4,7 @@ mod batch;
 mod retry_budget;
 mod schedule;
 mod suspects;
+mod window;
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -11,18 +12,16 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use quorumsync_types::{Committee, Genesis, Update};
 use reqwest::Url;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use self::{
     batch::{Attempt, Batch},
     retry_budget::RetryBudget,
     schedule::Schedule,
     suspects::Suspects,
+    window::{BatchWindow, split_batches},
 };
-use crate::{
-    ClientError, NodeClient, Receipt, SubmitError,
-    api::{ApiError, MAX_UPDATES_PER_REQUEST},
-};
+use crate::{ClientError, NodeClient, Receipt, SubmitError, api::ApiError};
 
 /// How far ahead a client sets an update's expiry by default.
 pub const DEFAULT_TTL: Duration = Duration::from_secs(120);
@@ -101,6 +100,9 @@ impl Client {
     /// After a refusal the updates go to another authority at once; after repeated ones, within a
     /// budget that all submissions share. When no receipt arrives in time they go to another as
     /// well. Resending is safe, as an update ID is saved at most once.
+    ///
+    /// Many updates are sent in batches, as fast as replies arrive. Pass them in one call, because
+    /// concurrent calls do not wait for each other.
     pub async fn submit(&self, updates: &[Update]) -> Vec<Result<Receipt, SubmitError>> {
         self.submit_starting_at(rand::random_range(0..self.authorities.len()), updates).await
     }
@@ -112,17 +114,26 @@ impl Client {
         first_index: usize,
         updates: &[Update],
     ) -> Vec<Result<Receipt, SubmitError>> {
-        let batches = updates.chunks(MAX_UPDATES_PER_REQUEST).zip(first_index..);
-        let results = join_all(batches.map(|(batch, index)| self.submit_batch(index, batch))).await;
-        results.into_iter().flatten().collect()
+        let window = BatchWindow::new(self.policy.resend_after);
+        let deadline = Instant::now() + self.policy.timeout;
+        let batches = split_batches(updates).zip(first_index..);
+        let results =
+            batches.map(|(batch, index)| self.submit_batch(index, batch, &window, deadline));
+        join_all(results).await.into_iter().flatten().collect()
     }
 
     async fn submit_batch(
         &self,
         first_index: usize,
         updates: &[Update],
+        window: &BatchWindow,
+        deadline: Instant,
     ) -> Vec<Result<Receipt, SubmitError>> {
         let mut batch = Batch::new(self, updates);
+        let mut slot = timeout_at(deadline, window.acquire_slot()).await.ok();
+        if Instant::now() >= deadline {
+            return batch.finish();
+        }
         self.retry_budget.lock().record_new_batch();
         let mut schedule = Schedule::new(
             self.authorities.len(),
@@ -136,13 +147,17 @@ impl Client {
             (Instant::now(), self.await_reply(attempt.authority, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();
-        let deadline = Instant::now() + self.policy.timeout;
         while let Some(resendable_at) =
             batch.pending.values().map(|update| update.resendable_at).min()
         {
             tokio::select! {
                 Some((sent_at, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
+                    if matches!(reply, Ok(_) | Err(ClientError::Api(_)))
+                        && let Some(slot) = slot.take()
+                    {
+                        window.record_reply(slot);
+                    }
                     let follow_up = batch.handle_reply(&attempt, reply);
                     let is_any_pending = batch.is_any_pending(&attempt);
                     if !is_follow_up {

@@ -1,0 +1,72 @@
+//! Submissions that exceed what the client's link carries before a resend.
+
+mod support;
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Json, Router, body::Body, routing::post};
+use futures::StreamExt;
+use quorumsync_client::{Client, RetryPolicy, api::*};
+use quorumsync_types::{testing::TestLedger, *};
+use tokio::{sync::Mutex, time::Instant};
+
+const SEGMENT_BYTES: usize = 16 << 10;
+/// 1.6 MB/s.
+const SEGMENT_TIME: Duration = Duration::from_millis(10);
+
+/// One link, which the request bodies share segment by segment.
+struct Link {
+    idle_at: Instant,
+    byte_count: usize,
+}
+
+async fn receive_request(link: &Mutex<Link>, body: Body) -> Option<SubmitRequest> {
+    let (mut frames, mut json) = (body.into_data_stream(), Vec::new());
+    while let Some(frame) = frames.next().await {
+        for segment in frame.ok()?.chunks(SEGMENT_BYTES) {
+            let mut link = link.lock().await;
+            let duration = SEGMENT_TIME * segment.len() as u32 / SEGMENT_BYTES as u32;
+            link.idle_at = link.idle_at.max(Instant::now()) + duration;
+            link.byte_count += segment.len();
+            tokio::time::sleep_until(link.idle_at).await;
+            json.extend_from_slice(segment);
+        }
+    }
+    serde_json::from_slice(&json).ok()
+}
+
+#[tokio::test]
+async fn resends_of_a_large_submission_do_not_fill_a_slow_uplink() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let link = Arc::new(Mutex::new(Link { idle_at: Instant::now(), byte_count: 0 }));
+    let mut urls = Vec::new();
+    for _ in 0..4 {
+        let (ledger, link) = (ledger.clone(), link.clone());
+        let handle_request = async move |body: Body| {
+            let request = receive_request(&link, body).await.ok_or(())?;
+            let updates = request.updates.into_iter().map(|body| Update::parse(body.0).unwrap());
+            let updates = Vec::from_iter(updates);
+            // Each proof has one chunk.
+            let proofs = updates.chunks(32).map(|part| support::prove_updates(&ledger, part));
+            let proofs = proofs.map(|proof| Base64::from_value(&proof)).collect();
+            let ledger_id = ledger.committee.ledger_id();
+            Ok::<_, ()>(Json(SubmitReply { ledger_id, results: Vec::new(), proofs }))
+        };
+        let router = Router::new().route("/v1/updates", post(handle_request));
+        urls.push(support::start_mirror(router).await.url().clone());
+    }
+    let updates = Vec::from_iter((0..1000).map(|nonce| {
+        let id = UpdateId { expires_at_ms: 1, payer: AccountId(1), nonce };
+        ledger.sign_update(id, Operation::Transfer { payee: AccountId(0), amount: 1 }, &[0; 3600])
+    }));
+
+    // The link needs 3 s, or ten times `resend_after`.
+    let policy =
+        RetryPolicy { resend_after: Duration::from_millis(300), timeout: Duration::from_secs(20) };
+    let client = Client::new(&ledger.genesis, urls).unwrap().with_retry_policy(policy);
+    let receipt_count = client.submit(&updates).await.into_iter().flatten().count();
+    assert_eq!(receipt_count, updates.len());
+    let json_bytes = updates.iter().map(|update| update.bytes().len() * 4 / 3).sum::<usize>();
+    let sent_bytes = link.lock().await.byte_count;
+    assert!(sent_bytes < 3 * json_bytes, "sent {sent_bytes} bytes for {json_bytes}");
+}

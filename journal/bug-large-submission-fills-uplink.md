@@ -1,0 +1,18 @@
+# A large submission filled the client's uplink with resends
+
+**Found by** a code review (by a model), and shown by an independent tester (a model). On 10 Mbit/s, one `submit` of 20,000 updates
+saved none in 120 s, although one copy needs 11 s. On 1 Mbit/s, 1,000 updates were paid without a receipt.
+
+**Cause.** All batches started at once, and each was resent after 1 s while its first copy was still uploading. The copies shared the
+link, so none ended within the 15 s that a request has for its reply's header.
+
+**Fix.** A request carries at most 160 KiB of updates. A call starts with one, and each reply that shows no queue admits two more. A
+client cannot see its upload's progress behind the kernel's buffers and proxies, so only replies count.
+
+**Rejected by calculation.** A resend delay that grows with the size lets a silent authority hold large batches for that long.
+Counting receipts instead of first replies would keep the window at one while authorities limit their intake.
+
+**Test.** `resends_of_a_large_submission_do_not_fill_a_slow_uplink` times out without the fix.
+
+**Cost.** A call of n requests takes about log2(n) + 1 checkpoints instead of one. While replies take over 2 s, its requests go one at a time.
+Concurrent calls have separate windows.
