@@ -15,6 +15,7 @@ mod feed_children;
 mod feed_frames;
 mod fork;
 mod freshness;
+mod holdings;
 mod known_certificates;
 mod live;
 mod measurements;

@@ -23,6 +23,7 @@ pub struct Observations {
     /// Counts each copy of a feed frame.
     pub sent_frame_count: usize,
     pub sent_poll_count: usize,
+    pub sent_holdings_count: usize,
     pub sent_peers_request_count: usize,
 }
 
@@ -47,6 +48,7 @@ impl Workload for ScriptedWorkload {
             match message {
                 SyncMessage::Feed(_) => observations.sent_frame_count += recipients.len(),
                 SyncMessage::Poll { .. } => observations.sent_poll_count += recipients.len(),
+                SyncMessage::Holdings(_) => observations.sent_holdings_count += recipients.len(),
                 SyncMessage::PeersRequest { .. } => {
                     observations.sent_peers_request_count += recipients.len()
                 }

@@ -173,6 +173,12 @@ impl SyncMachine {
         if is_awaiting && may_leave && self.state.progress.is_deficit_at_cap() {
             self.subscription.suspend_feed(&self.state, &mut self.events);
         }
+        if lacks_chunks
+            || self.state.progress.is_lagging()
+            || self.subscription.get_ancestors().is_empty()
+        {
+            self.poller.follow_mirrors(&self.state, &mut self.events);
+        }
     }
 
     fn advance_reconciliation(&mut self) {

@@ -1,7 +1,9 @@
 //! Keeps the peers' holdings up to date.
 //!
-//! All mirror peers and a few authorities are followed, and so push every change. Besides, one peer
-//! is polled at each tick.
+//! The feed parent and a few authorities are followed, and so push every change. So are all mirror
+//! peers, unless the feed supplies everything. Besides, one peer is polled at each tick.
+
+use std::time::Duration;
 
 use quorumsync_types::NodeId;
 use rand::{Rng, seq::SliceRandom};
@@ -20,11 +22,24 @@ pub(crate) struct Poller {
     rng: ChaCha8Rng,
     /// The peers that the current round has yet to poll.
     round: Vec<NodeId>,
+    /// All mirror peers are followed until this time.
+    follow_mirrors_until: Duration,
 }
 
 impl Poller {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        Self { rng, round: Vec::new() }
+        Self { rng, round: Vec::new(), follow_mirrors_until: Duration::ZERO }
+    }
+
+    /// Follows all mirror peers for a while, because this replica needs data or a parent from them.
+    pub fn follow_mirrors(&mut self, state: &State, events: &mut Events) {
+        if self.follow_mirrors_until <= state.now() {
+            let mirrors = state.peers.iter().filter(|peer| !peer.id.is_authority());
+            for peer in mirrors.filter(|peer| !peer.is_followed) {
+                events.emit(Event::Poll { id: peer.id, follow: true });
+            }
+        }
+        self.follow_mirrors_until = state.now() + TUNING.request_expiry;
     }
 
     pub fn handle_tick(&mut self, state: &State, events: &mut Events, feed_parent: Option<NodeId>) {
@@ -33,8 +48,11 @@ impl Poller {
             self.round.shuffle(&mut self.rng);
         }
         let (next, followed) = (self.round.pop(), self.choose_followed_authorities(state));
+        let follows_mirrors = state.now() < self.follow_mirrors_until;
         for &Peer { id, is_followed, .. } in state.peers.iter() {
-            let follow = !id.is_authority() || Some(id) == feed_parent || followed.contains(&id);
+            let follow = follows_mirrors && !id.is_authority()
+                || Some(id) == feed_parent
+                || followed.contains(&id);
             if follow != is_followed || Some(id) == next {
                 events.emit(Event::Poll { id, follow });
             }

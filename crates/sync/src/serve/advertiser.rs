@@ -78,7 +78,9 @@ impl Advertiser {
             return Some(self.next_push_at);
         }
         let interval = TUNING.push_interval_per_follower * self.followers.len() as u32;
-        let interval = interval.clamp(TUNING.timeout_margin / 10, TUNING.timeout_margin);
+        // A lagging replica's holdings change all the time, and each push costs every follower CPU time.
+        let interval = interval.clamp(TUNING.timeout_margin / 10, TUNING.timeout_margin)
+            + state.estimate_jitter() * u32::from(state.progress.is_lagging());
         (self.pushed, self.next_push_at) = (current, state.now() + interval);
         let new_chunks = mem::take(&mut self.new_chunks);
         self.announced_chunks.extend(&new_chunks);
