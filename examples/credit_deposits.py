@@ -183,6 +183,8 @@ async def follow_account(arguments: argparse.Namespace) -> None:
     database = sqlite3.connect(arguments.database, timeout=60, isolation_level=None)
     database.executescript(SCHEMA)
     replay = Replay(database, opening)
+    # A round can be repeated, and a commit that waits for one reader blocks all others.
+    database.execute("PRAGMA busy_timeout = 1000")
     while True:
         try:
             await replay.credit_deposits(mirror)
@@ -190,6 +192,10 @@ async def follow_account(arguments: argparse.Namespace) -> None:
                 return
         except BoundedClient.TRANSIENT_ERRORS as error:
             logger.warning("retrying: %.600s", str(error) or repr(error))
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
+                raise
+            logger.warning("retrying: another connection has locked --database")
         await asyncio.sleep(POLL_INTERVAL_S)
 
 

@@ -228,6 +228,21 @@ def test_database_is_unlocked_while_the_mirror_sends(cluster: Cluster, tmp_path:
     assert exchange.read_amounts() == [1]
 
 
+def test_reader_of_the_database_only_delays_a_credit(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = Exchange(cluster, 0, tmp_path / "deposits.db")
+    run_command(*exchange.build_command(), "--once")
+    amounts = exchange.read_amounts()
+    cluster.submit_transfer(9, 0, 17, "alice")
+    with closing(sqlite3.connect(exchange.database_path)) as reader:
+        reader.executescript("BEGIN; SELECT * FROM deposits")
+        with start_process(*exchange.build_command(), "--once", stderr=subprocess.PIPE) as process:
+            assert process.stderr
+            assert "another connection has locked --database" in process.stderr.readline()
+            reader.rollback()
+            assert process.wait(TIMEOUT_S) == 0
+    assert exchange.read_amounts() == [*amounts, 17]
+
+
 def test_once_does_not_succeed_before_a_round_has(cluster: Cluster, tmp_path: Path) -> None:
     command = Exchange(cluster, 1, tmp_path / "deposits.db").build_command()
     options = ["--once", "--opening-checkpoint=1000000000"]
