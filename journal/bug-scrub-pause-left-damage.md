@@ -16,4 +16,5 @@ log.
 **Cost.** A node with a short log reads up to 2 MiB/s without pause, as one with a long log always did.
 
 **Rerun.** On real processes, a bit of a mirror's chunk file and one of its manifest file were flipped 13 s before a shutdown.
-`verify` then passed, and failed with commit c4975ef.
+`verify` then passed, and failed with commit c4975ef. A second check flipped bits in a chunk, a manifest and an index file of both an authority and a mirror,
+under load. All were repaired within 13 s in six of six attempts, and with commit c4975ef in none of three.

@@ -11,4 +11,7 @@ failure as fatal.
 
 **Tests.** `the_first_start_after_an_upgrade_waits_for_space_on_a_full_disk` in `crates/cli/tests/cli/refused_start.rs`.
 
-**Cost.** While it waits the node serves no HTTP, so only its log names the cause.
+**The remainder.** Another tester (a model) showed that the waiting node served no HTTP, so `/livez` failed and the alert for a full disk could
+not fire. The HTTP server now starts at the first failed write, and reports the full disk until the node's routes replace that. The same test covers it.
+
+**Cost.** While it waits the node has no status, and answers 503 there. After such a start, each request passes through one more router.

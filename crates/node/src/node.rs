@@ -1,6 +1,10 @@
 //! A node's life cycle: load, initialize, run.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::{FutureExt, future::pending};
 use quorumsync_authority::{FenceState, Limits, SigningState};
@@ -139,7 +143,18 @@ impl Node {
             }
             Ok((writer, store, EvidenceStore::open(&directory, &committee)?))
         };
-        let (store_writer, store, evidence) = retry_while_disk_full(open_storage).await?;
+        let (policy_sender, access_policy) = watch::channel(access_policy);
+        let (address, max_connections) = (settings.http_address, descriptors.max_http_connections);
+        let serve_http = |router| {
+            HttpServer { address, router, access_policy: access_policy.clone(), max_connections }
+                .run()
+        };
+        let (mut tasks, started_router) = (tokio::task::JoinSet::new(), Arc::new(OnceLock::new()));
+        let report_full_disk = || {
+            tasks.spawn(serve_http(http::create_waiting_router(started_router.clone())));
+        };
+        let (store_writer, store, evidence) =
+            retry_while_disk_full(open_storage, report_full_disk).await?;
 
         let (sync_sender, sync_events) = create_event_queues();
         let (authority_sender, authority_events) = create_event_queues();
@@ -153,7 +168,7 @@ impl Node {
             shared_descriptor_count: descriptors.shared_peer_descriptor_count,
         };
         let transport = Transport::start(config, inbound)?;
-        access_policy.apply_revocations(&transport);
+        access_policy.borrow().apply_revocations(&transport);
         let outbound = middleware.wrap_outbound(transport.clone());
         for (index, address) in committee.indexes().zip(&settings.authority_addresses) {
             outbound.set_address(index.into(), address.clone());
@@ -177,7 +192,6 @@ impl Node {
             drop(authority_events);
             (None, pending().right_future())
         };
-        let (policy_sender, access_policy) = watch::channel(access_policy);
         let reload_task =
             reload_policy(reload_signals, context.clone(), transport.clone(), policy_sender);
         let router = middleware.wrap_router(http::create_router(
@@ -188,9 +202,11 @@ impl Node {
             authority,
             access_policy.clone(),
         ));
-        let max_connections = descriptors.max_http_connections;
-        let address = context.settings.http_address;
-        let http_task = HttpServer { address, router, access_policy, max_connections }.run();
+        if tasks.is_empty() {
+            tasks.spawn(serve_http(router));
+        } else {
+            started_router.get_or_init(|| router);
+        }
         tracing::info!(
             node = %context.identity.node_id(),
             ledger_id = %context.committee.ledger_id(),
@@ -198,24 +214,25 @@ impl Node {
             http_address = %context.settings.http_address,
             "started"
         );
-        let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(sync_task);
         tasks.spawn(authority_task);
-        tasks.spawn(http_task);
         tasks.spawn(reload_task.map(Ok));
         propagate_panic(tasks.join_next().await.expect("the set is not empty")).await
     }
 }
 
 /// A first start, and the migration of an earlier release's logs, cannot continue without space.
+/// `report_full_disk` runs at the first failure.
 async fn retry_while_disk_full<T>(
     operation: impl Fn() -> Result<T, StorageError>,
+    report_full_disk: impl FnOnce(),
 ) -> Result<T, StorageError> {
-    let mut is_logged = false;
+    let mut report_full_disk = Some(report_full_disk);
     loop {
         match operation() {
             Err(error) if error.is_disk_full() => {
-                if !std::mem::replace(&mut is_logged, true) {
+                if let Some(report_full_disk) = report_full_disk.take() {
+                    report_full_disk();
                     tracing::error!(%error, "the disk is full; the start resumes when there is space");
                 }
             }

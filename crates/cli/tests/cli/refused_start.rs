@@ -120,7 +120,23 @@ async fn the_first_start_after_an_upgrade_waits_for_space_on_a_full_disk() {
         async |processes: &NodeProcesses| processes.read_log(AUTHORITY).contains("no space left");
     processes.wait_until("a write fails", has_failed).await;
     assert!(processes.read_log(AUTHORITY).contains("the start resumes"));
+
+    let url = processes.urls[&AUTHORITY].clone();
+    let fetch_route = |route| reqwest::get(url.join(route).unwrap());
+    processes.wait_until("the node listens", async |_| fetch_route("livez").await.is_ok()).await;
+    let assert_reply = async |route, expected_status: u16, expected_text| {
+        let reply = fetch_route(route).await.unwrap();
+        let (status, text) = (reply.status(), reply.text().await.unwrap());
+        assert!(status == expected_status && text.contains(expected_text), "{route}: {text}");
+    };
+    assert_reply("livez", 200, "ok").await;
+    assert_reply("readyz", 503, "disk_full").await;
+    assert_reply("metrics", 200, "\nquorumsync_sync_is_disk_full 1").await;
+    assert_reply("metrics", 200, "\nquorumsync_problem{kind=\"disk_full\"} 1").await;
+
     fs::remove_file(trigger_path).unwrap();
-    wait_for_status(&processes.urls[&AUTHORITY], |_| true).await;
+    wait_for_status(&url, |_| true).await;
+    assert_reply("metrics", 200, "\nquorumsync_sync_is_disk_full 0").await;
+    assert_reply("v1/checkpoints/1", 200, "digest").await;
     assert!(!processes.read_log(AUTHORITY).contains(FENCE_MESSAGE));
 }

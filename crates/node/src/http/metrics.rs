@@ -31,8 +31,17 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
     responses((status = 200, content_type = "application/openmetrics-text", body = str)),
 )]
 pub(super) async fn get_metrics(caller: Caller) -> HttpResult<impl IntoResponse> {
-    let body = encode_metrics(&collect_status(&caller)).map_err(HttpError::from_internal_error)?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], body))
+    create_reply(encode_metrics(&collect_status(&caller)))
+}
+
+/// Returns the metrics of a node whose start waits for disk space, and which has no status yet.
+pub(super) async fn get_waiting_metrics() -> HttpResult<impl IntoResponse> {
+    let fields = json!({ "is_ready": false, "problems": 1, "sync": { "is_disk_full": true } });
+    create_reply(encode_fields(&fields, |kind| kind == ProblemKind::DiskFull))
+}
+
+fn create_reply(body: Result<String, fmt::Error>) -> HttpResult<impl IntoResponse> {
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], body.map_err(HttpError::from_internal_error)?))
 }
 
 fn encode_metrics(status: &StatusReply) -> Result<String, fmt::Error> {
@@ -43,11 +52,18 @@ fn encode_metrics(status: &StatusReply) -> Result<String, fmt::Error> {
     if status.authority.is_some() {
         fields["authority"]["is_active"] = status.is_ready().into();
     }
+    encode_fields(&fields, |kind| status.has_problem(kind))
+}
+
+fn encode_fields(
+    fields: &Value,
+    has_problem: impl Fn(ProblemKind) -> bool,
+) -> Result<String, fmt::Error> {
     let mut registry = Registry::with_prefix("quorumsync");
-    register_fields(&mut registry, &fields, false);
+    register_fields(&mut registry, fields, false);
     let problems = Family::<[(&str, String); 1], Gauge>::default();
     for &kind in ProblemKind::ALL {
-        problems.get_or_create(&[("kind", kind.to_string())]).set(status.has_problem(kind).into());
+        problems.get_or_create(&[("kind", kind.to_string())]).set(has_problem(kind).into());
     }
     registry.register("problem", "Whether the node has a problem of this kind", problems);
     let mut body = String::new();

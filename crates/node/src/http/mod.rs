@@ -21,6 +21,7 @@ mod status;
 mod stream;
 mod submission;
 mod updates;
+mod waiting;
 
 use std::{num::NonZero, sync::Arc, thread::available_parallelism};
 
@@ -42,6 +43,7 @@ use utoipa_axum::{
     router::{OpenApiRouter, UtoipaMethodRouterExt},
     routes,
 };
+pub(crate) use waiting::create_waiting_router;
 
 use self::{
     error::HttpError,
