@@ -16,3 +16,6 @@ Counting receipts instead of first replies would keep the window at one while au
 
 **Cost.** A call of n requests takes about log2(n) + 1 checkpoints instead of one. While replies take over 2 s, its requests go one at a time.
 Concurrent calls have separate windows.
+
+The same tester noticed by reading that a `RetryPolicy` of `Duration::MAX` overflowed an `Instant` and panicked. Its durations are now capped
+at a year: `policy_may_have_the_longest_durations`.

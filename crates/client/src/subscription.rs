@@ -80,6 +80,7 @@ impl CheckpointReader {
                     if !error.is_transient() {
                         return Err(error);
                     }
+                    tracing::debug!(url = %self.mirror.url(), ?error, "reconnecting the stream");
                     tokio::time::sleep(RECONNECT_DELAY).await;
                 }
             }

@@ -139,6 +139,13 @@ async fn refusals_move_the_update_on_and_are_never_final() {
 }
 
 #[tokio::test]
+async fn policy_may_have_the_longest_durations() {
+    let policy = RetryPolicy { resend_after: Duration::MAX, timeout: Duration::MAX };
+    let committee = MockCommittee::start([Behavior::Save; 4], policy).await;
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
+}
+
+#[tokio::test]
 async fn retries_in_an_overload_do_not_grow_with_the_backlog() {
     const SUBMISSION_COUNT: usize = 100;
     let start_time = std::time::Instant::now();

@@ -25,6 +25,8 @@ use crate::{ClientError, NodeClient, Receipt, SubmitError, api::ApiError};
 
 /// How far ahead a client sets an update's expiry by default.
 pub const DEFAULT_TTL: Duration = Duration::from_secs(120);
+/// A year. `Duration::MAX` would overflow an `Instant`.
+const MAX_POLICY_DURATION: Duration = Duration::from_secs(365 * 86_400);
 
 /// The timing of [`Client::submit`].
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +94,9 @@ impl Client {
 
     #[must_use]
     pub fn with_retry_policy(self, policy: RetryPolicy) -> Self {
-        Self { policy, ..self }
+        let [resend_after, timeout] =
+            [policy.resend_after, policy.timeout].map(|duration| duration.min(MAX_POLICY_DURATION));
+        Self { policy: RetryPolicy { resend_after, timeout }, ..self }
     }
 
     /// Returns, for each update in order, a verified receipt or the reason why there is none.
