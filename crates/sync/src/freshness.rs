@@ -94,6 +94,9 @@ pub(crate) struct Freshness {
     confirmed_probe: Option<Probe>,
     /// The newest satisfied probe.
     fresh_probe: Option<Probe>,
+    /// Whether `answered_at` and `fresh_probe` took longer than a read waits.
+    is_answer_late: bool,
+    is_satisfaction_late: bool,
     has_new_replies: bool,
     evaluated_through: CheckpointNumber,
     pacing_times: Samples<MAX_PROBES>,
@@ -114,6 +117,8 @@ impl Freshness {
             answered_at: None,
             confirmed_probe: None,
             fresh_probe: None,
+            is_answer_late: false,
+            is_satisfaction_late: false,
             has_new_replies: false,
             evaluated_through: CheckpointNumber::GENESIS,
             pacing_times: Samples::default(),
@@ -215,9 +220,10 @@ impl Freshness {
         let is_timely = |probe: Option<Duration>| probe.is_some() && probe >= overdue_probe;
         // A paused mirror sent no probe that could be overdue.
         let is_recent = |sent_at| now < sent_at + IDLE_PROBE_INTERVAL + TUNING.probe_timeout;
-        if is_timely(self.fresh_at()) && self.fresh_at().is_some_and(is_recent) {
+        let is_fresh = is_timely(self.fresh_at()) && self.fresh_at().is_some_and(is_recent);
+        if is_fresh && !self.is_satisfaction_late {
             None
-        } else if !is_timely(self.answered_at) {
+        } else if !is_timely(self.answered_at) || self.is_answer_late {
             Some(BehindCause::NoQuorum)
         } else {
             Some(BehindCause::CatchingUp)
@@ -238,10 +244,18 @@ impl Freshness {
             .min(self.confirmed_probe);
         let [previous_fresh_at, fresh_at] =
             [self.fresh_probe, fresh_probe].map(|probe| Some(probe?.sent_at));
-        for (previous, newest, samples) in [
-            (self.answered_at, answered_at, &mut self.answer_times),
-            (previous_fresh_at, fresh_at, &mut self.satisfaction_times),
+        for (previous, newest, samples, is_late) in [
+            (self.answered_at, answered_at, &mut self.answer_times, &mut self.is_answer_late),
+            (
+                previous_fresh_at,
+                fresh_at,
+                &mut self.satisfaction_times,
+                &mut self.is_satisfaction_late,
+            ),
         ] {
+            if let Some(sent_at) = newest.filter(|_| newest > previous) {
+                *is_late = sent_at + TUNING.probe_timeout < state.clock.reading.monotonic;
+            }
             let pending =
                 self.probes.iter().rev().take_while(|probe| Some(probe.sent_at) > previous);
             for probe in pending.filter(|probe| Some(probe.sent_at) <= newest) {

@@ -97,3 +97,17 @@ fn reads_share_probes() {
     let probe_count = cluster.get_counters(MIRROR).probes_sent - initial_count;
     assert!((19..=21).contains(&probe_count), "{probe_count} probes in one second");
 }
+
+#[test]
+fn status_stays_behind_while_every_probe_is_satisfied_too_late_for_a_read() {
+    let mut cluster = Cluster::start_with_feed(1, 1);
+    cluster.one_way_delay = 550 * MILLISECOND;
+    cluster.run_load(20, 0);
+    for _ in 0..24 {
+        cluster.run_load(1, 0);
+        assert_eq!(cluster.get_status(MIRROR).behind, Some(BehindCause::NoQuorum));
+    }
+    cluster.one_way_delay = MILLISECOND;
+    cluster.run_load(12, 0);
+    assert_eq!(cluster.get_status(MIRROR).behind, None);
+}
