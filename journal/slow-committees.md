@@ -67,3 +67,10 @@ counts are from seven debug builds on a machine with a load average of 25 to 60,
 `SkipPolicy::Disabled` also disables the library's early skip of a rejected proposal. Enabling it with a very long
 timeout does not help: a new engine treats a leader that it has never heard from as inactive, whatever the timeout. So
 `Consensus` expires the view itself on a negative verdict, as it does for its own deadline.
+
+## Can faulty leaders keep the timeouts long?
+
+A tester (a model) saw about 3 checkpoints in 20 s on an overloaded machine, with 4 of 13 authorities faulty, just after short pauses and slow fsyncs. The nodes' logs are gone.
+Faulty leaders can use up a raised multiplier once: f views of that many seconds each, which is 16 s at a multiplier of 4, and no view of over 2 s is penalized.
+They cannot keep it, since three fast views halve it and a slow one cancels only one of those (`slow_leaders_in_a_row_cannot_keep_the_timeouts_long`,
+`longest_timeouts_shrink_again_beside_a_leader_that_never_proposes`).

@@ -71,6 +71,24 @@ fn longest_timeouts_shrink_again_beside_a_leader_that_never_proposes() {
 }
 
 #[test]
+fn slow_leaders_in_a_row_cannot_keep_the_timeouts_long() {
+    let mut cluster = Cluster::start_with_size(3, 13);
+    cluster.processing_times.fill(Duration::from_secs(1000));
+    while cluster.get_consensus(0).get_timeout_multiplier() < 8 {
+        cluster.run_for(Duration::from_millis(500));
+    }
+    cluster.processing_times.fill(Duration::ZERO);
+    let start_time = cluster.now;
+    while let multiplier @ 2.. = cluster.get_consensus(0).get_timeout_multiplier() {
+        // Their views end just before the timeout.
+        cluster.processing_times[9..].fill(Duration::from_millis(450) * multiplier);
+        cluster.run_for(Duration::from_millis(100));
+        // One view may have begun before, and each of the four leads once.
+        assert!(cluster.now - start_time < Duration::from_secs(5 * 8 + 5));
+    }
+}
+
+#[test]
 fn four_failed_leaders_in_a_row_cost_less_than_two_timeouts_of_virtual_time() {
     let mut cluster = Cluster::start_with_size(7, 13);
     cluster.delay = Duration::from_millis(5);
