@@ -189,6 +189,14 @@ impl Sketch {
         (square_sum / SUBTABLE_COUNT as f64 * subtable_size / (subtable_size - 1.0)) as usize
     }
 
+    /// Returns the insertions minus the removals, or `None` if the subtables disagree on that, as
+    /// they do only in a malformed sketch.
+    pub fn compute_net_count(&self) -> Option<i64> {
+        let subtables = self.cells.chunks(self.cells.len() / SUBTABLE_COUNT);
+        let mut sums = subtables.map(|cells| cells.iter().map(|cell| i64::from(cell.count)).sum());
+        sums.next().filter(|&first| sums.all(|sum| sum == first))
+    }
+
     /// Lists the remaining elements by peeling cells that hold exactly one.
     pub fn decode(mut self) -> Result<Difference, SketchError> {
         let cell_count = self.cells.len();

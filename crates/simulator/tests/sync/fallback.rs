@@ -150,3 +150,15 @@ fn digest_list_follows_an_undersized_sketch_only_if_it_saves_bytes() {
         );
     }
 }
+
+/// With 23 differences in 64 cells, two updates share all their cells in about one sketch of 250.
+#[test]
+fn honest_sketch_that_fails_by_chance_is_no_incident() {
+    let mut cluster = Cluster::start_with_feed(1, 1);
+    let has_failed = (0..3000).any(|_| {
+        run_inexact_feed(&mut cluster, 200, 23, 0);
+        cluster.get_counters(MIRROR).sketches_failed > 0
+    });
+    assert!(has_failed);
+    assert_eq!(cluster.get_counters(MIRROR).incidents, 0);
+}

@@ -71,6 +71,9 @@ pub(super) struct Attempt {
     pub is_with_parent: bool,
     /// The size of the difference, as the cell counts of the last sketch suggest it.
     estimated_difference_count: usize,
+    /// Whether the last summary was a sketch that did not decode, although it had the certified count.
+    /// An honest one can be too small, or have two updates in the same cells.
+    pub is_failure_excusable: bool,
     /// The deadline of the last outstanding reply.
     final_deadline: Duration,
     /// Present once the summary has been applied.
@@ -104,6 +107,7 @@ impl Attempt {
             request,
             is_with_parent: false,
             estimated_difference_count: 0,
+            is_failure_excusable: false,
             final_deadline,
             correction,
             pulls,
@@ -131,12 +135,6 @@ impl Attempt {
         let count_gap = certified_count.abs_diff(guess_count);
         (self.estimated_difference_count.saturating_sub(count_gap) / 2)
             .min(certified_count.min(guess_count))
-    }
-
-    /// Tells whether the last sketch was too full to be sure to decode, which a wrong guess explains.
-    pub fn is_sketch_overloaded(&self) -> bool {
-        let SummaryKind::Sketch(cell_count) = self.summary_kind else { return false };
-        self.correction.is_none() && self.estimated_difference_count > cell_count.get() / 4
     }
 
     /// Tells whether a failed sketch was merely too small, and a digest list would save enough bytes
@@ -218,13 +216,19 @@ impl Attempt {
 
     fn compute_difference(&mut self, summary: Summary) -> Option<Difference> {
         let manifest = self.checkpoint.manifest();
+        self.is_failure_excusable = false;
         match summary {
             _ if self.correction.is_some() => None,
             Summary::Sketch(cells) if cells.len() == self.summary_kind.count_bytes(manifest) => {
                 let key = derive_sketch_key(&manifest.header);
                 let sketch = self.guess.subtract_from_sketch(key, cells).ok()?;
                 self.estimated_difference_count = sketch.estimate_difference_count();
-                sketch.decode().ok()
+                let count_gap =
+                    i64::from(manifest.header.update_count) - self.guess.update_count() as i64;
+                let has_certified_count = sketch.compute_net_count() == Some(count_gap);
+                let difference = sketch.decode().ok();
+                self.is_failure_excusable = has_certified_count && difference.is_none();
+                difference
             }
             Summary::DigestList(digests)
                 if digests.len() == manifest.header.update_count as usize =>

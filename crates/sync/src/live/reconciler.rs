@@ -306,8 +306,7 @@ impl Reconciler {
         attempt: Attempt,
         detail: impl ToString,
     ) {
-        // Only the feed's root is responsible for the guess.
-        if !attempt.is_sketch_overloaded() || attempt.is_with_parent && peer.is_authority() {
+        if !attempt.is_failure_excusable {
             events.report_incident(peer, IncidentKind::BadSketch, detail);
         }
         if attempt.is_with_parent {
