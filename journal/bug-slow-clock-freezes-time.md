@@ -24,6 +24,8 @@ That jump had no limit, and nobody can undo it, whereas a lag ends once the cloc
 time and thus known to be wrong (`two_clocks_that_are_far_ahead_do_not_raise_the_third`). A smaller error then costs less than 10 minutes of refused updates.
 Since the inputs are the same, **no fix is possible** that also serves a clock that boots with the time of a recent shutdown.
 `two_clocks_that_are_minutes_ahead_do_not_raise_the_third` is an expected failure. After a longer shutdown, such a clock holds time back until it is corrected or the fourth authority returns.
+A tester (a model) confirmed that cost after an outage of 15 minutes: payments resumed within 3 s of the correction
+(`clock_that_starts_at_the_time_of_a_long_past_shutdown_does_not_hold_time_back`, also an expected failure).
 
 **Tests.** `authority/tests/authority/clocks.rs`.
 

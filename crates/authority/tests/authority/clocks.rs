@@ -280,6 +280,15 @@ fn two_clocks_that_are_minutes_ahead_do_not_raise_the_third() {
     assert_fast_peers_are_not_followed(295_000);
 }
 
+/// An expected failure: its inputs are those of [`two_clocks_that_are_far_ahead_do_not_raise_the_third`].
+#[test]
+#[should_panic(expected = "the reading is off by -900")]
+fn clock_that_starts_at_the_time_of_a_long_past_shutdown_does_not_hold_time_back() {
+    let mut node = Node::new().restart();
+    let true_ms = node.now.unix_ms + 900_000;
+    assert_near(exchange_readings(&mut node, &[true_ms; 2], 7000), true_ms + 7000);
+}
+
 #[test]
 fn clock_behind_certified_time_does_not_hold_time_back_after_a_long_halt() {
     let mut node = Node::new();
