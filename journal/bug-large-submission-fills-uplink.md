@@ -12,9 +12,13 @@ client cannot see its upload's progress behind the kernel's buffers and proxies,
 **Rejected by calculation.** A resend delay that grows with the size lets a silent authority hold large batches for that long.
 Counting receipts instead of first replies would keep the window at one while authorities limit their intake.
 
-**Test.** `resends_of_a_large_submission_do_not_fill_a_slow_uplink` times out without the fix.
+**What failed.** The first version took any reply after 2 s for a queue. A second tester showed that with receipts after 2.3 s it saved only
+14,400 of 20,000 updates. The window now compares a reply with the latency of a single batch.
 
-**Cost.** A call of n requests takes about log2(n) + 1 checkpoints instead of one. While replies take over 2 s, its requests go one at a time.
+**Tests.** `resends_of_a_large_submission_do_not_fill_a_slow_uplink` times out without the fix, and
+`slow_commits_do_not_serialize_a_large_submission` with its first version.
+
+**Cost.** A call of n requests takes about log2(n) + 1 checkpoints instead of one.
 Concurrent calls have separate windows.
 
 The same tester noticed by reading that a `RetryPolicy` of `Duration::MAX` overflowed an `Instant` and panicked. Its durations are now capped

@@ -11,11 +11,10 @@ use quorumsync_types::{testing::TestLedger, *};
 use tokio::{sync::Mutex, time::Instant};
 
 const SEGMENT_BYTES: usize = 16 << 10;
-/// 1.6 MB/s.
-const SEGMENT_TIME: Duration = Duration::from_millis(10);
 
 /// One link, which the request bodies share segment by segment.
 struct Link {
+    segment_time: Duration,
     idle_at: Instant,
     byte_count: usize,
 }
@@ -25,25 +24,29 @@ async fn receive_request(link: &Mutex<Link>, body: Body) -> Option<SubmitRequest
     while let Some(frame) = frames.next().await {
         for segment in frame.ok()?.chunks(SEGMENT_BYTES) {
             let mut link = link.lock().await;
-            let duration = SEGMENT_TIME * segment.len() as u32 / SEGMENT_BYTES as u32;
+            let duration = link.segment_time * segment.len() as u32 / SEGMENT_BYTES as u32;
             link.idle_at = link.idle_at.max(Instant::now()) + duration;
             link.byte_count += segment.len();
-            tokio::time::sleep_until(link.idle_at).await;
+            if !duration.is_zero() {
+                tokio::time::sleep_until(link.idle_at).await;
+            }
             json.extend_from_slice(segment);
         }
     }
     serde_json::from_slice(&json).ok()
 }
 
-#[tokio::test]
-async fn resends_of_a_large_submission_do_not_fill_a_slow_uplink() {
+/// Submits 24 requests' worth of updates to authorities that reply `commit_time` after a request's
+/// last byte. Returns the bytes sent, as a multiple of one copy.
+async fn submit_updates(policy: RetryPolicy, segment_time: Duration, commit_time: Duration) -> f64 {
     let ledger = TestLedger::new(1, 4, 2);
-    let link = Arc::new(Mutex::new(Link { idle_at: Instant::now(), byte_count: 0 }));
+    let link = Arc::new(Mutex::new(Link { segment_time, idle_at: Instant::now(), byte_count: 0 }));
     let mut urls = Vec::new();
     for _ in 0..4 {
         let (ledger, link) = (ledger.clone(), link.clone());
         let handle_request = async move |body: Body| {
             let request = receive_request(&link, body).await.ok_or(())?;
+            tokio::time::sleep(commit_time).await;
             let updates = request.updates.into_iter().map(|body| Update::parse(body.0).unwrap());
             let updates = Vec::from_iter(updates);
             // Each proof has one chunk.
@@ -60,13 +63,25 @@ async fn resends_of_a_large_submission_do_not_fill_a_slow_uplink() {
         ledger.sign_update(id, Operation::Transfer { payee: AccountId(0), amount: 1 }, &[0; 3600])
     }));
 
-    // The link needs 3 s, or ten times `resend_after`.
-    let policy =
-        RetryPolicy { resend_after: Duration::from_millis(300), timeout: Duration::from_secs(20) };
     let client = Client::new(&ledger.genesis, urls).unwrap().with_retry_policy(policy);
     let receipt_count = client.submit(&updates).await.into_iter().flatten().count();
     assert_eq!(receipt_count, updates.len());
     let json_bytes = updates.iter().map(|update| update.bytes().len() * 4 / 3).sum::<usize>();
-    let sent_bytes = link.lock().await.byte_count;
-    assert!(sent_bytes < 3 * json_bytes, "sent {sent_bytes} bytes for {json_bytes}");
+    link.lock().await.byte_count as f64 / json_bytes as f64
+}
+
+#[tokio::test]
+async fn resends_of_a_large_submission_do_not_fill_a_slow_uplink() {
+    let policy =
+        RetryPolicy { resend_after: Duration::from_millis(300), timeout: Duration::from_secs(20) };
+    // At 1.6 MB/s the link needs 3 s, or ten times `resend_after`.
+    let copy_count = submit_updates(policy, Duration::from_millis(10), Duration::ZERO).await;
+    assert!(copy_count < 3.0, "sent {copy_count} copies");
+}
+
+#[tokio::test]
+async fn slow_commits_do_not_serialize_a_large_submission() {
+    let policy =
+        RetryPolicy { resend_after: Duration::from_millis(500), timeout: Duration::from_secs(20) };
+    submit_updates(policy, Duration::ZERO, Duration::from_millis(1100)).await;
 }

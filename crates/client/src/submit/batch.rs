@@ -39,7 +39,7 @@ pub(super) struct Batch<'a> {
     results: Vec<Option<Result<Receipt, SubmitError>>>,
     /// The number of consecutive replies that refused all their updates as `rate_limited`.
     pub rate_limited_count: u32,
-    last_failure: String,
+    pub last_failure: String,
 }
 
 impl<'a> Batch<'a> {

@@ -136,6 +136,7 @@ impl Client {
         let mut batch = Batch::new(self, updates);
         let mut slot = timeout_at(deadline, window.acquire_slot()).await.ok();
         if Instant::now() >= deadline {
+            batch.last_failure = "not sent, since earlier updates took all the time".to_owned();
             return batch.finish();
         }
         self.retry_budget.lock().record_new_batch();
@@ -157,18 +158,18 @@ impl Client {
             tokio::select! {
                 Some((sent_at, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
-                    if matches!(reply, Ok(_) | Err(ClientError::Api(_)))
-                        && let Some(slot) = slot.take()
-                    {
-                        window.record_reply(slot);
-                    }
+                    let has_reply = matches!(reply, Ok(_) | Err(ClientError::Api(_)));
+                    let latency = Instant::elapsed(&sent_at);
                     let follow_up = batch.handle_reply(&attempt, reply);
                     let is_any_pending = batch.is_any_pending(&attempt);
+                    if let Some(slot) = slot.take_if(|_| has_reply) {
+                        window.record_reply(slot, latency, !is_any_pending);
+                    }
                     if !is_follow_up {
                         schedule.handle_reply(authority, follow_up.is_some());
                         // A failure just before the resend costs as much as no reply.
                         let timeout = self.policy.resend_after;
-                        let is_late = (timeout / 2..timeout).contains(&Instant::elapsed(&sent_at));
+                        let is_late = (timeout / 2..timeout).contains(&latency);
                         if is_late && is_any_pending && follow_up.is_none() {
                             self.suspects.lock().record_timeout(authority);
                         }

@@ -6,10 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorumsync_types::Update;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::Instant,
-};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::api::MAX_UPDATES_PER_REQUEST;
 
@@ -39,37 +36,38 @@ pub(super) struct BatchWindow {
 
 struct WindowState {
     slot_count: usize,
-    min_latency: Duration,
-}
-
-pub(super) struct Slot<'a> {
-    permit: SemaphorePermit<'a>,
-    acquired_at: Instant,
+    /// The time until a receipt without a queue of this submission's requests.
+    base_latency: Option<Duration>,
 }
 
 impl BatchWindow {
     pub fn new(resend_after: Duration) -> Self {
-        let state = Mutex::new(WindowState { slot_count: 1, min_latency: Duration::MAX });
+        let state = Mutex::new(WindowState { slot_count: 1, base_latency: None });
         Self { slots: Semaphore::new(1), resend_after, state }
     }
 
-    pub async fn acquire_slot(&self) -> Slot<'_> {
-        let permit = self.slots.acquire().await.expect("the semaphore is never closed");
-        Slot { permit, acquired_at: Instant::now() }
+    pub async fn acquire_slot(&self) -> SemaphorePermit<'_> {
+        self.slots.acquire().await.expect("the semaphore is never closed")
     }
 
-    /// Frees the `slot` of a batch that has its first reply, and adjusts the number of slots.
-    pub fn record_reply(&self, slot: Slot) {
-        let (latency, mut state) = (slot.acquired_at.elapsed(), self.state.lock());
-        state.min_latency = state.min_latency.min(latency);
-        if latency / 2 > self.resend_after {
-            if state.slot_count > 1 {
-                state.slot_count -= 1;
-                slot.permit.forget();
-            }
-        } else if latency - state.min_latency < self.resend_after / 2 {
+    /// Frees the `slot` of a batch whose first reply came `latency` after its request, and adjusts the
+    /// number of slots.
+    pub fn record_reply(&self, slot: SemaphorePermit, latency: Duration, has_receipts: bool) {
+        let state = &mut *self.state.lock();
+        // A refusal waits for no checkpoint. A single batch shares the link with no other.
+        if has_receipts
+            && (state.slot_count == 1 || state.base_latency.is_none_or(|base| latency < base))
+        {
+            state.base_latency = Some(latency);
+        }
+        let margin = self.resend_after / 2;
+        let queue_time = latency.saturating_sub(state.base_latency.unwrap_or(margin));
+        if queue_time < margin {
             state.slot_count += 1;
             self.slots.add_permits(1);
+        } else if queue_time > 4 * margin && state.slot_count > 1 {
+            state.slot_count -= 1;
+            slot.forget();
         }
     }
 }
