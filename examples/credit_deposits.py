@@ -28,6 +28,7 @@ from proofs import Transfer, Verifier
 POLL_INTERVAL_S = 0.5
 MAX_CHECKPOINT_AGE_S = 60
 PROGRESS_INTERVAL_S = 10
+MAX_LOCK_TIMEOUT_S = 60
 
 # Amounts are text, because a u64 can exceed SQLite's integers.
 SCHEMA = """
@@ -180,12 +181,13 @@ async def follow_account(arguments: argparse.Namespace) -> None:
         arguments.opening_checkpoint,
         arguments.opening_balance,
     )
-    database = sqlite3.connect(arguments.database, timeout=60, isolation_level=None)
+    database = sqlite3.connect(arguments.database, timeout=MAX_LOCK_TIMEOUT_S, isolation_level=None)
     database.executescript(SCHEMA)
     replay = Replay(database, opening)
-    # A round can be repeated, and a commit that waits for one reader blocks all others.
-    database.execute("PRAGMA busy_timeout = 1000")
+    # A commit blocks new readers while it waits, and must outlast those that have begun.
+    lock_timeout_s = 1
     while True:
+        database.execute(f"PRAGMA busy_timeout = {1000 * lock_timeout_s}")
         try:
             await replay.credit_deposits(mirror)
             if arguments.once:
@@ -195,7 +197,8 @@ async def follow_account(arguments: argparse.Namespace) -> None:
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
                 raise
-            logger.warning("retrying: another connection has locked --database")
+            logger.warning("retrying: --database was locked for %d s", lock_timeout_s)
+            lock_timeout_s = min(2 * lock_timeout_s, MAX_LOCK_TIMEOUT_S)
         await asyncio.sleep(POLL_INTERVAL_S)
 
 

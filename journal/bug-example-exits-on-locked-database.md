@@ -5,7 +5,9 @@ No credit was lost or repeated.
 
 **Cause.** In SQLite's default journal mode any reader blocks a commit, and `SQLITE_BUSY` was fatal.
 
-**Fix.** The round is repeated, and a commit waits for only 1 s, since it blocks new readers meanwhile. The write-ahead mode was
+**Fix.** The round is repeated. A commit blocks new readers while it waits, so its timeout starts at 1 s and doubles up to 60 s.
+
+**What failed.** With a constant 1 s, a second tester's overlapping queries of 3 s blocked every credit. The write-ahead mode was
 rejected: a copy of the database file alone would then lack credits.
 
 **Test.** `test_reader_of_the_database_only_delays_a_credit`.

@@ -6,6 +6,7 @@ import sqlite3
 import subprocess
 import sys
 import threading
+import time
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, closing, suppress
@@ -237,9 +238,12 @@ def test_reader_of_the_database_only_delays_a_credit(cluster: Cluster, tmp_path:
         reader.executescript("BEGIN; SELECT * FROM deposits")
         with start_process(*exchange.build_command(), "--once", stderr=subprocess.PIPE) as process:
             assert process.stderr
-            assert "another connection has locked --database" in process.stderr.readline()
+            assert "--database was locked for 1 s" in process.stderr.readline()
+            # With a constant timeout, overlapping readers of this duration would block all commits.
+            time.sleep(2)
             reader.rollback()
             assert process.wait(TIMEOUT_S) == 0
+            assert "locked for 1 s" not in process.stderr.read()
     assert exchange.read_amounts() == [*amounts, 17]
 
 
