@@ -20,3 +20,8 @@ latency limit, and that a skipped source is never measured again. One that serve
 download for good. Now that authority must offer the oldest missing chunk, and at the deficit's cap no authority is skipped. The tests are
 `fast_authority_with_a_frozen_height_does_not_exclude_slow_remote_sources` and `authority_below_the_required_pace_does_not_exclude_slower_remote_authorities`.
 A faulty authority that offers everything can still exclude slow remote mirrors, and until the deficit reaches its cap slow remote authorities too.
+
+**A lag of 60 was only just reachable.** Once the simulator [counted all bytes](bug-simulator-undercounted-bytes.md), 16 mirrors of seed 182 stayed 80 to 180
+checkpoints behind. At the deficit's cap each asks its authority for chunks that its peers hold too, which used up the quarter by which the budget
+exceeds the ledger's rate. Now a mirror at the cap takes the feed at any lag that fits a quarter of the reorder window, once that lag has not fallen for 80
+checkpoints. All are current after 72 s. A mirror whose link is slower than the ledger may now try a feed in vain, at most every 20 s.

@@ -21,7 +21,8 @@ pub(crate) enum Mode {
     Live,
     /// Behind, but within the feed horizon: the feed supplies new checkpoints while the gap closes.
     Recovering,
-    /// Without a feed, until the replica is within a quarter of the horizon, or three at the largest deficit.
+    /// Without a feed, until the replica is within a quarter of the horizon, or three at the largest
+    /// deficit, or stops gaining.
     CatchingUp,
 }
 
@@ -37,6 +38,10 @@ pub(crate) struct Progress {
     pub verified: CheckpointHeader,
     pub target: CheckpointNumber,
     pub mode: Mode,
+    /// The greatest lag of [`Mode::Recovering`].
+    horizon: u64,
+    /// The least lag in [`Mode::CatchingUp`], and the target at that time.
+    least_lag: Option<(u64, CheckpointNumber)>,
     /// The checkpoints that the feed has supplied beyond a gap. They do not count against the horizon.
     pub prefetched: BTreeSet<CheckpointNumber>,
     /// Verified chunk bytes that were missing.
@@ -64,6 +69,8 @@ impl Progress {
             verified: stored,
             target: stored.number,
             mode: Mode::Live,
+            horizon: TUNING.feed_horizon,
+            least_lag: None,
             prefetched: BTreeSet::new(),
             useful_bytes: Meter::new(TUNING.short_period),
             ledger_growth: [Meter::new(TUNING.long_period); 3],
@@ -94,10 +101,32 @@ impl Progress {
         let max_lag = TUNING.feed_horizon / 4 * if self.is_deficit_at_cap() { 3 } else { 1 };
         self.mode = match self.mode {
             _ if lag <= RECENT_CHECKPOINT_COUNT && self.snapshot.is_none() => Mode::Live,
+            Mode::CatchingUp if self.needs_feed_to_gain(lag) => {
+                self.horizon = TUNING.feed_horizon.max(lag + TUNING.feed_horizon / 4);
+                Mode::Recovering
+            }
             Mode::CatchingUp if lag > max_lag => Mode::CatchingUp,
-            _ if lag <= TUNING.feed_horizon + self.prefetched.len() as u64 => Mode::Recovering,
+            _ if lag <= self.horizon + self.prefetched.len() as u64 => Mode::Recovering,
             _ => Mode::CatchingUp,
         };
+        if self.mode != Mode::Recovering {
+            self.horizon = TUNING.feed_horizon;
+        }
+        self.least_lag = match self.least_lag {
+            _ if self.mode != Mode::CatchingUp => None,
+            Some((least, since)) if least <= lag => Some((least, since)),
+            _ => Some((lag, self.target)),
+        };
+    }
+
+    /// Tells whether the peers have kept `lag` from falling for a whole horizon, while the checkpoints of
+    /// a feed would fit in the reorder window with room to spare.
+    fn needs_feed_to_gain(&self, lag: u64) -> bool {
+        self.least_lag.is_some_and(|(_, since)| since.0 + TUNING.feed_horizon <= self.target.0)
+            && self.is_deficit_at_cap()
+            && self.snapshot.is_none()
+            && lag <= TUNING.reorder_window_length as u64 / 8
+            && self.estimate_bytes(lag) <= TUNING.reorder_window_bytes / 4
     }
 
     pub fn record_verified(&mut self, header: CheckpointHeader) {
