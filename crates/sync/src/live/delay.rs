@@ -206,7 +206,9 @@ impl FeedDelay {
             {
                 self.limit = Some((in_flight_bytes.max(MAX_CHUNK_BYTES as u64) as f64 / 2.0, now));
             }
-            return Some(DownloadLimit { max_bytes: 0, source });
+            // Reads wait for the missing chunks, and one request at a time leaves the feed half of the link.
+            let is_urgent = !state.progress.is_lagging() && self.is_link_wide(state);
+            return Some(DownloadLimit { max_bytes: u64::from(is_urgent), source });
         }
         self.limit.map(|(limit, _)| DownloadLimit { max_bytes: limit as u64, source })
     }
