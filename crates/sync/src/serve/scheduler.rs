@@ -178,10 +178,13 @@ impl UploadScheduler {
         std::mem::take(&mut self.window.max_reply_rate)
     }
 
-    /// Tells whether more replies are in flight than congestion would leave.
+    /// Tells whether more replies are in flight than congestion would leave. The minimum rate alone may
+    /// keep several in flight, so their size does not show that.
     pub fn is_uploading(&self) -> bool {
         let min_bytes = if self.is_uplink_narrow { 0 } else { MAX_CHUNK_BYTES as u64 * 9 / 8 };
-        self.window.count_in_flight() > min_bytes && !self.is_feed_starved()
+        let is_closed = self.window.live_delay.get_limit() <= MAX_CHUNK_BYTES as u64
+            && !self.window.spare_uplink.is_active();
+        self.window.count_in_flight() > min_bytes && !is_closed && !self.is_feed_starved()
     }
 
     /// Connections share a link equally, so on a narrow uplink even one reply at a time is too much.
