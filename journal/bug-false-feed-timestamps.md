@@ -24,6 +24,7 @@ The new timing also exposed an older fault in `catch_up_time_has_no_discontinuit
 4 s wait for a feed, so the mirror dropped one parent after another. It now fetches during that time.
 
 **Tests.** `false_feed_timestamps_cannot_hold_downloads_below_the_required_pace` and
-`false_feed_timestamps_cannot_hold_downloads_back_on_a_narrow_link`. Leaving a late feed on a narrow link has no test of its own.
+`false_feed_timestamps_cannot_hold_downloads_back_on_a_narrow_link`. `mirror_on_a_narrow_link_leaves_a_late_feed_that_arrives_in_bursts` covers
+leaving on a narrow link. Without that rule the lag stays at about 24. A steadily late feed does not show it, because the wait of 4 s ends first.
 
 **Cost.** The children of a mirror that leaves its parent have to find another. Honest chains of thin links recover about a fifth more slowly.

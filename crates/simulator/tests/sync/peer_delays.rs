@@ -1,8 +1,14 @@
 //! What a peer gains by choosing its latencies and timestamps.
 
+use std::time::Duration;
+
 use quorumsync_types::NodeId;
 
-use crate::{Fault, MILLISECOND, SECOND, authority, cluster::Cluster, mirror};
+use crate::{
+    Fault, MILLISECOND, SECOND, authority,
+    cluster::{CHECKPOINT_INTERVAL, Cluster},
+    mirror,
+};
 
 const HONEST: NodeId = mirror(0);
 
@@ -65,6 +71,33 @@ fn false_feed_timestamps_cannot_hold_downloads_below_the_required_pace() {
 #[test]
 fn false_feed_timestamps_cannot_hold_downloads_back_on_a_narrow_link() {
     assert_catch_up_despite_false_timestamps(2_100_000);
+}
+
+/// Each burst of the feed looks like an overload of the mirror's own link, which restarts its wait.
+#[test]
+fn mirror_on_a_narrow_link_leaves_a_late_feed_that_arrives_in_bursts() {
+    const RAMP_CHECKPOINT_COUNT: u32 = 32;
+    let mut cluster = Cluster::start(4, 4, 1);
+    cluster.get_replica(HONEST).downlink_bytes_per_second = Some(2_100_000);
+    cluster.set_fault((1..4).map(authority), Fault::OfferNoFeed);
+    cluster.stop_node(HONEST);
+    cluster.run_load(70, 500);
+    cluster.start_node(HONEST);
+    let mut delay = Duration::ZERO;
+    for index in 0..4 * 45_u32 {
+        // After the ramp, a burst of eight checkpoints makes up for ten slow ones.
+        let is_burst = index.checked_sub(RAMP_CHECKPOINT_COUNT).is_some_and(|index| index % 18 < 8);
+        delay = if is_burst { delay - CHECKPOINT_INTERVAL } else { delay + 200 * MILLISECOND };
+        cluster.set_fault([authority(0)], Fault::DelayFeed(delay));
+        if index == RAMP_CHECKPOINT_COUNT / 2 {
+            assert_eq!(cluster.get_status(HONEST).feed_parent, Some(authority(0)));
+            (1..4).for_each(|index| cluster.get_replica(authority(index)).fault = None);
+        }
+        cluster.run_load(1, 500);
+    }
+    let (lag, parent) = (measure_lag(&cluster), cluster.get_status(HONEST).feed_parent);
+    assert!(lag <= 2, "a lag of {lag} remains below {parent:?}");
+    assert!(parent.is_some_and(|id| id != authority(0)), "the parent is {parent:?}");
 }
 
 /// The ledger grows by 1 MB/s, so a link below 4 MB/s could explain a late feed.

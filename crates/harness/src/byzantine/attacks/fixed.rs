@@ -69,6 +69,8 @@ pub enum Fault {
     WrongSnapshot,
     RefuseSnapshotParts,
     DropFeed,
+    /// Delays feed frames and windows, but not the markers.
+    DelayFeed(Duration),
     DropPayloadReplies,
     DropSketchOffers,
     /// Advertises no room for feed children.
@@ -146,6 +148,7 @@ impl Fault {
                 Self::WrongBytes.alter_sync_message(message, identity, ledger);
                 return Some(delay);
             }
+            (Self::DelayFeed(delay), Feed(_) | Window(_)) => return Some(delay),
             (Self::FalseMarkerTimes, SyncMessage::FeedMarker { sent_at_us, .. }) => {
                 *sent_at_us /= 2
             }
