@@ -2,7 +2,9 @@
 
 use std::{num::NonZeroU64, sync::Arc};
 
-use quorumsync_types::{Committee, Contact, Identity, MirrorId, Parameters};
+use quorumsync_types::{
+    Chunk, Committee, Contact, FeedBatch, FeedFrame, Identity, MirrorId, Parameters,
+};
 
 /// The fixed inputs of a [`crate::SyncMachine`].
 #[derive(Clone, Debug)]
@@ -19,4 +21,26 @@ pub struct SyncConfig {
     pub served_bytes_per_second: Option<NonZeroU64>,
     /// Must differ at each start, because probe nonces derive from it.
     pub seed: [u8; 32],
+    pub update_padding: UpdatePadding,
+}
+
+/// The bytes that each update takes on links, on disks and in memory beyond its encoding. Only a
+/// simulation has any: its few updates stand for a ledger that is too large to generate.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UpdatePadding(pub usize);
+
+impl UpdatePadding {
+    pub fn measure_chunk(self, chunk: &Chunk) -> usize {
+        chunk.bytes().len() + self.0 * chunk.update_count()
+    }
+
+    /// Returns the bytes of the updates of `batch`.
+    pub fn measure_batch(self, batch: &FeedBatch) -> usize {
+        batch.count_bytes() + self.0 * batch.updates.len()
+    }
+
+    /// Returns what the updates of `frame` add to its encoding.
+    pub fn sum_over_frame(self, frame: &FeedFrame) -> usize {
+        frame.batches.iter().map(|batch| self.0 * batch.updates.len()).sum()
+    }
 }

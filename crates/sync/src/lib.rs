@@ -43,7 +43,7 @@ mod timers;
 mod tuning;
 mod verification;
 
-pub use config::SyncConfig;
+pub use config::{SyncConfig, UpdatePadding};
 pub use interface::*;
 pub use live::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
 pub use machine::SyncMachine;

@@ -8,7 +8,7 @@ use quorumsync_types::{
 };
 
 use crate::{
-    Job, StoreBatch, StoreReport, StoreWrites, events::Events, state::State,
+    Job, StoreBatch, StoreReport, StoreWrites, UpdatePadding, events::Events, state::State,
     timers::find_next_deadline, tuning::TUNING,
 };
 
@@ -19,6 +19,7 @@ pub(crate) struct StoreQueue {
     chunks: VecDeque<VerifiedChunk>,
     outcomes: Vec<(CheckpointNumber, Vec<Outcome>)>,
     queued_bytes: usize,
+    update_padding: UpdatePadding,
     job_started_at: Option<Duration>,
     /// Whether the last batch spent most of its time on the CPU.
     is_cpu_bound: bool,
@@ -38,6 +39,10 @@ pub(crate) struct StoreQueue {
 }
 
 impl StoreQueue {
+    pub fn new(update_padding: UpdatePadding) -> Self {
+        Self { update_padding, ..Self::default() }
+    }
+
     pub fn is_full(&self) -> bool {
         self.queued_bytes >= TUNING.max_store_queue_bytes
     }
@@ -78,7 +83,7 @@ impl StoreQueue {
     }
 
     pub fn push_chunk(&mut self, chunk: VerifiedChunk) {
-        self.queued_bytes += chunk.bytes().len();
+        self.queued_bytes += self.update_padding.measure_chunk(&chunk);
         self.chunks.push_back(chunk);
     }
 
@@ -148,7 +153,8 @@ impl StoreQueue {
         }
         let chunks: Vec<_> =
             self.chunks.drain(..self.chunks.len().min(TUNING.max_batch_chunks)).collect();
-        let chunk_bytes: usize = chunks.iter().map(|chunk| chunk.bytes().len()).sum();
+        let chunk_bytes: usize =
+            chunks.iter().map(|chunk| self.update_padding.measure_chunk(chunk)).sum();
         self.uncommitted_bytes += chunk_bytes;
         self.queued_bytes -= chunk_bytes;
         self.queued_bytes -= count_window_bytes(&self.windows);

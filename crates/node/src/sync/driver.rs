@@ -64,6 +64,7 @@ pub fn start(
 fn create_config(context: &NodeContext) -> SyncConfig {
     let settings = &context.settings;
     SyncConfig {
+        update_padding: Default::default(),
         committee: context.committee.clone(),
         parameters: context.genesis.parameters.clone(),
         genesis_account_count: context.genesis.account_count,

@@ -2,6 +2,7 @@
 
 use std::{cell::OnceCell, ops::Range, sync::Arc, time::Duration};
 
+use quorumsync_sync::UpdatePadding;
 use quorumsync_types::{
     AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, ChunkPosition, Cut, CutEntry,
     FeedBatch, Genesis, Manifest, Message, Operation, SyncMessage, Update, UpdateId, VerifiedChunk,
@@ -33,6 +34,8 @@ pub(super) struct Chain {
     pub snapshots: Snapshots,
     /// The nominal size of every update.
     pub update_bytes: usize,
+    /// The part of it that an update's encoding lacks.
+    pub update_padding: UpdatePadding,
     genesis: CheckpointHeader,
     checkpoints: Vec<Checkpoint>,
     /// The age of the ledger when the simulation begins.
@@ -49,11 +52,14 @@ impl Chain {
         let small = TestLedger::new(plan.seed, authority_count, ADVERSARY_ACCOUNTS.end);
         let mut genesis = Genesis { account_count: plan.account_count, ..(*small.genesis).clone() };
         let snapshots = Snapshots::create(plan, &mut genesis);
+        let update_bytes = byte_count as usize / live_update_count;
+        let encoded_bytes = create_update(&small, 0).bytes().len();
         let mut chain = Self {
             genesis: genesis.to_header(),
             ledger: TestLedger::from_genesis(plan.seed, Arc::new(genesis)),
             snapshots,
-            update_bytes: byte_count as usize / live_update_count,
+            update_bytes,
+            update_padding: UpdatePadding(update_bytes.saturating_sub(encoded_bytes)),
             checkpoints: Vec::new(),
             initial_age: plan.outage - HERD_WARM_UP,
         };
@@ -135,12 +141,7 @@ impl Chain {
                 (reply.bodies.len(), reply.bodies.iter().map(|body| body.len()).sum())
             }
             Message::Sync(SyncMessage::Feed(frame)) => {
-                let batches = frame.body.batches.iter();
-                let update_count = batches.clone().map(|batch| batch.updates.len()).sum();
-                // The nominal size of the updates includes their commitment's fields.
-                let count_bytes =
-                    |batch: &FeedBatch| batch.count_bytes() + encoded_len(&batch.remainder);
-                (update_count, batches.map(count_bytes).sum())
+                return encoded_len(message) + self.update_padding.sum_over_frame(&frame.body);
             }
             Message::Sync(SyncMessage::Window(window)) => {
                 return window.manifests.len() * CUT_BYTES;

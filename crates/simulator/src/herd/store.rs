@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use quorumsync_storage::StoreOptions;
 use quorumsync_sync::{
     Completion, DamageList, ExpectedChunk, Job, RECENT_CHECKPOINT_COUNT, StoreBatch, StoreReport,
-    StoreWrites, UpdateSet, derive_sketch_key,
+    StoreWrites, UpdatePadding, UpdateSet, derive_sketch_key,
 };
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, ChunkReply, DataClaim,
@@ -54,6 +54,10 @@ impl SizeOnlyStore {
 
     pub(crate) fn get_stored_header(&self) -> CheckpointHeader {
         *self.chain.get_header(self.stored_through)
+    }
+
+    pub(crate) fn get_update_padding(&self) -> UpdatePadding {
+        self.chain.update_padding
     }
 
     pub(crate) fn measure_chunk(&self, chunk: &VerifiedChunk) -> usize {

@@ -76,8 +76,8 @@ impl SyncTask {
         store: SizeOnlyStore,
         identity: Arc<Identity>,
     ) -> Self {
-        let (config, stored) =
-            (create_config(environment, ledger, identity), store.get_stored_header());
+        let (update_padding, stored) = (store.get_update_padding(), store.get_stored_header());
+        let config = SyncConfig { update_padding, ..create_config(environment, ledger, identity) };
         let machine = SyncMachine::new(config, stored, environment.now);
         Self::new(environment, machine, Store::SizeOnly(Box::new(store)), stored)
     }
@@ -323,5 +323,6 @@ fn create_config(
         static_peers: Vec::new(),
         served_bytes_per_second: host.served_bytes_per_second,
         seed: environment.scheduler.rng.random(),
+        update_padding: Default::default(),
     }
 }

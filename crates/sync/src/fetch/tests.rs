@@ -21,6 +21,7 @@ pub(super) const NUMBER: CheckpointNumber = CheckpointNumber(1);
 pub(super) fn create_state(parts: &[SnapshotPart]) -> State {
     let (ledger, now) = (TestLedger::new(1, 4, 2), Duration::ZERO);
     let config = SyncConfig {
+        update_padding: Default::default(),
         committee: ledger.committee.clone(),
         parameters: ledger.genesis.parameters.clone(),
         genesis_account_count: ledger.genesis.account_count,

@@ -14,6 +14,11 @@ use crate::{state::State, tuning::TUNING};
 /// The longest wait for a feed that delivers, but does not gain.
 pub(crate) const MAX_FEED_WAIT: Duration = TUNING.feed_timeout.saturating_mul(4);
 
+/// A narrow link keeps a feed that follows the manifest by less than this, since reads are still
+/// answered in time. Each relay of a chain of such links adds the transfer of a frame, so the feed cannot
+/// gain, and the next parent would be as deep.
+const MAX_STEADY_DELAY: Duration = TUNING.max_feed_delay;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LateFeedDecision {
     /// The feed is silent, so a fetch causes no duplicates.
@@ -60,7 +65,7 @@ impl FeedCongestion {
         &mut self,
         state: &State,
         (number, verified_at): (CheckpointNumber, Duration),
-        is_streaming: bool,
+        (is_streaming, is_link_narrow): (bool, bool),
         may_hedge: bool,
     ) -> LateFeedDecision {
         match (self.is_busy(state), is_streaming) {
@@ -72,6 +77,9 @@ impl FeedCongestion {
         let (gained_at, known_lag) = self.last_gain.get_or_insert((verified_at, lag));
         if lag + 1 < *known_lag || self.busy_at > *gained_at {
             (*gained_at, *known_lag) = (now, lag);
+        }
+        if is_streaming && is_link_narrow && now < verified_at + MAX_STEADY_DELAY {
+            *gained_at = now;
         }
         let deadline = *gained_at + if is_streaming { MAX_FEED_WAIT } else { TUNING.feed_timeout };
         if now < deadline {

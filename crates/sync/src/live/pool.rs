@@ -8,7 +8,7 @@ use std::{
 use quorumsync_types::{CUT_INTERVAL, CommitmentDigest, Cut, FeedBatch, UpdateDigest};
 
 use super::{UpdateSet, update_set::HashedUpdate};
-use crate::{SyncConfig, tuning::TUNING};
+use crate::{SyncConfig, UpdatePadding, tuning::TUNING};
 
 #[derive(Debug)]
 struct PooledBatch {
@@ -27,6 +27,7 @@ pub(super) fn compute_pool_capacity(config: &SyncConfig) -> usize {
 pub(crate) struct FeedPool {
     /// Beyond this many bytes the oldest batches are dropped.
     capacity: usize,
+    update_padding: UpdatePadding,
     batches: BTreeMap<CommitmentDigest, PooledBatch>,
     arrival_order: BTreeSet<(Duration, CommitmentDigest)>,
     byte_count: usize,
@@ -34,7 +35,11 @@ pub(crate) struct FeedPool {
 
 impl FeedPool {
     pub fn new(config: &SyncConfig) -> Self {
-        Self { capacity: compute_pool_capacity(config), ..Self::default() }
+        Self {
+            capacity: compute_pool_capacity(config),
+            update_padding: config.update_padding,
+            ..Self::default()
+        }
     }
 
     pub fn add_batch(&mut self, batch: &FeedBatch, now: Duration) {
@@ -43,7 +48,8 @@ impl FeedPool {
         }
         let updates: Vec<_> =
             batch.updates.iter().map(|update| (update.compute_digest(), update.clone())).collect();
-        let byte_count = batch.count_bytes() + (updates.len() + 1) * size_of::<HashedUpdate>();
+        let byte_count = self.update_padding.measure_batch(batch)
+            + (updates.len() + 1) * size_of::<HashedUpdate>();
         self.byte_count += byte_count;
         self.batches
             .insert(batch.commitment, PooledBatch { updates, byte_count, received_at: now });

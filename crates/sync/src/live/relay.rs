@@ -180,7 +180,7 @@ impl FeedRelay {
         if batch.updates.is_empty() {
             return;
         }
-        self.frame_bytes += batch.count_bytes();
+        self.frame_bytes += state.config.update_padding.measure_batch(&batch);
         self.frame.batches.push(batch);
         self.flush_at.get_or_insert(state.now() + TUNING.frame_delay);
         if self.frame_bytes >= MAX_CHUNK_BYTES {
@@ -234,18 +234,20 @@ impl FeedRelay {
                 recipients.push((id, child));
             }
         }
+        let padding_bytes = state.config.update_padding.sum_over_frame(frame.get_body());
         let ids = Vec::from_iter(recipients.iter().map(|&(id, _)| id));
         if !ids.is_empty()
             && let Some(message) = frame.create_message(state)
         {
-            let byte_count = encoded_len(&message);
+            let byte_count = encoded_len(&message) + padding_bytes;
             events.multicast_message(ids.clone(), message);
             for (id, child) in recipients {
                 events
                     .send_message(id, child.create_marker(self.rng.next_u64(), byte_count, state));
             }
         }
-        self.replay.add_frame(frame, ids, now);
+        let byte_count = encoded_len(frame.get_body()) + padding_bytes;
+        self.replay.add_frame((frame, byte_count), ids, now);
     }
 
     fn flush_frame(&mut self, state: &State, events: &mut Events) {

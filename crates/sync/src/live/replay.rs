@@ -9,9 +9,7 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{
-    CommitmentDigest, Cut, FeedFrame, NodeId, Signed, SyncMessage, encoded_len,
-};
+use quorumsync_types::{CommitmentDigest, Cut, FeedFrame, NodeId, Signed, SyncMessage};
 
 use crate::{state::State, tuning::TUNING};
 
@@ -37,7 +35,7 @@ impl Frame {
         Some(SyncMessage::Feed(signed))
     }
 
-    fn get_body(&self) -> &FeedFrame {
+    pub fn get_body(&self) -> &FeedFrame {
         match self {
             Self::Unsigned(body) => body,
             Self::Signed(signed) => &signed.body,
@@ -77,8 +75,13 @@ pub(super) struct ReplayBuffer {
 }
 
 impl ReplayBuffer {
-    pub fn add_frame(&mut self, frame: Frame, recipients: Vec<NodeId>, now: Duration) {
-        let cost = encoded_len(frame.get_body()).max(TUNING.min_cost_bytes as usize);
+    pub fn add_frame(
+        &mut self,
+        (frame, byte_count): (Frame, usize),
+        recipients: Vec<NodeId>,
+        now: Duration,
+    ) {
+        let cost = byte_count.max(TUNING.min_cost_bytes as usize);
         self.total_cost += cost;
         let (streamed_count, sequence) =
             (recipients.len(), self.evicted_count + self.entries.len());
@@ -153,7 +156,7 @@ impl ReplayBuffer {
 mod tests {
     use std::time::Instant;
 
-    use quorumsync_types::{Domain, FeedBatch, testing::create_feed_batch};
+    use quorumsync_types::{Domain, FeedBatch, encoded_len, testing::create_feed_batch};
 
     use super::*;
 
@@ -169,7 +172,8 @@ mod tests {
             let batches = list_tags(frame)
                 .map(|commitment| FeedBatch { commitment, ..create_feed_batch(0, Vec::new()) });
             let body = FeedFrame { batches: batches.collect() };
-            buffer.add_frame(Frame::Unsigned(body), Vec::new(), get_time(frame));
+            let byte_count = encoded_len(&body);
+            buffer.add_frame((Frame::Unsigned(body), byte_count), Vec::new(), get_time(frame));
         }
         buffer.evict_frames(get_time(0) + TUNING.feed_timeout);
         assert_eq!(buffer.tags.len() as u64, 2 * BATCH_COUNT);

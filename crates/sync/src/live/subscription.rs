@@ -209,8 +209,10 @@ impl Subscription {
         frame: &Signed<FeedFrame>,
     ) -> bool {
         let (now, Phase::Attached(parent)) = (state.now(), &mut self.phase) else { return false };
+        let byte_count =
+            encoded_len(frame) + state.config.update_padding.sum_over_frame(&frame.body);
         // The signature check of a small frame costs as much as this many bytes.
-        parent.surplus_bytes += encoded_len(frame).max(TUNING.min_cost_bytes as usize / 8);
+        parent.surplus_bytes += byte_count.max(TUNING.min_cost_bytes as usize / 8);
         if let Err(fault) = verify_frame(frame, &state.config.committee) {
             events.reject_data(parent.id, fault, "feed frame");
             self.replace_parent(state, events);

@@ -79,8 +79,9 @@ impl SyncMachine {
 
     /// Queues chunks that were missing, and that make up `checkpoint_count` checkpoints.
     pub(super) fn accept_chunks(&mut self, chunks: Vec<VerifiedChunk>, checkpoint_count: f64) {
+        let padding = self.state.config.update_padding;
         self.record_delivery(
-            chunks.iter().map(|chunk| chunk.bytes().len()).sum(),
+            chunks.iter().map(|chunk| padding.measure_chunk(chunk)).sum(),
             checkpoint_count,
         );
         for chunk in chunks {
@@ -303,7 +304,7 @@ impl SyncMachine {
         match self.feed_congestion.decide_on_checkpoint(
             state,
             (number, verified_at),
-            is_streaming,
+            (is_streaming, self.feed_delay.is_link_narrow(state)),
             may_hedge,
         ) {
             LateFeedDecision::Fetch => {}

@@ -116,7 +116,7 @@ impl SyncMachine {
             mirror_sources: MirrorSources::default(),
             snapshot_policy: None,
             snapshot: None,
-            store_queue: StoreQueue::default(),
+            store_queue: StoreQueue::new(config.update_padding),
             ingress: IngressLimiter::default(),
             advertiser: Advertiser::default(),
             uploads: UploadScheduler::new(&config, fork_rng()),
