@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorumsync_harness::bench::herd::{HerdCase, HerdFigures, HerdSize, simulate_herd};
 use quorumsync_harness::scenario::BYTES_PER_MBIT;
 use quorumsync_harness::sweep::{Overload, OverloadCase, simulate_honest_plan};
-use quorumsync_simulator::{FaultAction, HostAction, TcpPlan};
+use quorumsync_simulator::{FaultAction, HerdPlan, HostAction, TcpPlan};
 use rayon::prelude::*;
 
 /// Handshakes, discovery, manifests and TCP's slow start, which no floor counts.
@@ -36,14 +36,14 @@ fn assert_figures(case: &OverloadCase, figures: &HerdFigures) {
     assert!(missed.is_empty(), "missed targets {missed:?}\n{case:?}\n{figures:?}");
 }
 
-/// Returns the time to current, which on a long path includes the set-up.
+/// On a long path the time to current includes the set-up.
 #[track_caller]
-fn assert_time_on_long_path(case: OverloadCase) -> f64 {
+fn assert_time_on_long_path(case: OverloadCase) -> HerdFigures {
     let figures = case.simulate();
     let allowance_s = 3.0 + SET_UP_ROUND_TRIP_COUNT * case.get_round_trip().as_secs_f64();
     assert!(figures.meets_time_target(1.5, allowance_s), "{case:?}\n{figures:?}");
-    assert_eq!(figures.honest_penalty_count, 0, "{case:?}\n{figures:?}");
-    figures.time_to_current_max_s.unwrap()
+    assert_recovery(&figures);
+    figures
 }
 
 const THIN_LINK_PAUSE: OverloadCase = OverloadCase {
@@ -111,50 +111,69 @@ fn burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu() {
     }
 }
 
+const HERD_SHORT_OF_CPU: OverloadCase = OverloadCase {
+    authority_count: 10,
+    mirror_count: 40,
+    affected_count: 20,
+    zone_count: 2,
+    is_remote: true,
+    authority_serve_mbit_s: 1000.0,
+    max_cpu_wait_ms: 20,
+    duration_s: 40,
+    ..OverloadCase::DEFAULT
+};
+
+static FIGURES_SHORT_OF_CPU: LazyLock<HerdFigures> = LazyLock::new(|| HERD_SHORT_OF_CPU.simulate());
+
 #[test]
 fn herd_catches_up_while_every_process_waits_for_a_core() {
-    let case = OverloadCase {
-        authority_count: 10,
-        mirror_count: 40,
-        affected_count: 20,
-        zone_count: 2,
-        is_remote: true,
-        authority_serve_mbit_s: 1000.0,
-        max_cpu_wait_ms: 20,
-        duration_s: 40,
-        ..OverloadCase::DEFAULT
-    };
-    let figures = case.simulate();
+    let figures = &*FIGURES_SHORT_OF_CPU;
     assert!(figures.time_to_current_max_s.unwrap() < 25.0, "{figures:?}");
     // Servers that take the wait for congestion need 20 s.
     assert!(figures.time_to_current_median_s.unwrap() < 17.0, "{figures:?}");
     assert!(figures.worst_survivor_current_share.unwrap() > 0.9, "{figures:?}");
-    assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
+    assert_recovery(figures);
+}
+
+#[test]
+#[should_panic(expected = "missed targets")]
+fn herd_meets_every_target_while_every_process_waits_for_a_core() {
+    assert_figures(&HERD_SHORT_OF_CPU, &FIGURES_SHORT_OF_CPU);
+}
+
+/// One of `mirror_count` mirrors returns with a disk of 1.1 times the live rate, so its floor is 100 s.
+fn create_plan_with_slow_disk(mirror_count: u32) -> (OverloadCase, HerdPlan) {
+    let case =
+        OverloadCase { mirror_count, affected_count: 1, zone_count: 1, ..OverloadCase::DEFAULT };
+    let mut plan = case.create_plan();
+    let mirror = &mut plan.hosts[usize::from(case.authority_count)].plan;
+    mirror.disk_bytes_per_second = plan.live_bytes_per_second * 11 / 10;
+    (case, plan)
 }
 
 #[test]
 fn slow_disk_of_a_mirror_does_not_shift_its_downloads_to_the_authorities() {
-    let case = OverloadCase {
-        mirror_count: 33,
-        affected_count: 1,
-        zone_count: 1,
-        ..OverloadCase::DEFAULT
-    };
-    let mut plan = case.create_plan();
-    let mirror = &mut plan.hosts[usize::from(case.authority_count)].plan;
-    mirror.disk_bytes_per_second = plan.live_bytes_per_second * 11 / 10;
-    // The catch-up needs 100 s, and is still running at the time limit.
-    let figures = simulate_honest_plan(&plan);
+    // The time limit is half of the floor.
+    let figures = simulate_honest_plan(&create_plan_with_slow_disk(33).1);
     assert!(figures.authority_byte_share.unwrap() < 0.03, "{figures:?}");
     assert!(figures.duplicate_byte_share.unwrap() < 0.05, "{figures:?}");
     assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
+    assert_eq!(figures.survivor_current_share, Some(1.0), "{figures:?}");
+}
+
+#[test]
+fn mirror_with_a_slow_disk_catches_up() {
+    let (case, plan) = create_plan_with_slow_disk(3);
+    let plan = HerdPlan { time_limit: Duration::from_secs(200), ..plan };
+    assert_figures(&case, &simulate_honest_plan(&plan));
 }
 
 #[test]
 fn catch_up_time_has_no_discontinuity_in_the_round_trip() {
     // The floor is 10 s.
     let [shorter_s, longer_s] = [700, 760].map(|round_trip_ms| {
-        assert_time_on_long_path(OverloadCase { round_trip_ms, duration_s: 115, ..REMOTE_MIRROR })
+        let case = OverloadCase { round_trip_ms, duration_s: 115, ..REMOTE_MIRROR };
+        assert_time_on_long_path(case).time_to_current_max_s.unwrap()
     });
     assert!(longer_s < 1.25 * shorter_s, "{shorter_s} s at 700 ms, {longer_s} s at 760 ms");
 }
@@ -174,21 +193,33 @@ fn mirror_that_pauses_during_a_catch_up_blames_no_peer() {
     assert!(figures.retry_count <= baseline.retry_count + 4, "{figures:?}\n{baseline:?}");
 }
 
+const SNAPSHOT_START: OverloadCase = OverloadCase {
+    // A snapshot has 16 MB, and is replaced every 54 s.
+    account_count: 2_000_000,
+    live_mbit_s: 20.0,
+    link_mbit_s: 1000.0,
+    mirror_count: 9,
+    overload: Overload::StartFromSnapshot,
+    duration_s: 110,
+    ..REMOTE_MIRROR
+};
+
 #[test]
 fn start_from_a_snapshot_takes_few_round_trips() {
     for round_trip_ms in [100, 300, 500, 600] {
-        assert_time_on_long_path(OverloadCase {
-            round_trip_ms,
-            // A snapshot has 16 MB, and is replaced every 54 s.
-            account_count: 2_000_000,
-            live_mbit_s: 20.0,
-            link_mbit_s: 1000.0,
-            mirror_count: 9,
-            overload: Overload::StartFromSnapshot,
-            duration_s: 110,
-            ..REMOTE_MIRROR
-        });
+        assert_time_on_long_path(OverloadCase { round_trip_ms, ..SNAPSHOT_START });
     }
+}
+
+#[test]
+fn start_from_a_snapshot_meets_every_target_at_100_ms() {
+    assert_targets(OverloadCase { round_trip_ms: 100, ..SNAPSHOT_START });
+}
+
+#[test]
+#[should_panic(expected = "missed targets")]
+fn start_from_a_snapshot_meets_every_target_at_300_ms() {
+    assert_targets(OverloadCase { round_trip_ms: 300, ..SNAPSHOT_START });
 }
 
 #[test]
@@ -204,6 +235,7 @@ fn snapshot_spreads_through_a_herd_of_empty_mirrors() {
     };
     let figures = simulate_herd(HerdCase::Snapshot, &size, 1);
     assert!(figures.meets_time_target(1.15, 3.0), "{figures:?}");
+    assert_recovery(&figures);
 }
 
 #[test]
@@ -211,6 +243,7 @@ fn distant_authorities_are_used_although_their_first_reply_is_slow() {
     let size = HerdSize { authorities: 7, outage_s: 100, chunk_kib: 512, ..HerdSize::DEFAULT };
     for seed in 1..=6 {
         let figures = simulate_herd(HerdCase::SilentSources, &size, seed);
+        assert_recovery(&figures);
         // The five honest authorities need 20 s, and any four of them 26 s.
         assert!(figures.time_to_current_max_s.unwrap() < 25.0, "{figures:?}");
     }
@@ -233,6 +266,7 @@ fn assert_tcp_share(round_trip_ms: u64, loss_probability: f64) {
         let time_s = figures.time_to_current_max_s.unwrap();
         let mbit_s = case.live_mbit_s * (1.0 + case.duration_s as f64 / time_s);
         assert!(time_s.is_finite(), "{case:?}\n{figures:?}");
+        assert_recovery(&figures);
         assert!(
             mbit_s >= 0.8 * tcp_mbit_s,
             "{mbit_s} of {tcp_mbit_s} Mbit/s\n{case:?}\n{figures:?}"
@@ -293,7 +327,6 @@ fn sweep_seed_323_ends_with_every_mirror_current() {
 }
 
 #[test]
-#[should_panic(expected = "mirrors stay behind")]
 fn sweep_seed_229_ends_with_every_mirror_current() {
     assert_recovery(&OverloadCase::generate(229).simulate());
 }

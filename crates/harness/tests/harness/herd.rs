@@ -15,11 +15,17 @@ const SIZE: HerdSize = HerdSize {
     ..HerdSize::DEFAULT
 };
 
+#[track_caller]
+fn assert_recovery(figures: &HerdFigures) {
+    assert_eq!((figures.behind_at_end_count, figures.honest_penalty_count), (0, 0), "{figures:?}");
+}
+
 /// Requires that the herd is current within `max_floor_ratio` x floor + 2 s, and that any survivors stay current.
 #[track_caller]
 fn assert_catch_up(case: HerdCase, size: &HerdSize, max_floor_ratio: f64) -> HerdFigures {
     let figures = simulate_herd(case, size, 1);
     assert!(figures.meets_time_target(max_floor_ratio, 2.0), "{figures:?}");
+    assert_recovery(&figures);
     let expected_share = (case != HerdCase::All).then_some(1.0);
     assert_eq!(figures.survivor_current_share, expected_share, "{figures:?}");
     figures
@@ -62,13 +68,20 @@ fn flood_of_thin_zone_links_delays_a_herd_by_a_bounded_factor() {
 }
 
 #[test]
+#[should_panic(expected = "missed target")]
+fn flood_of_thin_zone_links_meets_the_time_target() {
+    let is_met = THIN_ZONE_FLOOD.meets_time_target(HerdCase::Flood.get_target_ratio(), 2.0);
+    assert!(is_met, "missed target: {:?}", *THIN_ZONE_FLOOD);
+}
+
+#[test]
 fn flood_of_thin_zone_links_leaves_survivors_current() {
+    assert_recovery(&THIN_ZONE_FLOOD);
     assert_eq!(THIN_ZONE_FLOOD.survivor_current_share, Some(1.0), "survivors failed reads");
 }
 
 /// One copy of the manifests for each mirror would take the authorities as long as the floor.
-#[test]
-fn all_mirrors_catch_up_from_few_authorities() {
+static FEW_AUTHORITIES: LazyLock<HerdFigures> = LazyLock::new(|| {
     let size = HerdSize {
         authorities: 4,
         mirrors: 30,
@@ -78,8 +91,20 @@ fn all_mirrors_catch_up_from_few_authorities() {
         reads_per_s: SIZE.reads_per_s,
         ..HerdSize::DEFAULT
     };
-    // This misses the target. The floor omits the manifests, which add a tenth here.
-    assert_catch_up(HerdCase::All, &size, 1.65);
+    simulate_herd(HerdCase::All, &size, 1)
+});
+
+#[test]
+fn all_mirrors_catch_up_from_few_authorities() {
+    assert_recovery(&FEW_AUTHORITIES);
+}
+
+/// The floor omits the manifests, which add a tenth here.
+#[test]
+#[should_panic(expected = "missed target")]
+fn all_mirrors_catch_up_from_few_authorities_within_the_target() {
+    let is_met = FEW_AUTHORITIES.meets_time_target(HerdCase::All.get_target_ratio(), 2.0);
+    assert!(is_met, "missed target: {:?}", *FEW_AUTHORITIES);
 }
 
 #[test]

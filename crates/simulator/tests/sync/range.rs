@@ -287,14 +287,16 @@ fn thirteen_faulty_sources_of_forty_cost_less_than_a_tenth() {
         Fault::WrongBytes,
         Fault::UnsignedGarbage,
     ];
+    // A miss must not hide a later download that never ends.
+    let mut misses = Vec::new();
     for seed in 1..=3 {
         let baseline = measure_download(seed, None);
         for fault in faults {
             let ratio = measure_download(seed, Some(fault)).div_duration_f64(baseline);
-            assert!(
-                ratio <= 1.1,
-                "missed target: {fault:?} costs {ratio:.2} times with seed {seed}"
-            );
+            if ratio > 1.1 {
+                misses.push(format!("{fault:?} costs {ratio:.2} times with seed {seed}"));
+            }
         }
     }
+    assert!(misses.is_empty(), "missed target: {misses:?}");
 }
