@@ -161,7 +161,8 @@ impl SyncHandle {
     }
 
     pub fn publish_feed(&self, batch: FeedBatch) {
-        self.send_unless_full(batch.count_bytes(), Command::PublishFeed(batch));
+        let byte_count = batch.count_bytes() + batch.count_omitted_bytes();
+        self.send_unless_full(byte_count, Command::PublishFeed(batch));
     }
 
     pub fn report_evidence(&self, evidence: VerifiedEvidence) {

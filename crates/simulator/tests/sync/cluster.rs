@@ -213,7 +213,12 @@ impl Cluster {
     }
 
     pub fn publish_batch_from(&mut self, root: NodeId, batch: &FeedBatch) {
-        let command = Command::PublishFeed(self.chain.commit_batch(batch));
+        let batch = self.chain.commit_batch(batch);
+        self.publish_committed_batch(root, batch);
+    }
+
+    pub fn publish_committed_batch(&mut self, root: NodeId, batch: FeedBatch) {
+        let command = Command::PublishFeed(batch);
         self.simulation.schedule_command(self.now, self.get_host_index(root), command);
     }
 

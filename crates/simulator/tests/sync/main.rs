@@ -20,6 +20,7 @@ mod known_certificates;
 mod live;
 mod measurements;
 mod minimum_rate;
+mod omitted_updates;
 mod peer_delays;
 mod proof_sizes;
 mod random;

@@ -180,7 +180,8 @@ impl FeedRelay {
         if batch.updates.is_empty() {
             return;
         }
-        self.frame_bytes += state.config.update_padding.measure_batch(&batch);
+        self.frame_bytes +=
+            state.config.update_padding.measure_batch(&batch) + batch.count_omitted_bytes();
         self.frame.batches.push(batch);
         self.flush_at.get_or_insert(state.now() + TUNING.frame_delay);
         if self.frame_bytes >= MAX_CHUNK_BYTES {

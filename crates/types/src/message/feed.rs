@@ -103,6 +103,11 @@ impl FeedBatch {
         self.updates.iter().map(|update| update.bytes().len()).sum()
     }
 
+    /// Returns the encoded size of the omitted updates, which can far exceed that of the others.
+    pub fn count_omitted_bytes(&self) -> usize {
+        self.remainder.omitted.len() * Self::OMITTED_UPDATE_BYTES
+    }
+
     /// Replaces the first update by its digest, for fault injection. Panics if there is none.
     pub fn omit_first_update(&mut self) {
         let omitted = &mut self.remainder.omitted;
