@@ -1,6 +1,6 @@
 //! A mirror whose disk holds another branch than the authorities' disks.
 
-use quorumsync_storage::{Corruption, MemoryFileSystem};
+use quorumsync_storage::{Corruption, FileSystem, MemoryFileSystem, file_system::OpenMode};
 use quorumsync_sync::{Completion, Job, StoreBatch, StoreWrites};
 use quorumsync_types::{
     CheckpointNumber, CheckpointProof, ForkProof, IncidentKind, Message, SnapshotAssembler,
@@ -225,4 +225,31 @@ fn mirror_with_only_a_snapshot_of_another_branch_halts() {
     let status = cluster.get_status(mirror(0));
     assert_eq!((status.forked_at, status.watermark), (Some(next.previous()), None));
     assert_eq!(status.stored_through.next(), next);
+}
+
+#[test]
+fn stateless_mirror_does_not_join_its_history_to_a_snapshot_of_another_branch() {
+    // The history ends before the snapshot, or after it.
+    for (own_count, other_count) in [(8, 80), (120, 40)] {
+        let (mut other, mut cluster) =
+            (create_branch_with_snapshots(2), create_branch_with_snapshots(1));
+        restart_mirror_from_snapshot(&mut other);
+        other.wait_until_current(mirror(0), 30 * SECOND);
+        other.run_load(own_count, 2);
+        cluster.run_load(other_count, 1);
+        other.stop_node(mirror(0));
+        let disk = &other.get_replica(mirror(0)).disk;
+        for path in disk.list_files().iter().filter(|path| path.starts_with("snapshots")) {
+            disk.open_file(path, OpenMode::Truncate).unwrap();
+        }
+        cluster.get_replica(mirror(0)).starts_from_snapshot = true;
+        move_mirror_disk(other, &mut cluster);
+        for _ in 0..80 {
+            cluster.run_for(SECOND / 4);
+            let status = cluster.get_status(mirror(0));
+            assert_eq!(status.watermark, None, "{own_count} checkpoints: {status:?}");
+        }
+        let status = cluster.get_status(mirror(0));
+        assert!(status.forked_at.is_some(), "{own_count} checkpoints: {status:?}");
+    }
 }

@@ -27,6 +27,7 @@ mod random;
 mod range;
 mod remote_sources;
 mod replica;
+mod restarted_herd;
 mod resumption;
 mod retention;
 mod slow_links;
