@@ -19,7 +19,10 @@ outside that budget.
 latency limit, and that a skipped source is never measured again. One that served four checkpoints quickly and then froze its height stopped the
 download for good. Now that authority must offer the oldest missing chunk, and at the deficit's cap no authority is skipped. The tests are
 `fast_authority_with_a_frozen_height_does_not_exclude_slow_remote_sources` and `authority_below_the_required_pace_does_not_exclude_slower_remote_authorities`.
-A faulty authority that offers everything can still exclude slow remote mirrors, and until the deficit reaches its cap slow remote authorities too.
+
+A faulty authority that offered everything, and served less than the ledger's rate, could still exclude slow remote mirrors. Now none is skipped while the
+deficit is at its cap and deliveries trail the ledger (`authority_that_lets_a_mirror_fall_behind_does_not_exclude_slow_remote_mirrors`). In one simulated
+cluster, such an authority made a catch-up of 55 s take 64 s, and now 61 s.
 
 **A lag of 60 was only just reachable.** Once the simulator [counted all bytes](bug-simulator-undercounted-bytes.md), 16 mirrors of seed 182 stayed 80 to 180
 checkpoints behind. At the deficit's cap each asks its authority for chunks that its peers hold too, which used up the quarter by which the budget

@@ -35,7 +35,5 @@ which 16 mirrors that withhold from each other need 47 s of the bound's 116 s. W
 **Limit.** A burst's rate includes one round trip of silence, and the feeds are subtracted although they took their share of it. With false
 reports an authority served about two thirds of its spare uplink.
 
-**Open.** `unaided_herd_of_300_mirrors_catches_up` failed in its only run: 211 of 300 mirrors caught up within 116 s, and the largest lag at the
-end was 90 s. That build predates two small changes, to slow start and to a mirror's exemption from its window. The run was not traced. Two
-untested guesses: bursts measure too little among 300 cold connections, or a mirror in a deficit uses too few of its 27 authorities. A size
-that fails within seconds is the next step: herds of 40 and 60 at 1 to 4 Mbit/s did not end within 100 s.
+**Later.** `unaided_herd_of_300_mirrors_catches_up` still failed, with 211 of 300 mirrors. We suspected the bursts, but the
+[cause](bug-withheld-items-never-reach-authorities.md) was in the mirrors.

@@ -12,5 +12,16 @@ ten overlapping windows filled the link. Besides, a late push was taken for a tr
 
 **Cost.** If the pending window is withheld, the next request waits until it is overdue.
 
-**What remains.** An independent tester (a model) saw the mirror hold every chunk after 87 s, and then stay 7 to 17 checkpoints behind on a
-full link for the remaining minute of two runs. The test sends no reads and allows that lag. Late pushes may still be fetched again as windows.
+## Reads still failed for a minute
+
+**Found by** an independent tester (a model). The mirror held every chunk after 87 s, and then stayed 7 to 17 checkpoints behind on a full link.
+
+**Causes**, from a trace in the simulator. At the start, each of four authorities had one request, and the first overdue ones were hedged at the
+others. Those duplicates took the link for 45 s after the catch-up. Beside them, or beside an audit, a push was more than 150 ms late. So each was also fetched
+as a window, the parent was replaced every 4 s, and the former parents' pushes kept the link full.
+
+**Fix.** A hedge goes to no source that has an equally old request. The wait for a push includes the jitter, like the other thresholds of delay.
+
+**Tests.** `mirror_on_a_slow_link_answers_reads_after_its_catch_up`, which either change makes pass, and `hedge_does_not_queue_behind_a_request_that_is_as_old`.
+
+**Cost.** A mirror with jitter waits that much longer, at most 1 s, for a parent that withholds a push.

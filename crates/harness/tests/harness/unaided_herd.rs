@@ -81,7 +81,7 @@ fn unaided_herd_catches_up_although_feed_children_report_delay() {
 }
 
 #[test]
-#[ignore = "takes 20 minutes, and fails: see journal/bug-minimum-rate.md"]
+#[ignore = "takes over 20 minutes"]
 fn unaided_herd_of_300_mirrors_catches_up() {
     assert_catch_up_within_bound(create_case(40, 300, 8.0));
 }

@@ -56,6 +56,33 @@ fn mirror_on_a_slow_link_catches_up_while_empty_checkpoints_continue() {
     }
 }
 
+#[test]
+fn mirror_on_a_slow_link_answers_reads_after_its_catch_up() {
+    for seed in 1..=2 {
+        let mut cluster = Cluster::start_with_segments(seed, 4, 1, SEGMENT_BYTES);
+        cluster.stop_node(SLOW);
+        cluster.create_history(1, 1600);
+        cluster.get_replica(SLOW).downlink_bytes_per_second = Some(16_000);
+        cluster.start_node(SLOW);
+        let (mut failure_times_s, mut read_at) = (Vec::new(), cluster.now);
+        for index in 0..4 * 180 {
+            let batches = (0..4).map(|_| cluster.chain.create_batch(0)).collect();
+            cluster.certify_group(batches);
+            if index % 4 == 0 {
+                if cluster.get_process(SLOW).machine.get_fresh_time() <= Some(read_at) {
+                    failure_times_s.push(index / 4);
+                }
+                read_at = cluster.now;
+                cluster.read_current(SLOW, Duration::ZERO);
+            }
+            cluster.run_for(CHECKPOINT_INTERVAL);
+        }
+        // The backlog alone takes 51 s.
+        failure_times_s.retain(|&time_s| time_s > 100);
+        assert_eq!(failure_times_s, [0; 0], "seed {seed}: times of failed reads");
+    }
+}
+
 const KEY_BYTES: usize = 4 * MAX_CHUNK_BYTES;
 const SNAPSHOT_BYTES: usize = KEY_BYTES + KEY_BYTES / size_of::<PublicKey>() * size_of::<u64>();
 

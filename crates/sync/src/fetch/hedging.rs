@@ -1,4 +1,5 @@
-//! The one hedging rule, and the retry budget that keeps it from adding to an overload.
+//! The one hedging rule, the retry budget that keeps it from adding to an overload, and the takeover by
+//! authorities during a deficit.
 
 use std::time::Duration;
 
@@ -51,6 +52,12 @@ impl Fetcher {
         let unrequested_count = self.missing.unrequested().view_all().count_positions() as u64;
         let (mut due_ids, mut next_deadline) = (Vec::new(), None);
         for (id, request) in self.requests.iter() {
+            // A hedged request can only expire, and a tick comes before that.
+            if request.phase == Phase::Hedged
+                && now + TUNING.tick < request.sent_at + TUNING.request_expiry
+            {
+                continue;
+            }
             let deadlines = self.compute_deadlines(state, id, request, unrequested_count);
             let times = [deadlines.overdue_at, deadlines.hedge_at, deadlines.expires_at];
             if times.into_iter().flatten().any(|time| time <= now) {
@@ -111,9 +118,11 @@ impl Fetcher {
             }
             _ => 0,
         };
-        // Reads do not wait for a source that a much later request has overtaken.
+        // Reads do not wait for a source that a much later request has overtaken, or for a window, which
+        // is small near the head.
         let is_urgent = !state.progress.is_lagging()
-            && request.sent_at + TUNING.timeout_margin < self.requests.delivered_through;
+            && (request.sent_at + TUNING.timeout_margin < self.requests.delivered_through
+                || matches!(key, Key::Window(_)));
         let other_work = self.requests.link().estimate_duration(other_bytes).unwrap_or_default();
         let budget_factor =
             if is_last || is_urgent || self.retry_budget.is_available(state) { 1 } else { 4 };
@@ -171,7 +180,7 @@ impl Fetcher {
     /// Asks the best other source, provided that it should take less time than has been waited.
     fn hedge_request(&mut self, state: &State, events: &mut Events, id: RequestId) {
         let (now, Some(request)) = (state.now(), self.requests.get(id)) else { return };
-        let (age, mut item) = (now - request.sent_at, request.item.clone());
+        let (age, item) = (now - request.sent_at, request.item.clone());
         let is_overdue = request.phase == Phase::Overdue;
         let is_last = self.is_last_chunk(state, id.0);
         let is_delay_remote = self.is_delay_remote(state, id.0, request);
@@ -183,16 +192,70 @@ impl Fetcher {
                     || is_last && peer.is_zone_mirror()
                     || is_delay_remote
                         && (is_cheaper || is_last_resort && state.progress.has_deficit()))
+                // A source that is as late with another request is no faster, whatever its estimate.
+                && !self.requests.has_request_since(peer.id, id.0.lane(), request.sent_at)
         };
         let Some(peer) = self.choose_source(state, id.0, is_eligible) else { return };
-        if is_overdue {
+        self.mark_hedged(events, id, now);
+        self.send_hedge(state, events, peer, item);
+    }
+
+    /// During a deficit, gives the authorities' free capacity to the oldest items for which a mirror is
+    /// overdue.
+    ///
+    /// A hedge cannot do that. It goes to a source that looks faster than the newest request is old, so
+    /// mirrors that withhold could pass an item among themselves for as long as the authorities are busy.
+    pub(super) fn take_over_requests(&mut self, state: &State, events: &mut Events) {
+        if !state.progress.has_deficit() || self.requests.is_link_overloaded() {
+            return;
+        }
+        let now = state.now();
+        let overdue = self.requests.iter().filter(|&(id, request)| {
+            request.phase != Phase::Pending
+                && self.is_needed(&request.item)
+                && !self.requests.is_link_bound(id, request, now)
+        });
+        for item in Vec::from_iter(overdue.map(|(_, request)| request.item.clone())) {
+            let key = item.to_key();
+            if self.requests.list_peers(key).any(|peer| peer.is_authority()) {
+                continue;
+            }
+            let is_eligible = |peer: &Peer, _| {
+                peer.id.is_authority()
+                    && self.requests.get_source(peer.id, key.lane()).has_capacity()
+            };
+            match (self.choose_source(state, key, is_eligible), key) {
+                (Some(authority), _) => {
+                    for mirror in Vec::from_iter(self.requests.list_peers(key)) {
+                        self.mark_hedged(events, (key, mirror), now);
+                    }
+                    self.send_hedge(state, events, authority, item);
+                }
+                (None, Key::Window(_)) => {}
+                // An authority that lacks this chunk lacks the later ones too.
+                (None, Key::Chunk(_)) => return,
+            }
+        }
+    }
+
+    fn mark_hedged(&mut self, events: &mut Events, id: RequestId, now: Duration) {
+        let Some(request) = self.requests.get(id).filter(|request| request.phase != Phase::Hedged)
+        else {
+            return;
+        };
+        self.retry_budget.charge_bytes(request.item.estimate_bytes());
+        if request.phase == Phase::Overdue {
             self.requests.record_timeout(events, id, now);
         }
+        self.requests.set_phase(id, Phase::Hedged);
+    }
+
+    fn send_hedge(&mut self, state: &State, events: &mut Events, peer: &Peer, mut item: Item) {
         if let Item::Window(window) = &mut item {
             window.expected_through = window.expected_through.min(peer.manifests_through);
+        } else if let Key::Chunk(position) = item.to_key() {
+            self.missing.mark_requested(position);
         }
-        self.requests.set_phase(id, Phase::Hedged);
-        self.retry_budget.charge_bytes(item.estimate_bytes());
         self.requests.send_request(state, events, peer, item);
     }
 }

@@ -7,12 +7,14 @@
 //! | `picker` | which chunk to request from whom, within a byte budget for each class |
 //! | `arrivals` | whether a late reply waits for this replica's own link |
 //! | `link_probe` | requests beyond the limit of a link that seems full |
-//! | `hedging` | one rule for requesting an item twice, within a retry budget |
+//! | `hedging` | when to request an item twice: within a retry budget, or from an authority during a deficit |
 //!
 //! `windows`, `snapshot` and `repair` only decide what is missing.
 
 mod arrivals;
 mod hedging;
+#[cfg(test)]
+mod hedging_tests;
 mod item;
 mod link_probe;
 mod log_cache;
@@ -104,7 +106,11 @@ impl Fetcher {
         accepts_chunks: bool,
     ) -> Option<Duration> {
         let action_count = events.actions.len();
+        self.move_window_cursors(windows);
         let review = self.review_requests(state, events);
+        if accepts_chunks {
+            self.take_over_requests(state, events);
+        }
         let [new, damaged] =
             [0, 1].map(|index| self.request_window(state, events, index, windows[index]));
         let import = accepts_chunks

@@ -435,7 +435,8 @@ impl Round<'_> {
 
 /// Removes the sources in other zones that are too slow for the remaining backlog. The store could
 /// otherwise never come closer to the head than their latency. The zone's authority may be faulty, so it
-/// must offer the oldest missing chunk, and at the deficit's cap no authority is removed.
+/// must offer the oldest missing chunk. At the deficit's cap no authority is removed, and no mirror either
+/// while deliveries trail the ledger.
 fn remove_slow_remote_sources(
     state: &State,
     requests: &RequestTable,
@@ -453,12 +454,13 @@ fn remove_slow_remote_sources(
         return;
     };
     let byte_count = missing.count_chunks() as u64 * progress.compute_mean_chunk_bytes();
-    let rate = progress.get_ledger_rate() * progress.measure_pace(state.now()).max(1.0);
+    let pace = progress.measure_pace(state.now());
+    let rate = progress.get_ledger_rate() * pace.max(1.0);
     let max_latency_s = (latency + TUNING.short_period).as_secs_f64()
         + byte_count as f64 / rate.max(1.0) * MAX_DELAY_SHARE;
     sources.retain(|(peer, _)| {
         peer.is_in_zone
-            || peer.id.is_authority() && progress.is_deficit_at_cap()
+            || progress.is_deficit_at_cap() && (peer.id.is_authority() || pace < 1.0)
             || measure_latency(peer).is_none_or(|latency| latency.as_secs_f64() <= max_latency_s)
     });
 }

@@ -116,6 +116,14 @@ impl RequestTable {
         self.list_peers(key).any(|peer| self.requests[&(key, peer)].phase != Phase::Hedged)
     }
 
+    /// Tells whether `peer` has yet to answer a request on `lane` that was sent at `time` or earlier.
+    pub fn has_request_since(&self, peer: NodeId, lane: Lane, time: Duration) -> bool {
+        self.get_source(peer, lane).estimator.get_in_flight_bytes() > 0
+            && self
+                .iter()
+                .any(|(id, request)| (id.1, id.0.lane()) == (peer, lane) && request.sent_at <= time)
+    }
+
     pub fn get_source(&self, id: NodeId, lane: Lane) -> &Source {
         self.sources.get(&(id, lane)).unwrap_or(&self.unmeasured_source)
     }

@@ -49,6 +49,16 @@ impl Default for WindowSize {
 }
 
 impl Fetcher {
+    /// Must precede any hedge: a server takes a repeated request for a window as part of a flood.
+    pub(super) fn move_window_cursors(&mut self, demands: [Option<WindowDemand>; 2]) {
+        for (cursor, demand) in self.window_cursors.iter_mut().zip(demands) {
+            let first = demand.map(|demand| demand.first);
+            if cursor.first != first {
+                *cursor = WindowCursor { first, advertised: None };
+            }
+        }
+    }
+
     /// Requests the window for cursor `index`, or returns when that may be due.
     pub(super) fn request_window(
         &mut self,
@@ -58,10 +68,6 @@ impl Fetcher {
         demand: Option<WindowDemand>,
     ) -> Option<Duration> {
         let (now, progress) = (state.now(), &state.progress);
-        let first = demand.map(|demand| demand.first);
-        if self.window_cursors[index].first != first {
-            self.window_cursors[index] = WindowCursor { first, advertised: None };
-        }
         let WindowDemand { first, delay, feed_parent } = demand?;
         let is_hedge = self.requests.is_requested(Key::Window(first));
         if is_hedge && !self.needs_second_hedge(state, Key::Window(first))

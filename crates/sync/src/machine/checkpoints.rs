@@ -235,7 +235,7 @@ impl SyncMachine {
         } else if self.state.is_authority() && !self.state.progress.is_lagging() {
             TUNING.feed_timeout / 2
         } else if self.subscription.get_pushed_through().is_some_and(|number| number < first) {
-            TUNING.timeout_margin
+            TUNING.timeout_margin + self.state.estimate_jitter()
         } else {
             Duration::ZERO
         };
