@@ -17,7 +17,7 @@ pub(crate) const MAX_FEED_WAIT: Duration = TUNING.feed_timeout.saturating_mul(4)
 /// A narrow link keeps a feed that follows the manifest by less than this, since reads are still
 /// answered in time. Each relay of a chain of such links adds the transfer of a frame, so the feed cannot
 /// gain, and the next parent would be as deep.
-const MAX_STEADY_DELAY: Duration = TUNING.max_feed_delay;
+const MAX_STEADY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LateFeedDecision {

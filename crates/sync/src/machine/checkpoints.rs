@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{CheckpointHeader, CheckpointProof, VerifiedChunk, VerifiedWindow};
+use quorumsync_types::{
+    CUT_INTERVAL, CheckpointHeader, CheckpointProof, VerifiedChunk, VerifiedWindow,
+};
 
 use super::SyncMachine;
 use crate::{
@@ -235,7 +237,12 @@ impl SyncMachine {
         } else if self.state.is_authority() && !self.state.progress.is_lagging() {
             TUNING.feed_timeout / 2
         } else if self.subscription.get_pushed_through().is_some_and(|number| number < first) {
-            TUNING.timeout_margin + self.state.estimate_jitter()
+            // A narrow link waits for its feed anyway, and each reply would delay another chain.
+            let is_chained = self.feed_delay.is_link_narrow(&self.state)
+                && self.subscription.is_streaming(self.state.now());
+            TUNING.timeout_margin
+                + self.state.estimate_jitter()
+                + CUT_INTERVAL * u32::from(is_chained)
         } else {
             Duration::ZERO
         };

@@ -274,7 +274,9 @@ impl SyncMachine {
 
     fn schedule_audit(&mut self) {
         let delay = TUNING.audit_interval.mul_f64(self.rng.random_range(0.25..1.75));
-        self.timers.set_deadline(Timer::Audit, self.state.now() + delay);
+        // On such links a few audits at once make a relay or a root suspend its feed.
+        let factor = if self.feed_delay.is_link_narrow(&self.state) { 4 } else { 1 };
+        self.timers.set_deadline(Timer::Audit, self.state.now() + delay * factor);
     }
 
     fn run_periodic_tasks(&mut self) {
