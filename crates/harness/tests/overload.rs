@@ -330,3 +330,9 @@ fn sweep_seed_323_ends_with_every_mirror_current() {
 fn sweep_seed_229_ends_with_every_mirror_current() {
     assert_recovery(&OverloadCase::generate(229).simulate());
 }
+
+#[test]
+#[should_panic(expected = "mirrors stay behind")]
+fn sweep_seed_283_ends_with_every_mirror_current() {
+    assert_recovery(&OverloadCase::generate(283).simulate());
+}

@@ -1,0 +1,20 @@
+# An authority's minimum rate displaces its feed on a thin uplink
+
+**Found by** the overload sweep, in seed 283: 40 mirrors in four chains, all on links of 13 Mbit/s for a ledger of 8. After a pause, many stay about ten checkpoints behind or more.
+
+**Cause.** An authority serves one stream's rate at any delay, which is 5.1 Mbit/s here. With 8.3 Mbit/s of feed and manifests that exceeds the 12.4 Mbit/s that the link
+carries. While mirrors ask, each root therefore suspends its feed for about a quarter of the checkpoints. Its chain fetches those, partly from authorities, which sustains the demand.
+The links could carry the ledger itself, so this calculation does not excuse the seed.
+
+**Not fixed.** A child that reports delay falsely looks the same, so a lower minimum would [break that guarantee](bug-minimum-rate.md).
+
+| attempt, before audits on thin chains [became rarer](bug-audits-and-manifests-break-thin-chains.md) | mirrors behind at the end |
+|---|---|
+| none | 21 |
+| A minimum of half the ledger's rate only | 1 |
+| Authority links of 15 or 20 Mbit/s, as a control | 0 and 1 |
+| Serving only the minimum for 1 s after a child has lagged | 18 |
+| Suspending a lone child after 2 or 4 s instead of 0.5 s | 40 |
+| Moving late mirrors to shallower parents | 12 to 32 |
+
+**Test.** The expected failure `sweep_seed_283_ends_with_every_mirror_current`.
