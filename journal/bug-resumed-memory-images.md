@@ -54,7 +54,13 @@ and stay silent, it casts no vote for 10 s.
 up to 10 s. Images from the midst of continual resets, whose clocks both show a pause of at most 3 s, have the inputs of one more reset, and skip the wait as that must.
 A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has
 [its old probe](bug-bounded-read-after-missed-pause.md).
-`memory_image_answers_no_probe_before_its_connections_fail` is the expected failure.
+`memory_image_is_not_ready_before_its_connections_fail` is the expected failure. Only a round trip to f peers for each status
+request (not built) could tell, and the answer would be as old by the time an operator acted on it.
+
+It also answered probes for those 10 s. A mirror can reach an image only over a new connection, so the probes on one now wait until f old connections have
+answered a later request, or for 10 s, by which time an image's are closed. Requests are 100 ms apart and carry no certificates, so reconnecting mirrors cost little.
+`memory_image_answers_no_probe_*` now sends its probe over a new connection, and failed before. The cost: the first probe after a mirror connects
+waits for up to 100 ms and two round trips between authorities.
 
 The shared wait can last through an outage of 60 s. Any rule that lets an authority vote under resets that are under 3 s apart lets it vote
 less than 3 s after a reset, and an image from that moment has the same inputs. Waiting for the mirrors that were connected before (not built) would let one

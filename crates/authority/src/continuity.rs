@@ -6,15 +6,18 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, Committee};
+use quorumsync_types::{AuthorityIndex, Committee, Round};
 
 /// Faulty peers can keep the last old connections open without answering a challenge.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The `finalized_round` of a start check whose sender needs no certificate and no finalization.
+pub(crate) const CHALLENGE_ROUND: Round = Round { epoch: u64::MAX, view: u64::MAX };
 
 /// Its sets hold the peers of control connections.
 pub(crate) struct ContinuityMonitor {
     quorum: usize,
-    min_surviving_count: usize,
+    pub min_surviving_count: usize,
     connected: BTreeSet<AuthorityIndex>,
     /// Connected since the current start check, or confirmed by a challenge.
     surviving: BTreeSet<AuthorityIndex>,
@@ -41,6 +44,10 @@ impl ContinuityMonitor {
             confirmation_deadline: None,
             challenge: None,
         }
+    }
+
+    pub fn get_surviving(&self) -> &BTreeSet<AuthorityIndex> {
+        &self.surviving
     }
 
     pub fn is_unconfirmed(&self) -> bool {

@@ -13,6 +13,7 @@ use quorumsync_types::{
 use crate::{
     Limits,
     budget::{Budget, Cost},
+    continuity::CHALLENGE_ROUND,
     limits::RECEIVER_BACKLOG_SECONDS,
     pull::create_reply_budget,
 };
@@ -144,6 +145,7 @@ fn compute_cost(envelope: &Envelope, authority_count: u64) -> Cost {
         Message::Authority(Have(have)) => (1, have.digests.len()),
         Message::Authority(Overdue(entries)) => (CHAIN_SCAN_WEIGHT, entries.len()),
         Message::Authority(Cut(_) | StartCheckReply { .. }) => (CHAIN_SCAN_WEIGHT, 0),
+        Message::Authority(StartCheck { finalized_round: CHALLENGE_ROUND, .. }) => (1, 0),
         // A certificate may hold a signature of every authority. A request for one costs as much.
         message if has_quorum_signatures(message) => (authority_count, 0),
         Message::Authority(Fence(_) | StartCheck { .. }) => (SIGNED_MESSAGE_WEIGHT, 0),

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use quorumsync_ledger::BuiltCheckpoint;
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, AuthorityProgress, Certificate, CheckpointNumber,
-    CheckpointVote, Cut, CutDigest, Finalization, IncidentKind, Message, NodeId, Now, Signed,
-    VerifiedCertificate,
+    CheckpointVote, Cut, CutDigest, Finalization, IncidentKind, Now, Signed, VerifiedCertificate,
 };
 
 use super::Authority;
@@ -125,14 +124,6 @@ impl Authority {
     /// Covers every checkpoint that this authority knows to be certified, or remembers signing.
     pub(super) fn get_reported_height(&self) -> CheckpointNumber {
         self.heights.signed_through.max(self.heights.get_certified_through())
-    }
-
-    /// Any certificate has an honest signer among any quorum of replies, whose height covers it.
-    pub(super) fn answer_probe(&mut self, sender: NodeId, nonce: u64) {
-        if self.is_confirmed_active() {
-            let height = self.get_reported_height().max(self.heights.min_probe_height);
-            self.actions.push_back(Action::Send(sender, Message::ProbeReply { nonce, height }));
-        }
     }
 
     /// Advances the builder: from the store if that is ahead, else from the next finalized cut.

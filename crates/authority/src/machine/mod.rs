@@ -7,6 +7,7 @@ mod haves;
 mod inclusion;
 mod network;
 mod ordering;
+mod probes;
 mod proposals;
 mod pulls;
 mod receiving;
@@ -30,7 +31,8 @@ use rand_chacha::ChaCha20Rng;
 pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
 use self::{
     checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, haves::HaveQueue,
-    proposals::Proposal, receiving::Reception, recovery::Recovery, sending::IntakeSchedule,
+    probes::NewConnections, proposals::Proposal, receiving::Reception, recovery::Recovery,
+    sending::IntakeSchedule,
 };
 use crate::{
     Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
@@ -83,6 +85,7 @@ pub struct Authority {
     actions: VecDeque<Action>,
 
     recovery: Recovery,
+    new_connections: NewConnections,
     /// The latest value, which may not be durable yet.
     signing_state: SigningState,
     engine: EngineState,
@@ -153,6 +156,7 @@ impl Authority {
                 certificate_timeout,
                 recovered.absent_authorities,
             ),
+            new_connections: NewConnections::default(),
             engine: EngineState::default(),
             writes: WriteQueue::new(),
             ingress: Ingress::new(limits, size),
@@ -240,6 +244,7 @@ impl Authority {
             self.reception.get_check_deadline(),
             Some(self.get_have_deadline()),
             self.get_proposal_deadline(),
+            self.get_challenge_deadline(),
             self.puller.get_deadline(),
             self.writes.get_deadline(),
         ];
@@ -262,6 +267,7 @@ impl Authority {
             self.next_retry_time = now.monotonic + RETRY_INTERVAL;
             self.run_retries();
         }
+        self.start_challenge();
         self.advance_chain();
         self.send_due_pulls();
         self.start_jobs();
@@ -275,6 +281,7 @@ impl Authority {
     fn run_retries(&mut self) {
         self.pacing.update_slowdown(self.now.monotonic);
         self.retry_recovery();
+        self.retry_challenge();
         self.recent_updates.remove_expired(self.now.monotonic);
         self.retry_checkpoints();
         if self.heights.is_ledger_current() {

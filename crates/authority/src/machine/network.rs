@@ -23,6 +23,9 @@ impl Authority {
                 self.peers.entry(index).and_modify(|peer| peer.needs_haves = true);
                 self.check_continuity(index, true);
             }
+            NetworkEvent::Connected { peer: peer @ NodeId::Mirror(_), lane: Lane::Control } => {
+                self.record_mirror_connection(peer)
+            }
             NetworkEvent::Disconnected { peer: NodeId::Authority(index), lane: Lane::Control } => {
                 self.check_continuity(index, false);
             }

@@ -15,7 +15,7 @@ use crate::{
     CERTIFICATE_TIMEOUT, FenceState, WriteId,
     certificate_wait::CertificateWait,
     chain::{Ancestry, HashedCut, collect_commitments},
-    continuity::ContinuityMonitor,
+    continuity::{CHALLENGE_ROUND, ContinuityMonitor},
     start_check::{Incarnation, StartCheck},
 };
 
@@ -77,6 +77,10 @@ impl Recovery {
 impl Authority {
     pub(super) fn is_active(&self) -> bool {
         matches!(self.recovery.phase, Phase::Active)
+    }
+
+    pub(super) fn get_continuity(&self) -> &ContinuityMonitor {
+        &self.recovery.continuity
     }
 
     /// Whether this authority is active, and has no open reason to suspect that it is a memory image.
@@ -261,7 +265,9 @@ impl Authority {
         nonce: u64,
         finalized_round: Round,
     ) {
-        self.send_newest_certificate(sender);
+        if finalized_round != CHALLENGE_ROUND {
+            self.send_newest_certificate(sender);
+        }
         let own = self.signing_state.finalization.iter().chain(&self.recovered_finalization);
         let finalization = own.max_by_key(|own| own.round).cloned();
         if let Some(newer) = finalization.filter(|own| own.round > finalized_round) {
@@ -279,6 +285,7 @@ impl Authority {
         height: CheckpointNumber,
     ) {
         self.recovery.continuity.record_reply(sender, nonce);
+        self.record_challenge_reply(sender, nonce);
         if let Phase::Checking(check) = &mut self.recovery.phase {
             check.record_reply(sender, nonce, incarnation, height);
             if check.is_request_due() {

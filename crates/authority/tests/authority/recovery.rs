@@ -344,16 +344,84 @@ fn authority_that_loses_more_than_f_connections_is_not_ready_until_an_old_one_an
     assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingNonce));
 }
 
+/// Returns a ready authority whose connections to its peers are all tracked.
+fn create_ready_node() -> Node {
+    let mut node = Node::new().restart();
+    node.pass_start_check();
+    connect_peers(&mut node, &[1, 2, 3]);
+    node.advance_ms(500);
+    node.answer_start_check(&[(1, 1)]);
+    let nonce = collect_sent!(node, AuthorityMessage::Fence(nonce) => *nonce)[0];
+    node.finalize_cut(Cut { fences: vec![nonce], ..node.create_cut(&[]) });
+    let vote = node.list_checkpoint_votes().pop().unwrap();
+    (1..=2).for_each(|sender| node.receive_vote(sender, vote));
+    assert!(node.machine.is_ready());
+    node.actions.clear();
+    node
+}
+
+fn connect_mirror(node: &mut Node) {
+    let (peer, lane) = (MirrorId(0).into(), Lane::Control);
+    node.report_network_event(NetworkEvent::Connected { peer, lane });
+}
+
+fn count_probe_replies(node: &Node) -> usize {
+    collect_actions!(node, Action::Send(_, Message::ProbeReply { .. }) => ()).len()
+}
+
+#[test]
+fn memory_image_answers_no_probe_before_its_connections_fail() {
+    let mut image = create_ready_node();
+    connect_mirror(&mut image);
+    assert_eq!(image.probe_height(), None);
+    // Its dead connections are silent, and a new one proves nothing.
+    connect_peers(&mut image, &[1]);
+    for _ in 0..9 {
+        image.advance_ms(1_000);
+        for nonce in collect_sent!(image, AuthorityMessage::StartCheck { nonce, .. } => *nonce) {
+            let (incarnation, height) = (FenceNonce(1), CheckpointNumber(2));
+            image.receive_from(1, AuthorityMessage::StartCheckReply { nonce, incarnation, height });
+        }
+    }
+    connect_peers(&mut image, &[2, 3]);
+    image.advance_ms(2_000);
+    assert_eq!(count_probe_replies(&image), 0);
+}
+
+#[test]
+fn probe_on_a_new_connection_is_answered_once_an_old_one_is_alive_or_has_had_time_to_fail() {
+    for is_peer_silent in [false, true] {
+        let mut node = create_ready_node();
+        connect_mirror(&mut node);
+        assert_eq!(node.probe_height(), None);
+        if is_peer_silent {
+            node.advance_ms(10_500);
+        } else {
+            node.reply_to_start_check(1, FenceNonce(1), 2);
+        }
+        assert_eq!((count_probe_replies(&node), node.probe_height()), (1, Some(2)));
+    }
+}
+
+#[test]
+fn reconnecting_mirror_causes_few_challenges() {
+    let mut node = create_ready_node();
+    for _ in 0..1_000 {
+        connect_mirror(&mut node);
+        node.reply_to_start_check(1, FenceNonce(1), 2);
+        node.advance_ms(1);
+    }
+    let request_count = collect_sent!(node, AuthorityMessage::StartCheck { .. } => ()).len();
+    assert!((3 * 10..=3 * 13).contains(&request_count), "{request_count} requests");
+}
+
 /// An expected failure: see journal/bug-resumed-memory-images.md.
 #[test]
-#[should_panic(expected = "the image reported a height below its successor's signature")]
-fn memory_image_answers_no_probe_before_its_connections_fail() {
-    let (mut image, mut successor) = (Node::new(), Node::new());
+#[should_panic(expected = "the image reported that it is ready")]
+fn memory_image_is_not_ready_before_its_connections_fail() {
+    let (image, mut successor) = (create_ready_node(), create_ready_node());
     successor.store_checkpoint(&[]);
-    assert!(
-        image.probe_height().is_none_or(|height| height >= successor.get_status().signed_through.0),
-        "the image reported a height below its successor's signature"
-    );
+    assert!(!image.machine.is_ready(), "the image reported that it is ready");
 }
 
 #[test]
