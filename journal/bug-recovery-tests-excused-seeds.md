@@ -21,7 +21,8 @@ so those runs must converge too, and it notices a replacement from the signature
 - [One avoidable loss](bug-unfence-discards-finalized-cut.md), and [one avoidable halt](bug-history-only-on-mirrors.md).
 - Seed 1 of `ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped` replaced a checkpoint unnoticed. Cut links held back its signatures until all signers
   were wiped. The old checker saw that only if a probe happened to be answered before the replacement. That seed is now an expected failure.
-- Seed 30 of the wipe under load, which CI does not assert, halts with every authority active at a view whose cut none holds. The runbook's next step is for that case.
+- Seed 30 of the wipe under load halts with every authority active at a view whose cut none holds. The runbook's next step is for that case, and
+  `ledger_resumes_although_an_intact_journal_*` is the expected failure.
   The verdict does not read consensus journals, so such a halt fails a test's first 16 seeds.
 
 **Attempts.** A first version required each losing seed to pass with its faults 60 ms earlier and later, and dropped all counts. An

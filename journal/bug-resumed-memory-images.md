@@ -74,9 +74,13 @@ A faulty peer that silently holds an image's last old connection only delays the
 An independent tester (a model) showed that a mirror's image reported its old watermark until it had caught up. The watermark needed only that some probe
 of the process had once been satisfied.
 
-A mirror now has no watermark while it knows of a later checkpoint than its own, if it has lost its connections to more than f authorities since its last satisfied probe.
-f faulty authorities can cause neither condition. A mirror that reconnects during a halt regains its watermark once it holds all that it has heard of.
-`memory_image_of_a_mirror_has_no_watermark_*` failed before. The cost: after a partition, a mirror answers `at_least` and `as_of` with `behind` until it has caught up, as after a restart.
+A mirror that has lost its connections to more than f authorities since its last satisfied probe now has no watermark while it lacks a checkpoint of which it has heard only since.
+f faulty authorities cannot cause that. `memory_image_of_a_mirror_has_no_watermark_*` failed before. The cost: after a partition, a mirror answers `at_least` and `as_of`
+with `behind` until it has caught up, as after a restart.
+
+The first version compared the store with the target. An independent tester (a model) crashed two of four authorities, and in 3 of 23 halts every mirror refused those reads until
+the quorum returned: the two others had signed one more checkpoint. A target now counts only if it is certified or far ahead, and only if it rose after the loss.
+`mirror_keeps_its_watermark_below_*` and `mirror_that_is_partitioned_while_it_lags_*` test that.
 
 An image that hears of no later checkpoint has the inputs of a partitioned mirror, which must keep answering those reads. Dropping the watermark after a pause (not built) would
 refuse them after every ordinary pause, and miss an image whose clocks stopped. `partitioned_memory_image_of_a_mirror_*` is the expected failure.

@@ -264,6 +264,15 @@ impl LossScenario {
         };
         if !selected.iter().any(is_violation) {
             let further = (self.run_count..400).map(|index| (index, (self.run)(index, 0)));
+            let further = further.inspect(|(index, report)| {
+                if let Some(violation) = &report.violation {
+                    let is_safe = matches!(
+                        violation.property,
+                        Property::Liveness | Property::UnstoredCheckpoint
+                    );
+                    assert!(is_safe && report.data_loss.is_some(), "run {index}: {violation}");
+                }
+            });
             selected.extend(further.filter(is_selected).find(is_violation));
         }
         selected
@@ -558,6 +567,18 @@ fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load(
 #[should_panic(expected = "a destroyed checkpoint was replaced")]
 fn checkpoint_that_only_wiped_authorities_signed_survives() {
     WIPE_UNDER_LOAD.assert_destroyed_checkpoints_are_kept();
+}
+
+/// An expected failure: see journal/bug-recovery-tests-excused-seeds.md.
+#[test]
+#[should_panic(expected = "the ledger halted with an intact journal")]
+fn ledger_resumes_although_an_intact_journal_names_a_cut_that_no_log_holds() {
+    for (seed, report) in WIPE_UNDER_LOAD.select_reports(UNPROVEN_LOSSES, Property::Liveness) {
+        if report.violation.as_ref().is_some_and(|found| found.property == Property::Liveness) {
+            assert_halted(seed, report.violation.clone());
+            panic!("the ledger halted with an intact journal: seed {seed}, {:?}", report.violation);
+        }
+    }
 }
 
 fn run_wipe_beside_partition(seed: u64, offset_ms: i64, imports_store: bool) -> Report {

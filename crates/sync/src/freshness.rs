@@ -51,8 +51,8 @@ struct AuthorityReplies {
     /// Replies that the store has not reached, ascending in both probe and height.
     pending: VecDeque<(Probe, CheckpointNumber)>,
     is_connected: bool,
-    /// When a control connection was last closed or replaced.
-    disconnected_at: Option<Duration>,
+    /// When a control connection was last closed or replaced, and the newest checkpoint known then.
+    disconnection: Option<(Duration, CheckpointNumber)>,
 }
 
 impl AuthorityReplies {
@@ -139,19 +139,29 @@ impl Freshness {
     }
 
     /// Records that the control connection to `peer` was closed, opened or replaced.
-    pub fn record_connection(&mut self, peer: NodeId, is_open: bool, now: Duration) {
+    pub fn record_connection(
+        &mut self,
+        peer: NodeId,
+        is_open: bool,
+        now: Duration,
+        known_through: CheckpointNumber,
+    ) {
         if let Some(index) = peer.as_authority()
             && let Some(responder) = self.responders.get_mut(index.as_usize())
             && std::mem::replace(&mut responder.is_connected, is_open)
         {
-            responder.disconnected_at = Some(now);
+            responder.disconnection = Some((now, known_through));
         }
     }
 
-    /// Counts the authorities whose connection has ended since the newest satisfied probe was sent.
-    pub fn count_lost_connections(&self) -> usize {
-        let fresh_at = self.fresh_at();
-        self.responders.iter().filter(|responder| responder.disconnected_at > fresh_at).count()
+    /// If more than `max_faulty` connections have ended since the newest satisfied probe was sent,
+    /// returns the newest checkpoint that was known before that.
+    pub fn find_height_before_outage(&self, max_faulty: usize) -> Option<CheckpointNumber> {
+        let disconnections = self.responders.iter().filter_map(|responder| responder.disconnection);
+        let heights = disconnections
+            .filter(|&(time, _)| Some(time) > self.fresh_at())
+            .map(|(_, known_through)| known_through);
+        heights.clone().min().filter(|_| heights.count() > max_faulty)
     }
 
     pub fn request_probe(&mut self, now: Duration, after: Duration) {

@@ -192,7 +192,11 @@ async fn second_init_of_every_authority_fetches_the_history_of_a_mirror_and_sign
     for node in processes.list_authorities() {
         let has_fetched_history = |status: &StatusReply| {
             let step = status.authority.as_ref().and_then(|authority| authority.recovery_step);
-            status.stored_through >= saved && step == Some(RecoveryStep::AwaitingFinalization)
+            let names_cause =
+                status.problems.iter().any(|problem| problem.detail.starts_with("starting: "));
+            status.stored_through >= saved
+                && names_cause
+                && step == Some(RecoveryStep::AwaitingFinalization)
         };
         let status = wait_for_status(&processes.urls[&node], has_fetched_history).await;
         let status = status.authority.unwrap();

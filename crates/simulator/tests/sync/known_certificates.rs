@@ -85,3 +85,28 @@ fn lagging_mirror_keeps_its_watermark_while_its_connections_last() {
     assert!(status.stored_through < status.target, "{status:?}");
     assert_eq!(status.watermark, Some(status.stored_through));
 }
+
+#[test]
+fn mirror_keeps_its_watermark_below_a_checkpoint_that_a_lost_quorum_left_uncertified() {
+    let mut cluster = Cluster::start_with_feed(1, 1);
+    cluster.wait_until_current(MIRROR, SECOND);
+    let stored_through = cluster.get_status(MIRROR).stored_through;
+    (2..4).for_each(|index| cluster.stop_node(authority(index)));
+    cluster.reset_connections(MIRROR);
+    cluster.set_fault((0..2).map(authority), Fault::FalseHeight(stored_through.0 + 1));
+    cluster.run_for(10 * SECOND);
+    let status = cluster.get_status(MIRROR);
+    assert_eq!((status.target, status.watermark), (stored_through.next(), Some(stored_through)));
+}
+
+#[test]
+fn mirror_that_is_partitioned_while_it_lags_keeps_its_watermark() {
+    let mut cluster = create_missed_pause(false);
+    cluster.get_replica(MIRROR).partition_side = 1;
+    cluster.run_for(SECOND);
+    cluster.reset_connections(MIRROR);
+    cluster.run_for(10 * SECOND);
+    let status = cluster.get_status(MIRROR);
+    assert!(status.stored_through < status.target, "{status:?}");
+    assert_eq!(status.watermark, Some(status.stored_through));
+}

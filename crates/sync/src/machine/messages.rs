@@ -18,11 +18,18 @@ use crate::{
 };
 
 impl SyncMachine {
+    fn record_connection(&mut self, id: NodeId, lane: Lane, is_open: bool) {
+        if lane == Lane::Control {
+            let now = self.state.clock.reading.monotonic;
+            self.freshness.record_connection(id, is_open, now, self.get_known_height());
+        }
+    }
+
     pub(super) fn handle_connect(&mut self, id: NodeId, lane: Lane) {
+        self.record_connection(id, lane, true);
         let (now, Some(peer)) = (self.state.now(), self.state.peers.get_mut(id)) else { return };
         if lane == Lane::Control {
             peer.record_connect(now);
-            self.freshness.record_connection(id, true, self.state.clock.reading.monotonic);
             self.certificates.handle_connect(id);
             self.events.emit(Event::Poll { id, follow: peer.is_followed });
             return register_with(&self.state, &mut self.events, id);
@@ -38,6 +45,7 @@ impl SyncMachine {
     }
 
     pub(super) fn handle_disconnect(&mut self, id: NodeId, lane: Lane) {
+        self.record_connection(id, lane, false);
         let (state, events) = (&self.state, &mut self.events);
         self.uploads.cancel_requests(FlowId { peer: id, lane });
         // A request may still wait for a live connection, whose failure causes no event.
@@ -52,7 +60,6 @@ impl SyncMachine {
         }
         self.fetcher.cancel_requests(id, &Lane::ALL);
         self.advertiser.remove_follower(id);
-        self.freshness.record_connection(id, false, state.clock.reading.monotonic);
         if let Some(download) = &mut self.snapshot {
             download.handle_disconnect(id);
         }

@@ -59,9 +59,17 @@ impl SyncMachine {
     /// checkpoint that it hears of may be one that it has reported.
     pub fn get_watermark(&self) -> Option<CheckpointNumber> {
         let stored_through = self.get_stored_through();
-        let may_be_old = stored_through < self.state.progress.target
-            && self.freshness.count_lost_connections() > self.state.config.committee.max_faulty();
+        let may_be_old = (self.freshness)
+            .find_height_before_outage(self.state.config.committee.max_faulty())
+            .is_some_and(|earlier| self.get_known_height() > earlier.max(stored_through));
         self.get_fresh_time().filter(|_| !may_be_old).map(|_| stored_through)
+    }
+
+    /// A target just beyond the store may be only signed, and stay so for as long as the ledger is halted.
+    pub(super) fn get_known_height(&self) -> CheckpointNumber {
+        let progress = &self.state.progress;
+        let target = if progress.is_lagging() { progress.target } else { progress.stored.number };
+        target.max(self.certificates.get_certified_through())
     }
 
     pub fn get_status(&self) -> SyncStatus {
