@@ -12,8 +12,9 @@ continues under a new ledger ID from the exported balances and keys.
 **Tests.** The runbook's commands, which pay from an account that the old ledger opened, and
 `ledger_resumes_after_also_removing_the_signing_states_whose_cuts_are_lost`.
 
-**What remains.** Both halts need the operator. Resuming below a certificate is a fork, and an intact signing state that gave up its signed cut by itself
-would sign two headers at one number; no node can tell a lost cut from one on an unreachable disk. The two `ledger_resumes_although_*` tests are the expected failures.
+**Both halts are right.** Resuming below a certificate is a fork, and an intact signing state that gave up its signed cut by itself
+would sign two headers at one number; no node can tell a lost cut from one on an unreachable disk. The two `ledger_halts_*` tests require them.
+They were expected failures at first, until an independent tester (a model) noted that passing them would be a fork.
 
 **Cost.** A new ledger needs new mirror certificates and a new genesis file at every client.
 

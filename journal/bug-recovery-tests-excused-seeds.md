@@ -11,8 +11,8 @@ deletion, on links of 50 ms, and the seed passed with the faults 60 ms earlier a
 
 **Fix.** The simulator reads all disks before and after each fault, and before each `unfence`. From the logs, the signing states and the stores it derives
 what the faults destroyed: a cut that a certificate or signing state still names, a signed cut that nothing names, or only the proof that a cut is final.
-That verdict precedes the outcome and uses no status. A run in which nothing was destroyed must resume without any violation. Every other run belongs to an
-expected failure of its scenario, which first requires that nothing else broke. If none of its runs fails, it searches later seeds, so timing cannot flip it.
+That verdict precedes the outcome and uses no status. A run in which nothing was destroyed must resume without any violation. A run in which a certificate or signing state names a destroyed cut
+must [halt](bug-no-way-on-after-lost-updates.md). Every other run belongs to an expected failure of its scenario, which first requires that nothing else broke. If none of its runs fails, it searches later seeds, so timing cannot flip it.
 
 The ordinary tests also keep their limits on the number of such runs, and repeat each 60 ms earlier and later. The checker follows the new branch after a replacement,
 so those runs must converge too, and it notices a replacement from the signatures alone.
@@ -23,7 +23,7 @@ so those runs must converge too, and it notices a replacement from the signature
   were wiped. The old checker saw that only if a probe happened to be answered before the replacement. That seed is now an expected failure.
 - Seed 30 of the wipe under load halts with every authority active at a view whose cut none holds. The runbook's next step is for that case, and
   `ledger_resumes_although_an_intact_journal_*` is the expected failure.
-  The verdict does not read consensus journals, so such a halt fails a test's first 16 seeds.
+  Seed 33 has halted in the same way. The search requires a journal that names a destroyed cut; on the first 16 seeds, even that excuses no halt.
 
 **Attempts.** A first version required each losing seed to pass with its faults 60 ms earlier and later, and dropped all counts. An
 independent tester (a model) found that less strict. A second excused a halt if an authority's status named a cut beyond every signer's log. An independent

@@ -46,6 +46,8 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
     let is_beyond_f = 3 * rolled_back_count >= u64::from(plan.count_authorities());
     statistics.add_count("runs_beyond_f_rollbacks", is_beyond_f.into());
     Report {
+        needs_mirror: checker.needs_mirror(),
+        has_journaled_lost_cut: checker.has_journaled_lost_cut(),
         data_loss: checker.get_data_loss(),
         violation: checker.conclude_run(result.err()),
         end_time: scheduler.now,

@@ -85,6 +85,10 @@ pub struct Report {
     /// What the faults had destroyed before `unfence`, in a plan that allows such losses. It does not
     /// depend on what the nodes do afterwards.
     pub data_loss: Option<DataLoss>,
+    /// Whether, in such a plan, the last loss left a checkpoint that only mirrors store.
+    pub needs_mirror: bool,
+    /// Whether, in such a plan, a consensus journal named a destroyed cut at the last `unfence`.
+    pub has_journaled_lost_cut: bool,
     /// The virtual time at which the run ended.
     pub end_time: Duration,
     /// A hash of the time of every event and of the certified history, to compare replays.

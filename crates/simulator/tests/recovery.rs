@@ -195,7 +195,7 @@ fn assert_ledger_resumes(add_faults: impl Fn(&mut Plan, u64)) {
 
 /// Runs of faults that can destroy every copy of a checkpoint. The simulator decides from the disks
 /// whether they have, before `unfence`. If not, an ordinary test requires the ledger to resume with
-/// nothing lost. Every other run belongs to an expected failure.
+/// nothing lost. Every other run belongs to an expected failure, or to a test that requires a halt.
 struct LossScenario {
     /// Takes the index of the run, and the milliseconds by which to move its faults.
     run: fn(u64, i64) -> Report,
@@ -252,6 +252,25 @@ impl LossScenario {
         excluded
     }
 
+    /// Continues beyond `run_count`. Panics at a violation that no destroyed data explains.
+    fn iter_later_reports(&self) -> impl Iterator<Item = (u64, Report)> {
+        (self.run_count..400).map(|index| {
+            let report = (self.run)(index, 0);
+            if let Some(violation) = &report.violation {
+                let is_explained = match violation.property {
+                    Property::Liveness => {
+                        report.data_loss == Some(DataLoss::KnownCut)
+                            || report.has_journaled_lost_cut
+                    }
+                    Property::UnstoredCheckpoint => report.data_loss.is_some(),
+                    _ => false,
+                };
+                assert!(is_explained, "run {index}: {violation}");
+            }
+            (index, report)
+        })
+    }
+
     /// Returns the runs with one of `losses`. If none of them violates `property`, adds the first later
     /// run that does, so that an expected failure does not depend on timing.
     fn select_reports(&self, losses: &[DataLoss], property: Property) -> Vec<(u64, Report)> {
@@ -263,17 +282,7 @@ impl LossScenario {
             report.violation.as_ref().is_some_and(|violation| violation.property == property)
         };
         if !selected.iter().any(is_violation) {
-            let further = (self.run_count..400).map(|index| (index, (self.run)(index, 0)));
-            let further = further.inspect(|(index, report)| {
-                if let Some(violation) = &report.violation {
-                    let is_safe = matches!(
-                        violation.property,
-                        Property::Liveness | Property::UnstoredCheckpoint
-                    );
-                    assert!(is_safe && report.data_loss.is_some(), "run {index}: {violation}");
-                }
-            });
-            selected.extend(further.filter(is_selected).find(is_violation));
+            selected.extend(self.iter_later_reports().filter(is_selected).find(is_violation));
         }
         selected
     }
@@ -295,17 +304,15 @@ impl LossScenario {
         assert!(violations.is_empty(), "a destroyed checkpoint was replaced: {violations:?}");
     }
 
-    /// Panics with "the ledger halted at a destroyed cut" only if each such halt broke no promise, and
-    /// passes `check_halt`.
-    fn assert_ledger_passes_destroyed_cuts(&self, check_halt: impl Fn(u64, &str)) {
-        let mut halted = self.select_reports(&[DataLoss::KnownCut], Property::Liveness);
-        halted.retain(|(_, report)| report.violation.is_some());
-        for (index, report) in &halted {
-            assert_halted(*index, report.violation.clone());
-            check_halt(*index, &report.violation.as_ref().unwrap().detail);
+    /// Requires a halt that breaks no promise and passes `check_halt` wherever a disk still names a
+    /// destroyed cut. Resuming would sign another checkpoint at its number.
+    fn assert_ledger_halts_at_known_cuts(&self, check_halt: impl Fn(u64, &str)) {
+        let reports = self.select_reports(&[DataLoss::KnownCut], Property::Liveness);
+        assert!(!reports.is_empty(), "no run destroyed a known cut");
+        for (index, report) in reports {
+            assert_halted(index, report.violation.clone());
+            check_halt(index, &report.violation.unwrap().detail);
         }
-        let indexes = Vec::from_iter(halted.iter().map(|(index, _)| index));
-        assert!(indexes.is_empty(), "the ledger halted at a destroyed cut in {indexes:?}");
     }
 }
 
@@ -433,10 +440,14 @@ static WIPE_OF_QUORUM: LossScenario = LossScenario::new(2 * SEED_COUNT, |index, 
     })
 });
 
-/// The cut links can hold back a quorum's signatures until their disks are wiped.
+/// On seed 1, the cut links hold back a quorum's signatures until their disks are wiped.
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
-    WIPE_OF_QUORUM.assert_no_loss_outside_signature_window(2);
+    let excluded = WIPE_OF_QUORUM.assert_no_loss_outside_signature_window(2);
+    assert!(
+        excluded.iter().all(|index| index / 2 == 1),
+        "the faults destroyed data in {excluded:?}"
+    );
 }
 
 /// An expected failure: see journal/bug-unfence-replaces-receipt.md.
@@ -573,11 +584,13 @@ fn checkpoint_that_only_wiped_authorities_signed_survives() {
 #[test]
 #[should_panic(expected = "the ledger halted with an intact journal")]
 fn ledger_resumes_although_an_intact_journal_names_a_cut_that_no_log_holds() {
-    for (seed, report) in WIPE_UNDER_LOAD.select_reports(UNPROVEN_LOSSES, Property::Liveness) {
-        if report.violation.as_ref().is_some_and(|found| found.property == Property::Liveness) {
-            assert_halted(seed, report.violation.clone());
-            panic!("the ledger halted with an intact journal: seed {seed}, {:?}", report.violation);
-        }
+    let halt = WIPE_UNDER_LOAD.iter_later_reports().find(|(_, report)| {
+        report.data_loss != Some(DataLoss::KnownCut)
+            && report.violation.as_ref().is_some_and(|found| found.property == Property::Liveness)
+    });
+    if let Some((seed, report)) = halt {
+        assert_halted(seed, report.violation.clone());
+        panic!("the ledger halted with an intact journal: seed {seed}, {:?}", report.violation);
     }
 }
 
@@ -608,6 +621,11 @@ fn unfencing_with_or_without_an_import_replaces_no_stored_checkpoint() {
     let mut seeds = Vec::from_iter(excluded.iter().map(|index| index / 2));
     seeds.dedup();
     assert!(seeds.len() < SEED_COUNT as usize / 2, "the faults destroyed data on seeds {seeds:?}");
+    let is_saved_by_mirror = |&(index, report): &(u64, &Report)| {
+        index % 2 == 0 && report.needs_mirror && !seeds.contains(&(index / 2))
+    };
+    let saved_count = WIPE_BESIDE_PARTITION.iter_reports().filter(is_saved_by_mirror).count();
+    assert!(saved_count > SEED_COUNT as usize / 2, "the mirror saved {saved_count} seeds");
 }
 
 /// An expected failure: see journal/bug-unfence-replaces-receipt.md.
@@ -617,11 +635,9 @@ fn checkpoint_that_only_wiped_authorities_held_survives() {
     WIPE_BESIDE_PARTITION.assert_destroyed_checkpoints_are_kept();
 }
 
-/// An expected failure: see journal/bug-no-way-on-after-lost-updates.md.
 #[test]
-#[should_panic(expected = "the ledger halted at a destroyed cut")]
-fn ledger_resumes_although_a_mirror_has_a_certificate_without_its_updates() {
-    WIPE_BESIDE_PARTITION.assert_ledger_passes_destroyed_cuts(|index, detail| {
+fn ledger_halts_at_a_certificate_whose_updates_no_disk_holds() {
+    WIPE_BESIDE_PARTITION.assert_ledger_halts_at_known_cuts(|index, detail| {
         // `unfence` refuses an authority that has fetched that certificate, which then stays fenced.
         let fenced_count = detail.matches("Fenced, Some(AwaitingNonce)").count();
         let expected_count = if index % 2 == 1 { 4 } else { 4 - fenced_count };
@@ -742,11 +758,9 @@ fn ledger_resumes_after_removing_the_journals_whose_cuts_are_lost() {
         .assert_surviving_data_is_kept(SEED_COUNT as usize / 4, &[DataLoss::KnownCut]);
 }
 
-/// An expected failure: see journal/bug-no-way-on-after-lost-updates.md.
 #[test]
-#[should_panic(expected = "the ledger halted at a destroyed cut")]
-fn ledger_resumes_although_signing_states_name_a_cut_that_no_log_holds() {
-    REMOVAL_OF_JOURNALS.assert_ledger_passes_destroyed_cuts(|seed, detail| {
+fn ledger_halts_while_signing_states_name_a_cut_that_no_log_holds() {
+    REMOVAL_OF_JOURNALS.assert_ledger_halts_at_known_cuts(|seed, detail| {
         assert!(detail.contains("Starting, Some(CatchingUp)"), "seed {seed}: {detail}");
     });
 }

@@ -20,6 +20,8 @@ pub(super) struct LogContents {
     pub finalized_cuts: BTreeSet<CutDigest>,
     /// The cuts that a signing state names as signed or finalized.
     pub binding_cuts: BTreeSet<CutDigest>,
+    /// The records of the consensus journals, in the engine's own encoding.
+    journal_bytes: Vec<u8>,
 }
 
 impl LogContents {
@@ -43,6 +45,7 @@ impl LogContents {
                     }
                 }
             }
+            contents.journal_bytes.extend(read_log(&directory, "consensus").concat());
             let directory = directory.with_format_version(SIGNING_FORMAT_VERSION);
             if let Some(payload) = read_log(&directory, "signing").pop() {
                 let (state, ..): (SigningState, AuthorityIndex, FileIdentity, Vec<AuthorityIndex>) =
@@ -56,6 +59,10 @@ impl LogContents {
         contents.cuts.retain(has_bodies);
         contents.cuts.sort_by_key(|cut| cut.number);
         contents
+    }
+
+    pub fn is_in_journal(&self, cut: &CutDigest) -> bool {
+        self.journal_bytes.array_windows().any(|bytes| *bytes == cut.0)
     }
 
     /// Returns the `stored` cuts, and each logged one whose ancestors reach those.

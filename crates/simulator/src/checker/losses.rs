@@ -23,6 +23,8 @@ pub(super) struct Losses {
     /// The first of those that no disk could rebuild and prove, until it is replaced.
     first_lost: Option<CheckpointNumber>,
     data_loss: Option<DataLoss>,
+    needs_mirror: bool,
+    has_journaled_lost_cut: bool,
 }
 
 impl Checker {
@@ -30,11 +32,22 @@ impl Checker {
         self.losses.data_loss
     }
 
+    pub fn needs_mirror(&self) -> bool {
+        self.losses.needs_mirror
+    }
+
+    pub fn has_journaled_lost_cut(&self) -> bool {
+        self.losses.has_journaled_lost_cut
+    }
+
     pub fn observe_disks_before_loss(&mut self, hosts: &[Host]) {
         self.losses.buildable_cuts = self.inspect_disks(hosts).1;
     }
 
     pub fn observe_disks_after_loss(&mut self, hosts: &[Host]) {
+        let newest = self.find_max_stored_through();
+        let mut authorities = self.hosts.iter().flatten().filter(|host| host.node.is_authority());
+        self.losses.needs_mirror = authorities.all(|host| host.max_stored_through < newest);
         let (_, buildable) = self.inspect_disks(hosts);
         let earlier = std::mem::take(&mut self.losses.buildable_cuts).into_keys();
         self.losses.destroyed_cuts.extend(earlier.filter(|cut| !buildable.contains_key(cut)));
@@ -53,6 +66,8 @@ impl Checker {
             .fold(self.find_max_buildable().max(certified), Ord::max);
 
         let losses = &mut self.losses;
+        losses.has_journaled_lost_cut = (losses.destroyed_cuts.iter())
+            .any(|cut| !buildable.contains_key(cut) && logs.is_in_journal(cut));
         losses.signed_before_unfence = losses.signed_numbers.last().copied().unwrap_or_default();
         if kept < losses.signed_before_unfence {
             losses.first_lost.get_or_insert(kept.next());
