@@ -8,6 +8,8 @@ use quorumsync_simulator::{HerdHost, Interceptor, InterceptorContext, Role, run_
 
 /// Late enough to show congestion, and too early for the child to count as lagging.
 const CHILD_ACK_DELAY: Duration = Duration::from_millis(70);
+/// Longer than a burst.
+const REPLY_ACK_DELAY: Duration = Duration::from_secs(2);
 /// The lag of a mirror that is near the head.
 const MAX_LIVE_LAG: Duration = Duration::from_secs(2);
 
@@ -32,8 +34,9 @@ fn create_case(authority_count: u16, herd_size: u32, live_mbit_s: f64) -> Overlo
 }
 
 /// f authorities are down. Each returning mirror advertises everything and withholds it, so the others
-/// see only faulty mirrors. From their return on, feed children acknowledge late.
-fn assert_catch_up_within_bound(case: OverloadCase) {
+/// see only faulty mirrors. From their return on, feed children acknowledge late. The first `late_count` of
+/// the herd acknowledge their replies late instead of withholding, and need not catch up.
+fn assert_catch_up_within_bound(case: OverloadCase, late_count: usize) {
     let mut plan = case.create_plan();
     plan.time_limit = 4 * (plan.outage + Duration::from_secs(4));
     plan.network.zone_bytes_per_second *= u64::from(case.affected_count);
@@ -46,14 +49,16 @@ fn assert_catch_up_within_bound(case: OverloadCase) {
     }
     mirrors.iter_mut().for_each(|host| host.plan.role = Role::Byzantine);
 
-    let [child_switch, herd_switch] = [(); 2].map(|()| FaultSwitch::default());
+    let [child_switch, herd_switch, late_switch] = [(); 3].map(|()| FaultSwitch::default());
     child_switch.set_fault(Some(Fault::DelayAcks(Duration::ZERO)));
     herd_switch.set_fault(Some(Fault::AdvertiseAndWithhold));
+    late_switch.set_fault(Some(Fault::DelayAcks(REPLY_ACK_DELAY)));
+    let first_timely_host = usize::from(case.authority_count) + late_count;
     let is_returning = |host: &HerdHost| host.returns_at.is_some();
     let create_interceptor = |context: InterceptorContext| -> Box<dyn Interceptor> {
         let switch = if is_returning(&plan.hosts[context.host]) {
             child_switch.set_fault(Some(Fault::DelayAcks(CHILD_ACK_DELAY)));
-            &herd_switch
+            if context.host < first_timely_host { &late_switch } else { &herd_switch }
         } else {
             &child_switch
         };
@@ -61,7 +66,8 @@ fn assert_catch_up_within_bound(case: OverloadCase) {
     };
     let reports = run_herd_simulation(&plan, &create_interceptor);
 
-    let herd = plan.hosts.iter().zip(&reports).filter(|(host, _)| is_returning(host));
+    let hosts = plan.hosts.iter().zip(&reports).skip(first_timely_host);
+    let herd = hosts.filter(|(host, _)| is_returning(host));
     let times = Vec::from_iter(herd.clone().filter_map(|(_, report)| {
         report.lags.iter().find(|&&(_, lag)| lag <= MAX_LIVE_LAG).map(|&(time, _)| time)
     }));
@@ -69,7 +75,7 @@ fn assert_catch_up_within_bound(case: OverloadCase) {
     println!("slowest catch-up {:?}; largest lag at the end {max_lag:?}", times.iter().max());
     assert_eq!(
         times.len(),
-        case.affected_count as usize,
+        case.affected_count as usize - late_count,
         "mirrors that caught up within {:?}; the largest lag is {max_lag:?}",
         plan.time_limit
     );
@@ -77,11 +83,17 @@ fn assert_catch_up_within_bound(case: OverloadCase) {
 
 #[test]
 fn unaided_herd_catches_up_although_feed_children_report_delay() {
-    assert_catch_up_within_bound(create_case(4, 16, 8.0));
+    assert_catch_up_within_bound(create_case(4, 16, 8.0), 0);
+}
+
+#[test]
+#[should_panic(expected = "mirrors that caught up")]
+fn unaided_herd_catches_up_although_most_requesters_acknowledge_late() {
+    assert_catch_up_within_bound(create_case(4, 16, 8.0), 12);
 }
 
 #[test]
 #[ignore = "takes over 20 minutes"]
 fn unaided_herd_of_300_mirrors_catches_up() {
-    assert_catch_up_within_bound(create_case(40, 300, 8.0));
+    assert_catch_up_within_bound(create_case(40, 300, 8.0), 0);
 }
