@@ -27,3 +27,8 @@ stall. A new round keeps the verified parts of the same snapshot. A former sourc
 `snapshot_download_survives_a_reset_although_its_source_has_a_newer_snapshot`.
 
 **Cost.** The parts stay in memory between two rounds.
+
+**What remains.** After the reset, the tester's script allows the bytes of one whole snapshot, 4 MB. Five runs took 3.3 to 4.6 MB. In the three that were traced,
+no verified part was lost. The 12 or fewer missing parts and the idle traffic explain up to 3.4 MB, and duplicates the rest. The connections end within 10 ms of each other,
+so a lost part is first requested from a source whose end is not yet known. That request is cancelled, but the transport sends it on the next connection.
+A wait before each repeated request would avoid that, but would delay every failover.
