@@ -14,6 +14,10 @@ the feed, which made trees deeper than real ones. The links also omitted the 34 
 |---|---|
 | `herd_recovers_although_paths_between_zones_are_long_and_lossy` | [A herd that does not gain never took the feed](bug-herd-behind-lossy-paths.md). |
 | `no_read_times_out_after_feed_parents_lose_power` | [A late feed paused the downloads that reads waited for](bug-late-feed-pauses-live-downloads.md). |
-| `all_mirrors_catch_up_from_few_authorities` | No bug: 22.4 s against a limit of 22.2 s. Seeds 1 to 4 took 21.5 to 22.6 s before, and 21.3 to 23.4 s afterwards. That limit was not the target, which is now an expected failure. |
+| `all_mirrors_catch_up_from_few_authorities` | No bug: 22.4 s against a limit of 22.2 s. Seeds 1 to 4 took 21.5 to 22.6 s before, and 21.3 to 23.4 s afterwards. Other fixes brought seed 1 to 21.2 s. The stated target is now an expected failure beside that limit. |
 
 Sweep seed 4 failed once when only the 34 bytes were added. It recovers with the whole change.
+
+`burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu` flips with small changes because its limit of 5% duplicates is below what the retry budget allows. The budget's burst
+is a second of the ledger, or about 4% of that run, and 3% of the useful bytes follow. Nearly all duplicates fall in the five seconds in which the first relays reach their CPU limit
+and their children hedge or leave. Runs gave 3.0 to 5.1%. Not hedging checkpoints of over 1.5 times the mean size gave 2.5 and 2.9%, against 3.2 and 3.0%, and was not kept.

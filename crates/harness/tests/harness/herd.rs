@@ -97,6 +97,7 @@ static FEW_AUTHORITIES: LazyLock<HerdFigures> = LazyLock::new(|| {
 #[test]
 fn all_mirrors_catch_up_from_few_authorities() {
     assert_recovery(&FEW_AUTHORITIES);
+    assert!(FEW_AUTHORITIES.meets_time_target(1.65, 2.0), "{:?}", *FEW_AUTHORITIES);
 }
 
 /// The floor omits the manifests, which add a tenth here.
