@@ -336,3 +336,8 @@ fn sweep_seed_229_ends_with_every_mirror_current() {
 fn sweep_seed_283_ends_with_every_mirror_current() {
     assert_recovery(&OverloadCase::generate(283).simulate());
 }
+
+#[test]
+fn herd_trades_chunks_when_the_survivors_have_little_uplink_to_spare() {
+    assert_recovery(&OverloadCase::generate(1080).simulate());
+}

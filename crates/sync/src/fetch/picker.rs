@@ -69,6 +69,8 @@ pub(super) struct Picker {
     next_import_at: Duration,
     /// Whether the last round ended at the link's limit while further sources had work.
     pub is_link_limited: bool,
+    /// Whether this catch-up has had a deficit, which shows that seeds are scarce however many there are.
+    had_deficit: bool,
     pub limit: Option<DownloadLimit>,
     /// The greatest pipeline depth that the link has had in either direction. It decays slowly.
     peak_depth: Meter,
@@ -93,6 +95,7 @@ impl Picker {
             importers: [Importers::ALONE; Class::COUNT],
             next_import_at: Duration::ZERO,
             is_link_limited: false,
+            had_deficit: false,
             limit: None,
             peak_depth: Meter::new(TUNING.long_period),
         }
@@ -114,6 +117,8 @@ impl Picker {
         missing: &mut MissingChunks,
     ) -> Option<Duration> {
         let (now, has_capacity) = (state.now(), requests.has_link_capacity());
+        self.had_deficit = state.progress.mode == Mode::CatchingUp
+            && (self.had_deficit || state.progress.has_deficit());
         if missing.unrequested().is_empty() || !has_capacity && !state.progress.has_deficit() {
             return None;
         }
@@ -180,7 +185,7 @@ impl Picker {
         let mut imports = round.missing.unrequested().clone();
         let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Authority];
         for &[cheaper, class] in classes[..=last_class as usize].array_windows() {
-            let importers = round.find_importers(class);
+            let importers = round.find_importers(class, self.had_deficit);
             self.importers[class as usize] = importers;
             for (peer, _) in round.sources.iter().filter(|source| source.1 == cheaper) {
                 if is_counted(round.requests.get_source(peer.id, Lane::Bulk)) {
@@ -343,7 +348,7 @@ impl Round<'_> {
         holders.map(estimate).min()
     }
 
-    fn find_importers(&self, class: Class) -> Importers {
+    fn find_importers(&self, class: Class, had_deficit: bool) -> Importers {
         let progress = &self.state.progress;
         let newest = self.missing.get_newest().map(get_checkpoint).unwrap_or_default();
         let is_importer = |peer: &Peer| {
@@ -369,7 +374,8 @@ impl Round<'_> {
                 *other == Class::Seed && is_recent(peer.stored_through, progress.target)
             })
             .count();
-        let is_scarce = class != Class::Seed || importers.count > 2 * seed_count as u64;
+        let is_scarce =
+            class != Class::Seed || had_deficit || importers.count > 2 * seed_count as u64;
         if is_scarce { importers } else { Importers::ALONE }
     }
 
