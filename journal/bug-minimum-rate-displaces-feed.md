@@ -6,6 +6,8 @@
 carries. While mirrors ask, each root therefore suspends its feed for about a quarter of the checkpoints. Its chain fetches those, partly from authorities, which sustains the demand.
 The links could carry the ledger itself, so this calculation does not excuse the seed.
 
+Seed 1186 is of this kind too. Its links carry 1.39 times the ledger's rate, the roots serve their minimum of 0.5, and their feeds get 0.7 to 0.8.
+
 **Not fixed.** A child that reports delay falsely looks the same, so a lower minimum would [break that guarantee](bug-minimum-rate.md).
 
 | attempt, before audits on thin chains [became rarer](bug-audits-and-manifests-break-thin-chains.md) | mirrors behind at the end |

@@ -341,3 +341,9 @@ fn sweep_seed_283_ends_with_every_mirror_current() {
 fn herd_trades_chunks_when_the_survivors_have_little_uplink_to_spare() {
     assert_recovery(&OverloadCase::generate(1080).simulate());
 }
+
+#[test]
+#[should_panic(expected = "mirrors stay behind")]
+fn sweep_seed_1172_ends_with_every_mirror_current() {
+    assert_recovery(&OverloadCase::generate(1172).simulate());
+}
