@@ -6,7 +6,7 @@
 awaited the feed. That counted as a feed that does not gain, so the mirror left after 4 s although it answered every read. It then fetched five checkpoints from
 the first relays, and took its descendants to the end of another chain, up to 15 deep.
 
-**Fix.** On a narrow link, a feed that is less than about 900 ms late is kept. All mirrors are current after 17 s.
+**Fix.** On a narrow link, a feed that is less than about 900 ms late is kept. With that alone, all mirrors are current after 17 s instead of 65 s.
 
 **What failed.** Moving to a shallower parent without a gap, by subscribing before leaving, left four mirrors behind by itself. Together with the fix it took 12 to 18 s,
 which did not justify a further mechanism.

@@ -328,7 +328,10 @@ fn sweep_seed_323_ends_with_every_mirror_current() {
 
 #[test]
 fn sweep_seed_229_ends_with_every_mirror_current() {
-    assert_recovery(&OverloadCase::generate(229).simulate());
+    let figures = OverloadCase::generate(229).simulate();
+    assert_recovery(&figures);
+    // Mirrors that keep leaving their parents relapse until the end, whatever their last read shows.
+    assert!(figures.time_to_current_max_s.unwrap() < 40.0, "{figures:?}");
 }
 
 #[test]
