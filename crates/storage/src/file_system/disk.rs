@@ -56,12 +56,22 @@ impl fmt::Display for DiskFileSystem {
     }
 }
 
+/// Unlocks explicitly, since a child process that is being spawned shares the descriptor.
+struct DirectoryLock(fs::File);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing the last descriptor unlocks too.
+        let _ = self.0.unlock();
+    }
+}
+
 impl FileSystem for DiskFileSystem {
     /// Locks the directory itself: a lock file could be deleted while it is held.
     fn try_lock(&self) -> io::Result<Option<LockGuard>> {
         let directory = fs::File::open(&self.root)?;
         match directory.try_lock() {
-            Ok(()) => Ok(Some(Box::new(directory))),
+            Ok(()) => Ok(Some(Box::new(DirectoryLock(directory)))),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
