@@ -1,0 +1,19 @@
+# Scenarios that failed in some runs
+
+**Found by** the developers (models), in runs whose logs are gone.
+
+**`herd/faulty-sources` took 3.37 times as long as with honest sources.** The figure is no download time. A mirror counts as current only after 10 s without a failed read,
+and the next phase kills it 24 s after its start. So one failed read after 14 s makes the metric end in the next phase, 26 s later: (26 + 11) / 11 is 3.36.
+The simulator showed such a read with dripping sources, in 5 of 24 seeds and once as late as that. The mirror had caught up, and then hedged a withheld window only after 1.9 s.
+That is [fixed](bug-head-window-waits-for-budget.md). The scenario itself has not run since.
+
+**`overload/pause-all` recorded an incident against an honest peer.** See [bug-honest-sketch-draws-incident.md](bug-honest-sketch-draws-incident.md).
+
+**`false_receipt` and `combined` of `make attacks` missed their limit at 40 authorities.** Their scenarios now passed, once each, in a release build on eight cores of which
+one was busy. They also passed with 16 authorities at a load average of over 70. At 40, the honest nodes' mean CPU time comes to about six cores for the cluster, and
+`combined` ran its load 0.9 s late. So the likely cause is a lack of CPU, together with the [client's choice of authorities](bug-slow-failure-escapes-suspicion.md). Neither is proven,
+and `make attacks` uses a slower build.
+
+**`commitment-replay` missed its 5%.** That is 0.5 s, and [runs without an attack differ by as much](rate-limits.md). No other cause was found, and it was not run again.
+
+**`reconciliation-blowup`** has run only on a busy machine since its attack changed. Its four missed time limits are not traced.
