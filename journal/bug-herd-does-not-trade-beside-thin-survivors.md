@@ -12,3 +12,4 @@ its peers. But these survivors spent most of their uplinks on their feeds. The a
 **Test.** `herd_trades_chunks_when_the_survivors_have_little_uplink_to_spare`.
 
 **Cost.** Such a mirror may wait for other importers of a survivor's chunks. Simulated herds in the tests changed by at most 0.5 s.
+The documented counts of 400 sweep seeds precede this fix. Of 281 that ran again, 87 instead of 86 missed a target, and none left a mirror behind.

@@ -16,8 +16,8 @@ seed 4. Sampling f + 1 authorities on every authority hid the delay of the root'
 **Other seeds.** 140 and 186 had [other](bug-overestimated-uplink.md) [causes](bug-slow-distant-feed-parent.md). In seed 182 a connection between zones carries
 1,448 x 1.22 / (1 s x sqrt(0.01)) = 18 kB/s of a ledger of 1 MB/s. That does not excuse it, since each zone has an authority.
 
-**Tests.** `fixed_seeds_of_the_sweep_end_with_every_mirror_current_and_no_penalty`, `audits_between_sketches_are_no_flood`, and the expected failure
-`every_seed_of_the_sweep_ends_with_every_mirror_current`. The ignored tests are expected failures with their old limits.
+**Tests.** `fixed_seeds_of_the_sweep_end_with_every_mirror_current_and_no_penalty`, `audits_between_sketches_are_no_flood`, and the tests
+of single seeds. The ignored tests are expected failures with their old limits.
 
 **Cost.** A faulty child can hold a relay with a thin uplink at its minimum rate. Lowering that rate was [undone](bug-minimum-rate.md).
 
