@@ -419,8 +419,10 @@ fn reconnecting_mirror_causes_few_challenges() {
 #[test]
 #[should_panic(expected = "the image reported that it is ready")]
 fn memory_image_is_not_ready_before_its_connections_fail() {
-    let (image, mut successor) = (create_ready_node(), create_ready_node());
-    successor.store_checkpoint(&[]);
+    let mut image = create_ready_node();
+    // No old connection answers the challenge that this causes.
+    connect_mirror(&mut image);
+    image.advance_ms(3_000);
     assert!(!image.machine.is_ready(), "the image reported that it is ready");
 }
 
