@@ -84,3 +84,11 @@ the quorum returned: the two others had signed one more checkpoint. A target now
 
 An image that hears of no later checkpoint has the inputs of a partitioned mirror, which must keep answering those reads. Dropping the watermark after a pause (not built) would
 refuse them after every ordinary pause, and miss an image whose clocks stopped. `partitioned_memory_image_of_a_mirror_*` is the expected failure.
+
+A further tester (a model) broke that repair in both directions. Each loss of a connection raised the height from before the outage, so an image that was
+partitioned while it caught up reported its old watermark again. The first height now stays: `memory_image_of_a_mirror_has_no_watermark_after_a_second_*` failed before.
+And one authority that stops while a mirror lags fixes that height early, so a later partition ends the mirror's `at_least` reads. Taking the height at the
+(f + 1)-th loss (not built) would trust what an image hears before that loss. `lagging_mirror_keeps_its_watermark_in_a_partition_*` is the expected failure.
+
+**Open.** The same tester showed that connections from before an authority is active get no challenge. Images from that phase gave stale `current` answers in 2 of 2
+runs, with their certificate wait lengthened to emulate a stopped boot clock. By reading, a probe can also overtake the event of its connection in the node's queues.

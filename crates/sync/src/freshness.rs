@@ -51,7 +51,8 @@ struct AuthorityReplies {
     /// Replies that the store has not reached, ascending in both probe and height.
     pending: VecDeque<(Probe, CheckpointNumber)>,
     is_connected: bool,
-    /// When a control connection was last closed or replaced, and the newest checkpoint known then.
+    /// When a control connection was last closed or replaced, and the newest checkpoint that was known
+    /// at the first such event since a satisfied probe.
     disconnection: Option<(Duration, CheckpointNumber)>,
 }
 
@@ -146,11 +147,14 @@ impl Freshness {
         now: Duration,
         known_through: CheckpointNumber,
     ) {
+        let fresh_at = self.fresh_at();
         if let Some(index) = peer.as_authority()
             && let Some(responder) = self.responders.get_mut(index.as_usize())
             && std::mem::replace(&mut responder.is_connected, is_open)
         {
-            responder.disconnection = Some((now, known_through));
+            let earlier = responder.disconnection.filter(|&(time, _)| Some(time) > fresh_at);
+            responder.disconnection =
+                Some((now, earlier.map_or(known_through, |(_, height)| height)));
         }
     }
 

@@ -110,3 +110,28 @@ fn mirror_that_is_partitioned_while_it_lags_keeps_its_watermark() {
     assert!(status.stored_through < status.target, "{status:?}");
     assert_eq!(status.watermark, Some(status.stored_through));
 }
+
+#[test]
+fn memory_image_of_a_mirror_has_no_watermark_after_a_second_loss_of_its_connections() {
+    let mut cluster = create_missed_pause(true);
+    for partition_side in [0, 1] {
+        cluster.get_replica(MIRROR).partition_side = partition_side;
+        cluster.reset_connections(MIRROR);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.get_status(MIRROR).watermark, None);
+    }
+}
+
+/// An expected failure: see journal/bug-resumed-memory-images.md.
+#[test]
+#[should_panic(expected = "the mirror dropped its watermark")]
+fn lagging_mirror_keeps_its_watermark_in_a_partition_after_one_authority_has_stopped() {
+    let mut cluster = create_missed_pause(false);
+    cluster.stop_node(authority(0));
+    cluster.run_load(20, 0);
+    cluster.get_replica(MIRROR).partition_side = 1;
+    cluster.run_for(SECOND);
+    cluster.reset_connections(MIRROR);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_status(MIRROR).watermark.is_some(), "the mirror dropped its watermark");
+}
