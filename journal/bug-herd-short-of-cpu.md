@@ -33,7 +33,32 @@ checkpoint in 2 s, and no sampled moment had a current mirror.
 |---|---|---|
 | `ab818bb` | 33 s; 21 s | 1.7 to 1.9 |
 | `c4975ef` | not within 44 s | 0.6 |
-| with this fix | 17 s; about 43 s; not within 45 s; not within 36 s | 0.5 to 1.6 |
+| with this fix | 17 s; not within 45 s (two runs, one of which ended with 36 of 40 mirrors current); not within 36 s | 0.5 to 1.6 |
 
-So the fix helps but does not restore `ab818bb`. The ledger itself slows more, with few failed views, and the profiles of both versions
-are flat and alike.
+So the fix helps but does not restore `ab818bb`.
+
+## Mirrors use more CPU than at `ab818bb`
+
+On an otherwise idle machine both versions recovered, in 12.2 s against 9.3 s (one run each). Afterwards the cluster used 3.4 of its four cores, against 2.85:
+40 current mirrors took 1.65 cores instead of 1.03. What remains decides whether a herd recovers, and `ab818bb` too stayed behind in two later runs.
+
+**Cause, in part.** Every mirror followed all of its 32 mirror peers, and so sent and received 32 pushes of holdings for each checkpoint. `ab818bb` followed about four.
+A lagging mirror also pushed twice as often.
+
+**Fix.** A mirror whose feed has supplied everything for 8 s follows only its parent and four authorities. It follows all again as soon as it lags, lacks a chunk or loses
+its parent. A lagging replica adds the jitter to the interval of its pushes.
+
+**Tests.** `mirror_with_a_working_feed_follows_no_other_mirror_than_its_parent` counted 17,400 pushes without the fix, against its limit of 1,200.
+`mirrors_trade_the_first_checkpoints_that_their_feed_omits` guards the cost: the holdings of other mirrors arrive one round trip after a feed fails.
+
+**Not enough.** With that fix, 16 current mirrors at 0.4 MB/s, side by side on a busy machine (`perf record`, one run each):
+
+| version | CPU samples |
+|---|---|
+| `ab818bb` | 6,073 |
+| with the fix | 9,228 |
+| also without heartbeats and the scrub | 7,518 |
+
+The rest is spread over the feed's markers, TLS records and the sync machine. Rarer heartbeats would break the bound of 10 s on a stall, and a pause of the scrub
+is [another bug](bug-scrub-pause-left-damage.md). In one run of the scenario, beside one of `ab818bb` on the other four cores, all 40 mirrors were current 22 s after the
+return and then relapsed. Both versions missed its limits.

@@ -15,3 +15,6 @@ failure as fatal.
 not fire. The HTTP server now starts at the first failed write, and reports the full disk until the node's routes replace that. The same test covers it.
 
 **Cost.** While it waits the node has no status, and answers 503 there. After such a start, each request passes through one more router.
+
+An independent tester (a model) showed that a start that waits for space keeps its old tokens and certificate after a SIGHUP, until it has started.
+A removed token reads only the constant metrics meanwhile. That is not fixed.
