@@ -14,6 +14,8 @@ Counting receipts instead of first replies would keep the window at one while au
 
 **What failed.** The first version took any reply after 2 s for a queue. A second tester showed that with receipts after 2.3 s it saved only
 14,400 of 20,000 updates. The window now compares a reply with the latency of a single batch.
+A third tester showed that this version saved only 1,600 of 3,000 updates on 1 Mbit/s, where every request is resent before its upload ends.
+Later batches now wait for twice that latency, and at most 8 s, before their first resend: `requests_that_each_take_longer_than_a_resend_are_not_all_resent`.
 
 **Tests.** `resends_of_a_large_submission_do_not_fill_a_slow_uplink` times out without the fix, and
 `slow_commits_do_not_serialize_a_large_submission` with its first version.

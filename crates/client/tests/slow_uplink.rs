@@ -85,3 +85,12 @@ async fn slow_commits_do_not_serialize_a_large_submission() {
         RetryPolicy { resend_after: Duration::from_millis(500), timeout: Duration::from_secs(20) };
     submit_updates(policy, Duration::ZERO, Duration::from_millis(1100)).await;
 }
+
+#[tokio::test]
+async fn requests_that_each_take_longer_than_a_resend_are_not_all_resent() {
+    let policy =
+        RetryPolicy { resend_after: Duration::from_millis(150), timeout: Duration::from_secs(30) };
+    // One request needs 260 ms.
+    let copy_count = submit_updates(policy, Duration::from_millis(20), Duration::ZERO).await;
+    assert!(copy_count < 2.5, "sent {copy_count} copies");
+}

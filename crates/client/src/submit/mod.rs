@@ -152,9 +152,13 @@ impl Client {
             (Instant::now(), self.await_reply(attempt.authority, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();
-        while let Some(resendable_at) =
+        let first_resend_at = Instant::now() + window.get_resend_delay();
+        while let Some(mut resendable_at) =
             batch.pending.values().map(|update| update.resendable_at).min()
         {
+            if slot.is_some() && !attempts.is_empty() {
+                resendable_at = resendable_at.max(first_resend_at);
+            }
             tokio::select! {
                 Some((sent_at, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;

@@ -50,6 +50,11 @@ impl BatchWindow {
         self.slots.acquire().await.expect("the semaphore is never closed")
     }
 
+    /// Returns for how long a new batch's first request may be in flight without a resend.
+    pub fn get_resend_delay(&self) -> Duration {
+        (2 * self.state.lock().base_latency.unwrap_or_default()).min(8 * self.resend_after)
+    }
+
     /// Frees the `slot` of a batch whose first reply came `latency` after its request, and adjusts the
     /// number of slots.
     pub fn record_reply(&self, slot: SemaphorePermit, latency: Duration, has_receipts: bool) {
