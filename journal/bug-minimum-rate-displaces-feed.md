@@ -20,3 +20,9 @@ Seed 1186 is of this kind too. Its links carry 1.39 times the ledger's rate, the
 | Moving late mirrors to shallower parents | 12 to 32 |
 
 **Test.** The expected failure `sweep_seed_283_ends_with_every_mirror_current`.
+
+## On real processes, with wider links
+
+An independent tester (a model) ran 4 authorities and 24 mirrors on links of 4.2 times the ledger's rate, and tripled the load for 5 s. In 3 of 4 runs the feed tree
+dissolved, and the mirrors were still behind 45 to 60 s later. With three times the authorities' links they recovered in 3.8 s. The cause is not traced: by
+calculation the minimum rate, two feeds and its own stream take 4.3 times the ledger's rate from each authority. No fix has been tried, and no test shows it.
