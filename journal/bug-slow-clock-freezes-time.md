@@ -27,6 +27,28 @@ Since the inputs are the same, **no fix is possible** that also serves a clock t
 A tester (a model) confirmed that cost after an outage of 15 minutes: payments resumed within 3 s of the correction
 (`clock_that_starts_at_the_time_of_a_long_past_shutdown_does_not_hold_time_back`, also an expected failure).
 
+**Why no rule serves the long outage.** Authority X restarts, and its wall clock shows T, just after its last checkpoint. Y and Z send T + D, and W is silent.
+
+| | the outage | the faults | X must sign |
+|---|---|---|---|
+| first case | lasted for D | X booted with the time of its shutdown, and W is stopped | T + D, or no update with a true expiry is saved |
+| second case | was brief | Y's clock is fast by D, Z lies, and W is slow or stopped | T, or time is ahead for good |
+
+X has the same disk, clocks and messages in both, for as long as W is silent. Every cut needs X's vote, so moving the decision from its reading to the rule for cuts changes nothing.
+Any rule thus fails one case for each D, and only the split is a choice. These were rejected by argument:
+
+- A limit that grows while X waits. It ends the first case after about D, and gives the second an irreversible jump of any size.
+- Admitting expiries beyond certified time + `max_ttl_ms`. Every search for a duplicate, and for an update by its ID, relies on that bound.
+- The kernel's flag for an unsynchronized clock. A correct clock has it too after a boot.
+
+On real processes after an outage of 900 s, all three authorities were not ready and reported `certified_time_skewed`, and only X reported `clock_skewed`, both with the offset.
+Payments resumed 1.4 s after X's clock was corrected, 135 s after its start, and in another run 1.4 s after W started. Meanwhile an update whose expiry followed certified time was saved.
+
+**A second adoption had no limit**, as a code review (by a model) found. After the first, the wall clock is behind the adopted time, and so counted as known to be wrong.
+The next reading normally finds that the peers agree, which ends adoptions. But a liar could have a minute adopted in a `Have` for the next leaders, and claim a fast clock's time
+before the following broadcast. `liar_cannot_raise_an_adopted_time_to_that_of_a_fast_clock` then signed a day ahead. An adoption now counts as a confirmation, at no cost.
+A restart within the adopted minutes still lifts the limit, since it has the inputs of a clock that is truly behind certified time.
+
 **Tests.** `authority/tests/authority/clocks.rs`.
 
 **Cost.** One more message in the peer protocol, sent only while a reading differs from the wall clock.

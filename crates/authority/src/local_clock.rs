@@ -109,8 +109,8 @@ impl LocalClock {
     }
 
     /// A process that starts with a slow clock cannot tell for how long the ledger was halted. If that
-    /// holds certified time back, it takes the time of its peers, unless one of them has ever agreed
-    /// with `reading_ms`, or that time is more than `max_offset_ms` ahead of it.
+    /// holds certified time back, it takes the time of its peers once, unless one of them has ever
+    /// agreed with `reading_ms`, or that time is more than `max_offset_ms` ahead of it.
     fn adopt_peer_time(
         &mut self,
         monotonic_ms: i128,
@@ -127,6 +127,8 @@ impl LocalClock {
             .lowest_ms
             .filter(|time_ms| is_due && time_ms.saturating_sub(reading_ms) <= max_offset_ms)?;
         self.certified_origin_ms = Some(i128::from(time_ms) - monotonic_ms);
+        // The wall clock now counts as slow, so a second adoption would have no `max_offset_ms`.
+        self.is_confirmed_by_peer = true;
         Some(time_ms)
     }
 

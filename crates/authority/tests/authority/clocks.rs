@@ -308,3 +308,26 @@ fn updates_are_accepted_once_clocks_that_were_ahead_from_the_start_are_corrected
     let id = node.submit_updates(1, &[update]);
     assert_eq!(node.wait_for_results(id), [Ok(())]);
 }
+
+/// Authority 1 has a clock that is a day ahead, and authority 2 is faulty.
+#[test]
+fn liar_cannot_raise_an_adopted_time_to_that_of_a_fast_clock() {
+    let mut node = Node::new().restart();
+    node.pass_start_check();
+    let fast_ms = node.now.unix_ms + DAY_MS;
+    exchange_readings(&mut node, &[fast_ms; 2], 6000);
+    // The first commitment causes a broadcast, and the second a `Have` for the next leaders alone.
+    let adopted_ms = node.now.unix_ms + 60_000;
+    for liar_ms in [fast_ms, adopted_ms] {
+        receive_reading(&mut node, 2, liar_ms);
+        let batch = node.peers.create_commitment(2, 1);
+        node.receive_from(2, AuthorityMessage::Commitment(batch.clone()));
+        assert!((0..100).any(|_| {
+            node.advance_ms(1);
+            node.has_acknowledged(&batch)
+        }));
+    }
+    assert_near(exchange_readings(&mut node, &[], 0), adopted_ms);
+
+    assert_near(exchange_readings(&mut node, &[fast_ms + 6000; 2], 10_000), adopted_ms + 10_000);
+}
