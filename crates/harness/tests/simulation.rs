@@ -1,6 +1,7 @@
 //! The fixed set of simulator seeds that every change must pass.
 
 use quorumsync_harness::simulate::simulate_plan;
+use quorumsync_harness::sweep::{Overload, OverloadCase};
 use quorumsync_simulator::{Plan, Role};
 use rayon::prelude::*;
 
@@ -20,4 +21,17 @@ fn seeds_with_byzantine_nodes_replay_exactly() {
     for plan in plans.filter(has_adversary).take(4) {
         assert_eq!(simulate_plan(&plan), simulate_plan(&plan), "seed {}", plan.seed);
     }
+}
+
+/// Some overload tests pass by a small margin, so any nondeterminism would fail them at random.
+#[test]
+fn burst_on_mirrors_short_of_cpu_replays_exactly() {
+    let case = OverloadCase {
+        mirror_count: 12,
+        cpu_cores: 0.08,
+        overload: Overload::Burst { stall_s: 2, live_multiple: 2.0 },
+        duration_s: 4,
+        ..OverloadCase::DEFAULT
+    };
+    assert_eq!(case.simulate(), case.simulate());
 }

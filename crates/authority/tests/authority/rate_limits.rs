@@ -176,3 +176,20 @@ fn acknowledgement_is_repeated_after_a_reconnect_or_a_resend() {
     node.receive_commitment(&batch);
     assert!(node.has_acknowledged(&batch));
 }
+
+#[test]
+fn commitment_above_the_cap_that_a_restart_restores_still_expires() {
+    let mut node = Node::new();
+    let batches = [(); 9].map(|()| node.peers.create_commitment(1, STREAM_RATE));
+    batches[..8].iter().for_each(|batch| node.receive_commitment(batch));
+    node.request_verdict(&node.create_cut(&batches[8..]));
+    node.receive_from(2, node.peers.create_pull_reply(2, batches[8].clone()));
+    node.advance_ms(100);
+
+    let mut node = node.restart();
+    node.pass_start_check();
+    assert_eq!(node.get_status().unordered_bytes, 9 * STREAM_RATE * MIN_UPDATE_BYTES as u64);
+    node.now.unix_ms = EXPIRY_MS;
+    node.store_checkpoint(&[]);
+    assert_eq!(node.get_status().unordered_bytes, 0);
+}
