@@ -21,3 +21,8 @@ Sweep seed 4 failed once when only the 34 bytes were added. It recovers with the
 `burst_after_a_stall_adds_no_downloads_on_mirrors_short_of_cpu` flips with small changes because its limit of 5% duplicates is below what the retry budget allows. The budget's burst
 is a second of the ledger, or about 4% of that run, and 3% of the useful bytes follow. Nearly all duplicates fall in the five seconds in which the first relays reach their CPU limit
 and their children hedge or leave. Runs gave 3.0 to 5.1%. Not hedging checkpoints of over 1.5 times the mean size gave 2.5 and 2.9%, against 3.2 and 3.0%, and was not kept.
+
+That test cannot fail at random: three processes gave identical figures, no hash table of the simulator is iterated, and `burst_on_mirrors_short_of_cpu_replays_exactly` now checks it.
+With seeds 1 to 8 its two cases had at most 3.4% duplicates. One of those 16 runs missed the time target although no mirror was ever behind. So a change of the code can still flip it, because reads draw from the same generator as the network,
+and a mirror counts as current only at its next read. By calculation, one of its 40 mirrors gets no read for the 3 s of the allowance in about one run of ten. More reads would leave the
+product more of that allowance, and a generator of their own would change the run of every seed, so the test is unchanged.

@@ -17,3 +17,18 @@ and `make attacks` uses a slower build.
 **`commitment-replay` missed its 5%.** That is 0.5 s, and [runs without an attack differ by as much](rate-limits.md). No other cause was found, and it was not run again.
 
 **`reconciliation-blowup`** has run only on a busy machine since its attack changed. Its four missed time limits are not traced.
+
+## Reruns on a busy machine
+
+Three scenarios then ran once each in a release build, on two cores of a machine with a load average of 30 to 85. Each cluster got about one core, so their times mean nothing, and each missed limits.
+No answer was wrong, and no honest peer drew an incident. In `pause-all` the mirrors were behind even before the pause, downloaded half of their bytes twice, and had not recovered at the end.
+`commitment-replay` saved every update, and memory was flat. `reconciliation-blowup` got a third of its load saved, too little for the largest sketch. `herd/faulty-sources` needs eight cores.
+
+The herd simulator ran cases of the same shapes, without the attackers of `commitment-replay` and `reconciliation-blowup`:
+
+| shape | seeds | result |
+|---|---|---|
+| `pause-all` | 12 | No incident. Every mirror recovers, the slowest after 10.0 to 17.8 s, which misses the target. |
+| `commitment-replay` | 30 | The slowest mirror needs 11.4 to 14.9 s, against 11.6 to 13.9 s at `c4975ef`. Two reads a second add to that spread. |
+| the returning mirror of `reconciliation-blowup` | 6 | 4.2 to 4.5 s, against 4.2 to 4.3 s at `c4975ef` and a limit of 7 s |
+| `herd/faulty-sources` | 12 of each fault | Against honest sources, silent ones cost at most 2%, wrong bytes 8%, and dripping 29%. Two dripping seeds exceed 10%. None fails a read late enough for the factor of 3.37. |
