@@ -47,7 +47,8 @@ Payments resumed 1.4 s after X's clock was corrected, 135 s after its start, and
 **A second adoption had no limit**, as a code review (by a model) found. After the first, the wall clock is behind the adopted time, and so counted as known to be wrong.
 The next reading normally finds that the peers agree, which ends adoptions. But a liar could have a minute adopted in a `Have` for the next leaders, and claim a fast clock's time
 before the following broadcast. `liar_cannot_raise_an_adopted_time_to_that_of_a_fast_clock` then signed a day ahead. An adoption now counts as a confirmation, at no cost.
-A restart within the adopted minutes still lifts the limit, since it has the inputs of a clock that is truly behind certified time.
+A restart within the adopted minutes still lifts the limit, since it has the inputs of a clock that is truly behind certified time
+(`restart_after_an_adopted_time_keeps_the_limit_on_fast_peers`, an expected failure).
 
 **Tests.** `authority/tests/authority/clocks.rs`.
 

@@ -331,3 +331,18 @@ fn liar_cannot_raise_an_adopted_time_to_that_of_a_fast_clock() {
 
     assert_near(exchange_readings(&mut node, &[fast_ms + 6000; 2], 10_000), adopted_ms + 10_000);
 }
+
+/// An expected failure: after the restart, its inputs are those of
+/// [`clock_behind_certified_time_does_not_hold_time_back_after_a_long_halt`].
+#[test]
+#[should_panic(expected = "the reading is off by 86")]
+fn restart_after_an_adopted_time_keeps_the_limit_on_fast_peers() {
+    let mut node = Node::new();
+    // The checkpoint's timestamp is an adopted time, 60 s ahead of the correct wall clock.
+    node.now.unix_ms += 60_000;
+    node.store_checkpoint(&[]);
+    node.now.unix_ms -= 60_000;
+    let mut node = node.restart();
+    let fast_ms = node.now.unix_ms + DAY_MS;
+    assert_near(exchange_readings(&mut node, &[fast_ms; 2], 20_000), node.now.unix_ms + 60_000);
+}
