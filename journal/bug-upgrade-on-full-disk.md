@@ -16,5 +16,7 @@ not fire. The HTTP server now starts at the first failed write, and reports the 
 
 **Cost.** While it waits the node has no status, and answers 503 there. After such a start, each request passes through one more router.
 
-An independent tester (a model) showed that a start that waits for space keeps its old tokens and certificate after a SIGHUP, until it has started.
-A removed token reads only the constant metrics meanwhile. That is not fixed.
+**A regression of that.** An independent tester (a model) showed that the waiting node kept its old tokens and certificate after a SIGHUP, and
+answered `POST /livez` with an empty 405. The reload needed the peer transport, so it began only after the wait, and the waiting routes had no
+handler for other methods. One reloader now runs during the wait and after it. It updates the transport once there is one, which starts with the
+revocations then in force. `a_start_that_waits_for_space_applies_sighup_and_keeps_the_result` and the test above failed before. The fix costs nothing.

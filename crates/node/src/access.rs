@@ -19,7 +19,7 @@ use tokio::{signal::unix::Signal, sync::watch};
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    NodeContext, NodeError, Settings, TlsSettings,
+    NodeError, Settings, TlsSettings,
     files::{access_file, read_json, read_secret, read_text},
 };
 
@@ -62,6 +62,14 @@ impl AccessPolicy {
     pub fn apply_revocations(&self, transport: &Transport) {
         self.revoked_mirrors.iter().for_each(|&mirror| transport.revoke_mirror(mirror));
     }
+
+    fn replace_revocations(&self, previous: &Self, transport: &Transport) {
+        for &mirror in previous.revoked_mirrors.difference(&self.revoked_mirrors) {
+            transport.readmit_mirror(mirror);
+            tracing::warn!("mirror-{mirror} is no longer revoked");
+        }
+        self.apply_revocations(transport);
+    }
 }
 
 pub(crate) fn hash_token(token: &str) -> [u8; 32] {
@@ -69,27 +77,30 @@ pub(crate) fn hash_token(token: &str) -> [u8; 32] {
 }
 
 /// Loads the policy again at each of `signals`. A bad file leaves the previous policy in force.
-pub(crate) async fn reload_policy(
-    mut signals: Signal,
-    context: Arc<NodeContext>,
-    transport: Arc<Transport>,
-    current: watch::Sender<AccessPolicy>,
-) {
-    let mut settings = context.settings.clone();
-    while signals.recv().await.is_some() {
-        let result = load_edited_policy(&current.borrow(), &mut settings, &context.committee);
-        match result {
-            Ok(policy) => {
-                for &mirror in current.borrow().revoked_mirrors.difference(&policy.revoked_mirrors)
-                {
-                    transport.readmit_mirror(mirror);
-                    tracing::warn!("mirror-{mirror} is no longer revoked");
+pub(crate) struct PolicyReloader {
+    pub signals: Signal,
+    /// The settings of the policy in force.
+    pub settings: Settings,
+    pub committee: Arc<Committee>,
+    pub current: watch::Sender<AccessPolicy>,
+}
+
+impl PolicyReloader {
+    /// Cancelling it loses no signal. `transport` is `None` until the node has one.
+    pub async fn handle_signals(&mut self, transport: Option<&Transport>) {
+        let Self { signals, settings, committee, current } = self;
+        while signals.recv().await.is_some() {
+            let result = load_edited_policy(&current.borrow(), settings, committee);
+            match result {
+                Ok(policy) => {
+                    if let Some(transport) = transport {
+                        policy.replace_revocations(&current.borrow(), transport);
+                    }
+                    current.send_replace(policy);
+                    tracing::info!("reloaded tokens, TLS certificate and revocations");
                 }
-                policy.apply_revocations(&transport);
-                current.send_replace(policy);
-                tracing::info!("reloaded tokens, TLS certificate and revocations");
+                Err(error) => tracing::error!("reload failed, and changed nothing: {error}"),
             }
-            Err(error) => tracing::error!("reload failed, and changed nothing: {error}"),
         }
     }
 }

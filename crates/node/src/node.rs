@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::{
     Middleware, NodeContext, NodeError, Settings,
-    access::{AccessPolicy, reload_policy},
+    access::{AccessPolicy, PolicyReloader},
     authority,
     descriptor_budget::DescriptorBudget,
     event_queues::create_event_queues,
@@ -153,8 +153,18 @@ impl Node {
         let report_full_disk = || {
             tasks.spawn(serve_http(http::create_waiting_router(started_router.clone())));
         };
-        let (store_writer, store, evidence) =
-            retry_while_disk_full(open_storage, report_full_disk).await?;
+        let mut reloader = PolicyReloader {
+            signals: reload_signals,
+            settings: settings.clone(),
+            committee: committee.clone(),
+            current: policy_sender,
+        };
+        let (store_writer, store, evidence) = tokio::select! {
+            biased;
+            result = retry_while_disk_full(open_storage, report_full_disk) => result?,
+            // Signals end only with the runtime.
+            () = reloader.handle_signals(None) => return Ok(()),
+        };
 
         let (sync_sender, sync_events) = create_event_queues();
         let (authority_sender, authority_events) = create_event_queues();
@@ -192,8 +202,10 @@ impl Node {
             drop(authority_events);
             (None, pending().right_future())
         };
-        let reload_task =
-            reload_policy(reload_signals, context.clone(), transport.clone(), policy_sender);
+        let reload_task = {
+            let transport = transport.clone();
+            async move { reloader.handle_signals(Some(&transport)).await }
+        };
         let router = middleware.wrap_router(http::create_router(
             context.clone(),
             transport,

@@ -4,12 +4,15 @@ use std::{
     collections::BTreeMap,
     fs,
     net::TcpListener,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use quorumsync_node::Settings;
 use quorumsync_storage::{DataDirectory, DiskFileSystem, Wal};
 use quorumsync_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::Child;
 
 use crate::{
     fixture::{AUTHORITY, TIMEOUT, compile_preload_library, create_node_command, wait_for_status},
@@ -106,19 +109,25 @@ async fn an_address_in_use_or_a_missing_accounts_file_is_refused_without_any_cha
     }
 }
 
-#[tokio::test]
-async fn the_first_start_after_an_upgrade_waits_for_space_on_a_full_disk() {
-    let mut processes = extract_released_data();
+/// Returns an authority whose start waits, and the file whose removal ends the lack of space.
+async fn start_on_full_disk(processes: &mut NodeProcesses) -> (Child, PathBuf) {
     let root = processes.directory.path();
     let trigger_path = root.join("disk-full");
     fs::write(&trigger_path, "").unwrap();
     let log = fs::File::create(processes.layout.get_node_directory(AUTHORITY).join("node.log"));
     let mut command = create_node_command(&processes.layout, AUTHORITY);
     command.env("LD_PRELOAD", compile_preload_library("full_disk", root)).stderr(log.unwrap());
-    let _process = command.env("DISK_FULL_PATH", &trigger_path).spawn().unwrap();
+    let process = command.env("DISK_FULL_PATH", &trigger_path).spawn().unwrap();
     let has_failed =
         async |processes: &NodeProcesses| processes.read_log(AUTHORITY).contains("no space left");
     processes.wait_until("a write fails", has_failed).await;
+    (process, trigger_path)
+}
+
+#[tokio::test]
+async fn the_first_start_after_an_upgrade_waits_for_space_on_a_full_disk() {
+    let mut processes = extract_released_data();
+    let (_process, trigger_path) = start_on_full_disk(&mut processes).await;
     assert!(processes.read_log(AUTHORITY).contains("the start resumes"));
 
     let url = processes.urls[&AUTHORITY].clone();
@@ -133,10 +142,52 @@ async fn the_first_start_after_an_upgrade_waits_for_space_on_a_full_disk() {
     assert_reply("readyz", 503, "disk_full").await;
     assert_reply("metrics", 200, "\nquorumsync_sync_is_disk_full 1").await;
     assert_reply("metrics", 200, "\nquorumsync_problem{kind=\"disk_full\"} 1").await;
+    let reply = reqwest::Client::new().post(url.join("livez").unwrap()).send().await.unwrap();
+    let (status, text) = (reply.status(), reply.text().await.unwrap());
+    assert!(status == 405 && text.contains("method_not_allowed"), "{status}: {text}");
 
     fs::remove_file(trigger_path).unwrap();
     wait_for_status(&url, |_| true).await;
     assert_reply("metrics", 200, "\nquorumsync_sync_is_disk_full 0").await;
     assert_reply("v1/checkpoints/1", 200, "digest").await;
     assert!(!processes.read_log(AUTHORITY).contains(FENCE_MESSAGE));
+}
+
+#[tokio::test]
+async fn a_start_that_waits_for_space_applies_sighup_and_keeps_the_result() {
+    const TOKENS: [&str; 2] = ["first-token-0123456789", "second-token-0123456789"];
+    let mut processes = extract_released_data();
+    let (process, trigger_path) = start_on_full_disk(&mut processes).await;
+    let url = processes.urls[&AUTHORITY].clone();
+    let fetch_status_codes = async |route| {
+        let mut status_codes = Vec::new();
+        for token in TOKENS {
+            let request = reqwest::Client::new().get(url.join(route).unwrap()).bearer_auth(token);
+            status_codes.extend(request.send().await.map(|reply| reply.status().as_u16()));
+        }
+        status_codes
+    };
+    let settings_path = processes.layout.get_settings_path(AUTHORITY);
+    let tokens_path = processes.directory.path().join("tokens");
+    let reload_token = |token: &str| {
+        fs::write(&tokens_path, token).unwrap();
+        fs::set_permissions(&tokens_path, fs::Permissions::from_mode(0o600)).unwrap();
+        kill_process(Pid::from_raw(process.id().unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    };
+    let mut settings = Settings::load(&settings_path).unwrap();
+    settings.http.tokens = Some(tokens_path.clone());
+    fs::write(&settings_path, toml::to_string(&settings).unwrap()).unwrap();
+    reload_token(TOKENS[0]);
+    let is_reloaded = async |_: &_| fetch_status_codes("metrics").await == [200, 401];
+    processes.wait_until("the waiting node requires the token", is_reloaded).await;
+
+    fs::remove_file(trigger_path).unwrap();
+    let is_started = async |_: &_| fetch_status_codes("v1/status").await == [200, 401];
+    processes.wait_until("the started node requires the token", is_started).await;
+    // The reload during the wait has set `http.tokens`, which no later reload may remove.
+    settings.http.tokens = None;
+    fs::write(&settings_path, toml::to_string(&settings).unwrap()).unwrap();
+    reload_token(TOKENS[1]);
+    let is_reloaded = async |_: &_| fetch_status_codes("v1/status").await == [401, 200];
+    processes.wait_until("the started node requires the next token", is_reloaded).await;
 }

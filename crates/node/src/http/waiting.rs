@@ -7,7 +7,9 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use quorumsync_client::api::ErrorCode;
 
-use super::{error::HttpError, metrics::get_waiting_metrics, status::check_liveness};
+use super::{
+    error::HttpError, metrics::get_waiting_metrics, reject_method, status::check_liveness,
+};
 
 /// Reports the full disk until `started_router` is set, and then passes every request to that.
 pub(crate) fn create_waiting_router(started_router: Arc<OnceLock<Router>>) -> Router {
@@ -15,7 +17,8 @@ pub(crate) fn create_waiting_router(started_router: Arc<OnceLock<Router>>) -> Ro
     let waiting_router = Router::new()
         .route("/livez", get(check_liveness))
         .route("/metrics", get(get_waiting_metrics))
-        .fallback(async move || HttpError::new(ErrorCode::Unavailable, message));
+        .fallback(async move || HttpError::new(ErrorCode::Unavailable, message))
+        .method_not_allowed_fallback(reject_method);
     Router::new().fallback(move |request: Request| {
         let router = started_router.get().unwrap_or(&waiting_router).clone();
         TowerToHyperService::new(router).call(request)
