@@ -1,4 +1,10 @@
-use std::sync::Arc;
+use std::{
+    io::{Read, Write},
+    os::unix::{net::UnixStream, process::CommandExt},
+    process::Command,
+    sync::Arc,
+    thread,
+};
 
 use quorumsync_storage::{
     Archive, Corruption, DataDirectory, DiskFileSystem, Fault, MemoryFileSystem, StateFile,
@@ -115,4 +121,28 @@ fn an_archive_opens_on_media_that_refuse_fsync() {
     let genesis = TestLedger::new(1, 4, 1).genesis;
     let archive = Archive::open(file_system, &genesis, || Ok(Vec::new())).unwrap();
     assert_eq!(archive.get_manifests_through(), CheckpointNumber::GENESIS);
+}
+
+#[test]
+#[expect(unsafe_code)]
+fn a_directory_is_unlocked_although_a_forked_child_still_has_its_descriptor() {
+    let root = tempfile::tempdir().unwrap();
+    let file_system = Arc::new(DiskFileSystem::new(&root).unwrap());
+    let directory = DataDirectory::create(file_system.clone(), LEDGER_ID).unwrap();
+    let (mut parent_socket, mut child_socket) = UnixStream::pair().unwrap();
+    let wait_before_exec = move || {
+        child_socket.write_all(&[0])?;
+        child_socket.read_exact(&mut [0])
+    };
+    let mut command = Command::new("true");
+    // SAFETY: the closure only writes to and reads from a socket, which is async-signal-safe.
+    unsafe { command.pre_exec(wait_before_exec) };
+    let spawner = thread::spawn(move || command.status());
+    parent_socket.read_exact(&mut [0]).unwrap();
+
+    drop(directory);
+    let result = DataDirectory::open(file_system, LEDGER_ID).map(drop);
+    parent_socket.write_all(&[0]).unwrap();
+    assert!(spawner.join().unwrap().unwrap().success());
+    result.unwrap();
 }
