@@ -261,12 +261,13 @@ fn a_store_without_space_rebuilds_its_index_while_pruning_advances_through_the_g
         disk.corrupt_file(&path, Corruption::Delete).unwrap();
     }
     // The index is one gap. Only a lack of space moves the base within it by less than a run.
-    let base = open_node(&disk, &history).reader.get_pruned_through();
+    let started_disk = disk.create_backup();
+    let base = open_node(&started_disk, &history).reader.get_pruned_through();
     let get_timestamp = |number| history.get_checkpoint(number).manifest.header.timestamp_ms;
     let retention_ms = get_timestamp(CheckpointNumber(120)) - get_timestamp(base.next()) - 1;
     let shorter_history =
         History { retention_ms: Some(retention_ms), ..generate_pruned_history(6, SHAPE) };
-    let small_disk = disk.create_backup();
+    let small_disk = started_disk.create_backup();
     let mut node = open_node(&small_disk, &shorter_history);
     assert_eq!(node.reader.get_pruned_through(), base);
     small_disk.set_capacity(small_disk.get_used_bytes() + (16 << 10));
