@@ -20,3 +20,9 @@ restart target of 2 s by minutes. No start can avoid that growth and still find 
 file, as `cp` and `rsync --inplace` do, changes only that file's inode. A start that does not examine the file therefore gets the same inputs as one on
 an intact store. Only the constant could fall, with a record of each file's length and change time in place of the sync and the reads; that was not tried.
 `file_operations_of_a_start_do_not_grow_with_the_history` is expected to fail.
+
+That test contradicts `a_sealed_segment_that_is_missing_short_or_padded_with_zeros_is_incomplete`. Suppose that a start opens at most c files of
+a store with more than c segments. Take a segment that it skips, and replace the end of that file with zeros, as an interrupted copy into a preallocated file does.
+Every listing, every length and every byte that the start reads is unchanged, so it reports a watermark over a gap. Checking in the background after
+reporting the watermark is the same defect. Only fewer files would satisfy both: segments that grow with the history, which is another stored format, needs
+a rewrite of all data, and prevents pruning in small steps. The detection of gaps matters more than the time, so the check stays.

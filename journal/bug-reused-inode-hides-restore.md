@@ -16,3 +16,8 @@ On ext4 it requires them, so that a broken request cannot pass for a file system
 **Cost.** One `unsafe` call, because the system-call library has no wrapper for this request.
 
 **What remains.** A file system that reports neither and reuses inode numbers, as an NFS mount may, is like a block-level copy.
+
+**Birth times on Btrfs.** A code review (by a model) asked whether they can change. On Linux 7.3 they did not, in four images of a mounted volume that were taken
+just after an empty file was created, synced or renamed as an anchor is. Kernels without commit 1ef94169db09 (July 2025, "btrfs: populate otime when logging an inode item")
+lose the birth time of an inode that only the fsync log holds. By that commit's description, a power loss before the next transaction commit after an anchor's
+creation would fence the authority. That is safe, and was not reproduced for lack of such a kernel. Ignoring a birth time of zero would let a copy pass, so nothing changed.
