@@ -13,7 +13,5 @@ no client may occupy all.
 `earlier_balances_of_dormant_accounts_are_read_in_steps`.
 
 **Cost.** One thread, and two thread wake-ups per step.
-The whole read still takes time in proportion to accounts times index files, so a large one must
-be split to end within 30 s. A day at full load adds about 6,600 index files, so after weeks even one dormant account can
-need longer (by calculation). A fix needs a second level of the index, over accounts, which was not tried.
-`file_operations_for_an_old_balance_of_a_dormant_account_do_not_grow_with_the_history` is expected to fail.
+The whole read still takes time in proportion to accounts times searched index files, so a large one must
+be split to end within 30 s. Snapshots [bound the number of files](bug-old-balance-searches-all-history.md).

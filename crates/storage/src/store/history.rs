@@ -13,9 +13,13 @@ use quorumsync_types::{
 };
 
 use super::{
-    Balances, StoreReader, UpdateLocation, UpdateLookup, chunk_log::ChunkSlot, index::IndexView,
+    Balances, Shared, StoreReader, UpdateLocation, UpdateLookup, chunk_log::ChunkSlot,
+    index::IndexView, snapshot::SnapshotFile,
 };
-use crate::{StorageError, error::Result};
+use crate::{
+    StorageError,
+    error::{Result, skip_unavailable},
+};
 
 /// An update is verified by hashing its whole chunk, so this bounds the cost of a page.
 const MAX_CHUNKS_PER_PAGE: usize = 32;
@@ -60,8 +64,8 @@ pub struct HistoryPage {
     pub next: Option<UpdateLocation>,
 }
 
-/// A read of earlier balances. An account without later updates costs one lookup in every later
-/// index run, so the read proceeds in steps of bounded cost.
+/// A read of earlier balances. An account without later updates costs one lookup in every index
+/// run up to a later snapshot or the latest state, so the read proceeds in steps of bounded cost.
 pub struct BalanceSearch {
     /// Has the latest balance of each account in `remaining`.
     result: Balances,
@@ -128,7 +132,14 @@ impl StoreReader {
         let BalanceSearch { result, remaining, index, searched_run_count } = &mut search;
         let number = result.header.number;
         let runs = &index.get_runs_from(number.next())[*searched_run_count..];
-        let run_count = MAX_LOOKUPS_PER_STEP.div_ceil(remaining.len().max(1)).min(runs.len());
+        let Shared { snapshots, options, .. } = &*self.shared;
+        let snapshot = runs.first().and_then(|run| {
+            snapshots.find_search_end(run.span.first.max(number.next()), &index.header, *options)
+        });
+        let max_run_count = snapshot.as_ref().map_or(runs.len(), |file| {
+            runs.partition_point(|run| run.span.first <= file.header.number)
+        });
+        let run_count = MAX_LOOKUPS_PER_STEP.div_ceil(remaining.len().max(1)).min(max_run_count);
         let is_last_step = run_count == runs.len();
         let part = IndexView {
             runs: runs[..run_count].into(),
@@ -136,9 +147,14 @@ impl StoreReader {
             ..**index
         };
         let accounts = remaining.keys().copied().collect();
-        for (account, balance) in
-            part.find_earlier_balances(&self.shared.run_files, number, accounts)?
-        {
+        let mut balances = part.find_earlier_balances(&self.shared.run_files, number, accounts)?;
+        if let Some(file) = snapshot.filter(|_| run_count == max_run_count && !is_last_step) {
+            // These accounts have no posting between `number` and the snapshot.
+            let accounts = remaining.keys().filter(|account| !balances.contains_key(account));
+            let accounts = Vec::from_iter(accounts.copied());
+            balances.extend(self.read_snapshot_balances(&file, &accounts)?.unwrap_or_default());
+        }
+        for (account, balance) in balances {
             for result_index in remaining.remove(&account).into_iter().flatten() {
                 result.balances[result_index] = Some(balance);
             }
@@ -150,6 +166,20 @@ impl StoreReader {
         } else {
             ControlFlow::Continue(search)
         })
+    }
+
+    /// Returns `None` unless `file` is intact and has the header of the manifest log.
+    fn read_snapshot_balances(
+        &self,
+        file: &SnapshotFile,
+        accounts: &[AccountId],
+    ) -> Result<Option<BTreeMap<AccountId, u64>>> {
+        if accounts.is_empty()
+            || skip_unavailable(self.read_header(file.header.number))? != Some(file.header)
+        {
+            return Ok(None);
+        }
+        file.read_balances(&self.shared.genesis, accounts)
     }
 
     /// Finds the saved updates with `ids`, reading each chunk once. It fails if an ID is not found

@@ -40,7 +40,7 @@ impl StoreReader {
 
     /// Describes the newest snapshot that is not known to be damaged.
     pub fn read_snapshot_offer(&self) -> Result<Option<SnapshotOffer>> {
-        for file in self.shared.snapshots.list_files(..).iter().rev() {
+        for file in self.shared.snapshots.list_served_files() {
             let checkpoint = self.prove_checkpoint(file.header.number)?;
             if let Some(digests) = file.read_digests(&self.shared.genesis)? {
                 return Ok(Some(SnapshotOffer { checkpoint, digests }));

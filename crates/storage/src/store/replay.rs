@@ -16,7 +16,7 @@ const CHECKPOINT_COST_BYTES: u64 = 32 << 10;
 /// The replay cost that one step of maintenance covers.
 pub(super) const STEP_BYTES: u64 = 32 << 20;
 /// Keeps the number of updates in a run within the 24 bits that its keys reserve.
-const MAX_RUN_BYTES: u64 = 1 << 30;
+pub(super) const MAX_RUN_BYTES: u64 = 1 << 30;
 
 /// Returns the cost, in bytes, of replaying from genesis through `header`.
 pub(super) fn get_replay_cost(header: &CheckpointHeader) -> u64 {

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use quorumsync_storage::{Archive, MemoryFileSystem, file_system::OpenMode};
+use quorumsync_storage::{Archive, Corruption, MemoryFileSystem, file_system::OpenMode};
 use quorumsync_types::{AccountId, CheckpointNumber};
 
 use crate::{
@@ -70,15 +70,17 @@ fn file_operations_of_a_start_do_not_grow_with_the_history() {
     assert!(long_count <= short_count, "a start opens more files: {short_count}, {long_count}");
 }
 
-#[test]
-#[should_panic(expected = "the read opens more files")]
-fn file_operations_for_an_old_balance_of_a_dormant_account_do_not_grow_with_the_history() {
-    let (history, disk) = (generate_idle_history(400, 10), MemoryFileSystem::new(1));
-    let (observe_open, take_open_count) = create_open_counter();
-    let directory = open_observed_directory(&disk, &history, observe_open);
-    let mut node = Node::open_with_run_bytes(&directory, &history, 4 << 15).unwrap();
-    let [short_count, long_count] = [40, 400].map(|last| {
+/// Syncs 200 index runs and then 2,000, and after each restarts and reads a balance of checkpoint 1.
+fn assert_old_balance_has_bounded_cost(edit_files: impl Fn(&MemoryFileSystem)) {
+    let (history, disk) = (generate_idle_history(2_000, 10), MemoryFileSystem::new(1));
+    let open_node = |directory| Node::open_with_run_bytes(&directory, &history, 1 << 15).unwrap();
+    let [short_count, long_count] = [200, 2_000].map(|last| {
+        let mut node = open_node(open_observed_directory(&disk, &history, |_, _| {}));
         node.sync_through(CheckpointNumber(last)).unwrap();
+        drop(node);
+        edit_files(&disk);
+        let (observe_open, take_open_count) = create_open_counter();
+        let node = open_node(open_observed_directory(&disk, &history, observe_open));
         take_open_count();
         let read = node.reader.read_balances_as_of(CheckpointNumber(1), &[AccountId(0)]).unwrap();
         assert_eq!(read.balances, [Some(history.balances[1][0])]);
@@ -88,4 +90,19 @@ fn file_operations_for_an_old_balance_of_a_dormant_account_do_not_grow_with_the_
         long_count <= 2 * short_count,
         "the read opens more files: {short_count}, {long_count}"
     );
+}
+
+#[test]
+fn file_operations_for_an_old_balance_of_a_dormant_account_do_not_grow_with_the_history() {
+    assert_old_balance_has_bounded_cost(|_| {});
+}
+
+/// Earlier releases kept only the newest two snapshots.
+#[test]
+#[should_panic(expected = "the read opens more files")]
+fn old_balance_of_a_dormant_account_has_a_bounded_cost_in_history_of_an_earlier_release() {
+    assert_old_balance_has_bounded_cost(|disk| {
+        let paths = disk.list_files().into_iter().filter(|path| path.ends_with(".snapshot"));
+        paths.rev().skip(2).for_each(|path| disk.corrupt_file(&path, Corruption::Delete).unwrap());
+    });
 }

@@ -14,6 +14,7 @@ mod long_history;
 mod node;
 mod observed;
 mod obsolete_files;
+mod old_balances;
 mod oracle;
 mod pruning;
 mod repairs;

@@ -2,13 +2,16 @@
 //! opened since genesis. The header's state root is the checksum of both columns. A legacy
 //! root is not, so a second envelope then follows with the complete root that this node computed.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
-    CheckpointHeader, Digest, Genesis, PublicKey, SnapshotDigests, SnapshotPart, encoded_len,
-    extend_keys_digest, hash_balance_part,
+    AccountId, CheckpointHeader, Digest, Genesis, PublicKey, SnapshotDigests, SnapshotPart,
+    encoded_len, extend_keys_digest, hash_balance_part,
 };
 
 use crate::{
@@ -28,7 +31,7 @@ pub(crate) struct SnapshotFile {
     location: Mutex<Location>,
     directory: DataDirectory,
     opened_key_count: usize,
-    /// Computed for the first request of a peer, so that peers cannot force repeated hashing.
+    /// Computed for the first request, so that neither peers nor clients can force repeated hashing.
     served_scan: Mutex<Option<SnapshotScan>>,
     is_damaged: AtomicBool,
 }
@@ -235,6 +238,33 @@ impl SnapshotFile {
                 Ok(None)
             }
         }
+    }
+
+    /// Returns the balances of `accounts`, which are sorted and exist at this checkpoint; `None` if
+    /// the file is damaged or has a legacy root.
+    pub(crate) fn read_balances(
+        &self,
+        genesis: &Genesis,
+        mut accounts: &[AccountId],
+    ) -> Result<Option<BTreeMap<AccountId, u64>>> {
+        let [balances_offset, keys_offset, _] = self.get_column_offsets();
+        let get_offset = |account: &AccountId| account.0 as usize * size_of::<u64>();
+        let mut balances = BTreeMap::new();
+        for part in (0..).map(SnapshotPart::Balances) {
+            let Some(range) = part.get_range(keys_offset - balances_offset) else { break };
+            let part_accounts;
+            (part_accounts, accounts) = accounts
+                .split_at(accounts.partition_point(|account| get_offset(account) < range.end));
+            if part_accounts.is_empty() {
+                continue;
+            }
+            let Some(bytes) = self.read_part(genesis, part)? else { return Ok(None) };
+            for account in part_accounts {
+                let bytes = &bytes[get_offset(account) - range.start..][..size_of::<u64>()];
+                balances.insert(*account, bytemuck::pod_read_unaligned(bytes));
+            }
+        }
+        Ok(Some(balances))
     }
 
     /// The guard holds `None` if the file is damaged, or has a legacy root, which proves too little.

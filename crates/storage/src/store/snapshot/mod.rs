@@ -9,7 +9,12 @@ mod downloads;
 mod editor;
 mod file;
 
-use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::RangeBounds,
+    sync::Arc,
+};
 
 pub(super) use editor::{Published, PublishedLock, StoreEditor};
 pub(super) use file::{SnapshotFile, SnapshotScan};
@@ -21,7 +26,7 @@ use self::downloads::Downloads;
 use super::{
     StoreOptions,
     commit_marker::CommitMarker,
-    replay::{Replay, get_replay_cost},
+    replay::{MAX_RUN_BYTES, Replay, get_replay_cost},
 };
 use crate::{
     DataDirectory, StorageError,
@@ -36,6 +41,12 @@ const BASE_EXTENSION: &str = "base";
 const LOG_TO_SNAPSHOT_RATIO: u64 = 8;
 /// Pruning ends at a snapshot, so this many are kept per retention period.
 pub(super) const SNAPSHOTS_PER_RETENTION: u64 = 8;
+/// The least number of index runs per history interval. Each interval keeps one snapshot.
+const RUNS_PER_HISTORY_INTERVAL: u64 = 64;
+/// The least log bytes of a history interval per snapshot byte.
+const HISTORY_INTERVAL_TO_SNAPSHOT_RATIO: u64 = 256;
+/// The first request for a snapshot hashes all of it, so peers may ask only for the newest ones.
+const MAX_SERVED_SNAPSHOTS: usize = 12;
 
 type BalanceLoader = Box<dyn Fn() -> io::Result<Vec<u64>> + Send + Sync>;
 
@@ -126,14 +137,32 @@ impl Snapshots {
         self.files.lock().range(numbers).map(|(_, file)| file.clone()).collect()
     }
 
-    /// Returns `None` unless the snapshot at `number` is held or retained, and `part` is intact.
+    /// Lists the snapshots that peers may download, newest first.
+    pub(super) fn list_served_files(&self) -> Vec<Arc<SnapshotFile>> {
+        self.files.lock().values().rev().take(MAX_SERVED_SNAPSHOTS).cloned().collect()
+    }
+
+    /// Returns the first undamaged snapshot from `first` on, if it precedes `last` by a history
+    /// interval. A later one would save too few index lookups to pay for its verification.
+    pub(super) fn find_search_end(
+        &self,
+        first: CheckpointNumber,
+        last: &CheckpointHeader,
+        options: StoreOptions,
+    ) -> Option<Arc<SnapshotFile>> {
+        let file = self.files.lock().range(first..).find(|(_, file)| !file.is_damaged())?.1.clone();
+        let interval_bytes = self.compute_history_interval_bytes(&file.header, options);
+        (get_replay_cost(&file.header) + interval_bytes <= get_replay_cost(last)).then_some(file)
+    }
+
+    /// Returns `None` unless the snapshot at `number` is served or retained, and `part` is intact.
     pub(super) fn read_part(
         &self,
         number: CheckpointNumber,
         part: SnapshotPart,
     ) -> Result<Option<Vec<u8>>> {
         // A snapshot is retained before it leaves `files`, so this order cannot miss it.
-        let held = self.list_files(number..=number).pop();
+        let held = self.list_served_files().into_iter().find(|file| file.header.number == number);
         let Some(file) = held.or_else(|| self.downloads.find_retained(number)) else {
             return Ok(None);
         };
@@ -203,6 +232,20 @@ impl Snapshots {
         LOG_TO_SNAPSHOT_RATIO * compute_state_bytes(&self.genesis, header)
     }
 
+    /// Returns the replay cost of a history interval at `header`. It is a power of two, so that a
+    /// growing state moves no earlier boundary.
+    fn compute_history_interval_bytes(
+        &self,
+        header: &CheckpointHeader,
+        options: StoreOptions,
+    ) -> u64 {
+        let run_bytes = options.run_byte_count.clamp(1, MAX_RUN_BYTES);
+        let state_bytes = compute_state_bytes(&self.genesis, header);
+        (RUNS_PER_HISTORY_INTERVAL * run_bytes)
+            .max(HISTORY_INTERVAL_TO_SNAPSHOT_RATIO * state_bytes)
+            .next_power_of_two()
+    }
+
     /// Returns the header of the state from which a start would replay.
     fn get_restart_header(&self) -> CheckpointHeader {
         let newest = self.list_files(..).into_iter().rfind(|file| !file.is_damaged());
@@ -228,7 +271,8 @@ impl Snapshots {
         let written = self.write_file(header, &published.read().state, EXTENSION);
         *self.scheduled.lock() = None;
         ignore_disk_full(written.and_then(|()| {
-            let mut retained = self.list_pruning_points(options);
+            let mut retained = BTreeSet::from_iter(self.list_pruning_points(options));
+            retained.extend(self.list_history_points(options));
             retained.extend([previous.number, header.number]);
             self.remove_files(|number| !retained.contains(&number))
         }))
@@ -273,6 +317,19 @@ impl Snapshots {
         });
         files.dedup_by_key(|file| get_interval(file));
         files.iter().chain(&base).map(|file| file.header.number).collect()
+    }
+
+    /// Lists the first undamaged snapshot of each history interval but the one that starts at
+    /// genesis. They bound the search for an earlier balance.
+    fn list_history_points(&self, options: StoreOptions) -> Vec<CheckpointNumber> {
+        let compute_interval_start = |file: &SnapshotFile| {
+            let cost = get_replay_cost(&file.header);
+            cost - cost % self.compute_history_interval_bytes(&file.header, options)
+        };
+        let mut files = self.list_files(..);
+        files.retain(|file| !file.is_damaged() && compute_interval_start(file) > 0);
+        files.dedup_by_key(|file| compute_interval_start(file));
+        files.iter().map(|file| file.header.number).collect()
     }
 
     fn write_file(
