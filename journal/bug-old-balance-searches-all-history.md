@@ -26,9 +26,11 @@ The first request for a snapshot makes a node hash all of it. Peers now get only
 **Tests.** `file_operations_for_an_old_balance_of_a_dormant_account_do_not_grow_with_the_history` was an expected failure that compared 10 index files with 100.
 Ten are less than one interval, so it now compares 200 with 2,000, after a restart, with the same assertion. It failed in that form before the fix.
 `crates/storage/tests/storage/old_balances.rs` compares reads with a plain model through pruning, power loss, damaged snapshots and a snapshot of another branch.
+Those tests failed when the search was made to end one index file early, and when the header was not compared.
 
 **Cost.** At most 0.4% more disk space, and one more file per interval. The first read that ends at a snapshot hashes it, once per process.
 A kept snapshot that is damaged is not written again, so searches there cover two intervals.
+A pruning mirror also prunes through these snapshots, so with a long period it takes smaller steps, and its writer verifies a snapshot once per interval.
 
 **Still open.** History that an earlier release stored has no such snapshots, so a search crosses all of it, though no longer what follows it.
 Writing them afterwards needs a replay of that history beside the live load, and was not tried; a mirror that syncs anew gets them.

@@ -18,3 +18,6 @@ foreign file elsewhere stopped the node later. Now the start of every file is re
 `another_ledgers_file_anywhere_in_the_history_is_refused_without_any_change` shows it.
 
 **Cost.** A starting authority reads `accounts.bin` twice, and every start reads one block of each file.
+
+**A pruned copy without its base** is no bug, by a run on real processes. An authority refuses it while `committed` names the base. Without that file too,
+it reported `incomplete_history`, fetched the missing chunks before it became ready, and its directory then passed `verify`.
