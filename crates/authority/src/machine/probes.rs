@@ -36,8 +36,9 @@ struct NewConnection {
 }
 
 impl Authority {
+    /// Applies in every phase, because an image can become active on the replies that it holds.
     pub(super) fn record_mirror_connection(&mut self, mirror: NodeId) {
-        if self.is_active() && !self.get_continuity().get_surviving().is_empty() {
+        if !self.get_continuity().get_surviving().is_empty() {
             let deadline = self.now.monotonic + CONFIRMATION_TIMEOUT;
             let connection =
                 NewConnection { deadline, precedes_challenge: false, probe_nonce: None };

@@ -331,6 +331,7 @@ impl Authority {
         {
             let is_disk_stale = self.is_disk_stale();
             self.recovery.certificate_wait.record_quorum(self.now, is_disk_stale);
+            self.recovery.continuity.start_tracking();
         }
         let can_vote = match &self.recovery.phase {
             Phase::Checking(check) => {

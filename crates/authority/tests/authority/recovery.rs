@@ -403,6 +403,40 @@ fn probe_on_a_new_connection_is_answered_once_an_old_one_is_alive_or_has_had_tim
     }
 }
 
+/// Returns an authority that a quorum has answered, and that waits for certificates. Its two peers were
+/// never connected at once if `is_first_connection_closed`.
+fn create_checking_node(is_first_connection_closed: bool) -> Node {
+    let mut node = Node::new();
+    node.disk.certificate_timeout = CERTIFICATE_TIMEOUT;
+    let mut node = restart_intact(node);
+    if is_first_connection_closed {
+        for index in [1, 2, 1, 2] {
+            let (peer, lane) = (AuthorityIndex(3 - index).into(), Lane::Control);
+            node.report_network_event(NetworkEvent::Disconnected { peer, lane });
+            connect_peers(&mut node, &[index]);
+            node.reply_to_start_check(index, FenceNonce(index.into()), 1);
+        }
+    } else {
+        connect_peers(&mut node, &[1, 2]);
+        node.answer_start_check(&[(1, 1), (2, 1)]);
+    }
+    assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingCertificates));
+    node
+}
+
+#[test]
+fn memory_image_from_a_start_check_answers_no_probe_until_an_old_connection_is_alive() {
+    for is_first_connection_closed in [false, true] {
+        let mut image = create_checking_node(is_first_connection_closed);
+        connect_mirror(&mut image);
+        image.advance_ms(3_500);
+        assert_eq!(image.get_status().phase, AuthorityPhase::Active);
+        assert_eq!(image.probe_height(), None);
+        image.reply_to_start_check(2, FenceNonce(2), 1);
+        assert_eq!((count_probe_replies(&image), image.probe_height()), (1, Some(1)));
+    }
+}
+
 #[test]
 fn reconnecting_mirror_causes_few_challenges() {
     let mut node = create_ready_node();
@@ -424,6 +458,18 @@ fn memory_image_is_not_ready_before_its_connections_fail() {
     connect_mirror(&mut image);
     image.advance_ms(3_000);
     assert!(!image.machine.is_ready(), "the image reported that it is ready");
+}
+
+/// An expected failure: see journal/bug-resumed-memory-images.md.
+#[test]
+#[should_panic(expected = "the image voted")]
+fn memory_image_casts_no_vote_before_its_connections_fail() {
+    let mut image = create_ready_node();
+    // The proposal arrives over a new connection, and no old one answers the challenge.
+    connect_peers(&mut image, &[1]);
+    image.advance_ms(3_000);
+    image.request_verdict(&image.create_cut(&[]));
+    assert!(!image.list_verdicts().contains(&true), "the image voted");
 }
 
 #[test]
