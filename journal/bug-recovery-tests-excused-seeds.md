@@ -24,6 +24,12 @@ so those runs must converge too, and it notices a replacement from the signature
 - Seed 30 of the wipe under load halts with every authority active at a view whose cut none holds. The runbook's next step is for that case, and
   `ledger_resumes_although_an_intact_journal_*` is the expected failure.
   Seed 33 has halted in the same way. The search requires a journal that names a destroyed cut; on the first 16 seeds, even that excuses no halt.
+  A review (by a model) found that it also took runs in which a quorum had signed the lost cut, where resuming is a fork. It now takes only runs that destroyed no signed
+  checkpoint, and requires the same seed to resume once that journal is deleted. Of seeds 16 to 109, three halt so (33, 54 and 96).
+
+**Why that halt stays.** The surviving journal names a cut that only the wiped authorities held. The product could discard that journal (not built).
+But those authorities may have finalized and signed the cut, and no surviving disk tells whether they did. Discarding would then replace a signed checkpoint, and erase
+the votes of an authority that has lost nothing. That decision stays with the operator, in the runbook's next step.
 
 **Attempts.** A first version required each losing seed to pass with its faults 60 ms earlier and later, and dropped all counts. An
 independent tester (a model) found that less strict. A second excused a halt if an authority's status named a cut beyond every signer's log. An independent

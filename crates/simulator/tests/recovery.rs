@@ -262,7 +262,9 @@ impl LossScenario {
                         report.data_loss == Some(DataLoss::KnownCut)
                             || report.has_journaled_lost_cut
                     }
-                    Property::UnstoredCheckpoint => report.data_loss.is_some(),
+                    Property::UnstoredCheckpoint => {
+                        report.data_loss.is_some_and(|loss| UNPROVEN_LOSSES.contains(&loss))
+                    }
                     _ => false,
                 };
                 assert!(is_explained, "run {index}: {violation}");
@@ -560,13 +562,19 @@ fn add_loss_of_quorum_under_load(plan: &mut Plan, offset_ms: i64) -> u64 {
     time_ms
 }
 
-static WIPE_UNDER_LOAD: LossScenario = LossScenario::new(SEED_COUNT, |seed, offset_ms| {
+fn run_wipe_under_load(seed: u64, offset_ms: i64, removes_journal: bool) -> Report {
     run_unfencing(seed, |plan, _| {
         let time_ms = add_loss_of_quorum_under_load(plan, offset_ms) + 2_000;
         add_actions(plan, time_ms, 1..2, &[CopyDisk { source: 4 }]);
+        if removes_journal {
+            add_actions(plan, time_ms + 9_999, 0..1, &[DeleteFiles("consensus/")]);
+        }
         add_unfencing(plan, time_ms, 0..4);
     })
-});
+}
+
+static WIPE_UNDER_LOAD: LossScenario =
+    LossScenario::new(SEED_COUNT, |seed, offset_ms| run_wipe_under_load(seed, offset_ms, false));
 
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped_under_load() {
@@ -584,13 +592,18 @@ fn checkpoint_that_only_wiped_authorities_signed_survives() {
 #[test]
 #[should_panic(expected = "the ledger halted with an intact journal")]
 fn ledger_resumes_although_an_intact_journal_names_a_cut_that_no_log_holds() {
-    let halt = WIPE_UNDER_LOAD.iter_later_reports().find(|(_, report)| {
-        report.data_loss != Some(DataLoss::KnownCut)
-            && report.violation.as_ref().is_some_and(|found| found.property == Property::Liveness)
-    });
+    // No quorum has signed the lost cut in these runs, so resuming replaces no checkpoint.
+    let halt = WIPE_UNDER_LOAD
+        .iter_later_reports()
+        .find(|(_, report)| report.data_loss.is_none() && report.violation.is_some());
     if let Some((seed, report)) = halt {
+        assert!(report.has_journaled_lost_cut, "seed {seed}: {:?}", report.violation);
         assert_halted(seed, report.violation.clone());
-        panic!("the ledger halted with an intact journal: seed {seed}, {:?}", report.violation);
+        let detail = report.violation.unwrap().detail;
+        assert!(detail.contains("Active, Some(AwaitingNonce)"), "seed {seed}: {detail}");
+        let violation = run_wipe_under_load(seed, 0, true).violation;
+        assert_eq!(violation, None, "seed {seed} without the journal");
+        panic!("the ledger halted with an intact journal: seed {seed}, {detail}");
     }
 }
 

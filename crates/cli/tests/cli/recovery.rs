@@ -192,8 +192,8 @@ async fn second_init_of_every_authority_fetches_the_history_of_a_mirror_and_sign
     for node in processes.list_authorities() {
         let has_fetched_history = |status: &StatusReply| {
             let step = status.authority.as_ref().and_then(|authority| authority.recovery_step);
-            let names_cause =
-                status.problems.iter().any(|problem| problem.detail.starts_with("starting: "));
+            let cause = "starting: no peer has sent the finalization of its newest checkpoint";
+            let names_cause = status.problems.iter().any(|problem| problem.detail.contains(cause));
             status.stored_through >= saved
                 && names_cause
                 && step == Some(RecoveryStep::AwaitingFinalization)
