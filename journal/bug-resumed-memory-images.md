@@ -54,7 +54,7 @@ and stay silent, it casts no vote for 10 s.
 up to 10 s. Images from the midst of continual resets, whose clocks both show a pause of at most 3 s, have the inputs of one more reset, and skip the wait as that must.
 A quorum of images is like [a quorum of block-level copies](bug-quorum-on-old-backups.md). A mirror's image has
 [its old probe](bug-bounded-read-after-missed-pause.md).
-`memory_image_is_not_ready_before_its_connections_fail` is the expected failure. Only a round trip to f peers for each status
+`memory_image_is_not_ready_before_its_connections_fail` and `memory_image_casts_no_vote_*` are the expected failures. Only a round trip to f peers for each status
 request (not built) could tell, and the answer would be as old by the time an operator acted on it.
 
 It also answered probes for those 10 s. A mirror can reach an image only over a new connection, so the probes on one now wait until f old connections have
@@ -87,8 +87,23 @@ refuse them after every ordinary pause, and miss an image whose clocks stopped. 
 
 A further tester (a model) broke that repair in both directions. Each loss of a connection raised the height from before the outage, so an image that was
 partitioned while it caught up reported its old watermark again. The first height now stays: `memory_image_of_a_mirror_has_no_watermark_after_a_second_*` failed before.
-And one authority that stops while a mirror lags fixes that height early, so a later partition ends the mirror's `at_least` reads. Taking the height at the
-(f + 1)-th loss (not built) would trust what an image hears before that loss. `lagging_mirror_keeps_its_watermark_in_a_partition_*` is the expected failure.
+And one authority that stopped while a mirror lagged fixed that height early, so a later partition ended the mirror's `at_least` reads. So did a restart of each authority in turn.
 
-**Open.** The same tester showed that connections from before an authority is active get no challenge. Images from that phase gave stale `current` answers in 2 of 2
-runs, with their certificate wait lengthened to emulate a stopped boot clock. By reading, a probe can also overtake the event of its connection in the node's queues.
+The cause was that everything heard after the first loss counted as suspect, although an image hears nothing over its old connections. The mirror now tracks which
+connections are old (`sync/src/continuity.rs`), and what arrives over them raises the height from before the outage. That takes f + 1 probe replies, or one certificate before the outage.
+`lagging_mirror_keeps_its_watermark_in_a_partition_*` and `lagging_mirror_keeps_its_watermark_while_each_*` failed before. Two more `memory_image_of_a_*` tests check that images gain nothing.
+
+Taking the height at the (f + 1)-th loss (not built) would trust what an image hears before that loss. A first version waited for the next periodic probe to confirm a new connection,
+and failed when the partition came 250 ms after a certificate on one. Such a certificate now causes a probe, at most one for each connection.
+A mirror that is partitioned within that round trip has the inputs of an image, and has no watermark until it has caught up.
+
+## Images from a start check answered probes
+
+The same tester showed that connections from before an authority was active got no challenge. Images from that phase became active on the replies that they held, and gave stale
+`current` answers in 2 of 2 runs, with their certificate wait lengthened to emulate a stopped boot clock. By reading, a probe could also overtake the event of its connection in the node's queues.
+
+A mirror's connection is now challenged in every phase. The connections to authorities are tracked from the first quorum of replies at the latest, also if a quorum was never connected at once.
+While an event of a peer's control connection is queued, its probes and probe replies queue behind it.
+`memory_image_from_a_start_check_*` and `probe_waits_only_for_a_connection_event_*` failed before. The tester's case gave 17 stale answers before and none after.
+
+The cost: a starting authority sends the same challenges as an active one, and the first probe on a connection can wait behind other control messages.

@@ -19,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Action,
+    continuity::{ContinuityMonitor, select_highest},
     events::{Event, Events},
     state::State,
     tuning::TUNING,
@@ -50,10 +51,6 @@ struct AuthorityReplies {
     satisfied_probe: Option<Probe>,
     /// Replies that the store has not reached, ascending in both probe and height.
     pending: VecDeque<(Probe, CheckpointNumber)>,
-    is_connected: bool,
-    /// When a control connection was last closed or replaced, and the newest checkpoint that was known
-    /// at the first such event since a satisfied probe.
-    disconnection: Option<(Duration, CheckpointNumber)>,
 }
 
 impl AuthorityReplies {
@@ -79,6 +76,7 @@ impl AuthorityReplies {
 /// All of its times are monotonic, so that a pause ages a probe.
 #[derive(Debug)]
 pub(crate) struct Freshness {
+    pub continuity: ContinuityMonitor,
     rng: ChaCha8Rng,
     probes: VecDeque<Probe>,
     responders: Vec<AuthorityReplies>,
@@ -108,6 +106,7 @@ pub(crate) struct Freshness {
 impl Freshness {
     pub fn new(authority_count: usize, rng: ChaCha8Rng) -> Self {
         Self {
+            continuity: ContinuityMonitor::new(authority_count),
             rng,
             probes: VecDeque::new(),
             responders: vec![AuthorityReplies::default(); authority_count],
@@ -139,35 +138,6 @@ impl Freshness {
             .map(|probe| Now { monotonic: probe.sent_at, unix_ms: probe.sent_at_unix_ms })
     }
 
-    /// Records that the control connection to `peer` was closed, opened or replaced.
-    pub fn record_connection(
-        &mut self,
-        peer: NodeId,
-        is_open: bool,
-        now: Duration,
-        known_through: CheckpointNumber,
-    ) {
-        let fresh_at = self.fresh_at();
-        if let Some(index) = peer.as_authority()
-            && let Some(responder) = self.responders.get_mut(index.as_usize())
-            && std::mem::replace(&mut responder.is_connected, is_open)
-        {
-            let earlier = responder.disconnection.filter(|&(time, _)| Some(time) > fresh_at);
-            responder.disconnection =
-                Some((now, earlier.map_or(known_through, |(_, height)| height)));
-        }
-    }
-
-    /// If more than `max_faulty` connections have ended since the newest satisfied probe was sent,
-    /// returns the newest checkpoint that was known before that.
-    pub fn find_height_before_outage(&self, max_faulty: usize) -> Option<CheckpointNumber> {
-        let disconnections = self.responders.iter().filter_map(|responder| responder.disconnection);
-        let heights = disconnections
-            .filter(|&(time, _)| Some(time) > self.fresh_at())
-            .map(|(_, known_through)| known_through);
-        heights.clone().min().filter(|_| heights.count() > max_faulty)
-    }
-
     pub fn request_probe(&mut self, now: Duration, after: Duration) {
         self.requested_after = self.requested_after.max(Some(after));
         if self.probes.back().is_some_and(|probe| probe.sent_at <= after) {
@@ -197,6 +167,8 @@ impl Freshness {
         match (probe, self.responders.get_mut(authority.as_usize())) {
             (Some(probe), Some(responder)) if Some(probe.sent_at) > responder.answered_probe => {
                 responder.record_reply(*probe, height);
+                let answered_probe = (probe.sent_at, probe.certified_through);
+                self.continuity.record_reply(authority, answered_probe, height);
                 let is_confirmed =
                     |earlier: &&Probe| *earlier <= probe && earlier.certified_through <= height;
                 let confirmed_probe = self.probes.iter().rfind(is_confirmed).copied();
@@ -251,11 +223,13 @@ impl Freshness {
             responder.release_replies(stored_through);
         }
         let committee = &state.config.committee;
-        let answered_at =
-            self.select_highest(committee.quorum(), |responder| responder.answered_probe);
-        let fresh_probe = self
-            .select_highest(committee.quorum(), |responder| responder.satisfied_probe)
-            .min(self.confirmed_probe);
+        let answered_at = select_highest(&self.responders, committee.quorum(), |responder| {
+            responder.answered_probe
+        });
+        let fresh_probe = select_highest(&self.responders, committee.quorum(), |responder| {
+            responder.satisfied_probe
+        })
+        .min(self.confirmed_probe);
         let [previous_fresh_at, fresh_at] =
             [self.fresh_probe, fresh_probe].map(|probe| Some(probe?.sent_at));
         for (previous, newest, samples, is_late) in [
@@ -277,25 +251,20 @@ impl Freshness {
             }
         }
         (self.answered_at, self.fresh_probe) = (answered_at, fresh_probe);
+        self.continuity.evaluate_replies(state, fresh_at);
         // At least one honest authority reported this height or a greater one.
-        let height = self.select_highest(committee.max_faulty() + 1, |responder| responder.height);
+        let height = select_highest(&self.responders, committee.max_faulty() + 1, |responder| {
+            responder.height
+        });
         events.emit(Event::Target(height));
-    }
-
-    /// Returns the greatest value that `count` responders reach.
-    fn select_highest<T: Ord + Copy>(
-        &self,
-        count: usize,
-        get: impl Fn(&AuthorityReplies) -> T,
-    ) -> T {
-        let mut values: Vec<T> = self.responders.iter().map(get).collect();
-        *values.select_nth_unstable(self.responders.len() - count).1
     }
 
     fn get_probe_time(&self, state: &State) -> Duration {
         let Some(&Probe { sent_at, .. }) = self.probes.back() else { return Duration::ZERO };
         let interval = if self.requested_after >= Some(sent_at) && !state.progress.is_lagging() {
             self.read_interval
+        } else if self.continuity.needs_probe_after(sent_at) {
+            TUNING.probe_interval
         } else if self.requested_after >= self.fresh_at() {
             // A needed probe or its replies may have been lost.
             TUNING.probe_timeout / 3

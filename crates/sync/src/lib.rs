@@ -11,6 +11,7 @@
 //! | `serve` | answers other replicas through one upload scheduler |
 //! | `live` | prefetches updates through a relay tree, and corrects them with an IBLT |
 //! | `freshness` | establishes that no later checkpoint was certified |
+//! | `continuity` | tells when this process may be an old memory image |
 //! | `evidence`, `fork` | prove offences, and halt on a second certified chain |
 //!
 //! These parts share no mutable state. Each reads the `State` and emits `Events`, which the machine
@@ -23,6 +24,7 @@ mod certificates;
 mod chunk_set;
 mod clock;
 mod config;
+mod continuity;
 mod estimator;
 mod events;
 mod evidence;

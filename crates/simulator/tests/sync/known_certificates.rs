@@ -101,14 +101,7 @@ fn mirror_keeps_its_watermark_below_a_checkpoint_that_a_lost_quorum_left_uncerti
 
 #[test]
 fn mirror_that_is_partitioned_while_it_lags_keeps_its_watermark() {
-    let mut cluster = create_missed_pause(false);
-    cluster.get_replica(MIRROR).partition_side = 1;
-    cluster.run_for(SECOND);
-    cluster.reset_connections(MIRROR);
-    cluster.run_for(10 * SECOND);
-    let status = cluster.get_status(MIRROR);
-    assert!(status.stored_through < status.target, "{status:?}");
-    assert_eq!(status.watermark, Some(status.stored_through));
+    assert_watermark_is_kept_in_a_partition(create_missed_pause(false));
 }
 
 #[test]
@@ -122,16 +115,65 @@ fn memory_image_of_a_mirror_has_no_watermark_after_a_second_loss_of_its_connecti
     }
 }
 
-/// An expected failure: see journal/bug-resumed-memory-images.md.
-#[test]
-#[should_panic(expected = "the mirror dropped its watermark")]
-fn lagging_mirror_keeps_its_watermark_in_a_partition_after_one_authority_has_stopped() {
-    let mut cluster = create_missed_pause(false);
-    cluster.stop_node(authority(0));
-    cluster.run_load(20, 0);
+fn assert_watermark_is_kept_in_a_partition(mut cluster: Cluster) {
     cluster.get_replica(MIRROR).partition_side = 1;
     cluster.run_for(SECOND);
     cluster.reset_connections(MIRROR);
     cluster.run_for(10 * SECOND);
-    assert!(cluster.get_status(MIRROR).watermark.is_some(), "the mirror dropped its watermark");
+    let status = cluster.get_status(MIRROR);
+    assert!(status.stored_through < status.target, "{status:?}");
+    assert_eq!(status.watermark, Some(status.stored_through));
+}
+
+#[test]
+fn lagging_mirror_keeps_its_watermark_in_a_partition_after_one_authority_has_stopped() {
+    for checkpoint_count in [1, 2, 3, 20] {
+        let mut cluster = create_missed_pause(false);
+        cluster.stop_node(authority(0));
+        cluster.run_load(checkpoint_count, 0);
+        assert_watermark_is_kept_in_a_partition(cluster);
+    }
+}
+
+/// Replaces the connections of each authority in turn, while the mirror lags.
+fn create_rolling_reset() -> Cluster {
+    let mut cluster = create_missed_pause(false);
+    for index in 0..4 {
+        cluster.reset_connections(authority(index));
+        for _ in 0..16 {
+            cluster.run_load(1, 0);
+            let status = cluster.get_status(MIRROR);
+            assert_eq!(status.watermark, Some(status.stored_through), "authority {index}");
+        }
+    }
+    cluster
+}
+
+#[test]
+fn lagging_mirror_keeps_its_watermark_while_each_authority_reconnects_in_turn() {
+    assert_watermark_is_kept_in_a_partition(create_rolling_reset());
+}
+
+#[test]
+fn memory_image_of_a_mirror_has_no_watermark_although_it_hears_before_most_connections_end() {
+    let mut cluster = create_missed_pause(true);
+    let reported = cluster.get_status(authority(0)).stored_through;
+    // The other connections stay silent.
+    cluster.get_replica(authority(1)).partition_side = 1;
+    cluster.reset_connections(authority(1));
+    let has_heard = |cluster: &Cluster| cluster.get_status(MIRROR).target >= reported;
+    assert!(cluster.run_until(2 * SECOND, has_heard).is_some());
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.get_status(MIRROR).watermark, None);
+}
+
+#[test]
+fn memory_image_of_a_lagging_mirror_has_no_watermark_after_its_connections_were_confirmed() {
+    let mut cluster = create_rolling_reset();
+    cluster.get_replica(MIRROR).partition_side = 1;
+    cluster.create_history(200, 0);
+    cluster.reset_connections(MIRROR);
+    cluster.get_replica(MIRROR).partition_side = 0;
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_status(MIRROR).watermark, None);
 }

@@ -19,10 +19,8 @@ use crate::{
 
 impl SyncMachine {
     fn record_connection(&mut self, id: NodeId, lane: Lane, is_open: bool) {
-        if lane == Lane::Control {
-            let now = self.state.clock.reading.monotonic;
-            self.freshness.record_connection(id, is_open, now, self.get_known_height());
-        }
+        let (now, known_through) = (self.state.clock.reading.monotonic, self.get_known_height());
+        self.freshness.continuity.record_connection((id, lane), is_open, now, known_through);
     }
 
     pub(super) fn handle_connect(&mut self, id: NodeId, lane: Lane) {
@@ -82,6 +80,8 @@ impl SyncMachine {
                 self.state.now(),
             );
         }
+        let connection = (sender, envelope.message.lane());
+        let previous_height = self.certificates.get_certified_through();
         let was_expected = match (self.ingress.admit_message(now, envelope), sender) {
             (None, _) => return self.events.counters.messages_rate_limited += 1,
             (Some(Message::Sync(message)), _) => self.handle_message(sender, message, byte_count),
@@ -93,6 +93,10 @@ impl SyncMachine {
             }
             (Some(_), _) => false,
         };
+        let height = self.certificates.get_certified_through();
+        if height > previous_height {
+            self.freshness.continuity.record_certificate(&self.state, connection, height);
+        }
         if !was_expected {
             self.ingress.charge_unexpected(now, sender, byte_count);
         }

@@ -59,8 +59,8 @@ impl SyncMachine {
     /// checkpoint that it hears of may be one that it has reported.
     pub fn get_watermark(&self) -> Option<CheckpointNumber> {
         let stored_through = self.get_stored_through();
-        let may_be_old = (self.freshness)
-            .find_height_before_outage(self.state.config.committee.max_faulty())
+        let may_be_old = (self.freshness.continuity)
+            .find_height_before_outage(&self.state)
             .is_some_and(|earlier| self.get_known_height() > earlier.max(stored_through));
         self.get_fresh_time().filter(|_| !may_be_old).map(|_| stored_through)
     }

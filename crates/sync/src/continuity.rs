@@ -1,0 +1,152 @@
+//! Tells when a mirror may have resumed from an old memory image, and so may have reported a higher
+//! watermark than its store has.
+//!
+//! An image cannot continue its connections to honest peers. So it loses those to more than f
+//! authorities, and hears of later checkpoints only over new ones. A connection is *old* if it was
+//! opened before a probe that is satisfied, or that f + 1 authorities answered over old connections.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumsync_types::{AuthorityIndex, CheckpointNumber, Lane, NodeId};
+
+use crate::state::State;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct AuthorityRecord {
+    /// When a control connection was last closed or replaced, and the newest checkpoint that was known
+    /// at the first such event since a satisfied probe.
+    disconnection: Option<(Duration, CheckpointNumber)>,
+    /// The send time of the newest probe that it answered over an old connection, and the newest
+    /// certificate that was known then.
+    answered_probe: Option<(Duration, CheckpointNumber)>,
+    /// The height in that reply.
+    height: CheckpointNumber,
+}
+
+/// All of its times are monotonic.
+#[derive(Debug, Default)]
+pub(crate) struct ContinuityMonitor {
+    authorities: Vec<AuthorityRecord>,
+    /// By open connection.
+    open_times: BTreeMap<(NodeId, Lane), Duration>,
+    /// The send time of the newest satisfied probe.
+    fresh_at: Option<Duration>,
+    /// The connections from before this time are old.
+    confirmed_at: Option<Duration>,
+    /// The newest certificate and the highest target that an image knew before it was taken.
+    certified_through: CheckpointNumber,
+    target: CheckpointNumber,
+    /// When the newest connection was opened that awaits confirmation of its certificate.
+    unconfirmed_since: Option<Duration>,
+}
+
+impl ContinuityMonitor {
+    pub fn new(authority_count: usize) -> Self {
+        Self { authorities: vec![AuthorityRecord::default(); authority_count], ..Self::default() }
+    }
+
+    /// Records that a connection was closed, opened or replaced.
+    pub fn record_connection(
+        &mut self,
+        (peer, lane): (NodeId, Lane),
+        is_open: bool,
+        now: Duration,
+        known_through: CheckpointNumber,
+    ) {
+        let was_open = self.open_times.remove(&(peer, lane)).is_some();
+        self.open_times.extend(is_open.then_some(((peer, lane), now)));
+        if was_open
+            && lane == Lane::Control
+            && let Some(index) = peer.as_authority()
+            && let Some(record) = self.authorities.get_mut(index.as_usize())
+        {
+            let earlier = record.disconnection.filter(|&(time, _)| Some(time) > self.fresh_at);
+            record.disconnection = Some((now, earlier.map_or(known_through, |(_, height)| height)));
+        }
+    }
+
+    /// Takes the send time of the answered probe, with the newest certificate that was known then.
+    pub fn record_reply(
+        &mut self,
+        authority: AuthorityIndex,
+        probe: (Duration, CheckpointNumber),
+        height: CheckpointNumber,
+    ) {
+        if self.is_old((authority.into(), Lane::Control)) {
+            let record = &mut self.authorities[authority.as_usize()];
+            (record.answered_probe, record.height) = (Some(probe), height);
+        }
+    }
+
+    /// Takes the send time of the newest satisfied probe. Call it after each batch of replies.
+    pub fn evaluate_replies(&mut self, state: &State, fresh_at: Option<Duration>) {
+        let count = state.config.committee.max_faulty() + 1;
+        let (confirmed_at, certified_through) =
+            select_highest(&self.authorities, count, |record| record.answered_probe).unzip();
+        let height = select_highest(&self.authorities, count, |record| record.height);
+        self.fresh_at = fresh_at;
+        self.confirmed_at = self.confirmed_at.max(confirmed_at).max(fresh_at);
+        self.certified_through = self.certified_through.max(certified_through.unwrap_or_default());
+        self.target = self.target.max(height);
+    }
+
+    /// Records that the certificate of checkpoint `number` arrived over `connection`.
+    pub fn record_certificate(
+        &mut self,
+        state: &State,
+        connection: (NodeId, Lane),
+        number: CheckpointNumber,
+    ) {
+        // A faulty peer can continue its connection to an image.
+        if self.find_height_before_outage(state).is_some() {
+            return;
+        }
+        if self.is_old(connection) {
+            self.certified_through = self.certified_through.max(number);
+        } else if self.iter_disconnection_heights().next().is_some() {
+            let open_time = self.open_times.get(&connection).copied();
+            self.unconfirmed_since = self.unconfirmed_since.max(open_time);
+        }
+    }
+
+    /// Whether an outage would end the watermark, unless a later probe than that of `sent_at` is
+    /// answered first. Each new connection causes at most one such probe.
+    pub fn needs_probe_after(&self, sent_at: Duration) -> bool {
+        self.unconfirmed_since >= Some(sent_at)
+    }
+
+    /// If more than f control connections to authorities have ended since the newest satisfied probe
+    /// was sent, and fewer than a quorum are old, returns the newest checkpoint that was known before.
+    pub fn find_height_before_outage(&self, state: &State) -> Option<CheckpointNumber> {
+        let committee = &state.config.committee;
+        let heights = self.iter_disconnection_heights();
+        let old_indexes =
+            committee.indexes().filter(|&index| self.is_old((index.into(), Lane::Control)));
+        let is_outage = heights.clone().count() > committee.max_faulty()
+            && old_indexes.count() < committee.quorum();
+        let height = heights.min().filter(|_| is_outage)?.max(self.certified_through);
+        // A target just beyond the store may have been only signed.
+        Some(if state.progress.is_lagging() { height.max(self.target) } else { height })
+    }
+
+    fn iter_disconnection_heights(&self) -> impl Iterator<Item = CheckpointNumber> + Clone {
+        let disconnections = self.authorities.iter().filter_map(|record| record.disconnection);
+        disconnections
+            .filter(|&(time, _)| Some(time) > self.fresh_at)
+            .map(|(_, known_through)| known_through)
+    }
+
+    fn is_old(&self, connection: (NodeId, Lane)) -> bool {
+        self.open_times.get(&connection).is_some_and(|&time| Some(time) < self.confirmed_at)
+    }
+}
+
+/// Returns the greatest value that `count` of `records` reach.
+pub(crate) fn select_highest<R, T: Ord + Copy>(
+    records: &[R],
+    count: usize,
+    get: impl Fn(&R) -> T,
+) -> T {
+    let mut values: Vec<T> = records.iter().map(get).collect();
+    *values.select_nth_unstable(records.len() - count).1
+}
