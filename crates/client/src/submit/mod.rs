@@ -145,6 +145,7 @@ impl Client {
             first_index,
             self.committee.max_faulty(),
             self.policy.resend_after,
+            window.get_resend_delay(),
         );
         let send_attempt = |attempt: Attempt| async move {
             let bodies = attempt.indexes.iter().map(|&index| updates[index].bytes().clone());
@@ -152,17 +153,14 @@ impl Client {
             (Instant::now(), self.await_reply(attempt.authority, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();
-        let first_resend_at = Instant::now() + window.get_resend_delay();
-        while let Some(mut resendable_at) =
+        while let Some(resendable_at) =
             batch.pending.values().map(|update| update.resendable_at).min()
         {
-            if slot.is_some() && !attempts.is_empty() {
-                resendable_at = resendable_at.max(first_resend_at);
-            }
             tokio::select! {
                 Some((sent_at, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
-                    let has_reply = matches!(reply, Ok(_) | Err(ClientError::Api(_)));
+                    // A request that is refused as a whole is uploaded again, so it keeps its slot.
+                    let has_reply = Result::is_ok(&reply);
                     let latency = Instant::elapsed(&sent_at);
                     let follow_up = batch.handle_reply(&attempt, reply);
                     let is_any_pending = batch.is_any_pending(&attempt);

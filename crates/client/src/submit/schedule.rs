@@ -21,6 +21,8 @@ pub(super) struct Schedule {
     attempt_count: usize,
     refusal_count: u32,
     resend_after: Duration,
+    /// For how long each request may be in flight without a resend, if `resend_after` gives less.
+    min_resend_delay: Duration,
     started_at: Instant,
     pub next_attempt_at: Instant,
 }
@@ -31,6 +33,7 @@ impl Schedule {
         first_index: usize,
         max_faulty: usize,
         resend_after: Duration,
+        min_resend_delay: Duration,
     ) -> Self {
         let mut order: Vec<usize> = (0..authority_count).collect();
         order.swap(0, first_index % authority_count);
@@ -42,6 +45,7 @@ impl Schedule {
             attempt_count: 0,
             refusal_count: 0,
             resend_after,
+            min_resend_delay,
             started_at,
             next_attempt_at: started_at,
         }
@@ -57,7 +61,7 @@ impl Schedule {
         });
         // Grows slowly: several faulty authorities in a row are likelier than a stalled ledger.
         let delay = self.resend_after.mul_f64(1.25_f64.powi(self.attempt_count.min(10) as i32));
-        self.next_attempt_at = Instant::now() + delay;
+        self.next_attempt_at = Instant::now() + delay.max(self.min_resend_delay);
         self.attempt_count += 1;
         self.get_latest_authority()
     }
@@ -88,5 +92,23 @@ impl Schedule {
             let backoff = (INITIAL_BACKOFF * (1 << (excess_count / 3).min(10))).min(MAX_BACKOFF);
             self.next_attempt_at += backoff.mul_f64(rand::random_range(0.5..1.0));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_resend_waits_for_the_minimum_delay_unless_its_request_is_answered() {
+        let min_resend_delay = Duration::from_secs(800);
+        let mut schedule = Schedule::new(4, 0, 1, Duration::from_secs(100), min_resend_delay);
+        for _ in 0..3 {
+            let sent_at = Instant::now();
+            schedule.choose_authority(&mut Suspects::default());
+            assert!(schedule.next_attempt_at >= sent_at + min_resend_delay);
+        }
+        schedule.handle_reply(schedule.get_latest_authority(), false);
+        assert!(schedule.next_attempt_at <= Instant::now());
     }
 }

@@ -50,7 +50,7 @@ impl BatchWindow {
         self.slots.acquire().await.expect("the semaphore is never closed")
     }
 
-    /// Returns for how long a new batch's first request may be in flight without a resend.
+    /// Returns for how long each request of a new batch may be in flight without a resend.
     pub fn get_resend_delay(&self) -> Duration {
         (2 * self.state.lock().base_latency.unwrap_or_default()).min(8 * self.resend_after)
     }
