@@ -42,7 +42,12 @@ impl ClientError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Api(error) => error.code.is_transient(),
-            Self::Http(error) => !error.is_builder(),
+            // A proxy may answer 404 while it has no route to a node that restarts.
+            Self::Http(error) => match error.status().map(|status| status.as_u16()) {
+                Some(404 | 408 | 429) => true,
+                Some(400..500) => false,
+                _ => !error.is_builder(),
+            },
             Self::StreamClosed | Self::SlowReply { .. } => true,
             Self::Verification(_) => false,
         }

@@ -136,7 +136,11 @@ impl NodeClient {
     }
 
     pub(crate) async fn open_stream(&self, query: &StreamQuery) -> Result<Response, ClientError> {
-        send_request(self.build_request(Method::GET, "v1/checkpoints/stream").query(query)).await
+        // `RequestBuilder::query` would escape each comma, and exceed the request line of a proxy.
+        let StreamQuery { from, accounts, proof } = query.clone();
+        let mut path = format!("v1/checkpoints/stream?from={from}&proof={proof}");
+        path.extend(accounts.map(|accounts| format!("&accounts={}", String::from(accounts))));
+        send_request(self.build_request(Method::GET, &path)).await
     }
 
     pub async fn get_checkpoint(

@@ -2,7 +2,12 @@ mod support;
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, Router, extract::Query, routing::get};
+use axum::{
+    Json, Router,
+    extract::Query,
+    http::{StatusCode, Uri},
+    routing::get,
+};
 use quorumsync_client::{ClientError, Subscription, api::*};
 use quorumsync_types::{testing::TestLedger, *};
 use support::{create_checkpoint_reply, start_mirror};
@@ -121,4 +126,40 @@ async fn subscription_advances_although_each_call_is_dropped_before_the_stream_o
         numbers.extend(result.map(|checkpoint| checkpoint.unwrap().context.checkpoint.0));
     }
     assert_eq!(numbers, [1, 2]);
+}
+
+/// Subscribes through a proxy that answers `status` to a URL longer than `max_url_length`.
+async fn subscribe_through_proxy(status: StatusCode, max_url_length: usize) -> Subscription {
+    let handle_request = async move |url: Uri, Query(query): Query<StreamQuery>| {
+        if url.to_string().len() > max_url_length {
+            return Err((status, "<html></html>"));
+        }
+        assert_eq!(query.accounts.unwrap().0.len(), 1000);
+        Ok(encode_line(query.from))
+    };
+    let proxy = start_mirror(Router::new().route("/v1/checkpoints/stream", get(handle_request)));
+    let accounts = Some(AccountList((100_000..101_000).map(AccountId).collect()));
+    let query = StreamQuery { from: 1, accounts, proof: true };
+    Subscription::new(proxy.await, create_committee(1), query)
+}
+
+#[tokio::test]
+async fn subscription_to_a_thousand_accounts_fits_a_request_line_of_8_kib() {
+    let mut subscription = subscribe_through_proxy(StatusCode::URI_TOO_LONG, 8000).await;
+    timeout(Duration::from_secs(10), subscription.receive_checkpoint()).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn subscription_reports_a_lasting_refusal_by_a_proxy_and_retries_others() {
+    for status in [StatusCode::URI_TOO_LONG, StatusCode::FORBIDDEN] {
+        let mut subscription = subscribe_through_proxy(status, 0).await;
+        let result = timeout(Duration::from_secs(10), subscription.receive_checkpoint()).await;
+        let error = result.expect("the refusal is retried").unwrap_err();
+        assert!(error.to_string().contains(status.as_str()), "{error}");
+    }
+    for status in [StatusCode::BAD_GATEWAY, StatusCode::NOT_FOUND, StatusCode::TOO_MANY_REQUESTS] {
+        let mut subscription = subscribe_through_proxy(status, 0).await;
+        let result = timeout(Duration::from_millis(400), subscription.receive_checkpoint()).await;
+        assert!(result.is_err(), "{status} ended the subscription");
+    }
 }
