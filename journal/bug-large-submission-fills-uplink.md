@@ -16,6 +16,9 @@ Counting receipts instead of first replies would keep the window at one while au
 14,400 of 20,000 updates. The window now compares a reply with the latency of a single batch.
 A third tester showed that this version saved only 1,600 of 3,000 updates on 1 Mbit/s, where every request is resent before its upload ends.
 Later batches now wait for twice that latency, and at most 8 s, before their first resend: `requests_that_each_take_longer_than_a_resend_are_not_all_resent`.
+A fourth tester showed that one authority that answers 503, or a downlink of 1 Mbit/s too, still left a third to two thirds of them without a receipt.
+A refusal had freed the batch's slot, and only the first resend was delayed. A refused batch now keeps its slot, and every resend has that delay:
+`refused_requests_are_not_resent_while_their_next_copy_is_uploading`. In eight such runs on real processes, all 3,000 were then saved, in 26 to 49 s.
 
 **Tests.** `resends_of_a_large_submission_do_not_fill_a_slow_uplink` times out without the fix, and
 `slow_commits_do_not_serialize_a_large_submission` with its first version.

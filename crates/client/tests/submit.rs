@@ -37,17 +37,19 @@ async fn create_reply(ledger: &TestLedger, behavior: Behavior, updates: &[Update
         outcome: Outcome::Applied,
     };
     let saved = updates.iter().map(save).collect();
-    let mut proof = prove_updates(ledger, updates);
+    let is_partial = matches!(behavior, Behavior::AcceptFirstUpdateOnly);
+    let mut proof = prove_updates(ledger, if is_partial { &updates[..1] } else { updates });
     if let Behavior::ForgeReceiptAfter(delay) = behavior {
         tokio::time::sleep(delay).await;
     }
     let (results, proof) = match behavior {
         Behavior::Hang => std::future::pending().await,
         Behavior::Reject(code) => (vec![reject(code); updates.len()], None),
-        Behavior::AcceptFirstUpdateOnly if updates.len() == 2 => (
-            vec![SubmitResult::Accepted { id: updates[0].id() }, reject(ErrorCode::RateLimited)],
-            None,
-        ),
+        Behavior::AcceptFirstUpdateOnly if updates.len() > 1 => {
+            let mut results = vec![reject(ErrorCode::RateLimited); updates.len()];
+            results[0] = SubmitResult::Accepted { id: updates[0].id() };
+            (results, None)
+        }
         Behavior::Save | Behavior::AcceptFirstUpdateOnly => (saved, Some(proof)),
         Behavior::SaveDifferentUpdate => {
             (saved, Some(prove_updates(ledger, &[create_transfer(ledger, 0, 2)])))
@@ -157,6 +159,29 @@ async fn retries_in_an_overload_do_not_grow_with_the_backlog() {
     let max_count = 3 * SUBMISSION_COUNT + 51 + start_time.elapsed().as_millis() as usize / 200;
     let request_count = committee.received.lock().unwrap().len();
     assert!(request_count <= max_count, "{request_count} requests, expected at most {max_count}");
+}
+
+#[tokio::test]
+async fn retries_of_a_partly_refused_batch_draw_on_the_budget() {
+    let start_time = std::time::Instant::now();
+    let policy = RetryPolicy { timeout: Duration::from_secs(3), ..NO_TIMED_RESEND };
+    let committee = MockCommittee::start([Behavior::AcceptFirstUpdateOnly; 4], policy).await;
+    // Each request, with its follow-up, saves one update.
+    let request_count = committee.submit(150).await.into_iter().flatten().count();
+    let max_count = 3 + 51 + start_time.elapsed().as_millis() as usize / 200;
+    assert!(
+        (1..=max_count).contains(&request_count),
+        "{request_count} requests, expected at most {max_count}"
+    );
+}
+
+#[tokio::test]
+async fn partly_refused_batch_admits_no_further_batch() {
+    let policy = RetryPolicy { timeout: Duration::from_secs(2), ..NO_TIMED_RESEND };
+    let committee = MockCommittee::start([Behavior::AcceptFirstUpdateOnly; 4], policy).await;
+    committee.submit(MAX_UPDATES_PER_REQUEST as u64 + 1).await;
+    let max_nonce = committee.received.lock().unwrap().iter().map(|&(_, nonce)| nonce).max();
+    assert_eq!(max_nonce, Some(MAX_UPDATES_PER_REQUEST as u64 - 1));
 }
 
 #[tokio::test]

@@ -37,7 +37,7 @@ pub(super) struct Batch<'a> {
     /// By ID and index.
     pub pending: BTreeMap<(UpdateId, usize), PendingUpdate>,
     results: Vec<Option<Result<Receipt, SubmitError>>>,
-    /// The number of consecutive replies that refused all their updates as `rate_limited`.
+    /// The number of consecutive replies, follow-ups aside, that refused any update as `rate_limited`.
     pub rate_limited_count: u32,
     pub last_failure: String,
 }
@@ -69,6 +69,11 @@ impl<'a> Batch<'a> {
         }
     }
 
+    /// One refusal may be due to a single authority.
+    pub fn is_committee_overloaded(&self) -> bool {
+        self.rate_limited_count > 1
+    }
+
     pub fn is_any_pending(&self, attempt: &Attempt) -> bool {
         attempt
             .indexes
@@ -94,8 +99,10 @@ impl<'a> Batch<'a> {
             }
         };
         let is_rate_limited = |result: &SubmitResult| matches!(result, SubmitResult::Rejected { error } if error.code == ErrorCode::RateLimited);
-        self.rate_limited_count =
-            if results.iter().all(is_rate_limited) { self.rate_limited_count + 1 } else { 0 };
+        if !attempt.is_follow_up {
+            self.rate_limited_count =
+                if results.iter().any(is_rate_limited) { self.rate_limited_count + 1 } else { 0 };
+        }
         let resendable_at = Instant::now() + self.client.policy.resend_after;
         let mut indexes = Vec::new();
         for (&index, result) in attempt.indexes.iter().zip(results) {

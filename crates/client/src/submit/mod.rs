@@ -153,19 +153,23 @@ impl Client {
             (Instant::now(), self.await_reply(attempt.authority, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();
+        let mut has_met_overload = false;
         while let Some(resendable_at) =
             batch.pending.values().map(|update| update.resendable_at).min()
         {
             tokio::select! {
                 Some((sent_at, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
-                    // A request that is refused as a whole is uploaded again, so it keeps its slot.
                     let has_reply = Result::is_ok(&reply);
                     let latency = Instant::elapsed(&sent_at);
                     let follow_up = batch.handle_reply(&attempt, reply);
                     let is_any_pending = batch.is_any_pending(&attempt);
-                    if let Some(slot) = slot.take_if(|_| has_reply) {
-                        window.record_reply(slot, latency, !is_any_pending);
+                    has_met_overload |= batch.is_committee_overloaded();
+                    // After a refusal the batch is uploaded again, so it keeps its slot.
+                    match slot.take_if(|_| has_reply && batch.rate_limited_count == 0) {
+                        Some(slot) if has_met_overload => window.remove_slot(slot),
+                        Some(slot) => window.record_reply(slot, latency, !is_any_pending),
+                        None => {}
                     }
                     if !is_follow_up {
                         schedule.handle_reply(authority, follow_up.is_some());
@@ -181,12 +185,14 @@ impl Client {
                     if !is_any_pending {
                         let timeout = self.policy.resend_after;
                         self.suspects.lock().record_success(authority, sent_at, timeout);
+                    }
+                    if batch.pending.is_empty() {
                         self.retry_budget.lock().record_success();
                     }
                     attempts.extend(follow_up.map(send_attempt));
                 }
                 () = sleep_until(schedule.next_attempt_at.max(resendable_at)) => {
-                    if batch.rate_limited_count > 1 && !self.retry_budget.lock().try_charge_retry() {
+                    if batch.is_committee_overloaded() && !self.retry_budget.lock().try_charge_retry() {
                         schedule.defer_attempt();
                         continue;
                     }
