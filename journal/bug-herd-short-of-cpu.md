@@ -62,3 +62,20 @@ its parent. A lagging replica adds the jitter to the interval of its pushes.
 The rest is spread over the feed's markers, TLS records and the sync machine. Rarer heartbeats would break the bound of 10 s on a stall, and a pause of the scrub
 is [another bug](bug-scrub-pause-left-damage.md). In one run of the scenario, beside one of `ab818bb` on the other four cores, all 40 mirrors were current 22 s after the
 return and then relapsed. Both versions missed its limits.
+
+## Against `c4975ef`, on a machine that ran nothing else
+
+Release builds of `c4975ef` and `7d688e2` ran the scenario alternately, three times each, on a 32-core AMD EPYC virtual machine under `taskset`.
+In the third run of `7d688e2` the host withheld 63 s of CPU time, against less than 1 s in the others.
+
+| | `c4975ef` | `7d688e2` |
+|---|---|---|
+| Four cores: the herd was current after | not within 45 s; 32.5 s; 35.4 s | 20.8 s; 14.2 s; not within 45 s |
+| The worst survivor's share of reads | 0%; 39%; 37% | 67%; 84%; 0% |
+| Incidents against honest peers | 19; 1; 5 | 0; 0; 0 |
+| Eight cores: the herd was current after | 5.2 s; 4.7 s; 4.8 s | 4.8 s; 4.5 s; 6.3 s |
+| Eight cores: CPU seconds of the whole run | 389; 373; 379 | 396; 381; 437 |
+
+So all fixes up to that commit together cost about 2% of this cluster's CPU time, and most of the difference from `ab818bb` came before `c4975ef`.
+In the same runs, `bench catch-up` of a million updates reached 1.07, 1.12 and 1.06 million updates/s before, and 1.08, 1.00 and 0.70 million after.
+Its source needed about a third more CPU time per update: 500 to 530 ns before, and 670, 710 and 1,110 ns after.
