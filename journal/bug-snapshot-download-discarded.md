@@ -28,7 +28,16 @@ stall. A new round keeps the verified parts of the same snapshot. A former sourc
 
 **Cost.** The parts stay in memory between two rounds.
 
-**What remains.** After the reset, the tester's script allows the bytes of one whole snapshot, 4 MB. Five runs took 3.3 to 4.6 MB. In the three that were traced,
-no verified part was lost. The 12 or fewer missing parts and the idle traffic explain up to 3.4 MB, and duplicates the rest. The connections end within 10 ms of each other,
-so a lost part is first requested from a source whose end is not yet known. That request is cancelled, but the transport sends it on the next connection.
-A wait before each repeated request would avoid that, but would delay every failover.
+## Parts were downloaded twice after a reset
+
+**How it showed.** After the reset, the tester's script allows the bytes of one whole snapshot, 4 MB. Five runs took 3.3 to 4.6 MB, although no verified part was lost.
+
+**Cause.** The connections end within 10 ms of each other. If a source's bulk connection ended first, the lost parts were requested from it again at once. The end of
+its control connection then cancelled those requests, but the transport had queued them, and sent them on the next bulk connection. The same held for chunks.
+
+**Fix.** A source gets no request for 150 ms after the end of its bulk connection. Other sources are asked at once, so a failover is not delayed.
+
+**Test.** `reset_cancels_no_request_that_awaits_the_next_connection`. The script then took 3.0 to 3.6 MB, and its control 3.2 MB.
+
+**Cost.** A mirror with one source resumes up to 250 ms later. A reply can still arrive twice if the control connection ends alone or over 150 ms later,
+or if a request leaves between the end of a connection and its report.

@@ -22,6 +22,8 @@ mod missing;
 mod picker;
 mod repair;
 mod requests;
+#[cfg(test)]
+mod reset_tests;
 mod snapshot;
 mod source;
 #[cfg(test)]
@@ -329,6 +331,17 @@ impl Fetcher {
 
     pub fn handle_connect(&mut self, peer: NodeId, lane: Lane) {
         self.requests.open_lane(peer, lane);
+    }
+
+    /// Cancels the requests that depend on the connection of `lane`. All depend on the control connection.
+    pub fn handle_disconnect(&mut self, peer: NodeId, lane: Lane, now: Duration) {
+        if lane == Lane::Bulk {
+            self.requests.record_bulk_disconnect(peer, now);
+        }
+        match lane {
+            Lane::Control => self.cancel_requests(peer, &Lane::ALL),
+            _ => self.cancel_requests(peer, &[lane]),
+        }
     }
 
     /// Cancels the requests to `peer` whose replies were to arrive on one of `lanes`.

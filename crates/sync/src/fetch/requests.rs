@@ -136,6 +136,10 @@ impl RequestTable {
         self.sources.get_mut(&(id, key.lane()))
     }
 
+    pub fn record_bulk_disconnect(&mut self, id: NodeId, now: Duration) {
+        self.sources.entry((id, Lane::Bulk)).and_modify(|source| source.record_disconnect(now));
+    }
+
     pub fn open_lane(&mut self, id: NodeId, lane: Lane) {
         self.sources.entry((id, lane)).or_default().is_open = true;
     }

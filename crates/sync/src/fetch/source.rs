@@ -129,6 +129,14 @@ impl Source {
         }
     }
 
+    /// Pauses the requests to this source after the end of its bulk connection.
+    ///
+    /// The end of its control connection usually follows, and cancels all requests. But the transport
+    /// keeps one that awaits a new connection, so its item would be downloaded twice.
+    pub fn record_disconnect(&mut self, now: Duration) {
+        self.resume_at = self.resume_at.max(now + TUNING.timeout_margin);
+    }
+
     pub fn record_expiry(&mut self, request: DataRequest) {
         self.expired_requests.push_front(request);
         self.expired_requests.truncate(TUNING.max_queued_requests);

@@ -53,10 +53,10 @@ impl SyncMachine {
         if lane == Lane::Live {
             self.relay.remove_child(id);
         }
+        self.fetcher.handle_disconnect(id, lane, state.now());
         if lane != Lane::Control {
-            return self.fetcher.cancel_requests(id, &[lane]);
+            return;
         }
-        self.fetcher.cancel_requests(id, &Lane::ALL);
         self.advertiser.remove_follower(id);
         if let Some(download) = &mut self.snapshot {
             download.handle_disconnect(id);
