@@ -26,3 +26,13 @@ That test cannot fail at random: three processes gave identical figures, no hash
 With seeds 1 to 8 its two cases had at most 3.4% duplicates. One of those 16 runs missed the time target although no mirror was ever behind. So a change of the code can still flip it, because reads draw from the same generator as the network,
 and a mirror counts as current only at its next read. By calculation, one of its 40 mirrors gets no read for the 3 s of the allowance in about one run of ten. More reads would leave the
 product more of that allowance, and a generator of their own would change the run of every seed, so the test is unchanged.
+## The pause on thin links
+
+`all_mirrors_recover_from_a_pause_on_thin_links` went from 10.0 to 17.8 s with this fix, which its expected failure hid. Over seeds 1 to 16 the slowest mirror took
+7.0 to 17.7 s before (median 9.5 s), and 10.0 to 17.8 s afterwards (median 13.6 s). So half of the step is chance.
+
+The rest is the frame size in the feed's markers. With only that undone, seeds 1 to 8 took a median of 8.9 s instead of 13.6 s. A relay now measures its link of 3.3 times the ledger's
+rate from its feed, as a real one always did, and takes a second child: eight of the 24 mirrors have two children, and only one did before. Two feeds leave such a relay 1.2 times the
+ledger's rate for replies. The product did not get slower; the earlier figure was too good. Disabling the takeover by authorities, from the same period, changed little (11.8 s).
+
+Each expected failure for speed now first requires that no mirror ends behind, or shares its run with a test that does.

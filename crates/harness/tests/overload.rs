@@ -32,6 +32,8 @@ fn assert_targets(case: OverloadCase) -> HerdFigures {
 
 #[track_caller]
 fn assert_figures(case: &OverloadCase, figures: &HerdFigures) {
+    // An expected miss of a target for speed must not hide a mirror that stays behind.
+    assert_recovery(figures);
     let missed = case.list_missed_targets(figures);
     assert!(missed.is_empty(), "missed targets {missed:?}\n{case:?}\n{figures:?}");
 }
@@ -86,12 +88,12 @@ fn all_mirrors_recover_from_a_pause_on_thin_links() {
 #[should_panic(expected = "missed target")]
 fn all_mirrors_recover_from_an_outage_on_thin_links() {
     let figures = simulate_herd(HerdCase::All, &THIN_LINK_OUTAGE, 1);
+    assert_recovery(&figures);
     assert!(figures.meets_time_target(1.5, 3.0), "missed target for time: {figures:?}");
     assert!(
         figures.duplicate_byte_share.unwrap() < 0.05,
         "missed target for duplicates: {figures:?}"
     );
-    assert_eq!(figures.honest_penalty_count, 0, "{figures:?}");
 }
 
 #[test]
@@ -346,7 +348,6 @@ fn herd_trades_chunks_when_the_survivors_have_little_uplink_to_spare() {
 }
 
 #[test]
-#[should_panic(expected = "mirrors stay behind")]
 fn sweep_seed_1172_ends_with_every_mirror_current() {
     assert_recovery(&OverloadCase::generate(1172).simulate());
 }

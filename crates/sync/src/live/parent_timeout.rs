@@ -6,7 +6,7 @@
 
 use std::{mem, time::Duration};
 
-use quorumsync_types::NodeId;
+use quorumsync_types::{FeedOffer, NodeId};
 
 use crate::{peers::Peer, state::State};
 
@@ -23,12 +23,13 @@ pub(crate) struct ParentTimeout {
 impl ParentTimeout {
     /// Returns whether `parent` is to be replaced, which takes a free slot and an authority in the zone:
     /// without one, every feed crosses zones. `is_held_back` tells whether the mirror now waits for its
-    /// feed or yields to it.
+    /// feed or yields to it. `relay_depth` is its depth in the feed tree, if it has children.
     pub fn review_parent(
         &mut self,
         state: &State,
         parent: Option<NodeId>,
         is_held_back: bool,
+        relay_depth: Option<usize>,
     ) -> bool {
         let elapsed = state.now() - mem::replace(&mut self.updated_at, state.now());
         if mem::replace(&mut self.parent, parent) != parent || !state.progress.is_lagging() {
@@ -36,8 +37,15 @@ impl ParentTimeout {
             return false;
         }
         self.held_back_time += elapsed * u32::from(is_held_back);
+        // A deeper peer may be a descendant, whose slot would end with this mirror's feed.
         let is_alternative = |peer: &Peer| {
-            peer.is_in_zone && peer.feed_offer.is_some_and(|offer| offer.has_free_slot())
+            let is_independent = |offer: FeedOffer| {
+                relay_depth.is_none_or(|depth| usize::from(offer.depth) <= depth)
+            };
+            peer.is_in_zone
+                && peer
+                    .feed_offer
+                    .is_some_and(|offer| offer.has_free_slot() && is_independent(offer))
         };
         self.held_back_time > MAX_HELD_BACK_TIME
             && parent.and_then(|id| state.peers.get(id)).is_some_and(|peer| !peer.is_in_zone)

@@ -150,8 +150,10 @@ impl SyncMachine {
 
         let is_held_back =
             accepts_chunks && (limit.is_some() || self.timers.is_running(Timer::Admission));
-        if self.parent_timeout.review_parent(&self.state, self.subscription.parent(), is_held_back)
-        {
+        let relay_depth =
+            (self.relay.child_count() > 0).then(|| self.subscription.get_ancestors().len());
+        let parent = self.subscription.parent();
+        if self.parent_timeout.review_parent(&self.state, parent, is_held_back, relay_depth) {
             self.subscription.replace_parent(&self.state, &mut self.events);
         }
 
