@@ -23,7 +23,7 @@ subscribed in another zone again, and downloaded twice what the new feed brought
 - An authority that adds its acknowledged replies to its measured uplink takes a second child, and the case took 36 s. That leaves the cause in
   place, and a [second child](bug-simulator-undercounted-bytes.md#the-pause-on-thin-links) slows recoveries on other links.
 
-**Test.** `sweep_seed_1172_ends_with_every_mirror_current`.
+**Test.** `sweep_seed_1172_ends_with_every_mirror_current`. Seed 283 also recovers with this fix alone, after 52 s; seed 1186 does not.
 
 **Cost.** A relay keeps a slow distant parent if the only free slots in its zone are deeper ones of another tree. It still leaves at the deficit's cap.
 Seeds 65 and 186, for which the rule exists, did not change.

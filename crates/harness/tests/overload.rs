@@ -337,7 +337,6 @@ fn sweep_seed_229_ends_with_every_mirror_current() {
 }
 
 #[test]
-#[should_panic(expected = "mirrors stay behind")]
 fn sweep_seed_283_ends_with_every_mirror_current() {
     assert_recovery(&OverloadCase::generate(283).simulate());
 }
