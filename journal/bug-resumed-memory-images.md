@@ -102,8 +102,8 @@ A mirror that is partitioned within that round trip has the inputs of an image, 
 The same tester showed that connections from before an authority was active got no challenge. Images from that phase became active on the replies that they held, and gave stale
 `current` answers in 2 of 2 runs, with their certificate wait lengthened to emulate a stopped boot clock. By reading, a probe could also overtake the event of its connection in the node's queues.
 
-A mirror's connection is now challenged in every phase. The connections to authorities are tracked from the first quorum of replies at the latest, also if a quorum was never connected at once.
+A mirror's connection is now challenged in every phase. The connections to authorities are tracked from the first quorum of replies, or the ordered nonce of a fence, at the latest, also if a quorum was never connected at once.
 While an event of a peer's control connection is queued, its probes and probe replies queue behind it.
-`memory_image_from_a_start_check_*` and `probe_waits_only_for_a_connection_event_*` failed before. The tester's case gave 17 stale answers before and none after.
+`memory_image_from_a_start_check_*`, `memory_image_from_a_fence_*` and `probe_waits_only_for_a_connection_event_*` failed before. The tester's case gave 17 stale answers before and none after.
 
 The cost: a starting authority sends the same challenges as an active one, and the first probe on a connection can wait behind other control messages.

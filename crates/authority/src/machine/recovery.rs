@@ -312,6 +312,9 @@ impl Authority {
             && cut.fences.contains(&self.recovery.nonce)
         {
             self.recovery.nonce_state = NonceState::Ordered(cut.clone());
+            if let Phase::Fenced = self.recovery.phase {
+                self.recovery.continuity.start_tracking();
+            }
         }
     }
 

@@ -438,6 +438,23 @@ fn memory_image_from_a_start_check_answers_no_probe_until_an_old_connection_is_a
 }
 
 #[test]
+fn memory_image_from_a_fence_answers_no_probe_although_it_never_reached_a_quorum() {
+    let (mut reference, mut image) = (Node::new(), Node::new().restart());
+    image.report_event(ConsensusEvent::JournalOpened(JournalState::Lost));
+    connect_peers(&mut image, &[1]);
+    let fences = collect_sent!(image, AuthorityMessage::Fence(nonce) => *nonce);
+    let cut = Cut { fences, ..image.create_cut(&[]) };
+    image.finalize_cut(cut.clone());
+    connect_mirror(&mut image);
+    reference.finalize_cut(cut);
+    let vote = reference.list_checkpoint_votes().pop().unwrap();
+    (1..=3).for_each(|sender| image.receive_vote(sender, vote));
+    assert_eq!((image.get_status().phase, image.probe_height()), (AuthorityPhase::Active, None));
+    image.reply_to_start_check(1, FenceNonce(1), 2);
+    assert_eq!(image.probe_height(), Some(2));
+}
+
+#[test]
 fn reconnecting_mirror_causes_few_challenges() {
     let mut node = create_ready_node();
     for _ in 0..1_000 {
