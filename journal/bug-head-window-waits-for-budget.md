@@ -11,4 +11,5 @@ a chunk's. The next window went to a dripping authority, and was hedged after 1.
 
 **Cost.** A few kilobytes for each such hedge.
 
-**Limit.** A full downlink raises the jitter, and so the timeout, for about 3 s after a catch-up. Some seeds still fail a read then.
+**Limit.** A full downlink raises the jitter, and so the timeout, for about 3 s after a catch-up. Some seeds still fail a read then:
+2 of 12 with 10 reads a second. `mirror_stays_current_after_a_catch_up_from_dripping_authorities` is an expected failure. No fix has been tried.

@@ -38,6 +38,8 @@ reports an authority served about two thirds of its spare uplink.
 **Later.** `unaided_herd_of_300_mirrors_catches_up` still failed, with 211 of 300 mirrors. We suspected the bursts, but the
 [cause](bug-withheld-items-never-reach-authorities.md) was in the mirrors.
 
+One stream's rate was later [limited by the measured uplink](bug-minimum-rate-displaces-feed.md#fix). Half of the ledger's rate is still unconditional.
+
 **Open.** A burst counts only the replies that are acknowledged before its end. With 12 of 16 requesters 2 s late, authorities served 1 to 2 of a
 spare 15 ledger rates for half a minute, and then 8 (`unaided_herd_catches_up_although_most_requesters_acknowledge_late`, an expected failure).
 One connection's acknowledgement proves nothing about another's reply. Leaving late requesters out of the next burst is untried.

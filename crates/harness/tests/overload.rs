@@ -342,6 +342,82 @@ fn sweep_seed_283_ends_with_every_mirror_current() {
 }
 
 #[test]
+fn mirrors_recover_from_a_burst_although_one_stream_could_fill_an_uplink() {
+    // One stream's default rate is 5.1 Mbit/s.
+    let figures = OverloadCase {
+        round_trip_ms: 2,
+        live_mbit_s: 2.0,
+        link_mbit_s: 8.4,
+        authority_link_mbit_s: 5.0,
+        authority_serve_mbit_s: 1000.0,
+        overload: Overload::Burst { stall_s: 0, live_multiple: 3.0 },
+        duration_s: 5,
+        ..OverloadCase::DEFAULT
+    }
+    .simulate();
+    assert_recovery(&figures);
+    assert!(figures.time_to_current_max_s.unwrap() < 20.0, "{figures:?}");
+}
+
+/// Sweep seed 1186 with fewer mirrors, lower rates, and authority links of 1.25 times the ledger's rate.
+#[test]
+#[should_panic(expected = "mirrors stay behind")]
+fn mirrors_recover_although_an_uplink_cannot_carry_a_feed_and_the_minimum_rate() {
+    for seed in 1186..1190 {
+        let case = OverloadCase {
+            seed,
+            mirror_count: 12,
+            affected_count: 12,
+            live_mbit_s: 12.0,
+            link_mbit_s: 17.4,
+            authority_link_mbit_s: 15.0,
+            authority_serve_mbit_s: 15.0,
+            ..OverloadCase::generate(1186)
+        };
+        assert_recovery(&case.simulate());
+    }
+}
+
+#[test]
+fn authorities_keep_to_a_budget_of_a_few_replies_per_second() {
+    for seed in 1..=4 {
+        let case = OverloadCase {
+            seed,
+            mirror_count: 2,
+            affected_count: 2,
+            zone_count: 1,
+            round_trip_ms: 20,
+            live_mbit_s: 4.0,
+            link_mbit_s: 100.0,
+            authority_link_mbit_s: 100.0,
+            authority_serve_mbit_s: 4.1,
+            overload: Overload::Pause,
+            duration_s: 30,
+            ..OverloadCase::DEFAULT
+        };
+        let budget_share = case.simulate().authority_budget_share.unwrap();
+        assert!((0.95..=1.05).contains(&budget_share), "share {budget_share} with seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "failed a read after its catch-up")]
+fn mirror_stays_current_after_a_catch_up_from_dripping_authorities() {
+    let size = HerdSize {
+        updates_per_s: 1000,
+        link_mbit_s: 50,
+        outage_s: 102,
+        reads_per_s: 20,
+        ..HerdSize::DEFAULT
+    };
+    for seed in 19..60 {
+        let figures = simulate_herd(HerdCase::DrippingSources, &size, seed);
+        assert_recovery(&figures);
+        assert_eq!(figures.relapse_count, 0, "seed {seed} failed a read after its catch-up");
+    }
+}
+
+#[test]
 fn herd_trades_chunks_when_the_survivors_have_little_uplink_to_spare() {
     assert_recovery(&OverloadCase::generate(1080).simulate());
 }

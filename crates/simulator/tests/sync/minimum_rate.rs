@@ -10,6 +10,7 @@ const SERVER: NodeId = authority(0);
 const LAGGING: NodeId = mirror(0);
 const CHILDREN: [NodeId; 2] = [mirror(1), mirror(2)];
 const UPDATES_PER_CHECKPOINT: usize = 2000;
+const SMALL_UPDATE_COUNT: usize = 250;
 const LEDGER_RATE: u64 = (4 * UPDATES_PER_CHECKPOINT * UPDATE_BYTES) as u64;
 
 #[test]
@@ -34,23 +35,32 @@ fn corrections_and_slow_reads_leave_a_lagging_mirror_half_of_the_ledger_rate() {
     }
 }
 
-#[test]
-fn child_that_reports_delay_does_not_lower_the_minimum_rate() {
-    // The uplink has no room for a second child, and one stream's rate exceeds half of the ledger's.
-    const UPDATE_COUNT: usize = 250;
+/// Returns what the authority serves while its child acknowledges late. One stream's rate exceeds
+/// half of the ledger's.
+fn measure_rate_with_late_child(uplink_bytes_per_second: u32) -> u64 {
     let mut cluster = Cluster::start(1, 1, 2);
     cluster.stop_node(LAGGING);
-    cluster.get_replica(SERVER).uplink_bytes_per_second = 1_250_000;
+    cluster.get_replica(SERVER).uplink_bytes_per_second = uplink_bytes_per_second;
     cluster.set_fault([CHILDREN[0]], Fault::DelayAcks(Duration::ZERO));
-    cluster.run_load(100, UPDATE_COUNT);
+    cluster.run_load(100, SMALL_UPDATE_COUNT);
     assert_eq!(cluster.get_status(SERVER).feed_child_count, 1);
     cluster.set_fault([CHILDREN[0]], Fault::DelayAcks(70 * MILLISECOND));
     cluster.start_node(LAGGING);
-    cluster.run_load(8, UPDATE_COUNT);
+    cluster.run_load(8, SMALL_UPDATE_COUNT);
     let initial_bytes = cluster.get_counters(SERVER).bytes_served;
-    cluster.run_load(32, UPDATE_COUNT);
-    let rate = (cluster.get_counters(SERVER).bytes_served - initial_bytes) / 8;
-    assert!(rate > Parameters::default().stream_byte_rate * 9 / 10, "{rate} B/s");
+    cluster.run_load(32, SMALL_UPDATE_COUNT);
+    (cluster.get_counters(SERVER).bytes_served - initial_bytes) / 8
+}
+
+#[test]
+fn child_that_reports_delay_does_not_lower_the_minimum_rate() {
+    let ledger_rate = (4 * SMALL_UPDATE_COUNT * UPDATE_BYTES) as u64;
+    let stream_rate = Parameters::default().stream_byte_rate;
+    // The first uplink has no room for a second child, and the second carries eight streams.
+    for (uplink_rate, min_rate) in [(1_250_000, ledger_rate / 2), (5_120_000, stream_rate)] {
+        let rate = measure_rate_with_late_child(uplink_rate);
+        assert!(rate > min_rate * 9 / 10, "{rate} B/s on an uplink of {uplink_rate} B/s");
+    }
 }
 
 fn pull_every_update(cluster: &mut Cluster, checkpoint_count: u32) {

@@ -66,6 +66,11 @@ impl FeedRelay {
         self.child_count() > 0 && self.slots.is_uplink_narrow(state)
     }
 
+    /// Returns the bytes per second that the uplink has shown.
+    pub fn get_uplink_rate(&self, now: Duration) -> f64 {
+        self.slots.get_uplink_rate(now)
+    }
+
     pub fn create_offer(&self, state: &State) -> Option<FeedOffer> {
         let depth = self.path.len().checked_sub(1)?;
         (has_root(&self.path) && depth < TUNING.max_feed_depth).then(|| {

@@ -65,6 +65,10 @@ impl Slots {
         Some(id)
     }
 
+    pub fn get_uplink_rate(&self, now: Duration) -> f64 {
+        self.uplink_rate.get_sum(now)
+    }
+
     /// Notes that the uplink carries at least `rate` bytes per second.
     pub fn record_uplink_rate(&mut self, rate: f64, now: Duration) {
         self.uplink_rate.raise_sum(rate, now);

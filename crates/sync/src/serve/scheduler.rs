@@ -41,6 +41,8 @@ pub(crate) struct UploadScheduler {
     window: UploadWindow,
     /// Whether the feeds may need more than an equal share of the uplink.
     pub is_uplink_narrow: bool,
+    /// The most that one stream's rate contributes to the minimum rate, in bytes per second.
+    stream_rate_limit: f64,
     /// When the minimum rate requires the next reply.
     min_rate_due_at: Duration,
     /// When the replies for which reads wait will have used up their exemption from the window.
@@ -59,14 +61,22 @@ impl UploadScheduler {
             running_job_count: 0,
             unsent_bytes: BTreeMap::new(),
             reading_bytes: BTreeMap::new(),
-            budget: (config.served_bytes_per_second)
-                .map(|rate| TokenBucket::new(rate.get(), rate.get() / 10)),
+            budget: config.served_bytes_per_second.map(|rate| create_budget(rate.get())),
             window: UploadWindow::new(rng),
             is_uplink_narrow: false,
+            stream_rate_limit: TUNING.childless_min_rate,
             min_rate_due_at: Duration::ZERO,
             exempt_until: Duration::ZERO,
             window_share: 1.0,
         }
+    }
+
+    /// Takes the measured `uplink_rate`. One stream's rate is only a setting, and can exceed what the
+    /// uplink has to spare. Replies at that rate would displace the feeds, whose mirrors then request more.
+    pub fn limit_min_rate(&mut self, uplink_rate: f64, has_feed_child: bool) {
+        let lowest_limit =
+            if has_feed_child { TUNING.min_cost_bytes as f64 } else { TUNING.childless_min_rate };
+        self.stream_rate_limit = (uplink_rate * TUNING.min_rate_uplink_share).max(lowest_limit);
     }
 
     /// Returns `false` if the request is oversized, or was answered with `Busy`.
@@ -133,7 +143,7 @@ impl UploadScheduler {
             && self.exempt_until < now + TUNING.feed_timeout;
         if is_exempt {
             let rate =
-                (self.window_share * progress.get_ledger_rate()).max(compute_min_rate(state));
+                (self.window_share * progress.get_ledger_rate()).max(self.compute_min_rate(state));
             let duration = compute_duration(estimate_reply_bytes(request, progress), rate);
             self.exempt_until = self.exempt_until.max(now) + duration;
         }
@@ -233,7 +243,7 @@ impl UploadScheduler {
                 // A late start is made up for.
                 let earliest = now.saturating_sub(TUNING.timeout_margin);
                 self.min_rate_due_at = self.min_rate_due_at.max(earliest)
-                    + compute_duration(cost, compute_min_rate(state));
+                    + compute_duration(cost, self.compute_min_rate(state));
             }
             let FlowId { peer, lane } = flow;
             started.push((ReplyTicket { peer, lane, cost, is_paced, is_min_rate }, request));
@@ -259,12 +269,15 @@ impl UploadScheduler {
         let now = state.clock.reading.monotonic;
         let (flow, cost) = (ticket.get_flow(), byte_count.max(TUNING.min_cost_bytes / 4));
         if let Some(budget) = &mut self.budget {
-            budget.refund(ticket.cost);
-            budget.charge(now, cost);
+            // The bucket has refilled during the read, which a new charge of the whole cost would undo.
+            match cost.checked_sub(ticket.cost) {
+                Some(excess_bytes) => budget.charge(now, excess_bytes),
+                None => budget.refund(ticket.cost - cost),
+            }
         }
         if ticket.is_min_rate {
-            let [actual, estimated] =
-                [cost, ticket.cost].map(|cost| compute_duration(cost, compute_min_rate(state)));
+            let [actual, estimated] = [cost, ticket.cost]
+                .map(|cost| compute_duration(cost, self.compute_min_rate(state)));
             self.min_rate_due_at = (self.min_rate_due_at + actual).saturating_sub(estimated);
         }
         if ticket.is_paced {
@@ -283,6 +296,15 @@ impl UploadScheduler {
         *self.unsent_bytes.entry(ticket.get_flow()).or_default() -= ticket.cost;
     }
 
+    /// Returns the bytes per second that are served at any delay. An authority is the source of last
+    /// resort, so no peer can lower that below half the ledger's rate.
+    fn compute_min_rate(&self, state: &State) -> f64 {
+        let stream_rate = state.config.parameters.stream_byte_rate as f64;
+        let rate = (stream_rate.min(self.stream_rate_limit))
+            .max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
+        if state.is_authority() { rate } else { rate / 2.0 }
+    }
+
     /// Returns the next request that may start, and whether it is paced. Otherwise lowers `deadline` to
     /// when one may.
     fn dequeue_request(
@@ -298,7 +320,7 @@ impl UploadScheduler {
         }
         let has_capacity = self.window.has_capacity(window_share) && !self.is_feed_starved()
             || spare_at.is_some_and(|time| time <= now);
-        let (flow_count, min_rate) = (self.queue.count_senders(), compute_min_rate(state));
+        let (flow_count, min_rate) = (self.queue.count_senders(), self.compute_min_rate(state));
         let budget_at = self.budget.as_ref().map_or(Duration::ZERO, TokenBucket::ready_at);
         let [budget_at, min_rate_due_at] = [budget_at, self.min_rate_due_at]
             .map(|time| time.saturating_sub(state.clock.paused_time));
@@ -354,11 +376,11 @@ impl ReplyTicket {
     }
 }
 
-/// An authority is the source of last resort, so it serves half the ledger's rate at any delay.
-fn compute_min_rate(state: &State) -> f64 {
-    let stream_rate = state.config.parameters.stream_byte_rate as f64;
-    let rate = stream_rate.max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
-    if state.is_authority() { rate } else { rate / 2.0 }
+/// A bucket passes its burst and one further reply beyond `bytes_per_second`. Together they take at
+/// most a quarter of a second, unless that reply alone takes longer.
+fn create_budget(bytes_per_second: u64) -> TokenBucket {
+    let max_burst_bytes = (bytes_per_second / 4).saturating_sub(MAX_CHUNK_BYTES as u64);
+    TokenBucket::new(bytes_per_second, max_burst_bytes.min(bytes_per_second / 10))
 }
 
 fn compute_duration(byte_count: u64, bytes_per_second: f64) -> Duration {
