@@ -39,7 +39,7 @@ CREATE TABLE IF NOT EXISTS cursor (
 CREATE TABLE IF NOT EXISTS deposits (
     update_id TEXT PRIMARY KEY, checkpoint INTEGER, payer INTEGER, amount TEXT, memo BLOB
 );
-CREATE TEMPORARY TABLE pending AS SELECT * FROM deposits LIMIT 0;
+CREATE TEMPORARY TABLE IF NOT EXISTS pending AS SELECT * FROM deposits LIMIT 0;
 """
 
 logger = logging.getLogger("deposits")
@@ -181,14 +181,16 @@ async def follow_account(arguments: argparse.Namespace) -> None:
         arguments.opening_checkpoint,
         arguments.opening_balance,
     )
-    database = sqlite3.connect(arguments.database, timeout=MAX_LOCK_TIMEOUT_S, isolation_level=None)
-    database.executescript(SCHEMA)
-    replay = Replay(database, opening)
+    database = sqlite3.connect(arguments.database, isolation_level=None)
+    replay: Replay | None = None
     # A commit blocks new readers while it waits, and must outlast those that have begun.
     lock_timeout_s = 1
     while True:
         database.execute(f"PRAGMA busy_timeout = {1000 * lock_timeout_s}")
         try:
+            if replay is None:
+                database.executescript(SCHEMA)
+                replay = Replay(database, opening)
             await replay.credit_deposits(mirror)
             if arguments.once:
                 return

@@ -10,6 +10,8 @@ No credit was lost or repeated.
 **What failed.** With a constant 1 s, a second tester's overlapping queries of 3 s blocked every credit. The write-ahead mode was
 rejected: a copy of the database file alone would then lack credits.
 
-**Test.** `test_reader_of_the_database_only_delays_a_credit`.
+A third tester showed that a start during an exclusive lock still failed after 60 s, because the tables were created before the loop.
+
+**Tests.** `test_reader_of_the_database_only_delays_a_credit` and `test_start_waits_for_a_locked_database`.
 
 **Cost.** Credits wait for the reader.

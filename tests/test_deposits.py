@@ -247,6 +247,17 @@ def test_reader_of_the_database_only_delays_a_credit(cluster: Cluster, tmp_path:
     assert exchange.read_amounts() == [*amounts, 17]
 
 
+def test_start_waits_for_a_locked_database(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = Exchange(cluster, 0, tmp_path / "deposits.db")
+    with closing(sqlite3.connect(exchange.database_path)) as writer:
+        writer.execute("BEGIN EXCLUSIVE")
+        with start_process(*exchange.build_command(), "--once", stderr=subprocess.PIPE) as process:
+            assert process.stderr
+            assert "--database was locked for 1 s" in process.stderr.readline()
+            writer.rollback()
+            assert process.wait(TIMEOUT_S) == 0
+
+
 def test_once_does_not_succeed_before_a_round_has(cluster: Cluster, tmp_path: Path) -> None:
     command = Exchange(cluster, 1, tmp_path / "deposits.db").build_command()
     options = ["--once", "--opening-checkpoint=1000000000"]
