@@ -35,4 +35,7 @@ The rest is the frame size in the feed's markers. With only that undone, seeds 1
 rate from its feed, as a real one always did, and takes a second child: eight of the 24 mirrors have two children, and only one did before. Two feeds leave such a relay 1.2 times the
 ledger's rate for replies. The product did not get slower; the earlier figure was too good. Disabling the takeover by authorities, from the same period, changed little (11.8 s).
 
+After the fixes for [a relay's own descendant](bug-distant-zone-keeps-losing-its-feeds.md) and for the minimum rate, the 16 seeds took 10.8 to 26.4 s (median 13.4 s).
+The outage on thin links went from 7.8 to 12.3 s with the latter in its test's seed, and from a median of 8.3 to 8.7 s over eight.
+
 Each expected failure for speed now first requires that no mirror ends behind, or shares its run with a test that does.

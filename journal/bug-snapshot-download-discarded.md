@@ -37,7 +37,7 @@ its control connection then cancelled those requests, but the transport had queu
 
 **Fix.** A source gets no request for 150 ms after the end of its bulk connection. Other sources are asked at once, so a failover is not delayed.
 
-**Test.** `reset_cancels_no_request_that_awaits_the_next_connection`. The script then took 3.0 to 3.6 MB, and its control 3.2 MB.
+**Test.** `reset_cancels_no_request_that_awaits_the_next_connection`. Six runs of the script then took 3.0 to 3.6 MB, and its control 3.2 MB. The one that was traced requested each missing part once after the reset.
 
 **Cost.** A mirror with one source resumes up to 250 ms later. A reply can still arrive twice if the control connection ends alone or over 150 ms later,
 or if a request leaves between the end of a connection and its report.
