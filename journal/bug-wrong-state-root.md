@@ -45,3 +45,8 @@ that finds none now reverts the index from the oldest snapshot to the base, as a
 snapshot and none was written. `pruning_store_syncs_legacy_roots_beyond_the_size_of_its_volume` confirmed it: the volume filled for good. A mirror with
 `retention_s` now writes those snapshots, with the complete root that it computed as their checksum, and never serves them. That adds 74 bytes to
 such a file, which earlier versions ignore as before.
+
+**A false gap.** An independent tester (a model) suspected from the code that `unfence` refuses such a snapshot, and a test confirmed it: the store of a mirror that had
+`retention_s` but had pruned nothing was refused as having a gap. Every start at a legacy root counted as unconfirmed. Only a pruned store loads a snapshot without that checksum, so
+only its state now does. `unfence_accepts_a_whole_history_whose_newest_snapshot_has_a_legacy_root` failed before. The cost: a pruned store that also loses its `.base` file and `committed`
+trusts its own checksum, even if it wrote that from a state that was still unconfirmed.

@@ -6,15 +6,16 @@ use std::{fs, sync::Arc};
 use quorumsync_client::api::Consistency;
 use quorumsync_node::StorageSettings;
 use quorumsync_storage::{
-    DataDirectory, DiskFileSystem, StoreOptions, StoreReader, StoreWriter, open_store,
+    Archive, DataDirectory, DiskFileSystem, StoreOptions, StoreReader, StoreWriter, open_store,
 };
 use quorumsync_types::{testing::*, *};
 
 use crate::{
     fixture::{
-        MIRROR, create_command, retry_while_behind, run_command, wait_for_status, wait_until_ready,
+        AUTHORITY, MIRROR, create_command, retry_while_behind, run_command, wait_for_status,
+        wait_until_ready,
     },
-    processes::NodeProcesses,
+    processes::{NodeProcesses, replace_directory},
     released_data::{PRUNED_MIRROR, extract_archive},
 };
 
@@ -100,10 +101,18 @@ async fn pruned_mirror_whose_only_snapshot_has_a_legacy_root_keeps_its_history()
 }
 
 fn open_node_store(processes: &NodeProcesses, node: NodeId) -> (StoreWriter, StoreReader) {
+    open_store_with_options(processes, node, StoreOptions::default())
+}
+
+fn open_store_with_options(
+    processes: &NodeProcesses,
+    node: NodeId,
+    options: StoreOptions,
+) -> (StoreWriter, StoreReader) {
     let ledger = processes.layout.ledger();
     let disk = DiskFileSystem::new(processes.layout.get_data_directory(node)).unwrap();
     let directory = DataDirectory::open(Arc::new(disk), ledger.committee.ledger_id());
-    let (balances, options) = (ledger.create_accounts().balances, StoreOptions::default());
+    let balances = ledger.create_accounts().balances;
     open_store(&directory.unwrap(), &ledger.genesis, move || Ok(balances.clone()), options).unwrap()
 }
 
@@ -147,6 +156,35 @@ fn balances_that_a_legacy_root_omits_are_withheld_until_a_complete_root_confirms
         drop((writer, reader));
         assert_eq!(open_node_store(PRUNED_MIRROR).1.get_stored_through().0 > 28, is_intact);
     }
+}
+
+#[test]
+fn unfence_accepts_a_whole_history_whose_newest_snapshot_has_a_legacy_root() {
+    let processes = extract_legacy_root_data();
+    let [source, destination] =
+        [MIRROR, AUTHORITY].map(|node| processes.layout.get_data_directory(node));
+    fs::remove_dir_all(source.join("snapshots")).unwrap();
+    // With a retention period a mirror writes such snapshots, also before anything has expired.
+    let options = StoreOptions {
+        run_byte_count: 128 << 10,
+        retention_ms: Some(1 << 40),
+        ..Default::default()
+    };
+    let header = open_store_with_options(&processes, MIRROR, options).1.get_stored_header();
+    replace_directory(&source, &destination);
+    let archive = Archive::open(
+        Arc::new(DiskFileSystem::new(&destination).unwrap()),
+        &processes.layout.ledger().genesis,
+        || Ok(Vec::new()),
+    );
+    assert!(archive.unwrap().load_snapshot(header.number).unwrap().1.has_legacy_root());
+
+    let mut command = create_command(&format!(
+        "unfence --settings {AUTHORITY}/settings.toml --checkpoint {} --digest {}",
+        header.number,
+        header.compute_digest()
+    ));
+    run_command(command.current_dir(&processes.directory)).unwrap();
 }
 
 fn run_export(processes: &NodeProcesses, arguments: &str) -> Result<String, String> {

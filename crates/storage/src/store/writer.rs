@@ -67,7 +67,8 @@ pub struct StoreWriter {
     /// The timestamp of `previously_committed`, or 0 if no file states it.
     previous_timestamp_ms: u64,
     completeness: CompletenessCheck,
-    /// Whether the start loaded a snapshot with a legacy root, and no complete root has followed.
+    /// Whether a pruned store started from a snapshot with a legacy root, and no complete root has
+    /// followed. Any other store loads one only with the checksum from its own replay.
     is_state_unconfirmed: bool,
     /// The checkpoints after this one may have filled segments that are not sealed yet.
     sealed: CheckpointHeader,
@@ -86,7 +87,8 @@ impl StoreWriter {
             stateless_base: None,
             previous_timestamp_ms: marker.timestamp_ms,
             completeness: CompletenessCheck::new(replay.header),
-            is_state_unconfirmed: replay.state.has_legacy_root(),
+            is_state_unconfirmed: replay.state.has_legacy_root()
+                && reader.get_pruned_through() != CheckpointNumber::GENESIS,
             sealed: replay.header,
             reader,
             replay,
