@@ -87,7 +87,8 @@ refuse them after every ordinary pause, and miss an image whose clocks stopped. 
 
 A further tester (a model) broke that repair in both directions. Each loss of a connection raised the height from before the outage, so an image that was
 partitioned while it caught up reported its old watermark again. The first height now stays: `memory_image_of_a_mirror_has_no_watermark_after_a_second_*` failed before.
-And one authority that stopped while a mirror lagged fixed that height early, so a later partition ended the mirror's `at_least` reads. So did a restart of each authority in turn.
+And one authority that stopped while a mirror lagged fixed that height early, so a later partition ended the mirror's `at_least` reads. So did a restart of each authority in turn,
+which another independent tester (a model) showed on a mirror with a full disk.
 
 The cause was that everything heard after the first loss counted as suspect, although an image hears nothing over its old connections. The mirror now tracks which
 connections are old (`sync/src/continuity.rs`), and what arrives over them raises the height from before the outage. That takes f + 1 probe replies, or one certificate before the outage.
@@ -96,6 +97,10 @@ connections are old (`sync/src/continuity.rs`), and what arrives over them raise
 Taking the height at the (f + 1)-th loss (not built) would trust what an image hears before that loss. A first version waited for the next periodic probe to confirm a new connection,
 and failed when the partition came 250 ms after a certificate on one. Such a certificate now causes a probe, at most one for each connection.
 A mirror that is partitioned within that round trip has the inputs of an image, and has no watermark until it has caught up.
+
+An independent tester (a model) saw a mirror lose its watermark in one of 20 crashes of all authorities. That run was not traced. The simulator gives the same result if a certificate
+arrives after the (f + 1)-th connection has ended, and its checkpoint cannot be stored. Certificates on old connections now count for 1 s longer (`certificate_that_is_in_flight_*` failed before).
+A faulty peer that continues its connection to an image could already send one before the others had failed; `faulty_peer_that_continues_*` checks that it cannot go on.
 
 ## Images from a start check answered probes
 

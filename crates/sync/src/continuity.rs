@@ -11,6 +11,10 @@ use quorumsync_types::{AuthorityIndex, CheckpointNumber, Lane, NodeId};
 
 use crate::state::State;
 
+/// For this long after the start of an outage, a certificate on an old connection counts as one that was
+/// in flight. Without a limit, a faulty peer that continues its connection could keep updating an image.
+const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, Default)]
 struct AuthorityRecord {
     /// When a control connection was last closed or replaced, and the newest checkpoint that was known
@@ -38,6 +42,8 @@ pub(crate) struct ContinuityMonitor {
     target: CheckpointNumber,
     /// When the newest connection was opened that awaits confirmation of its certificate.
     unconfirmed_since: Option<Duration>,
+    /// The time of the last connection event that found no outage. It began the current one, if any.
+    outage_start_time: Duration,
 }
 
 impl ContinuityMonitor {
@@ -48,11 +54,15 @@ impl ContinuityMonitor {
     /// Records that a connection was closed, opened or replaced.
     pub fn record_connection(
         &mut self,
+        state: &State,
         (peer, lane): (NodeId, Lane),
         is_open: bool,
-        now: Duration,
         known_through: CheckpointNumber,
     ) {
+        let now = state.clock.reading.monotonic;
+        if self.find_height_before_outage(state).is_none() {
+            self.outage_start_time = now;
+        }
         let was_open = self.open_times.remove(&(peer, lane)).is_some();
         self.open_times.extend(is_open.then_some(((peer, lane), now)));
         if was_open
@@ -97,13 +107,14 @@ impl ContinuityMonitor {
         connection: (NodeId, Lane),
         number: CheckpointNumber,
     ) {
-        // A faulty peer can continue its connection to an image.
-        if self.find_height_before_outage(state).is_some() {
+        let is_outage = self.find_height_before_outage(state).is_some();
+        if is_outage && self.outage_start_time + IN_FLIGHT_TIMEOUT <= state.clock.reading.monotonic
+        {
             return;
         }
         if self.is_old(connection) {
             self.certified_through = self.certified_through.max(number);
-        } else if self.iter_disconnection_heights().next().is_some() {
+        } else if !is_outage && self.iter_disconnection_heights().next().is_some() {
             let open_time = self.open_times.get(&connection).copied();
             self.unconfirmed_since = self.unconfirmed_since.max(open_time);
         }

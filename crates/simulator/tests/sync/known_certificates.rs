@@ -1,6 +1,8 @@
 //! What a mirror concludes from a certificate that its store or the authorities' replies lack.
 
-use quorumsync_types::NodeId;
+use std::time::Duration;
+
+use quorumsync_types::{CheckpointNumber, NodeId};
 
 use crate::{Fault, SECOND, authority, cluster::Cluster, mirror};
 
@@ -176,4 +178,30 @@ fn memory_image_of_a_lagging_mirror_has_no_watermark_after_its_connections_were_
     cluster.get_replica(MIRROR).partition_side = 0;
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.get_status(MIRROR).watermark, None);
+}
+
+/// Only the feed parent's connections last, and it sends a certificate `delay` after the others' end.
+fn get_watermark_after_late_certificate(delay: Duration) -> Option<CheckpointNumber> {
+    let mut cluster = Cluster::start_with_feed(1, 1);
+    cluster.wait_until_current(MIRROR, SECOND);
+    cluster.get_replica(MIRROR).fsync_latency = 60 * SECOND;
+    let parent = cluster.get_status(MIRROR).feed_parent;
+    (0..4).map(authority).filter(|&id| Some(id) != parent).for_each(|id| cluster.stop_node(id));
+    cluster.run_for(delay);
+    cluster.run_load(1, 0);
+    cluster.stop_node(parent.unwrap());
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status(MIRROR);
+    assert!(status.stored_through < status.verified_through, "{status:?}");
+    status.watermark
+}
+
+#[test]
+fn certificate_that_is_in_flight_when_the_authorities_stop_does_not_end_the_watermark() {
+    assert!(get_watermark_after_late_certificate(SECOND / 10).is_some());
+}
+
+#[test]
+fn faulty_peer_that_continues_its_connection_cannot_restore_the_watermark_of_an_image() {
+    assert_eq!(get_watermark_after_late_certificate(3 * SECOND / 2), None);
 }

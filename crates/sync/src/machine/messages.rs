@@ -19,8 +19,13 @@ use crate::{
 
 impl SyncMachine {
     fn record_connection(&mut self, id: NodeId, lane: Lane, is_open: bool) {
-        let (now, known_through) = (self.state.clock.reading.monotonic, self.get_known_height());
-        self.freshness.continuity.record_connection((id, lane), is_open, now, known_through);
+        let known_through = self.get_known_height();
+        self.freshness.continuity.record_connection(
+            &self.state,
+            (id, lane),
+            is_open,
+            known_through,
+        );
     }
 
     pub(super) fn handle_connect(&mut self, id: NodeId, lane: Lane) {
