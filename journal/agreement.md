@@ -60,6 +60,10 @@ In the crate's test, four engines settle at a multiplier of 8 with 3 s of one-wa
 at 1 within 15 views after the delay ends. The weakness is that growth takes f + 1 failed views per
 doubling, which is at least 8 s with 40 authorities.
 
+Long timeouts also outlast their cause. An independent tester (a model) reset all connections of 7 authorities 20 times in half a minute, beside two faulty
+ones, and the next four checkpoints took 15.6 s. Three repeats with two stopped authorities gave 1.9, 3.2 and 11.8 s. In the last, the resets had raised the multiplier to 8,
+which allows 8 s for a view, and a stopped authority was among the four leaders. The multiplier was back at 1 about 3 s after the ledger had resumed. The rule was kept.
+
 ## Epochs
 
 `Start` replaces the engine. Authorities do so at slightly different times, and the engine drops
