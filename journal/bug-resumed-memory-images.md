@@ -112,3 +112,7 @@ While an event of a peer's control connection is queued, its probes and probe re
 `memory_image_from_a_start_check_*`, `memory_image_from_a_fence_*` and `probe_waits_only_for_a_connection_event_*` failed before. The tester's case gave 17 stale answers before and none after.
 
 The cost: a starting authority sends the same challenges as an active one, and the first probe on a connection can wait behind other control messages.
+
+A further tester (a model) let a wiped authority of seven reach one peer only during its fence. One connection could never give f replies, so no later one was confirmed, and the probes on
+each new mirror connection waited 10 s. A challenge now needs all tracked connections if they are fewer than f. If those are all faulty, an image would not have noticed their loss either.
+Repeating the start check once a quorum is connected (not built) would stop the votes of a ready authority. `authority_that_became_active_with_fewer_than_f_*` failed before.

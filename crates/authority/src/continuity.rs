@@ -17,7 +17,7 @@ pub(crate) const CHALLENGE_ROUND: Round = Round { epoch: u64::MAX, view: u64::MA
 /// Its sets hold the peers of control connections.
 pub(crate) struct ContinuityMonitor {
     quorum: usize,
-    pub min_surviving_count: usize,
+    min_surviving_count: usize,
     connected: BTreeSet<AuthorityIndex>,
     /// Connected since the current start check, or confirmed by a challenge.
     surviving: BTreeSet<AuthorityIndex>,
@@ -48,6 +48,11 @@ impl ContinuityMonitor {
 
     pub fn get_surviving(&self) -> &BTreeSet<AuthorityIndex> {
         &self.surviving
+    }
+
+    /// The replies that complete a challenge. Tracking may have begun with fewer than f connections.
+    pub fn get_required_reply_count(&self) -> usize {
+        self.min_surviving_count.min(self.surviving.len())
     }
 
     pub fn is_unconfirmed(&self) -> bool {
@@ -118,11 +123,12 @@ impl ContinuityMonitor {
     }
 
     pub fn record_reply(&mut self, peer: AuthorityIndex, nonce: u64) {
+        let required_count = self.get_required_reply_count();
         if let Some(challenge) =
             self.challenge.as_mut().filter(|challenge| challenge.nonce == nonce)
             && self.surviving.contains(&peer)
             && challenge.responders.insert(peer)
-            && challenge.responders.len() >= self.min_surviving_count
+            && challenge.responders.len() >= required_count
         {
             self.surviving.append(&mut challenge.candidates);
             (self.confirmation_deadline, self.challenge) = (None, None);

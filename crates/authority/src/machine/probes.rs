@@ -93,7 +93,7 @@ impl Authority {
     pub(super) fn record_challenge_reply(&mut self, sender: AuthorityIndex, nonce: u64) {
         let continuity = self.get_continuity();
         let (is_old, required_count) =
-            (continuity.get_surviving().contains(&sender), continuity.min_surviving_count);
+            (continuity.get_surviving().contains(&sender), continuity.get_required_reply_count());
         if let Some((expected_nonce, responders)) = &mut self.new_connections.challenge
             && is_old
             && nonce == *expected_nonce

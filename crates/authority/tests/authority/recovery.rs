@@ -3,7 +3,7 @@
 use quorumsync_authority::*;
 use quorumsync_types::*;
 
-use crate::fixture::*;
+use crate::{fixture::*, peers::Peers};
 
 #[track_caller]
 fn assert_inactive(node: &mut Node, expected_phase: AuthorityPhase) {
@@ -452,6 +452,28 @@ fn memory_image_from_a_fence_answers_no_probe_although_it_never_reached_a_quorum
     assert_eq!((image.get_status().phase, image.probe_height()), (AuthorityPhase::Active, None));
     image.reply_to_start_check(1, FenceNonce(1), 2);
     assert_eq!(image.probe_height(), Some(2));
+}
+
+#[test]
+fn authority_that_became_active_with_fewer_than_f_connections_confirms_new_ones() {
+    let mut node = Node::with_peers(Peers::new(7)).restart();
+    connect_peers(&mut node, &[1]);
+    node.pass_start_check();
+    let assert_probe_awaits = |node: &mut Node, responders: &[u16]| {
+        node.advance_ms(100);
+        connect_mirror(node);
+        for &responder in responders {
+            assert_eq!(node.probe_height(), None);
+            node.reply_to_start_check(responder, FenceNonce(responder.into()), 1);
+        }
+        assert_eq!(node.probe_height(), Some(1), "{responders:?}");
+    };
+    assert_probe_awaits(&mut node, &[1]);
+
+    connect_peers(&mut node, &[2, 3, 4]);
+    node.advance_ms(500);
+    node.reply_to_start_check(1, FenceNonce(1), 1);
+    assert_probe_awaits(&mut node, &[2, 3]);
 }
 
 #[test]
