@@ -101,6 +101,11 @@ A mirror that is partitioned within that round trip has the inputs of an image, 
 An independent tester (a model) saw a mirror lose its watermark in one of 20 crashes of all authorities. That run was not traced. The simulator gives the same result if a certificate
 arrives after the (f + 1)-th connection has ended, and its checkpoint cannot be stored. Certificates on old connections now count for 1 s longer (`certificate_that_is_in_flight_*` failed before).
 A faulty peer that continues its connection to an image could already send one before the others had failed; `faulty_peer_that_continues_*` checks that it cannot go on.
+So a lagging mirror that is cut off from the authorities, and keeps hearing from another mirror, has no watermark until it has caught up. A tester (a model) showed that on real processes.
+
+**Open.** That tester also let an image hear of the last checkpoint of a halted ledger from another mirror, before any of its silent connections had failed. It kept its old watermark,
+because the height at the first loss counts as known before. Counting only old connections (not built) would refuse reads after ordinary partitions, as the first version above did, unless
+every new connection that delivers a certificate caused a probe, in every catch-up. `memory_image_that_hears_from_a_peer_*` is the expected failure.
 
 ## Images from a start check answered probes
 

@@ -205,3 +205,22 @@ fn certificate_that_is_in_flight_when_the_authorities_stop_does_not_end_the_wate
 fn faulty_peer_that_continues_its_connection_cannot_restore_the_watermark_of_an_image() {
     assert_eq!(get_watermark_after_late_certificate(3 * SECOND / 2), None);
 }
+
+/// An expected failure: see journal/bug-resumed-memory-images.md.
+#[test]
+#[should_panic(expected = "the image kept its old watermark")]
+fn memory_image_that_hears_from_a_peer_before_its_connections_fail_has_no_watermark() {
+    let (mut cluster, peer) = (Cluster::start_with_feed(2, 2), mirror(1));
+    cluster.wait_until_current(MIRROR, SECOND);
+    let replica = cluster.get_replica(MIRROR);
+    (replica.fsync_latency, replica.partition_side) = (60 * SECOND, 1);
+    cluster.create_history(2, 0);
+    cluster.wait_until_current(peer, SECOND);
+    let reported = cluster.get_status(peer).stored_through;
+    cluster.get_replica(peer).partition_side = 1;
+    cluster.reset_connections(peer);
+    cluster.run_for(15 * SECOND);
+    let status = cluster.get_status(MIRROR);
+    assert!(status.stored_through < reported && status.verified_through == reported, "{status:?}");
+    assert!(status.watermark.is_none(), "the image kept its old watermark");
+}
