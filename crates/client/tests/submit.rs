@@ -19,7 +19,8 @@ enum Behavior {
     ForgeReceiptAfter(Duration),
     Hang,
     Reject(ErrorCode),
-    AcceptFirstUpdateOnly,
+    /// Accepts that many updates of a longer request and refuses the rest. Saves a shorter one.
+    AcceptAtMost(usize),
 }
 
 struct MockCommittee {
@@ -37,20 +38,24 @@ async fn create_reply(ledger: &TestLedger, behavior: Behavior, updates: &[Update
         outcome: Outcome::Applied,
     };
     let saved = updates.iter().map(save).collect();
-    let is_partial = matches!(behavior, Behavior::AcceptFirstUpdateOnly);
-    let mut proof = prove_updates(ledger, if is_partial { &updates[..1] } else { updates });
+    let accepted_count = match behavior {
+        Behavior::AcceptAtMost(count) => count.min(updates.len()),
+        _ => updates.len(),
+    };
+    let mut proof = prove_updates(ledger, &updates[..accepted_count]);
     if let Behavior::ForgeReceiptAfter(delay) = behavior {
         tokio::time::sleep(delay).await;
     }
     let (results, proof) = match behavior {
         Behavior::Hang => std::future::pending().await,
         Behavior::Reject(code) => (vec![reject(code); updates.len()], None),
-        Behavior::AcceptFirstUpdateOnly if updates.len() > 1 => {
-            let mut results = vec![reject(ErrorCode::RateLimited); updates.len()];
-            results[0] = SubmitResult::Accepted { id: updates[0].id() };
+        Behavior::AcceptAtMost(count) if updates.len() > count => {
+            let accept = |update: &Update| SubmitResult::Accepted { id: update.id() };
+            let mut results = Vec::from_iter(updates[..count].iter().map(accept));
+            results.resize(updates.len(), reject(ErrorCode::RateLimited));
             (results, None)
         }
-        Behavior::Save | Behavior::AcceptFirstUpdateOnly => (saved, Some(proof)),
+        Behavior::Save | Behavior::AcceptAtMost(_) => (saved, Some(proof)),
         Behavior::SaveDifferentUpdate => {
             (saved, Some(prove_updates(ledger, &[create_transfer(ledger, 0, 2)])))
         }
@@ -165,7 +170,7 @@ async fn retries_in_an_overload_do_not_grow_with_the_backlog() {
 async fn retries_of_a_partly_refused_batch_draw_on_the_budget() {
     let start_time = std::time::Instant::now();
     let policy = RetryPolicy { timeout: Duration::from_secs(3), ..NO_TIMED_RESEND };
-    let committee = MockCommittee::start([Behavior::AcceptFirstUpdateOnly; 4], policy).await;
+    let committee = MockCommittee::start([Behavior::AcceptAtMost(1); 4], policy).await;
     // Each request, with its follow-up, saves one update.
     let request_count = committee.submit(150).await.into_iter().flatten().count();
     let max_count = 3 + 51 + start_time.elapsed().as_millis() as usize / 200;
@@ -175,13 +180,28 @@ async fn retries_of_a_partly_refused_batch_draw_on_the_budget() {
     );
 }
 
+/// Saves 800 updates with authorities that accept `share_count` of a request, and returns the
+/// number of copies sent.
+async fn count_copies(share_count: usize) -> f64 {
+    let policy = RetryPolicy { timeout: Duration::from_secs(20), ..NO_TIMED_RESEND };
+    let committee = MockCommittee::start([Behavior::AcceptAtMost(share_count); 4], policy).await;
+    assert_eq!(committee.submit(800).await.into_iter().flatten().count(), 800);
+    committee.received.lock().unwrap().len() as f64 / 800.0
+}
+
 #[tokio::test]
-async fn partly_refused_batch_admits_no_further_batch() {
-    let policy = RetryPolicy { timeout: Duration::from_secs(2), ..NO_TIMED_RESEND };
-    let committee = MockCommittee::start([Behavior::AcceptFirstUpdateOnly; 4], policy).await;
-    committee.submit(MAX_UPDATES_PER_REQUEST as u64 + 1).await;
-    let max_nonce = committee.received.lock().unwrap().iter().map(|&(_, nonce)| nonce).max();
-    assert_eq!(max_nonce, Some(MAX_UPDATES_PER_REQUEST as u64 - 1));
+async fn small_share_of_each_stream_costs_neither_the_budget_nor_many_copies() {
+    // The budget would allow only about 150 of the 200 requests before the timeout.
+    let copy_count = count_copies(4).await;
+    // Two whole requests, resends of twice the share, and follow-ups.
+    assert!(copy_count <= 5.0, "sent {copy_count} copies");
+}
+
+#[tokio::test]
+#[should_panic(expected = "copies exceed the uplink")]
+async fn submission_beyond_the_streams_fits_an_uplink_of_three_times_their_rate() {
+    let copy_count = count_copies(40).await;
+    assert!(copy_count <= 3.0, "{copy_count} copies exceed the uplink");
 }
 
 #[tokio::test]
@@ -207,8 +227,7 @@ async fn proof_of_another_update_with_the_same_id_is_a_conflict() {
 
 #[tokio::test]
 async fn only_the_refused_part_of_a_batch_goes_to_another_authority() {
-    let behaviors =
-        [Behavior::AcceptFirstUpdateOnly, Behavior::Save, Behavior::Save, Behavior::Save];
+    let behaviors = [Behavior::AcceptAtMost(1), Behavior::Save, Behavior::Save, Behavior::Save];
     let committee = MockCommittee::start(behaviors, NO_TIMED_RESEND).await;
     assert_eq!(committee.submit(2).await, [Ok(0), Ok(1)]);
     let received = committee.received.lock().unwrap();

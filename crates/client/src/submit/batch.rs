@@ -8,7 +8,7 @@ use std::{
 use quorumsync_types::{InvalidData, Update, UpdateId, read_unix_ms};
 use tokio::time::Instant;
 
-use super::Client;
+use super::{Client, overload::OverloadState};
 use crate::{
     ClientError, Receipt, SubmitError,
     api::{ApiError, ErrorCode, SubmitReply, SubmitResult},
@@ -37,8 +37,7 @@ pub(super) struct Batch<'a> {
     /// By ID and index.
     pub pending: BTreeMap<(UpdateId, usize), PendingUpdate>,
     results: Vec<Option<Result<Receipt, SubmitError>>>,
-    /// The number of consecutive replies, follow-ups aside, that refused any update as `rate_limited`.
-    pub rate_limited_count: u32,
+    pub overload: OverloadState,
     pub last_failure: String,
 }
 
@@ -54,7 +53,7 @@ impl<'a> Batch<'a> {
             updates,
             pending,
             results: vec![None; updates.len()],
-            rate_limited_count: 0,
+            overload: OverloadState::default(),
             last_failure: "no reply".to_owned(),
         }
     }
@@ -62,16 +61,12 @@ impl<'a> Batch<'a> {
     pub fn create_attempt(&self, authority: usize) -> Attempt {
         let now = Instant::now();
         let resendable = self.pending.iter().filter(|(_, update)| update.resendable_at <= now);
+        let indexes = resendable.map(|(&(_, index), _)| index);
         Attempt {
             authority,
-            indexes: resendable.map(|(&(_, index), _)| index).collect(),
+            indexes: indexes.take(self.overload.get_max_update_count()).collect(),
             is_follow_up: false,
         }
-    }
-
-    /// One refusal may be due to a single authority.
-    pub fn is_committee_overloaded(&self) -> bool {
-        self.rate_limited_count > 1
     }
 
     pub fn is_any_pending(&self, attempt: &Attempt) -> bool {
@@ -100,8 +95,8 @@ impl<'a> Batch<'a> {
         };
         let is_rate_limited = |result: &SubmitResult| matches!(result, SubmitResult::Rejected { error } if error.code == ErrorCode::RateLimited);
         if !attempt.is_follow_up {
-            self.rate_limited_count =
-                if results.iter().any(is_rate_limited) { self.rate_limited_count + 1 } else { 0 };
+            let refused_count = results.iter().filter(|result| is_rate_limited(result)).count();
+            self.overload.record_reply(attempt.indexes.len(), refused_count);
         }
         let resendable_at = Instant::now() + self.client.policy.resend_after;
         let mut indexes = Vec::new();

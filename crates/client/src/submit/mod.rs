@@ -1,6 +1,7 @@
 //! Submission that trusts no single authority.
 
 mod batch;
+mod overload;
 mod retry_budget;
 mod schedule;
 mod suspects;
@@ -153,7 +154,6 @@ impl Client {
             (Instant::now(), self.await_reply(attempt.authority, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();
-        let mut has_met_overload = false;
         while let Some(resendable_at) =
             batch.pending.values().map(|update| update.resendable_at).min()
         {
@@ -164,15 +164,12 @@ impl Client {
                     let latency = Instant::elapsed(&sent_at);
                     let follow_up = batch.handle_reply(&attempt, reply);
                     let is_any_pending = batch.is_any_pending(&attempt);
-                    has_met_overload |= batch.is_committee_overloaded();
-                    // After a refusal the batch is uploaded again, so it keeps its slot.
-                    match slot.take_if(|_| has_reply && batch.rate_limited_count == 0) {
-                        Some(slot) if has_met_overload => window.remove_slot(slot),
-                        Some(slot) => window.record_reply(slot, latency, !is_any_pending),
-                        None => {}
+                    // A request that is refused as a whole is uploaded again, so it keeps its slot.
+                    if let Some(slot) = slot.take_if(|_| has_reply) {
+                        window.record_reply(slot, latency, !is_any_pending);
                     }
                     if !is_follow_up {
-                        schedule.handle_reply(authority, follow_up.is_some());
+                        schedule.handle_reply(authority, follow_up.is_some() || !is_any_pending);
                         // A failure just before the resend costs as much as no reply.
                         let timeout = self.policy.resend_after;
                         let is_late = (timeout / 2..timeout).contains(&latency);
@@ -192,7 +189,7 @@ impl Client {
                     attempts.extend(follow_up.map(send_attempt));
                 }
                 () = sleep_until(schedule.next_attempt_at.max(resendable_at)) => {
-                    if batch.is_committee_overloaded() && !self.retry_budget.lock().try_charge_retry() {
+                    if batch.overload.needs_budget() && !self.retry_budget.lock().try_charge_retry() {
                         schedule.defer_attempt();
                         continue;
                     }

@@ -26,7 +26,7 @@ pub(super) fn split_batches(mut updates: &[Update]) -> impl Iterator<Item = &[Up
     })
 }
 
-/// The batches that may await a reply that is no refusal. It starts at one, and doubles with each round of
+/// The batches that may await their first reply. It starts at one, and doubles with each round of
 /// replies that shows no queue.
 pub(super) struct BatchWindow {
     slots: Semaphore,
@@ -58,7 +58,7 @@ impl BatchWindow {
     /// Frees the `slot` of a batch whose first reply came `latency` after its request, and adjusts the
     /// number of slots.
     pub fn record_reply(&self, slot: SemaphorePermit, latency: Duration, has_receipts: bool) {
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         // A refusal waits for no checkpoint. A single batch shares the link with no other.
         if has_receipts
             && (state.slot_count == 1 || state.base_latency.is_none_or(|base| latency < base))
@@ -70,16 +70,7 @@ impl BatchWindow {
         if queue_time < margin {
             state.slot_count += 1;
             self.slots.add_permits(1);
-        } else if queue_time > 4 * margin {
-            drop(state);
-            self.remove_slot(slot);
-        }
-    }
-
-    /// Frees `slot` instead if it is the only one.
-    pub fn remove_slot(&self, slot: SemaphorePermit) {
-        let mut state = self.state.lock();
-        if state.slot_count > 1 {
+        } else if queue_time > 4 * margin && state.slot_count > 1 {
             state.slot_count -= 1;
             slot.forget();
         }
