@@ -6,7 +6,7 @@
 170 ms, peers that delivered one every 190 ms caused no deficit, so the authorities never took over. And while certified time was
 frozen, the ledger's rate gained bytes but no time, and grew without bound, with the minimum upload rate.
 
-**Fix.** A checkpoint counts as the mean certified interval, and at most 250 ms. After 80 checkpoints with one timestamp, each
+**Fix.** A checkpoint counts as the mean certified interval, and at most 250 ms ([later](bug-deficit-outlasts-burst.md) 1 s). After 80 checkpoints with one timestamp, each
 further one counts as 250 ms.
 
 **Tests.** `deliveries_that_trail_frequent_checkpoints_cause_a_deficit` and `frozen_certified_time_does_not_inflate_the_ledger_rate`.

@@ -30,8 +30,8 @@ so the demand never ended. In the simulator all 24 mirrors stay behind with a le
 
 ## Fix
 
-One stream's rate now counts only up to an eighth of the uplink that the node has measured. Without a child it counts up to 640 kB/s in any case,
-because replies on a long path show little of an uplink. Half of the ledger's rate, on which the bound for catching up rests, stays unconditional.
+One stream's rate now counts only up to an eighth of the uplink that the node has measured. Without a child, or with a measurement of eight ledger rates, it counts
+up to 640 kB/s in any case, because small frames, and replies on a long path, show little of an uplink. Half of the ledger's rate, on which the bound for catching up rests, stays unconditional.
 That simulated burst now ends after 10 s, and seed 283 ends with every mirror current. Either this fix or one in the choice of parents suffices for that seed.
 
 | simulated burst with a ledger of 4.8 Mbit/s, links of 20 and 12, and a stream of 51 | slowest mirror with two seeds, s |
@@ -49,6 +49,12 @@ With authority links of 10 Mbit/s, limiting childless nodes too lowered 16.8 s a
 **Cost.** On an uplink of less than eight streams (41 Mbit/s by default), a child that reports delay can hold an authority below one stream's rate, down to
 half of the ledger's. `child_that_reports_delay_does_not_lower_the_minimum_rate` required 576 kB/s on an uplink of 1,250 with a feed of 512, and now gets 293.
 It now requires half of the ledger's rate there, and one stream's rate on an uplink of eight. Some thin seeds recover later: 145 took 65 to 73 s instead of 46.
+
+**A regression.** The first version limited every node with a child. An independent tester (a model) found that 13 kB checkpoints measured an unlimited uplink
+at about 1 MB/s, so a distant herd lost ground. Hence the exception above, and `small_checkpoints_do_not_lower_the_minimum_rate_of_a_wide_uplink`.
+The tester also read that the spare uplink is charged a full chunk for each small one. That is older, and unchanged.
+
+That fix alone did not end the real burst, which had [further causes](bug-deficit-outlasts-burst.md).
 
 **Open.** In seed 1186 the links cannot carry a feed and half of the ledger's rate. A lower share would weaken the bound against children that report delay.
 `mirrors_recover_although_an_uplink_cannot_carry_a_feed_and_the_minimum_rate` is an expected failure with 12 mirrors, which recover with authority links of 35 Mbit/s instead of 15.

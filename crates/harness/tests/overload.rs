@@ -359,6 +359,23 @@ fn mirrors_recover_from_a_burst_although_one_stream_could_fill_an_uplink() {
     assert!(figures.time_to_current_max_s.unwrap() < 20.0, "{figures:?}");
 }
 
+#[test]
+fn mirrors_recover_from_a_burst_while_checkpoints_are_slow() {
+    let case = OverloadCase {
+        round_trip_ms: 2,
+        live_mbit_s: 4.8,
+        link_mbit_s: 20.0,
+        authority_link_mbit_s: 10.0,
+        authority_serve_mbit_s: 1000.0,
+        max_cpu_wait_ms: 20,
+        overload: Overload::Burst { stall_s: 0, live_multiple: 5.0 },
+        duration_s: 5,
+        ..OverloadCase::DEFAULT
+    };
+    let plan = HerdPlan { checkpoint_interval: Duration::from_millis(500), ..case.create_plan() };
+    assert_recovery(&simulate_honest_plan(&plan));
+}
+
 /// Sweep seed 1186 with fewer mirrors, lower rates, and authority links of 1.25 times the ledger's rate.
 #[test]
 #[should_panic(expected = "mirrors stay behind")]

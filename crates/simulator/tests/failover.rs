@@ -52,6 +52,7 @@ fn create_plan(seed: u64) -> HerdPlan {
             tcp: TcpPlan::UNLIMITED,
         },
         live_bytes_per_second: LIVE_BYTES_PER_SECOND,
+        checkpoint_interval: CUT_INTERVAL,
         bursts: Vec::new(),
         account_count: 10_000_000,
         max_chunk_bytes: MAX_CHUNK_BYTES,

@@ -168,8 +168,7 @@ impl Progress {
     pub fn record_delivery(&mut self, byte_count: usize, share: f64, now: Duration) {
         self.set_awaiting_peers(self.awaited_peers_at.is_some(), now);
         self.useful_bytes.add_amount(byte_count as f64, now);
-        // Leaders that do not pace their proposals make checkpoints more frequent.
-        let time = self.compute_mean_interval().min(CUT_INTERVAL).mul_f64(share);
+        let time = self.compute_checkpoint_credit().mul_f64(share);
         self.delivered_time.add_amount(time.as_secs_f64(), now);
         self.deficit = self.deficit.saturating_sub(time);
     }
@@ -215,6 +214,12 @@ impl Progress {
         mean.max(CUT_INTERVAL / 4)
     }
 
+    /// Returns the certified time that a delivered checkpoint covers. Leaders that do not pace their
+    /// proposals make checkpoints more frequent, and an overloaded committee less so.
+    fn compute_checkpoint_credit(&self) -> Duration {
+        self.compute_mean_interval().min(4 * CUT_INTERVAL)
+    }
+
     pub fn estimate_checkpoint_bytes(&self) -> usize {
         (self.get_ledger_rate() * CUT_INTERVAL.as_secs_f64()) as usize
     }
@@ -227,7 +232,7 @@ impl Progress {
     /// Extrapolates the recent gain on the ledger, if there is any.
     pub fn estimate_time_left_s(&self, now: Duration) -> Option<u64> {
         let gain = self.measure_pace(now) - 1.0;
-        let interval = self.compute_mean_interval().min(CUT_INTERVAL);
+        let interval = self.compute_checkpoint_credit();
         let lag_s = (self.target.0 - self.stored.number.0) as f64 * interval.as_secs_f64();
         (self.is_lagging() && gain > 0.0).then(|| (lag_s / gain).ceil() as u64)
     }
@@ -284,6 +289,20 @@ mod tests {
                 progress.record_delivery(1000, 1.0, Duration::from_millis(190) * index);
             }
             assert_eq!(progress.has_deficit(), has_deficit, "interval of {interval_ms} ms");
+        }
+    }
+
+    #[test]
+    fn deliveries_that_gain_on_infrequent_checkpoints_cause_no_deficit() {
+        for (delivery_interval_ms, has_deficit) in [(300, false), (400, true)] {
+            let mut progress = Progress::new(TestLedger::new(1, 1, 2).genesis.to_header());
+            verify_checkpoints(&mut progress, 1000, 400);
+            progress.set_awaiting_peers(true, Duration::ZERO);
+            for index in 1..=100 {
+                let now = Duration::from_millis(delivery_interval_ms) * index;
+                progress.record_delivery(1000, 1.0, now);
+            }
+            assert_eq!(progress.has_deficit(), has_deficit, "every {delivery_interval_ms} ms");
         }
     }
 

@@ -71,9 +71,9 @@ pub(crate) struct Tuning {
     pub min_rate_share: f64,
     /// One stream's rate raises that minimum, but only up to this share of the measured uplink.
     pub min_rate_uplink_share: f64,
-    /// Without a feed child that limit is at least this many bytes per second, since replies on a long
-    /// path show little of the uplink.
-    pub childless_min_rate: f64,
+    /// Unless a feed takes more than that share, the limit is at least this many bytes per second, since
+    /// small frames, and replies on a long path, show little of the uplink.
+    pub unmeasured_min_rate: f64,
     /// The requests that one peer may have queued on one lane.
     pub max_queued_requests: usize,
     pub max_running_reads: usize,
@@ -169,7 +169,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     urgent_weight_factor: 8.0,
     min_rate_share: 0.5,
     min_rate_uplink_share: 0.125,
-    childless_min_rate: 640e3,
+    unmeasured_min_rate: 640e3,
     max_queued_requests: 512,
     max_running_reads: 8,
     quota_copy_count: 3,

@@ -8,7 +8,7 @@ use quorumsync_simulator::{
     FaultAction, HERD_WARM_UP, HerdHost, HerdPlan, HostAction, HostPlan, NetworkConditions,
     run_herd_simulation,
 };
-use quorumsync_types::{AuthorityIndex, MAX_AUTHORITIES, MAX_CHUNK_BYTES, MirrorId};
+use quorumsync_types::{AuthorityIndex, CUT_INTERVAL, MAX_AUTHORITIES, MAX_CHUNK_BYTES, MirrorId};
 use serde::{Deserialize, Serialize};
 
 use crate::bench::herd::{HerdFigures, READ_TIMEOUT, create_network};
@@ -184,6 +184,7 @@ impl OverloadCase {
                 self.loss_probability,
             ),
             live_bytes_per_second: to_bytes(self.live_mbit_s),
+            checkpoint_interval: CUT_INTERVAL,
             bursts: Vec::new(),
             account_count: self.account_count,
             max_chunk_bytes: MAX_CHUNK_BYTES,

@@ -13,7 +13,6 @@ use quorumsync_types::{
 use super::{HERD_WARM_UP, HerdPlan, snapshots::Snapshots};
 use crate::ADVERSARY_ACCOUNTS;
 
-pub(super) const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const BATCHES_PER_CHECKPOINT: usize = 5;
 /// How many checkpoints the feed runs ahead of certification.
 pub(super) const FEED_LEAD: u64 = 2;
@@ -40,12 +39,13 @@ pub(super) struct Chain {
     checkpoints: Vec<Checkpoint>,
     /// The age of the ledger when the simulation begins.
     initial_age: Duration,
+    checkpoint_interval: Duration,
 }
 
 impl Chain {
     /// Creates what the authorities produce until the time limit.
     pub fn generate(plan: &HerdPlan, authority_count: u16) -> Self {
-        let byte_count = plan.live_bytes_per_second as f64 * CHECKPOINT_INTERVAL.as_secs_f64();
+        let byte_count = plan.live_bytes_per_second as f64 * plan.checkpoint_interval.as_secs_f64();
         let chunk_count = (byte_count as usize).div_ceil(plan.max_chunk_bytes).max(1);
         let updates_per_chunk = BATCHES_PER_CHECKPOINT.div_ceil(chunk_count);
         let live_update_count = chunk_count * updates_per_chunk;
@@ -62,11 +62,12 @@ impl Chain {
             update_padding: UpdatePadding(update_bytes.saturating_sub(encoded_bytes)),
             checkpoints: Vec::new(),
             initial_age: plan.outage - HERD_WARM_UP,
+            checkpoint_interval: plan.checkpoint_interval,
         };
         let last = chain.get_certified_through(HERD_WARM_UP + plan.time_limit).0 + FEED_LEAD;
         let mut update_count = 0.0;
         for index in 0..last as u32 {
-            let time = (CHECKPOINT_INTERVAL * index).checked_sub(plan.outage);
+            let time = (plan.checkpoint_interval * index).checked_sub(plan.outage);
             let mut bursts = plan.bursts.iter();
             let burst = bursts.find(|(period, _)| time.is_some_and(|time| period.contains(&time)));
             update_count += live_update_count as f64 * burst.map_or(1.0, |&(_, multiple)| multiple);
@@ -80,12 +81,12 @@ impl Chain {
     /// `time` counts from the beginning of the simulation.
     pub fn get_certified_through(&self, time: Duration) -> CheckpointNumber {
         let age = self.initial_age + time;
-        CheckpointNumber(age.as_micros() as u64 / CHECKPOINT_INTERVAL.as_micros() as u64)
+        CheckpointNumber(age.as_micros() as u64 / self.checkpoint_interval.as_micros() as u64)
     }
 
     /// Returns the time from the certification of checkpoint `number` until `time`.
     pub fn compute_lag(&self, time: Duration, number: CheckpointNumber) -> Duration {
-        (self.initial_age + time).saturating_sub(CHECKPOINT_INTERVAL * number.0 as u32)
+        (self.initial_age + time).saturating_sub(self.checkpoint_interval * number.0 as u32)
     }
 
     pub fn count_updates(&self) -> usize {
@@ -173,7 +174,7 @@ impl Chain {
             number: parent.number.next(),
             parent_digest: parent.compute_digest(),
             cut_digest: cut.compute_digest(),
-            timestamp_ms: parent.timestamp_ms + CHECKPOINT_INTERVAL.as_millis() as u64,
+            timestamp_ms: parent.timestamp_ms + self.checkpoint_interval.as_millis() as u64,
             update_count: updates.len() as u32,
             cumulative_update_count,
             cumulative_byte_count: cumulative_update_count * self.update_bytes as u64,

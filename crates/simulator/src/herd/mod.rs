@@ -33,6 +33,8 @@ pub struct HerdPlan {
     pub network: NetworkPlan,
     /// The rate at which the ledger grows, outside of `bursts`.
     pub live_bytes_per_second: u64,
+    /// `CUT_INTERVAL`, or longer for a committee that is overloaded itself.
+    pub checkpoint_interval: Duration,
     /// Periods with this multiple of the live rate, which may be zero.
     pub bursts: Vec<(Range<Duration>, f64)>,
     /// It sets the size of snapshots, and the CPU time of a start-up and of a state root.

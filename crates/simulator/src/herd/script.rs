@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::{
     CatchUp, HERD_WARM_UP, HerdPlan, ReplicaReport,
-    chain::{BATCHES_PER_CHECKPOINT, CHECKPOINT_INTERVAL, Chain, FEED_LEAD},
+    chain::{BATCHES_PER_CHECKPOINT, Chain, FEED_LEAD},
     floor::compute_floors,
     trace::log_second,
     workload::HerdWorkload,
@@ -18,8 +18,6 @@ use crate::{
     Violation,
 };
 
-const TICK_INTERVAL: Duration =
-    CHECKPOINT_INTERVAL.checked_div(BATCHES_PER_CHECKPOINT as u32).unwrap();
 /// The simulation ends when every catch-up has been complete for this long.
 const STABLE_PERIOD: Duration = Duration::from_secs(10);
 const DRIVER: DriverPlan = DriverPlan {
@@ -51,6 +49,10 @@ pub fn run_herd_simulation(
     }));
     compute_floors(herd, &mut reports);
     reports
+}
+
+fn compute_tick_interval(herd: &HerdPlan) -> Duration {
+    herd.checkpoint_interval / BATCHES_PER_CHECKPOINT as u32
 }
 
 fn create_plan(herd: &HerdPlan) -> Plan {
@@ -86,7 +88,7 @@ fn run_script(simulation: &mut HerdSimulation) -> Result<(), Violation> {
         simulation.start_process(host)?;
     }
     for tick in 0.. {
-        let now = TICK_INTERVAL * tick;
+        let now = compute_tick_interval(herd) * tick;
         simulation.run_until(now)?;
         for host in hosts.clone() {
             if herd.hosts[host].plan.node.is_authority() {
@@ -128,9 +130,9 @@ fn send_read(simulation: &mut HerdSimulation, now: Duration, host: HostIndex) {
         (simulation.workload.plan, &mut simulation.workload.measurements[host]);
     // A paused or stopped process has no input at which its reads would time out.
     measurements.finish_reads(now, None, herd.read_timeout);
-    let probability = herd.reads_per_second * TICK_INTERVAL.as_secs_f64();
+    let probability = herd.reads_per_second * compute_tick_interval(herd).as_secs_f64();
     if measurements.stored_through.is_some() && simulation.scheduler.rng.random_bool(probability) {
-        let after = now + simulation.scheduler.draw_delay(TICK_INTERVAL);
+        let after = now + simulation.scheduler.draw_delay(compute_tick_interval(herd));
         measurements.add_read(after);
         simulation.schedule_command(after, host, Command::RequestProbe { after });
     }

@@ -63,6 +63,24 @@ fn child_that_reports_delay_does_not_lower_the_minimum_rate() {
     }
 }
 
+#[test]
+fn small_checkpoints_do_not_lower_the_minimum_rate_of_a_wide_uplink() {
+    const UPDATE_COUNT: usize = 25;
+    let mut cluster = Cluster::start(1, 1, 2);
+    cluster.stop_node(LAGGING);
+    cluster.one_way_delay = 50 * MILLISECOND;
+    cluster.set_fault([CHILDREN[0]], Fault::DelayAcks(Duration::ZERO));
+    cluster.run_load(400, UPDATE_COUNT);
+    assert_eq!(cluster.get_status(SERVER).feed_child_count, 1);
+    cluster.set_fault([CHILDREN[0]], Fault::DelayAcks(70 * MILLISECOND));
+    cluster.start_node(LAGGING);
+    cluster.run_load(12, UPDATE_COUNT);
+    let initial_bytes = cluster.get_counters(SERVER).bytes_served;
+    cluster.run_load(12, UPDATE_COUNT);
+    let rate = (cluster.get_counters(SERVER).bytes_served - initial_bytes) / 3;
+    assert!(rate > Parameters::default().stream_byte_rate * 2 / 3, "{rate} B/s");
+}
+
 fn pull_every_update(cluster: &mut Cluster, checkpoint_count: u32) {
     for _ in 0..checkpoint_count {
         let batch = cluster.chain.create_batch(UPDATES_PER_CHECKPOINT);

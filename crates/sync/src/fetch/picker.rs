@@ -225,12 +225,15 @@ impl Picker {
                     return round.choose_rare_chunk(peer, &mut picker.rng);
                 }
                 let position = view_available(round.missing.unrequested(), peer).find_oldest()?;
-                // Mirrors that have not been asked yet look fast, and there may be any number of them.
-                let is_last_resort = class == Class::Authority && progress.is_deficit_at_cap();
-                if class == Class::Zone || is_last_resort {
+                if class == Class::Zone {
                     return Some(position);
                 }
+                // An import stays sharded at any deficit, or a whole herd would queue for each new chunk.
                 let cheaper_latency = round.estimate_cheaper_latency(position, class)?;
+                // Mirrors that have not been asked yet look fast, and there may be any number of them.
+                if class == Class::Authority && progress.is_deficit_at_cap() {
+                    return Some(position);
+                }
                 let latency = round.estimate_latency(peer);
                 let cost = if progress.has_deficit() { latency } else { class.to_cost(latency) };
                 (cheaper_latency > cost + TUNING.timeout_margin).then_some(position)

@@ -167,8 +167,10 @@ impl SyncMachine {
         progress.set_awaiting_peers(is_awaiting, now);
         // A parent decides how late its feed is, so it must not cost more than the largest deficit.
         // A narrow link does worse without a feed, and keeps it while it has anything else to download.
+        // So does a short gap, which closes only if a feed supplies the new checkpoints.
+        let is_gap_long = progress.count_pending_checkpoints() > TUNING.feed_horizon / 2;
         let may_leave = match is_link_wide {
-            true => awaits_feed || limit.is_some(),
+            true => (awaits_feed || limit.is_some()) && (is_gap_long || !lacks_chunks),
             false => {
                 awaits_feed
                     && !lacks_chunks

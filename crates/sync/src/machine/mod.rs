@@ -362,8 +362,11 @@ impl SyncMachine {
         // A node whose own disk or CPU holds it back uploads less.
         let window_share = 1.0 - self.store_queue.measure_occupancy();
         self.uploads.is_uplink_narrow = self.relay.is_uplink_narrow(state);
-        self.uploads
-            .limit_min_rate(self.relay.get_uplink_rate(state.now()), self.relay.child_count() > 0);
+        self.uploads.limit_min_rate(
+            state,
+            self.relay.get_uplink_rate(state.now()),
+            self.relay.child_count() > 0,
+        );
         let (requests, mut deadline) =
             self.uploads.advance(state, events, live_peers, window_share);
         for (ticket, request) in requests {

@@ -64,7 +64,7 @@ impl UploadScheduler {
             budget: config.served_bytes_per_second.map(|rate| create_budget(rate.get())),
             window: UploadWindow::new(rng),
             is_uplink_narrow: false,
-            stream_rate_limit: TUNING.childless_min_rate,
+            stream_rate_limit: TUNING.unmeasured_min_rate,
             min_rate_due_at: Duration::ZERO,
             exempt_until: Duration::ZERO,
             window_share: 1.0,
@@ -73,10 +73,12 @@ impl UploadScheduler {
 
     /// Takes the measured `uplink_rate`. One stream's rate is only a setting, and can exceed what the
     /// uplink has to spare. Replies at that rate would displace the feeds, whose mirrors then request more.
-    pub fn limit_min_rate(&mut self, uplink_rate: f64, has_feed_child: bool) {
-        let lowest_limit =
-            if has_feed_child { TUNING.min_cost_bytes as f64 } else { TUNING.childless_min_rate };
-        self.stream_rate_limit = (uplink_rate * TUNING.min_rate_uplink_share).max(lowest_limit);
+    pub fn limit_min_rate(&mut self, state: &State, uplink_rate: f64, has_feed_child: bool) {
+        let limit = uplink_rate * TUNING.min_rate_uplink_share;
+        // The frames of a feed cannot show an uplink of much more than eight times their rate.
+        let is_measured = has_feed_child && limit < state.progress.get_ledger_rate();
+        self.stream_rate_limit =
+            if is_measured { limit } else { limit.max(TUNING.unmeasured_min_rate) };
     }
 
     /// Returns `false` if the request is oversized, or was answered with `Busy`.

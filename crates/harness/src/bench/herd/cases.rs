@@ -6,7 +6,7 @@ use clap::value_parser;
 use quorumsync_simulator::{
     HERD_WARM_UP, HerdHost, HerdPlan, HostPlan, NetworkPlan, Role, TcpPlan,
 };
-use quorumsync_types::{AuthorityIndex, MAX_AUTHORITIES, MirrorId, NodeId};
+use quorumsync_types::{AuthorityIndex, CUT_INTERVAL, MAX_AUTHORITIES, MirrorId, NodeId};
 use serde::Serialize;
 
 use crate::bench::history::UPDATE_BYTES;
@@ -150,6 +150,7 @@ impl HerdCase {
                 size.loss_percent / 100.0,
             ),
             live_bytes_per_second: size.get_live_bytes_per_second(),
+            checkpoint_interval: CUT_INTERVAL,
             bursts: Vec::new(),
             account_count: size.accounts,
             max_chunk_bytes: usize::from(size.chunk_kib) << 10,
