@@ -23,7 +23,8 @@ keeps its parent while it has chunks to download.
 | Never leaving a parent at the cap, as a control | 1 of 1 |
 | All three, with two variants of the rule for authorities | 5 of 5 |
 
-The machine was so busy that some reads failed in every state, so these are counts of few, noisy runs.
+The machine was so busy that some reads failed in every state, so these are counts of few, noisy runs. At load averages of 26 to 56, the final code answered every read
+again after 3.0 s in the tester's case, 7.1 s with a stream rate of 10,000, and 10.9 s with the steady clients, in one run each.
 
 **Tests.** `mirrors_recover_from_a_burst_while_checkpoints_are_slow`, in which 23 mirrors stayed behind, and `deliveries_that_gain_on_infrequent_checkpoints_cause_no_deficit`.
 

@@ -48,7 +48,8 @@ With authority links of 10 Mbit/s, limiting childless nodes too lowered 16.8 s a
 
 **Cost.** On an uplink of less than eight streams (41 Mbit/s by default), a child that reports delay can hold an authority below one stream's rate, down to
 half of the ledger's. `child_that_reports_delay_does_not_lower_the_minimum_rate` required 576 kB/s on an uplink of 1,250 with a feed of 512, and now gets 293.
-It now requires half of the ledger's rate there, and one stream's rate on an uplink of eight. Some thin seeds recover later: 145 took 65 to 73 s instead of 46.
+It now requires half of the ledger's rate there, and one stream's rate on an uplink of eight. With all fixes of the burst, some thin seeds recover
+later and others sooner: 71 takes 51 s with 3 relapses instead of 19 s, and 145 takes 31 s instead of 46.
 
 **A regression.** The first version limited every node with a child. An independent tester (a model) found that 13 kB checkpoints measured an unlimited uplink
 at about 1 MB/s, so a distant herd lost ground. Hence the exception above, and `small_checkpoints_do_not_lower_the_minimum_rate_of_a_wide_uplink`.
