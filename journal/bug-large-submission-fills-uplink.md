@@ -19,6 +19,8 @@ Later batches now wait for twice that latency, and at most 8 s, before their fir
 A fourth tester showed that one authority that answers 503, or a downlink of 1 Mbit/s too, still left a third to two thirds of them without a receipt.
 A refusal had freed the batch's slot, and only the first resend was delayed. A refused batch now keeps its slot, and every resend has that delay:
 `refused_requests_are_not_resent_while_their_next_copy_is_uploading`. In eight such runs on real processes, all 3,000 were then saved, in 26 to 49 s.
+At first any refusal of a whole request kept the slot. A fifth tester saw by reading that a batch of an unknown payer could then hold back all later ones:
+`batch_of_an_unknown_payer_does_not_hold_back_later_batches`. Only `unavailable` and `rate_limited` keep it now.
 
 **Tests.** `resends_of_a_large_submission_do_not_fill_a_slow_uplink` times out without the fix, and
 `slow_commits_do_not_serialize_a_large_submission` with its first version.

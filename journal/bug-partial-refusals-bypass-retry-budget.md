@@ -24,6 +24,10 @@ quarter is accepted. Only a complete batch earns retries. On real processes, one
 **Tests.** `retries_of_a_partly_refused_batch_draw_on_the_budget` fails without the fix, and `small_share_of_each_stream_costs_neither_the_budget_nor_many_copies` also with its first version.
 
 **Cost.** Two faulty authorities in a row can shrink a batch's requests, which then need up to four checkpoints to regain their size.
+Where less than a quarter of even the smallest request is accepted, a call makes only the budget's five requests a second.
+
+A code review (by a model) found that small requests soon reached the longest resend delay, so one hanging authority would have cost 9 s in each round.
+An accepted update now resets that delay: `resend_delay_stops_growing_while_authorities_accept_updates`, which was not run without the change.
 
 **Open.** The last case still expires. Each batch is sent whole twice, then at twice its share, and once more in follow-ups:
 `submission_beyond_the_streams_fits_an_uplink_of_three_times_their_rate` is an expected failure.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{Json, Router, routing::post};
+use axum::{Json, Router, http::StatusCode, routing::post};
 use quorumsync_client::{Client, RetryPolicy, SubmitError, api::*};
 use quorumsync_types::{testing::TestLedger, *};
 use support::{create_transfer, prove_updates};
@@ -202,6 +202,30 @@ async fn small_share_of_each_stream_costs_neither_the_budget_nor_many_copies() {
 async fn submission_beyond_the_streams_fits_an_uplink_of_three_times_their_rate() {
     let copy_count = count_copies(40).await;
     assert!(copy_count <= 3.0, "{copy_count} copies exceed the uplink");
+}
+
+#[tokio::test]
+async fn batch_of_an_unknown_payer_does_not_hold_back_later_batches() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let updates = Vec::from_iter(
+        (0..=MAX_UPDATES_PER_REQUEST as u64).map(|nonce| create_transfer(&ledger, nonce, 1)),
+    );
+    let server_ledger = ledger.clone();
+    let handle_request = async move |Json(request): Json<SubmitRequest>| {
+        let [body] = &request.updates[..] else {
+            let error = ApiError::new(ErrorCode::UnknownPayer, "refused");
+            return Err((StatusCode::SERVICE_UNAVAILABLE, Json(error)));
+        };
+        let update = Update::parse(body.0.clone()).unwrap();
+        Ok(Json(create_reply(&server_ledger, Behavior::Save, &[update]).await))
+    };
+    // One URL is less than a quorum, so the refusal never becomes final.
+    let node =
+        support::start_mirror(Router::new().route("/v1/updates", post(handle_request))).await;
+    let policy = RetryPolicy { timeout: Duration::from_secs(3), ..NO_TIMED_RESEND };
+    let client = Client::new(&ledger.genesis, vec![node.url().clone()]).unwrap();
+    let mut results = client.with_retry_policy(policy).submit(&updates).await;
+    results.pop().unwrap().unwrap();
 }
 
 #[tokio::test]

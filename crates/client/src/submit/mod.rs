@@ -22,7 +22,10 @@ use self::{
     suspects::Suspects,
     window::{BatchWindow, split_batches},
 };
-use crate::{ClientError, NodeClient, Receipt, SubmitError, api::ApiError};
+use crate::{
+    ClientError, NodeClient, Receipt, SubmitError,
+    api::{ApiError, ErrorCode},
+};
 
 /// How far ahead a client sets an update's expiry by default.
 pub const DEFAULT_TTL: Duration = Duration::from_secs(120);
@@ -160,11 +163,17 @@ impl Client {
             tokio::select! {
                 Some((sent_at, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
-                    let has_reply = Result::is_ok(&reply);
+                    let has_reply = match &reply {
+                        Ok(_) => true,
+                        Err(ClientError::Api(ApiError { code, .. })) => {
+                            !matches!(code, ErrorCode::Unavailable | ErrorCode::RateLimited)
+                        }
+                        Err(_) => false,
+                    };
                     let latency = Instant::elapsed(&sent_at);
                     let follow_up = batch.handle_reply(&attempt, reply);
                     let is_any_pending = batch.is_any_pending(&attempt);
-                    // A request that is refused as a whole is uploaded again, so it keeps its slot.
+                    // A request that the authority could not take is uploaded again, so it keeps its slot.
                     if let Some(slot) = slot.take_if(|_| has_reply) {
                         window.record_reply(slot, latency, !is_any_pending);
                     }

@@ -19,6 +19,8 @@ pub(super) struct Schedule {
     order: Vec<usize>,
     max_faulty: usize,
     attempt_count: usize,
+    /// The attempts since an authority last accepted updates.
+    unsuccessful_count: i32,
     refusal_count: u32,
     resend_after: Duration,
     /// For how long each request may be in flight without a resend, if `resend_after` gives less.
@@ -43,6 +45,7 @@ impl Schedule {
             order,
             max_faulty,
             attempt_count: 0,
+            unsuccessful_count: 0,
             refusal_count: 0,
             resend_after,
             min_resend_delay,
@@ -60,9 +63,10 @@ impl Schedule {
             (worst.contains(&authority), !suspects.has_saved_since(authority, self.started_at))
         });
         // Grows slowly: several faulty authorities in a row are likelier than a stalled ledger.
-        let delay = self.resend_after.mul_f64(1.25_f64.powi(self.attempt_count.min(10) as i32));
+        let delay = self.resend_after.mul_f64(1.25_f64.powi(self.unsuccessful_count.min(10)));
         self.next_attempt_at = Instant::now() + delay.max(self.min_resend_delay);
         self.attempt_count += 1;
+        self.unsuccessful_count += 1;
         self.get_latest_authority()
     }
 
@@ -76,7 +80,11 @@ impl Schedule {
         if authority != self.get_latest_authority() {
             return;
         }
-        self.refusal_count = if has_accepted_updates { 0 } else { self.refusal_count + 1 };
+        if has_accepted_updates {
+            (self.refusal_count, self.unsuccessful_count) = (0, 0);
+        } else {
+            self.refusal_count += 1;
+        }
         self.schedule_attempt();
     }
 
@@ -98,6 +106,17 @@ impl Schedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn resend_delay_stops_growing_while_authorities_accept_updates() {
+        let resend_after = Duration::from_secs(100);
+        let mut schedule = Schedule::new(4, 0, 1, resend_after, Duration::ZERO);
+        for _ in 0..5 {
+            let authority = schedule.choose_authority(&mut Suspects::default());
+            assert!(schedule.next_attempt_at <= Instant::now() + resend_after);
+            schedule.handle_reply(authority, true);
+        }
+    }
 
     #[test]
     fn every_resend_waits_for_the_minimum_delay_unless_its_request_is_answered() {
