@@ -28,7 +28,7 @@ Ten are less than one interval, so it now compares 200 with 2,000, after a resta
 `crates/storage/tests/storage/old_balances.rs` compares reads with a plain model through pruning, power loss, damaged snapshots and a snapshot of another branch.
 Those tests failed when the search was made to end one index file early, and when the header was not compared.
 
-**Cost.** At most 0.4% more disk space, and one more file per interval. The first read that ends at a snapshot hashes it, once per process.
+**Cost.** At most 0.4% more disk space and 128 bytes per checkpoint, and one more file per interval. The first read that ends at a snapshot hashes it, once per process.
 A kept snapshot that is damaged is not written again, so searches there cover two intervals.
 A pruning mirror also prunes through these snapshots, so with a long period it takes smaller steps, and its writer verifies a snapshot once per interval.
 
