@@ -74,11 +74,8 @@ impl UploadScheduler {
     /// Takes the measured `uplink_rate`. One stream's rate is only a setting, and can exceed what the
     /// uplink has to spare. Replies at that rate would displace the feeds, whose mirrors then request more.
     pub fn limit_min_rate(&mut self, state: &State, uplink_rate: f64, has_feed_child: bool) {
-        let limit = uplink_rate * TUNING.min_rate_uplink_share;
-        // The frames of a feed cannot show an uplink of much more than eight times their rate.
-        let is_measured = has_feed_child && limit < state.progress.get_ledger_rate();
-        self.stream_rate_limit =
-            if is_measured { limit } else { limit.max(TUNING.unmeasured_min_rate) };
+        let feed_rate = if has_feed_child { state.progress.get_ledger_rate() } else { 0.0 };
+        self.stream_rate_limit = compute_stream_rate_limit(uplink_rate, feed_rate);
     }
 
     /// Returns `false` if the request is oversized, or was answered with `Busy`.
@@ -385,6 +382,13 @@ fn create_budget(bytes_per_second: u64) -> TokenBucket {
     TokenBucket::new(bytes_per_second, max_burst_bytes.min(bytes_per_second / 10))
 }
 
+/// Both rates tend to zero on an idle ledger. The result does not, since reply sizes are divided by it.
+fn compute_stream_rate_limit(uplink_rate: f64, feed_rate: f64) -> f64 {
+    let limit = (uplink_rate * TUNING.min_rate_uplink_share).max(TUNING.min_cost_bytes as f64);
+    // The frames of a feed cannot show an uplink of much more than eight times their rate.
+    if limit < feed_rate { limit } else { limit.max(TUNING.unmeasured_min_rate) }
+}
+
 fn compute_duration(byte_count: u64, bytes_per_second: f64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / bytes_per_second)
 }
@@ -410,4 +414,17 @@ fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
         DataRequest::Updates { digests, .. } => digests.len() * MAX_UPDATE_BYTES,
     };
     (byte_count as u64).max(TUNING.min_cost_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_ledger_and_unused_uplink_leave_a_minimum_rate() {
+        for feed_rate in [0.0, 1e-25, 1.0] {
+            assert_eq!(compute_stream_rate_limit(0.0, feed_rate), TUNING.unmeasured_min_rate);
+        }
+        assert_eq!(compute_stream_rate_limit(0.0, 1e6), TUNING.min_cost_bytes as f64);
+    }
 }
