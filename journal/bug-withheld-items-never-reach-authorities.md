@@ -16,6 +16,7 @@
 
 **Result.** All 300 mirrors caught up after 21 to 33 s; the bound is 116 s. While all lagged, the median authority sent 28 of its 32 MB/s.
 After further changes to the feed and to the simulator's byte counts, a run that was limited to 40 s ended with 246 caught up, and a largest lag of 8 s.
+The whole run at commit 7d688e2 passed: the slowest mirror caught up after 45.8 s, and the largest lag at the end was 1.1 s.
 
 **What failed.**
 - A takeover only at the deficit's cap, or only after two overdue mirrors: some mirrors still got a tenth to a third of the ledger's rate for 8 s.

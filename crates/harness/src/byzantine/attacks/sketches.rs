@@ -57,7 +57,8 @@ impl Attack for JunkFeed {
         let frame = context.ledger.sign_as_authority(root, frame);
         context.count_actions(ActionKind::AlteredFrames, outgoing.recipients.len());
         let forgery = outgoing.with_message(Message::Sync(SyncMessage::Feed(Arc::new(frame))));
-        Some(vec![Outgoing { is_provable_offence: true, ..forgery }])
+        // A relay signs nothing itself, so a proof of its forgery names the root.
+        Some(vec![Outgoing { is_provable_offence: context.node == root.into(), ..forgery }])
     }
 
     /// No mirror subscribes to a proven offender, so it pushes junk to those that did not.
