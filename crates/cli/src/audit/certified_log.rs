@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressIterator, ProgressStyle};
 use pariter::IteratorExt;
 use quorumsync_node::files::{create_balance_loader, read_genesis};
-use quorumsync_storage::{Archive, Payload, StorageError, file_system::ReadOnlyFileSystem};
+use quorumsync_storage::{OfflineStore, Payload, StorageError, file_system::ReadOnlyFileSystem};
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Chunk, Committee, Genesis, Manifest, ManifestWindow,
 };
@@ -20,7 +20,7 @@ pub struct Checkpoint {
 pub struct CertifiedLog {
     pub genesis: Genesis,
     pub committee: Committee,
-    pub archive: Archive,
+    pub store: OfflineStore,
 }
 
 pub(super) fn describe_damage(number: CheckpointNumber) -> String {
@@ -32,12 +32,12 @@ impl CertifiedLog {
         let genesis = read_genesis(genesis_path)?;
         let file_system = ReadOnlyFileSystem::open(data_directory)
             .with_context(|| data_directory.display().to_string())?;
-        let archive = Archive::open(
+        let store = OfflineStore::open(
             Arc::new(file_system),
             &genesis,
             create_balance_loader(accounts_path, &genesis),
         )?;
-        Ok(Self { committee: genesis.to_committee(), genesis, archive })
+        Ok(Self { committee: genesis.to_committee(), genesis, store })
     }
 
     /// Yields the results of `prepare` for the checkpoints `first` through `last`, in order.
@@ -104,7 +104,7 @@ impl CertifiedLog {
         let (mut manifests, mut number) = (Vec::new(), first);
         loop {
             let record = self
-                .archive
+                .store
                 .read_manifest(number)?
                 .filter(|(manifest, _)| manifest.header.number == number)
                 .ok_or_else(|| {
@@ -126,7 +126,7 @@ impl CertifiedLog {
     }
 
     fn read_checkpoint(&self, manifest: Manifest) -> Result<Checkpoint> {
-        match self.archive.read_payload(&manifest)? {
+        match self.store.read_payload(&manifest)? {
             Payload::Intact(chunks) => Ok(Checkpoint { manifest, chunks }),
             Payload::Damaged(position) => {
                 bail!("chunk {} is altered, lost or not downloaded yet", position.index)

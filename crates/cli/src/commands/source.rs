@@ -42,8 +42,8 @@ impl Source {
         let log =
             CertifiedLog::open(&self.data_directory, &self.genesis, &self.get_accounts_path())?;
         let (held_through, path) =
-            (log.archive.get_manifests_through(), self.data_directory.display());
-        let committed_through = log.archive.get_committed_through();
+            (log.store.get_manifests_through(), self.data_directory.display());
+        let committed_through = log.store.get_committed_through();
         ensure!(
             held_through.max(committed_through) > CheckpointNumber::GENESIS,
             "{path} is not a data directory, or holds no checkpoint"
@@ -65,7 +65,7 @@ impl Source {
         last: CheckpointNumber,
     ) -> Result<()> {
         let (held_through, path) =
-            (log.archive.get_manifests_through(), self.data_directory.display());
+            (log.store.get_manifests_through(), self.data_directory.display());
         ensure!(last <= held_through, "checkpoint {} is missing from {path}", held_through.next());
         Ok(())
     }

@@ -23,7 +23,7 @@ impl Arguments {
         let (log, last) = self.source.open_partial_log(self.through)?;
         let accounts = read_accounts(&self.source.get_accounts_path(), &log.genesis)?;
         // Damage within the log precedes a missing end.
-        let header = verify_log(&log, accounts, last.min(log.archive.get_manifests_through()))?;
+        let header = verify_log(&log, accounts, last.min(log.store.get_manifests_through()))?;
         self.source.require_manifests_through(&log, last)?;
         writeln!(
             stdout(),

@@ -6,7 +6,7 @@ use std::{fs, sync::Arc};
 use quorumsync_client::api::Consistency;
 use quorumsync_node::StorageSettings;
 use quorumsync_storage::{
-    Archive, DataDirectory, DiskFileSystem, StoreOptions, StoreReader, StoreWriter, open_store,
+    DataDirectory, DiskFileSystem, OfflineStore, StoreOptions, StoreReader, StoreWriter, open_store,
 };
 use quorumsync_types::{testing::*, *};
 
@@ -172,12 +172,12 @@ fn unfence_accepts_a_whole_history_whose_newest_snapshot_has_a_legacy_root() {
     };
     let header = open_store_with_options(&processes, MIRROR, options).1.get_stored_header();
     replace_directory(&source, &destination);
-    let archive = Archive::open(
+    let store = OfflineStore::open(
         Arc::new(DiskFileSystem::new(&destination).unwrap()),
         &processes.layout.ledger().genesis,
         || Ok(Vec::new()),
     );
-    assert!(archive.unwrap().load_snapshot(header.number).unwrap().1.has_legacy_root());
+    assert!(store.unwrap().load_snapshot(header.number).unwrap().1.has_legacy_root());
 
     let mut command = create_command(&format!(
         "unfence --settings {AUTHORITY}/settings.toml --checkpoint {} --digest {}",

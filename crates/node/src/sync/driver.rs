@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumsync_storage::{FlushTarget, StorageError, StoreFlusher, StoreWriter};
+use quorumsync_storage::{StorageError, StoreWriter};
 use quorumsync_sync::{Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine};
 use quorumsync_transport::Outbound;
 use quorumsync_types::{Contact, DataRequest, Lease};
@@ -11,10 +11,10 @@ use tokio::{
     task::JoinSet,
 };
 
-use super::{SyncExecutor, SyncHandle, skip_recoverable};
+use super::{SyncExecutor, SyncHandle, store_tasks::StoreTasks};
 use crate::{
     EventReceiver, NodeContext, NodeError,
-    clock::{read_clock, read_thread_cpu_time, sleep_until},
+    clock::{read_clock, sleep_until},
     task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
 };
 
@@ -44,10 +44,11 @@ pub fn start(
     let (command_sender, commands) = unbounded_channel();
     let (ticket_sender, sent_tickets) = unbounded_channel();
     let handle = SyncHandle::new(&machine, context.store.clone(), command_sender);
+    let executor = Arc::new(executor);
     let driver = Driver {
         machine,
-        executor: Arc::new(executor),
-        flusher,
+        store_tasks: StoreTasks::new(executor.clone(), flusher),
+        executor,
         outbound: context.outbound.clone(),
         handle: handle.clone(),
         events,
@@ -55,8 +56,6 @@ pub fn start(
         ticket_sender,
         sent_tickets,
         jobs: JoinSet::new(),
-        flushes: JoinSet::new(),
-        is_flushing: Default::default(),
     };
     (handle, driver.run())
 }
@@ -87,7 +86,7 @@ fn create_config(context: &NodeContext) -> SyncConfig {
 struct Driver {
     machine: SyncMachine,
     executor: Arc<SyncExecutor>,
-    flusher: StoreFlusher,
+    store_tasks: StoreTasks,
     outbound: Arc<dyn Outbound>,
     handle: SyncHandle,
     events: EventReceiver,
@@ -95,9 +94,6 @@ struct Driver {
     ticket_sender: UnboundedSender<ReplyTicket>,
     sent_tickets: UnboundedReceiver<ReplyTicket>,
     jobs: JoinSet<Result<Vec<Completion>, StorageError>>,
-    /// At most one per target. They overlap disk writes with the execution in a store job.
-    flushes: JoinSet<Result<FlushTarget, StorageError>>,
-    is_flushing: [bool; FlushTarget::ALL.len()],
 }
 
 impl Driver {
@@ -111,7 +107,6 @@ impl Driver {
                 () = self.events.receive_batch(&mut events) => {
                     let now = read_clock();
                     events.drain(..).for_each(|event| machine.handle_event(now, event));
-                    self.start_flushes();
                 }
                 Some((command, _lease)) = self.commands.recv() => {
                     machine.handle_command(read_clock(), command);
@@ -127,10 +122,9 @@ impl Driver {
                     for completion in propagate_panic(result).await? {
                         machine.handle_completion(read_clock(), completion);
                     }
-                    self.start_flushes();
                 }
-                Some(result) = self.flushes.join_next() => {
-                    self.is_flushing[propagate_panic(result).await? as usize] = false;
+                completion = self.store_tasks.receive_completion() => {
+                    machine.handle_completion(read_clock(), completion?);
                 }
                 _ = status_timer.tick() => self.handle.publish_status(machine.get_status()),
                 () = sleep_until(machine.get_deadline()) => {}
@@ -165,22 +159,8 @@ impl Driver {
 
     fn start_jobs(&mut self, jobs: Vec<Job>) {
         let executor = self.executor.clone();
-        self.jobs.spawn_blocking(move || {
-            jobs.into_iter().map(|job| execute_job(&executor, job)).collect()
-        });
-    }
-
-    /// The end of a flush starts no other, so one that fails on a full disk is not retried in a loop.
-    fn start_flushes(&mut self) {
-        for target in FlushTarget::ALL {
-            if !self.is_flushing[target as usize] && self.flusher.is_flush_due(target) {
-                self.is_flushing[target as usize] = true;
-                let flusher = self.flusher.clone();
-                self.flushes.spawn_blocking(move || {
-                    skip_recoverable(flusher.flush(target)).map(|_| target)
-                });
-            }
-        }
+        self.jobs
+            .spawn_blocking(move || jobs.into_iter().map(|job| executor.execute(job)).collect());
     }
 
     fn perform_action(&mut self, action: Action) {
@@ -195,19 +175,12 @@ impl Driver {
             Action::Multicast(peers, message) => self.outbound.multicast(&peers, message),
             Action::SetAddress(peer, address) => self.outbound.set_address(peer, address),
             Action::Disconnect(peer) => self.outbound.disconnect(peer),
+            Action::Execute(job) if StoreTasks::is_store_job(&job) => {
+                self.store_tasks.start_job(job)
+            }
             Action::Execute(job) => self.start_jobs(vec![job]),
         }
     }
-}
-
-/// Adds the CPU time to the report of a store job.
-fn execute_job(executor: &SyncExecutor, job: Job) -> Result<Completion, StorageError> {
-    let start = matches!(job, Job::Store(_)).then(read_thread_cpu_time);
-    let mut completion = executor.execute(job)?;
-    if let (Completion::Stored(report), Some(start)) = (&mut completion, start) {
-        report.cpu_time = read_thread_cpu_time() - start;
-    }
-    Ok(completion)
 }
 
 /// Returns a ticket to the driver when the transport is done with its reply.

@@ -8,6 +8,7 @@ mod executor;
 mod handle;
 mod responder;
 mod settings;
+mod store_tasks;
 mod writer;
 
 pub use driver::start;

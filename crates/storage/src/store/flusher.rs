@@ -36,7 +36,7 @@ impl StoreFlusher {
         match target {
             FlushTarget::Chunks => self.shared.chunks.is_flush_due(),
             FlushTarget::CompleteFiles => {
-                self.shared.snapshots.is_scheduled()
+                self.shared.snapshot_writer.is_scheduled()
                     || !self.list_sync_queues().into_iter().all(SyncQueue::is_empty)
             }
             FlushTarget::ObsoleteFiles => !self.shared.obsolete_files.is_empty(),
@@ -47,8 +47,7 @@ impl StoreFlusher {
         match target {
             FlushTarget::Chunks => self.shared.chunks.flush_if_due(),
             FlushTarget::CompleteFiles => {
-                let Shared { snapshots, published, options, .. } = &*self.shared;
-                snapshots.write_scheduled(published, *options)?;
+                self.shared.snapshot_writer.write_scheduled(&self.shared)?;
                 self.list_sync_queues().into_iter().try_for_each(SyncQueue::sync_files)
             }
             FlushTarget::ObsoleteFiles => {

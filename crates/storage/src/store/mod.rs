@@ -4,7 +4,6 @@
 //! index derive from them, and a start reads no stored watermark: it loads a snapshot and
 //! executes whatever the logs still prove. It then checks that they hold the earlier history too.
 
-mod archive;
 mod base_state;
 mod cache;
 mod chunk_log;
@@ -16,6 +15,7 @@ mod history;
 mod index;
 mod manifest_log;
 mod obsolete_files;
+mod offline;
 mod proofs;
 mod pruning;
 mod reader;
@@ -32,12 +32,12 @@ mod writer;
 
 use std::{io, sync::Arc};
 
-pub use archive::{Archive, Payload};
 pub use chunk_log::ServedChunk;
 pub use damage::Damage;
 pub use flusher::{FlushTarget, StoreFlusher};
 pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
 pub use index::{UpdateLocation, UpdateLookup};
+pub use offline::{OfflineStore, Payload};
 use quorumsync_types::{CheckpointNumber, Genesis};
 pub use reader::{Balances, StoreReader};
 pub use writer::{MaintenanceStatus, StoreWriter};
@@ -49,7 +49,7 @@ use self::{
     index::{IndexView, RunFiles},
     manifest_log::ManifestLog,
     obsolete_files::ObsoleteFiles,
-    snapshot::{Published, PublishedLock, Snapshots, StoreEditor},
+    snapshot::{Published, PublishedLock, SnapshotWriter, Snapshots, StoreEditor},
 };
 use crate::{DataDirectory, error::Result};
 
@@ -80,6 +80,7 @@ struct Shared {
     chunks: ChunkLog,
     run_files: RunFiles,
     snapshots: Snapshots,
+    snapshot_writer: SnapshotWriter,
     obsolete_files: ObsoleteFiles,
     damage: DamageReports,
     published: PublishedLock,
@@ -144,6 +145,7 @@ pub fn open_store(
         chunks: ChunkLog::open(directory, options.chunk_cache_byte_count)?,
         run_files,
         snapshots,
+        snapshot_writer: SnapshotWriter::default(),
         obsolete_files: ObsoleteFiles::new(directory),
         damage: DamageReports::default(),
         published: PublishedLock::new(Published { state: replay.state.clone(), index }),
@@ -154,8 +156,8 @@ pub fn open_store(
     if stateless_base.is_none() {
         space::remove_chunks_written_ahead(&reader)?;
     }
-    let mut writer = StoreWriter::new(reader.clone(), replay, CommitMarker::read(directory)?);
-    writer.stateless_base = stateless_base;
+    let marker = CommitMarker::read(directory)?;
+    let mut writer = StoreWriter::new(reader.clone(), replay, marker, stateless_base);
     writer.recover()?;
     Ok((writer, reader))
 }

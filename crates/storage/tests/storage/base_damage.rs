@@ -49,7 +49,7 @@ fn assert_repairs_after(base: CheckpointNumber, mut node: Node<'_>, disk: &Memor
     assert!(node.writer.is_history_complete());
     assert_eq!(node.reader.get_pruned_through(), base);
     node.assert_all_reads_correct();
-    let (_, state) = node.open_archive(disk).load_snapshot(base).unwrap();
+    let (_, state) = node.open_offline(disk).load_snapshot(base).unwrap();
     assert_eq!(state.get_balances(), node.history.balances[base.0 as usize]);
 }
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use quorumsync_storage::{
-    Archive, Corruption, DataDirectory, DiskFileSystem, Fault, MemoryFileSystem, StateFile,
+    Corruption, DataDirectory, DiskFileSystem, Fault, MemoryFileSystem, OfflineStore, StateFile,
     StorageError, Stored, file_system::ReadOnlyFileSystem,
 };
 use quorumsync_types::{CheckpointNumber, LedgerId, testing::TestLedger};
@@ -119,8 +119,8 @@ fn an_archive_opens_on_media_that_refuse_fsync() {
     std::os::unix::fs::symlink("/dev/null", segment).unwrap();
     let file_system = Arc::new(ReadOnlyFileSystem::open(root.path()).unwrap());
     let genesis = TestLedger::new(1, 4, 1).genesis;
-    let archive = Archive::open(file_system, &genesis, || Ok(Vec::new())).unwrap();
-    assert_eq!(archive.get_manifests_through(), CheckpointNumber::GENESIS);
+    let store = OfflineStore::open(file_system, &genesis, || Ok(Vec::new())).unwrap();
+    assert_eq!(store.get_manifests_through(), CheckpointNumber::GENESIS);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use quorumsync_storage::{Archive, Corruption, MemoryFileSystem, file_system::OpenMode};
+use quorumsync_storage::{Corruption, MemoryFileSystem, OfflineStore, file_system::OpenMode};
 use quorumsync_types::{AccountId, CheckpointNumber};
 
 use crate::{
@@ -37,15 +37,15 @@ fn interleaved_reads_of_two_old_manifest_segments_scan_each_once() {
     Node::open_synced(&disk, &history);
     let (observe_open, take_open_count) = create_open_counter();
     let disk = Arc::new(ObservedFileSystem { inner: disk, observe_open });
-    let archive = Archive::open(disk, &history.ledger.genesis, || Ok(Vec::new())).unwrap();
+    let store = OfflineStore::open(disk, &history.ledger.genesis, || Ok(Vec::new())).unwrap();
     // The table of a missing segment takes a slot like any other.
     for segment in 10..1_000 {
         let number = CheckpointNumber(segment * CHECKPOINTS_PER_SEGMENT);
-        assert!(archive.read_manifest(number).unwrap().is_none());
+        assert!(store.read_manifest(number).unwrap().is_none());
     }
     take_open_count();
     for number in (1..=100).flat_map(|number| [number, number + CHECKPOINTS_PER_SEGMENT]) {
-        assert!(archive.read_manifest(CheckpointNumber(number)).unwrap().is_some());
+        assert!(store.read_manifest(CheckpointNumber(number)).unwrap().is_some());
     }
     assert_eq!(take_open_count(), 200 + 2, "expected one open per record and per segment");
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quorumsync_storage::{
-    Archive, Damage, DataDirectory, MaintenanceStatus, MemoryFileSystem, StoreOptions, StoreReader,
-    StoreWriter, open_store,
+    Damage, DataDirectory, MaintenanceStatus, MemoryFileSystem, OfflineStore, StoreOptions,
+    StoreReader, StoreWriter, open_store,
 };
 use quorumsync_types::CheckpointNumber;
 use rand::{SeedableRng, seq::SliceRandom};
@@ -78,9 +78,9 @@ impl<'a> Node<'a> {
         node
     }
 
-    pub fn open_archive(&self, disk: &MemoryFileSystem) -> Archive {
+    pub fn open_offline(&self, disk: &MemoryFileSystem) -> OfflineStore {
         let genesis = &self.history.ledger.genesis;
-        Archive::open(Arc::new(disk.create_backup()), genesis, || Ok(Vec::new())).unwrap()
+        OfflineStore::open(Arc::new(disk.create_backup()), genesis, || Ok(Vec::new())).unwrap()
     }
 
     pub fn sync_all(&mut self) -> Result<()> {

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use quorumsync_storage::{
-    Archive, Corruption, Damage, FileSystem, MemoryFileSystem, StoreOptions, Wal,
+    Corruption, Damage, FileSystem, MemoryFileSystem, OfflineStore, StoreOptions, Wal,
     file_system::OpenMode, open_store,
 };
 use quorumsync_types::{CheckpointNumber, LedgerId, MAX_WINDOW_MANIFESTS};
@@ -104,10 +104,10 @@ fn a_start_does_not_hide_lost_checkpoints_from_an_audit() {
     let file = disk.open_file(MANIFESTS, OpenMode::Write).unwrap();
     file.truncate(file.get_length().unwrap() / 2).unwrap();
     Node::open(&disk, &history).unwrap().writer.run_maintenance().unwrap();
-    let archive =
-        Archive::open(Arc::new(disk), &history.ledger.genesis, || Ok(Vec::new())).unwrap();
-    assert!(archive.get_manifests_through() < history.get_last_number());
-    assert_eq!(archive.get_committed_through(), history.get_last_number());
+    let store =
+        OfflineStore::open(Arc::new(disk), &history.ledger.genesis, || Ok(Vec::new())).unwrap();
+    assert!(store.get_manifests_through() < history.get_last_number());
+    assert_eq!(store.get_committed_through(), history.get_last_number());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorumsync_ledger::testing::TestChain;
 use quorumsync_storage::{
-    Archive, Corruption, DataDirectory, DiskFileSystem, MemoryFileSystem, StorageError,
+    Corruption, DataDirectory, DiskFileSystem, MemoryFileSystem, OfflineStore, StorageError,
     StoreOptions, file_system::ReadOnlyFileSystem, open_store,
 };
 use quorumsync_types::{CheckpointNumber, Cut, testing::TestLedger};
@@ -50,8 +50,8 @@ fn after_a_temporary_retention_period_all_later_history_is_exportable_and_surviv
     }
     node.assert_all_reads_correct();
     drop(node);
-    let archive = Archive::open(Arc::new(disk), &history.ledger.genesis, || Ok(Vec::new()));
-    let (_, state) = archive.unwrap().load_snapshot(base).unwrap();
+    let store = OfflineStore::open(Arc::new(disk), &history.ledger.genesis, || Ok(Vec::new()));
+    let (_, state) = store.unwrap().load_snapshot(base).unwrap();
     assert_eq!(state.get_balances(), history.balances[base.0 as usize]);
 }
 
@@ -111,10 +111,10 @@ fn an_audit_that_races_with_pruning_reports_no_damage() {
     let directory = DataDirectory::open(disk, history.ledger.committee.ledger_id()).unwrap();
     let mut node = Node::open_in(&directory, &history).unwrap();
     let read_only = Arc::new(ReadOnlyFileSystem::open(root.path()).unwrap());
-    let archive = Archive::open(read_only, &history.ledger.genesis, || Ok(Vec::new())).unwrap();
+    let store = OfflineStore::open(read_only, &history.ledger.genesis, || Ok(Vec::new())).unwrap();
     node.sync_all().unwrap();
     // A longer history would have filled this segment, and pruning would have removed it.
     std::fs::remove_file(root.path().join("chunks/000000000000.chunks")).unwrap();
     let manifest = &history.get_checkpoint(history.list_positions()[0].checkpoint).manifest;
-    assert!(matches!(archive.read_payload(manifest), Err(StorageError::Pruned { .. })));
+    assert!(matches!(store.read_payload(manifest), Err(StorageError::Pruned { .. })));
 }

@@ -41,7 +41,7 @@ pub(in crate::store) struct StoreEditor<'a>(&'a Shared);
 impl<'a> StoreEditor<'a> {
     /// Writes the scheduled snapshot, or waits for the thread that does.
     pub fn new(shared: &'a Shared) -> Result<Self> {
-        shared.snapshots.write_scheduled(&shared.published, shared.options)?;
+        shared.snapshot_writer.write_scheduled(shared)?;
         Ok(Self(shared))
     }
 
@@ -52,7 +52,7 @@ impl<'a> StoreEditor<'a> {
     /// Schedules a snapshot of the published state, which ends the write access.
     pub fn schedule_snapshot(self) {
         let header = self.0.published.read().index.header;
-        *self.0.snapshots.scheduled.lock() = Some(header);
+        self.0.snapshot_writer.schedule_snapshot(header);
     }
 
     /// Durably makes the state of `replay` the base. Older snapshots are not yet removed.

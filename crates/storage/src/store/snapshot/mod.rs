@@ -8,6 +8,7 @@
 mod downloads;
 mod editor;
 mod file;
+mod writer;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +22,7 @@ pub(super) use file::{SnapshotFile, SnapshotScan};
 use parking_lot::Mutex;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, PublicKey, SnapshotPart};
+pub(super) use writer::SnapshotWriter;
 
 use self::downloads::Downloads;
 use super::{
@@ -56,10 +58,6 @@ pub(super) struct Snapshots {
     genesis: Genesis,
     load_genesis_balances: BalanceLoader,
     files: Mutex<BTreeMap<CheckpointNumber, Arc<SnapshotFile>>>,
-    /// The published state, while its snapshot is still to be written.
-    scheduled: Mutex<Option<CheckpointHeader>>,
-    /// Held while the scheduled snapshot is written.
-    write_lock: Mutex<()>,
     pub(super) downloads: Downloads,
 }
 
@@ -92,8 +90,6 @@ impl Snapshots {
             genesis: genesis.clone(),
             load_genesis_balances,
             files,
-            scheduled: Mutex::default(),
-            write_lock: Mutex::default(),
             downloads: Downloads::default(),
         };
         Ok((snapshots, pruned_through.map(CheckpointNumber)))
@@ -215,18 +211,6 @@ impl Snapshots {
         ))
     }
 
-    /// Tells whether enough log precedes `replay` since the last undamaged snapshot.
-    pub(super) fn is_due(&self, replay: &Replay, options: StoreOptions) -> bool {
-        // No peer can use a snapshot at a legacy root, but pruning needs one.
-        if replay.state.has_legacy_root() && options.retention_ms.is_none() {
-            return false;
-        }
-        let scheduled = *self.scheduled.lock();
-        let previous = scheduled.unwrap_or_else(|| self.get_restart_header());
-        get_replay_cost(&replay.header) - get_replay_cost(&previous)
-            >= self.compute_interval_bytes(&replay.header)
-    }
-
     /// Returns the least replay cost between a snapshot and the next one, at `header`.
     pub(super) fn compute_interval_bytes(&self, header: &CheckpointHeader) -> u64 {
         LOG_TO_SNAPSHOT_RATIO * compute_state_bytes(&self.genesis, header)
@@ -252,30 +236,16 @@ impl Snapshots {
         newest.map_or_else(|| self.genesis.to_header(), |file| file.header)
     }
 
-    pub(super) fn is_scheduled(&self) -> bool {
-        self.scheduled.lock().is_some()
-    }
-
-    /// Writes the scheduled snapshot, or waits for the thread that does. The previous one is kept as
-    /// a fallback. On a full disk the snapshot is skipped, which only lengthens the next start.
-    pub(super) fn write_scheduled(
+    /// Removes the snapshots that neither pruning nor history needs, except those at `newest`.
+    fn remove_superseded(
         &self,
-        published: &PublishedLock,
+        newest: [CheckpointNumber; 2],
         options: StoreOptions,
     ) -> Result<()> {
-        let _write_guard = self.write_lock.lock();
-        let Some(header) = *self.scheduled.lock() else {
-            return Ok(());
-        };
-        let previous = self.get_restart_header();
-        let written = self.write_file(header, &published.read().state, EXTENSION);
-        *self.scheduled.lock() = None;
-        ignore_disk_full(written.and_then(|()| {
-            let mut retained = BTreeSet::from_iter(self.list_pruning_points(options));
-            retained.extend(self.list_history_points(options));
-            retained.extend([previous.number, header.number]);
-            self.remove_files(|number| !retained.contains(&number))
-        }))
+        let mut retained = BTreeSet::from_iter(self.list_pruning_points(options));
+        retained.extend(self.list_history_points(options));
+        retained.extend(newest);
+        self.remove_files(|number| !retained.contains(&number))
     }
 
     fn set_base(&self, file: &SnapshotFile) -> Result<CheckpointHeader> {

@@ -19,7 +19,7 @@ use super::{
 use crate::{DataDirectory, FileSystem, StorageError, error::Result};
 
 /// What a data directory holds, read from any thread with no recovery or repair.
-pub struct Archive {
+pub struct OfflineStore {
     directory: DataDirectory,
     genesis: Genesis,
     manifests: ManifestLog,
@@ -37,7 +37,7 @@ pub enum Payload {
     Damaged(ChunkPosition),
 }
 
-impl Archive {
+impl OfflineStore {
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         genesis: &Genesis,

@@ -1,0 +1,73 @@
+//! The threads of the store: those that run its jobs, and those that flush its files.
+
+use std::sync::Arc;
+
+use quorumsync_storage::{FlushTarget, StorageError, StoreFlusher};
+use quorumsync_sync::{Completion, Job};
+use tokio::task::JoinSet;
+
+use super::{SyncExecutor, skip_recoverable};
+use crate::{clock::read_thread_cpu_time, task::propagate_panic};
+
+enum TaskResult {
+    Completed(Completion),
+    Flushed(FlushTarget),
+}
+
+pub(super) struct StoreTasks {
+    executor: Arc<SyncExecutor>,
+    flusher: StoreFlusher,
+    tasks: JoinSet<Result<TaskResult, StorageError>>,
+    /// At most one flush runs per target.
+    is_flushing: [bool; FlushTarget::ALL.len()],
+}
+
+impl StoreTasks {
+    pub(super) fn new(executor: Arc<SyncExecutor>, flusher: StoreFlusher) -> Self {
+        Self { executor, flusher, tasks: JoinSet::new(), is_flushing: Default::default() }
+    }
+
+    /// Tells whether `job` belongs to [`Self::start_job`].
+    pub(super) fn is_store_job(job: &Job) -> bool {
+        matches!(job, Job::Store(_))
+    }
+
+    pub(super) fn start_job(&mut self, job: Job) {
+        let executor = self.executor.clone();
+        self.tasks.spawn_blocking(move || {
+            let start = read_thread_cpu_time();
+            let mut completion = executor.execute(job)?;
+            if let Completion::Stored(report) = &mut completion {
+                report.cpu_time = read_thread_cpu_time() - start;
+            }
+            Ok(TaskResult::Completed(completion))
+        });
+    }
+
+    /// Waits until a job completes, and starts the flushes that it made due. It is cancel safe.
+    pub(super) async fn receive_completion(&mut self) -> Result<Completion, StorageError> {
+        while let Some(result) = self.tasks.join_next().await {
+            match propagate_panic(result).await? {
+                TaskResult::Completed(completion) => {
+                    self.start_flushes();
+                    return Ok(completion);
+                }
+                // This starts no other flush, so one that fails on a full disk is not retried in a loop.
+                TaskResult::Flushed(target) => self.is_flushing[target as usize] = false,
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn start_flushes(&mut self) {
+        for target in FlushTarget::ALL {
+            if !self.is_flushing[target as usize] && self.flusher.is_flush_due(target) {
+                self.is_flushing[target as usize] = true;
+                let flusher = self.flusher.clone();
+                self.tasks.spawn_blocking(move || {
+                    skip_recoverable(flusher.flush(target)).map(|_| TaskResult::Flushed(target))
+                });
+            }
+        }
+    }
+}

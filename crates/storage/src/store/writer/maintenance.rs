@@ -1,0 +1,137 @@
+//! Maintenance: prunes, seals, checks and repairs the published history, in bounded steps.
+
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Outcome};
+
+use crate::{
+    error::{Result, ignore_disk_full},
+    store::{
+        StoreReader,
+        base_state::BaseRestorer,
+        commit_marker::CommitMarker,
+        completeness::{CompletenessCheck, seal_segments},
+        pruning,
+        rebuild::IndexRebuilder,
+        scrub::Scrubber,
+        space::measure_write_ahead_limit,
+    },
+};
+
+/// The result of [`super::StoreWriter::run_maintenance`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MaintenanceStatus {
+    /// A rebuild is in progress or the scrub found new damage: call again without delay.
+    Unfinished,
+    /// The scrub completed one step.
+    Finished,
+    /// The scrub is paused after a pass without damage.
+    Paused,
+}
+
+pub(super) struct Maintenance {
+    reader: StoreReader,
+    write_ahead_limit: u64,
+    completeness: CompletenessCheck,
+    /// The checkpoints after this one may have filled segments that are not sealed yet.
+    sealed: CheckpointHeader,
+    scrubber: Scrubber,
+    base_restorer: BaseRestorer,
+    rebuilder: IndexRebuilder,
+    /// As of the last step, since counting visits every run.
+    damaged_run_count: usize,
+}
+
+impl Maintenance {
+    /// `snapshot` is the checkpoint from which the start replays.
+    pub(super) fn new(
+        reader: StoreReader,
+        snapshot: CheckpointHeader,
+        scrubbed_through: CheckpointNumber,
+    ) -> Self {
+        Self {
+            reader,
+            write_ahead_limit: 0,
+            completeness: CompletenessCheck::new(snapshot),
+            sealed: snapshot,
+            scrubber: Scrubber::resume_after(scrubbed_through),
+            base_restorer: BaseRestorer::default(),
+            rebuilder: IndexRebuilder::default(),
+            damaged_run_count: 0,
+        }
+    }
+
+    pub(super) fn get_write_ahead_limit(&self) -> u64 {
+        self.write_ahead_limit
+    }
+
+    /// Returns the checkpoint after which the next process resumes the scrub.
+    pub(super) fn get_scrubbed_through(&self) -> CheckpointNumber {
+        self.scrubber.get_resume_point(&self.reader)
+    }
+
+    pub(super) fn is_check_complete(&self) -> bool {
+        self.completeness.is_complete()
+    }
+
+    pub(super) fn get_damaged_run_count(&self) -> usize {
+        self.damaged_run_count
+    }
+
+    pub(super) fn add_outcomes(&mut self, number: CheckpointNumber, outcomes: Vec<Outcome>) {
+        self.base_restorer.add_outcomes(&self.reader, number, outcomes);
+    }
+
+    /// Prunes the expired history, and measures the write-ahead limit.
+    pub(super) fn reclaim_space(&mut self) -> Result<()> {
+        pruning::prune_expired(&self.reader)?;
+        self.write_ahead_limit = measure_write_ahead_limit(&self.reader);
+        if self.write_ahead_limit == 0 {
+            // A peer's download must not take the space that this node needs to advance.
+            self.reader.shared.snapshots.downloads.release_retained();
+        }
+        Ok(())
+    }
+
+    /// Does the part of the completeness check that belongs to a start.
+    pub(super) fn run_initial_steps(&mut self) -> Result<()> {
+        self.completeness.run_initial_steps(&self.reader)?;
+        self.damaged_run_count = self.reader.get_index().count_damaged_runs();
+        Ok(())
+    }
+
+    /// `create_marker` returns the commit marker for a given progress of the scrub.
+    pub(super) fn run_step(
+        &mut self,
+        is_state_confirmed: bool,
+        create_marker: impl FnOnce(CheckpointNumber) -> CommitMarker,
+    ) -> Result<MaintenanceStatus> {
+        let status = self.run_first_due_task(is_state_confirmed, create_marker);
+        self.damaged_run_count = self.reader.get_index().count_damaged_runs();
+        status
+    }
+
+    fn run_first_due_task(
+        &mut self,
+        is_state_confirmed: bool,
+        create_marker: impl FnOnce(CheckpointNumber) -> CommitMarker,
+    ) -> Result<MaintenanceStatus> {
+        self.reclaim_space()?;
+        let (reader, shared) = (&self.reader, &self.reader.shared);
+        if self.completeness.is_complete() && is_state_confirmed && shared.damage.is_repaired() {
+            let sealed = seal_segments(reader, &self.sealed);
+            ignore_disk_full(sealed.map(|header| self.sealed = header))?;
+        }
+        if self.completeness.run_step(reader)?
+            || self.base_restorer.run_step(reader, &mut self.rebuilder)?
+            || self.rebuilder.run_step(reader, self.scrubber.get_resume_point(reader))?
+        {
+            return Ok(MaintenanceStatus::Unfinished);
+        }
+        shared.directory.restore_identity()?;
+        create_marker(self.get_scrubbed_through()).restore_file(&shared.directory)?;
+        let status = self.scrubber.run_step(reader)?;
+        if status != MaintenanceStatus::Unfinished {
+            shared.snapshots.downloads.advance_step();
+        }
+        Ok(status)
+    }
+}

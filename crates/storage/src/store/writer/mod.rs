@@ -1,0 +1,221 @@
+//! The single writer of a store. It sequences four parts, each of which owns its state: writing,
+//! execution, commits and maintenance. Snapshots are written by [`super::snapshot::SnapshotWriter`].
+
+mod committer;
+mod executor;
+mod log_writer;
+mod maintenance;
+mod unexecuted;
+
+use std::sync::Arc;
+
+pub use maintenance::MaintenanceStatus;
+use quorumsync_ledger::LedgerState;
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, Outcome, Snapshot, VerifiedChunk, VerifiedWindow,
+};
+
+use self::{
+    committer::Committer, executor::Executor, log_writer::LogWriter, maintenance::Maintenance,
+    unexecuted::UnexecutedChunks,
+};
+use super::{
+    StoreFlusher, StoreReader, base_state::restore_base_header, commit_marker::CommitMarker,
+    pruning, replay::Replay, skip, stateless,
+};
+use crate::{
+    StorageError,
+    error::{Result, skip_unavailable},
+};
+
+/// Adds verified manifests and chunks to a store, and publishes complete checkpoints.
+///
+/// After [`StorageError::DiskFull`] any call can be repeated. After a fatal error the process stops.
+pub struct StoreWriter {
+    reader: StoreReader,
+    log_writer: LogWriter,
+    executor: Executor,
+    committer: Committer,
+    maintenance: Maintenance,
+}
+
+impl StoreWriter {
+    /// `replay` is the published state. Call [`Self::recover`] next.
+    pub(super) fn new(
+        reader: StoreReader,
+        replay: Replay,
+        marker: CommitMarker,
+        stateless_base: Option<CheckpointHeader>,
+    ) -> Self {
+        let unexecuted = Arc::new(UnexecutedChunks::new(replay.header.number));
+        Self {
+            log_writer: LogWriter::new(reader.clone(), unexecuted.clone()),
+            maintenance: Maintenance::new(reader.clone(), replay.header, marker.scrubbed_through),
+            executor: Executor::new(reader.clone(), unexecuted, replay),
+            committer: Committer::new(reader.clone(), marker, stateless_base),
+            reader,
+        }
+    }
+
+    /// Finds the chunks that follow the published state, and commits the complete checkpoints.
+    pub(super) fn recover(&mut self) -> Result<()> {
+        restore_base_header(&self.reader)?;
+        self.maintenance.reclaim_space()?;
+        let first = self.executor.get_header().number.next();
+        for number in first.0..=self.reader.get_manifests_through().0 {
+            if let Some(entry) = skip_unavailable(self.reader.read_entry(CheckpointNumber(number)))?
+            {
+                self.log_writer.recover_chunks(&entry.manifest)?;
+            }
+            self.executor.execute_complete_checkpoints()?;
+            self.commit_while(|writer| writer.executor.is_waiting_for_commit())?;
+        }
+        self.commit_while(Self::has_uncommitted)?;
+        self.committer.recover_timestamp()?;
+        self.maintenance.run_initial_steps()?;
+        self.create_marker().write_file(&self.reader.shared.directory)
+    }
+
+    fn create_marker(&self) -> CommitMarker {
+        self.committer.create_marker(self.maintenance.get_scrubbed_through())
+    }
+
+    /// Tells whether this process has established that the logs hold every checkpoint after the base
+    /// through `stored_through`, and that every balance is certified. Until then
+    /// [`Self::run_maintenance`] reports what is missing as damage. Damage that is found afterwards
+    /// does not change the result.
+    pub fn is_history_complete(&self) -> bool {
+        self.maintenance.is_check_complete() && !self.executor.is_state_unconfirmed()
+    }
+
+    /// Tells whether the store holds a checkpoint, or held one that a replay can reach again.
+    pub fn has_held_checkpoints(&self) -> bool {
+        self.committer.has_held_checkpoints()
+    }
+
+    /// Returns the timestamp of the last checkpoint that the store holds, or held before damage.
+    pub fn get_held_timestamp_ms(&self) -> u64 {
+        self.committer.get_held_timestamp_ms()
+    }
+
+    /// Counts the items of [`StoreReader::list_damage`], those whose repair is not yet durable, and
+    /// the index runs that await a rebuild.
+    pub fn count_damaged_items(&self) -> usize {
+        self.reader.list_damage().len()
+            + self.reader.shared.damage.count_unsynced_repairs()
+            + self.maintenance.get_damaged_run_count()
+    }
+
+    /// A full disk does not prevent a start: the driver's later commits continue from here.
+    fn commit_while(&mut self, condition: impl Fn(&Self) -> bool) -> Result<()> {
+        while condition(self) {
+            match self.commit() {
+                Err(error) if error.is_disk_full() => break,
+                result => result?,
+            };
+        }
+        Ok(())
+    }
+
+    pub fn get_flusher(&self) -> StoreFlusher {
+        StoreFlusher { shared: self.reader.shared.clone() }
+    }
+
+    /// Durably makes `snapshot` the state of this store, which then lacks all history through that
+    /// checkpoint and keeps the manifests and chunks after it. It does nothing if the store has
+    /// already executed that checkpoint. A store that has lost only its state keeps its history.
+    pub fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<()> {
+        let (reader, header) = (self.reader.clone(), *snapshot.header());
+        if header.number <= self.executor.get_header().number {
+            return Ok(());
+        }
+        let (balances, keys) = (snapshot.to_balances(), snapshot.to_opened_keys());
+        let state = LedgerState::from_columns(&reader.shared.genesis, &header, balances, keys)?;
+        let replay = Replay::new(header, state);
+        if let Some(base) = self.committer.find_retained_base(&header)? {
+            stateless::publish_state(&reader, base, &replay)?;
+            *self = Self::new(reader, replay, self.create_marker(), None);
+            pruning::remove_history_through(&self.reader, base)?;
+            return self.recover();
+        }
+        self.remove_stateless_history()?;
+        skip::publish_base(&reader, &replay)?;
+        *self = Self::new(reader, replay, self.create_marker(), None);
+        // Staged chunks after the snapshot may remain.
+        self.log_writer.has_unsynced = true;
+        skip::remove_skipped_history(&self.reader, header)?;
+        self.recover()
+    }
+
+    fn remove_stateless_history(&mut self) -> Result<()> {
+        if self.committer.remove_stateless_history()? {
+            self.maintenance.reclaim_space()?;
+        }
+        Ok(())
+    }
+
+    /// Stores the manifests and the certificate of `window`, which starts at or before
+    /// `manifests_through + 1`. Manifests that are already held are skipped unless damaged.
+    pub fn append_window(&mut self, window: &VerifiedWindow) -> Result<()> {
+        if window.first_number() > self.reader.get_manifests_through().next() {
+            return Err(StorageError::NotStored { part: "parent", number: window.first_number() });
+        }
+        self.remove_stateless_history()?;
+        self.log_writer.append_window(window)?;
+        self.executor.execute_complete_checkpoints()
+    }
+
+    /// Stores a chunk of an appended manifest, in any order, and executes the checkpoints that it
+    /// completes. A chunk that is already held is skipped unless damaged. On an error that is not
+    /// fatal, the chunk was not accepted.
+    pub fn write_chunk(&mut self, chunk: VerifiedChunk) -> Result<()> {
+        if self.reader.has_chunk(chunk.position()) {
+            return Ok(());
+        }
+        self.log_writer.write_chunk(chunk)?;
+        self.executor.execute_complete_checkpoints()
+    }
+
+    /// Takes the `outcomes` for which [`super::Damage::Outcomes`] asks. Wrong ones are reported again.
+    pub fn write_outcomes(&mut self, number: CheckpointNumber, outcomes: Vec<Outcome>) {
+        self.maintenance.add_outcomes(number, outcomes);
+    }
+
+    /// Returns how many bytes of the chunk log after `stored_through` the disk has space for. A
+    /// chunk beyond them could take the space of an earlier one, and so block execution and pruning.
+    pub fn get_write_ahead_limit(&self) -> u64 {
+        self.maintenance.get_write_ahead_limit()
+    }
+
+    /// Tells whether [`Self::commit`] has anything to sync or to publish.
+    pub fn has_uncommitted(&self) -> bool {
+        self.log_writer.has_unsynced
+            || self.executor.has_unpublished()
+            || self.executor.is_batch_full()
+            || self.reader.shared.snapshot_writer.is_scheduled()
+    }
+
+    /// Tells whether to commit now rather than on a timer. A commit has a fixed cost (a state root
+    /// and two fsyncs), so far behind the newest manifest it is due only when execution has to
+    /// wait for it.
+    pub fn is_commit_due(&self) -> bool {
+        self.committer.is_due(&self.executor, self.get_write_ahead_limit())
+    }
+
+    /// Makes everything written so far durable, publishes the executed checkpoints, and returns
+    /// `stored_through`. It can leave work for the next call; see [`Self::has_uncommitted`].
+    pub fn commit(&mut self) -> Result<CheckpointNumber> {
+        self.committer.commit(&mut self.executor, self.maintenance.get_scrubbed_through())?;
+        self.log_writer.has_unsynced = false;
+        self.maintenance.reclaim_space()?;
+        self.executor.execute_complete_checkpoints()?;
+        Ok(self.reader.get_stored_through())
+    }
+
+    /// Prunes, and does one bounded step of the completeness check, of index rebuilding or of
+    /// scrubbing. Call it about once a second.
+    pub fn run_maintenance(&mut self) -> Result<MaintenanceStatus> {
+        let is_state_confirmed = !self.executor.is_state_unconfirmed();
+        self.maintenance.run_step(is_state_confirmed, |number| self.committer.create_marker(number))
+    }
+}
