@@ -20,17 +20,19 @@ impl WrongData {
     }
 }
 
-/// Checks the root's signature, and that each batch matches the commitment that it names.
+/// Checks the root's signature, and that each batch matches the commitment that it names. Returns the
+/// digests of the updates of each batch.
 pub(crate) fn verify_frame(
     frame: &Signed<FeedFrame>,
     committee: &Committee,
-) -> Result<(), WrongData> {
+) -> Result<Vec<Vec<UpdateDigest>>, WrongData> {
     let (server, signature) = (Credential::Authority(frame.signer), frame.signature);
-    let claim = SignedClaim { server, claim: frame.body.compute_claim(), signature };
+    let update_digests = frame.body.hash_updates();
+    let claim = SignedClaim { server, claim: frame.body.compute_claim(&update_digests), signature };
     if claim.claim.is_contradictory() {
         return Err(WrongData::from_candidate(Evidence::WrongUpdates { claim }, committee));
     }
-    claim.verify(committee).map_err(|_| WrongData::Unsigned)
+    claim.verify(committee).map(|()| update_digests).map_err(|_| WrongData::Unsigned)
 }
 
 /// One checkpoint of a verified window. Cloning is cheap.

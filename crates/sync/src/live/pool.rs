@@ -42,12 +42,11 @@ impl FeedPool {
         }
     }
 
-    pub fn add_batch(&mut self, batch: &FeedBatch, now: Duration) {
+    pub fn add_batch(&mut self, batch: &FeedBatch, digests: Vec<UpdateDigest>, now: Duration) {
         if self.batches.contains_key(&batch.commitment) {
             return;
         }
-        let updates: Vec<_> =
-            batch.updates.iter().map(|update| (update.compute_digest(), update.clone())).collect();
+        let updates = Vec::from_iter(digests.into_iter().zip(batch.updates.iter().cloned()));
         let byte_count = self.update_padding.measure_batch(batch)
             + (updates.len() + 1) * size_of::<HashedUpdate>();
         self.byte_count += byte_count;

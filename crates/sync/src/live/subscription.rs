@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quorumsync_types::{
     CheckpointNumber, CommitmentDigest, FeedBatch, FeedFrame, IncidentKind, Manifest, NodeId,
-    Signed, SyncMessage, encoded_len,
+    Signed, SyncMessage, UpdateDigest, encoded_len,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -201,22 +201,22 @@ impl Subscription {
         true
     }
 
-    /// Checks a frame from the parent, and replaces the parent if it fails.
+    /// Checks a frame from the parent, and replaces the parent if it fails. Returns the digests of the
+    /// updates of each batch.
     pub fn accept_frame(
         &mut self,
         state: &State,
         events: &mut Events,
         frame: &Signed<FeedFrame>,
-    ) -> bool {
-        let (now, Phase::Attached(parent)) = (state.now(), &mut self.phase) else { return false };
+    ) -> Option<Vec<Vec<UpdateDigest>>> {
+        let (now, Phase::Attached(parent)) = (state.now(), &mut self.phase) else { return None };
         let byte_count =
             encoded_len(frame) + state.config.update_padding.sum_over_frame(&frame.body);
         // The signature check of a small frame costs as much as this many bytes.
         parent.surplus_bytes += byte_count.max(TUNING.min_cost_bytes as usize / 8);
-        if let Err(fault) = verify_frame(frame, &state.config.committee) {
-            events.reject_data(parent.id, fault, "feed frame");
-            self.replace_parent(state, events);
-        } else if parent.surplus_bytes > compute_pool_capacity(&state.config) {
+        let update_digests = verify_frame(frame, &state.config.committee)
+            .map_err(|fault| events.reject_data(parent.id, fault, "feed frame"));
+        if update_digests.is_err() || parent.surplus_bytes > compute_pool_capacity(&state.config) {
             self.replace_parent(state, events);
         } else if frame.body.batches.iter().any(|batch| batch.updates.is_empty()) {
             let detail = "feed frame has a batch without updates";
@@ -227,7 +227,7 @@ impl Subscription {
             parent.liveness = Liveness::Streaming { poll_at: now + TUNING.timeout_margin };
             parent.frame_received_at = Some(now);
         }
-        self.parent().is_some()
+        self.parent().and(update_digests.ok())
     }
 
     /// Checks a frame that the previous parent may have sent before its replacement, for a proof.

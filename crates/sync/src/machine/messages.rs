@@ -402,16 +402,16 @@ impl SyncMachine {
             events.send_message(peer, SyncMessage::Unsubscribe);
             return false;
         }
-        if !self.subscription.accept_frame(state, events, &frame) {
+        let Some(update_digests) = self.subscription.accept_frame(state, events, &frame) else {
             return false;
-        }
-        for batch in &frame.body.batches {
+        };
+        for (batch, digests) in frame.body.batches.iter().zip(update_digests) {
             events.emit(Event::Received {
                 id: peer,
                 path: DeliveryPath::Feed,
                 byte_count: batch.count_bytes(),
             });
-            self.pool.add_batch(batch, state.now());
+            self.pool.add_batch(batch, digests, state.now());
         }
         self.relay.forward_frame(state, events, frame);
         true

@@ -18,32 +18,47 @@ impl Signable for FeedFrame {
     const DOMAIN: Domain = DataClaim::DOMAIN;
 
     fn compute_signing_digest(&self, ledger_id: LedgerId) -> SigningDigest {
-        self.compute_claim().compute_signing_digest(ledger_id)
+        self.compute_claim(&self.hash_updates()).compute_signing_digest(ledger_id)
     }
 }
 
 impl FeedFrame {
+    /// Returns the digests of the updates of each batch.
+    pub fn hash_updates(&self) -> Vec<Vec<UpdateDigest>> {
+        let hash_batch =
+            |batch: &FeedBatch| batch.updates.iter().map(Update::compute_digest).collect();
+        self.batches.iter().map(hash_batch).collect()
+    }
+
     /// The claim that a root makes by sending this frame. It covers the whole frame, and is
-    /// contradictory if a batch does not match its commitment.
-    pub fn compute_claim(&self) -> DataClaim {
+    /// contradictory if a batch does not match its commitment. `update_digests` must be the result of
+    /// [`Self::hash_updates`].
+    pub fn compute_claim(&self, update_digests: &[Vec<UpdateDigest>]) -> DataClaim {
+        let served = (self.batches.iter().zip(update_digests))
+            .map(|(batch, digests)| batch.compute_commitment_digest(digests));
         DataClaim::Updates {
-            named: self.compute_list_digest(|batch| batch.commitment),
-            served: self.compute_list_digest(FeedBatch::compute_commitment_digest),
+            named: self.compute_named_digest(),
+            served: self.compute_list_digest(served),
         }
     }
 
     /// The claim of a root that took the updates from their commitments. It is never contradictory,
     /// so not even faulty memory can frame that root.
     pub fn create_verified_claim(&self) -> DataClaim {
-        let named = self.compute_list_digest(|batch| batch.commitment);
+        let named = self.compute_named_digest();
         DataClaim::Updates { named, served: named }
     }
 
-    fn compute_list_digest(&self, get_digest: impl Fn(&FeedBatch) -> CommitmentDigest) -> Digest {
-        let items = Vec::from_iter(self.batches.iter().map(|batch| {
-            let omitted_indexes = batch.remainder.omitted.iter().map(|&(index, _)| index);
-            (get_digest(batch), Vec::from_iter(omitted_indexes))
-        }));
+    fn compute_named_digest(&self) -> Digest {
+        self.compute_list_digest(self.batches.iter().map(|batch| batch.commitment))
+    }
+
+    fn compute_list_digest(&self, commitments: impl Iterator<Item = CommitmentDigest>) -> Digest {
+        let items =
+            Vec::from_iter(self.batches.iter().zip(commitments).map(|(batch, commitment)| {
+                let omitted_indexes = batch.remainder.omitted.iter().map(|&(index, _)| index);
+                (commitment, Vec::from_iter(omitted_indexes))
+            }));
         Digest(const { Domain::new("feed-list") }.hash_value(&items))
     }
 }
@@ -115,10 +130,10 @@ impl FeedBatch {
         omitted.insert(index, (index as u32, self.updates.remove(0).compute_digest()));
     }
 
-    fn compute_commitment_digest(&self) -> CommitmentDigest {
+    fn compute_commitment_digest(&self, served: &[UpdateDigest]) -> CommitmentDigest {
         let CommitmentRemainder { incarnation, sequence, byte_count, expires_at_ms, .. } =
             self.remainder;
-        let mut served = self.updates.iter().map(Update::compute_digest);
+        let mut served = served.iter().copied();
         let mut update_digests = Vec::new();
         for &(index, digest) in &self.remainder.omitted {
             let served_count = (index as usize).saturating_sub(update_digests.len());
