@@ -141,7 +141,9 @@ def require_ascending(kind: str, indexes: list[int]) -> None:
 
 
 def read_header(proof: Reader) -> Header:
-    return Header(*HEADER.unpack(proof.read_bytes(HEADER.size)))
+    header = Header(*HEADER.unpack(proof.read_bytes(HEADER.size)))
+    require(header.format_version == 1, f"header version {header.format_version} is unknown")
+    return header
 
 
 def hash_header(header: Header) -> bytes:

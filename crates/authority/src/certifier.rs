@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quorumsync_ledger::BuiltCheckpoint;
 use quorumsync_types::{
-    AuthorityIndex, Certificate, CheckpointNumber, CheckpointVote, Committee, Evidence,
+    AuthorityIndex, Certificate, CheckpointNumber, CheckpointVote, Committee, EraTable, Evidence,
     InvalidData, MAX_WINDOW_BYTES, Signed, VerifiedCertificate, VerifiedChunk, VerifiedWindow,
     encoded_len,
 };
@@ -119,15 +119,16 @@ impl Certifier {
     pub fn assemble_certificate(
         &mut self,
         number: CheckpointNumber,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Option<VerifiedCertificate> {
+        let committee = &eras.find_era(number).committee;
         let header = self.unstored.get(&number)?.manifest.header;
         let tally = self.tallies.get_mut(&number)?;
         let assemble = |tally: &Tally| {
             let quorum = tally.iter_supporting().take(committee.quorum());
             let signatures: Vec<_> = quorum.map(|vote| (vote.signer, vote.signature)).collect();
             (signatures.len() == committee.quorum())
-                .then(|| Certificate { header, signatures }.verify(committee))
+                .then(|| Certificate { header, signatures }.verify(eras))
         };
         assemble(tally)?.ok().or_else(|| {
             tally.verify_singly(committee);

@@ -136,6 +136,7 @@ impl CutRules<'_> {
             &complaints,
         );
         Cut {
+            version: self.parent.version,
             number: self.parent.number.next(),
             epoch: self.context.round.epoch,
             view: self.context.round.view,
@@ -155,6 +156,7 @@ impl CutRules<'_> {
     pub fn validate_cut(&self, cut: &Cut) -> Result<(), InvalidCut> {
         let require =
             |is_right, field| if is_right { Ok(()) } else { Err(InvalidCut::WrongField(field)) };
+        require(cut.version == self.parent.version, "version")?;
         require(cut.number == self.parent.number.next(), "number")?;
         require(cut.epoch == self.context.round.epoch, "epoch")?;
         require(cut.view == self.context.round.view, "view")?;

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumsync_types::{
-    AuthorityIndex, CheckpointNumber, CommitmentBatch, Committee, ConsensusFloor, Cut, CutDigest,
+    AuthorityIndex, CheckpointNumber, CommitmentBatch, ConsensusFloor, Cut, CutDigest, EraTable,
     Finalization, VerifiedCertificate, encoded_len,
 };
 
@@ -94,12 +94,12 @@ impl SigningState {
 
     /// Returns the first state of an authority whose ledger has never run, which only the creator of
     /// its genesis can know. It names the genesis as its signed cut until the first signature.
-    pub fn for_new_ledger(committee: &Committee) -> Self {
-        Self { signed_cut: CutDigest(committee.ledger_id().0), ..Self::new(FenceState::Clear) }
+    pub fn for_new_ledger(eras: &EraTable) -> Self {
+        Self { signed_cut: CutDigest(eras.ledger_id().0), ..Self::new(FenceState::Clear) }
     }
 
-    pub(crate) fn is_ledger_new(&self, committee: &Committee) -> bool {
-        self.signed_cut == Self::for_new_ledger(committee).signed_cut
+    pub(crate) fn is_ledger_new(&self, eras: &EraTable) -> bool {
+        self.signed_cut == Self::for_new_ledger(eras).signed_cut
     }
 
     pub(crate) fn raise_signed_through(&mut self, number: CheckpointNumber, cut: CutDigest) {

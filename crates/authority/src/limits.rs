@@ -1,8 +1,8 @@
-//! The limits of streams and cuts, which every authority derives identically from genesis.
+//! The limits of streams and cuts, which every authority derives identically from the era.
 
 use std::time::Duration;
 
-use quorumsync_types::{Allowance, CutEntry, Genesis, MAX_COMMITMENT_UPDATES};
+use quorumsync_types::{Allowance, CutEntry, Era, MAX_COMMITMENT_UPDATES};
 
 use crate::{budget::Cost, pull::PULL_RATE_MULTIPLE};
 
@@ -31,14 +31,13 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub fn new(genesis: &Genesis) -> Self {
-        let committee = genesis.to_committee();
+    pub fn new(era: &Era) -> Self {
+        let Era { committee, parameters, .. } = era;
         let authority_count = committee.size() as u64;
         let burst_seconds = committee.max_faulty() as u64 + 1;
-        let (update_count, byte_count) =
-            (genesis.parameters.stream_rate, genesis.parameters.stream_byte_rate);
+        let (update_count, byte_count) = (parameters.stream_rate, parameters.stream_byte_rate);
         Self {
-            max_ttl_ms: genesis.parameters.max_ttl_ms,
+            max_ttl_ms: parameters.max_ttl_ms,
             stream_rate: Allowance { update_count, byte_count },
             stream_burst: Allowance {
                 update_count: update_count * burst_seconds,

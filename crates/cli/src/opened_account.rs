@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use quorumsync_client::NodeClient;
 use quorumsync_types::{
-    AccountId, CheckpointNumber, Chunk, Committee, Operation, UpdateId, VerifiedChunk,
+    AccountId, CheckpointNumber, Chunk, EraTable, Operation, UpdateId, VerifiedChunk,
 };
 
 const MAX_PARALLEL_REQUESTS: usize = 16;
@@ -13,11 +13,11 @@ const MAX_PARALLEL_REQUESTS: usize = 16;
 /// Everything that `node` sends is verified.
 pub async fn find_opened_account(
     node: &NodeClient,
-    committee: &Committee,
+    eras: &EraTable,
     number: CheckpointNumber,
     id: UpdateId,
 ) -> Result<AccountId> {
-    let manifest = node.get_verified_manifest(number, committee).await?;
+    let manifest = node.get_verified_manifest(number, eras).await?;
     let downloads = manifest.positions().map(async |(position, descriptor)| {
         let chunk = Chunk::parse(node.get_chunk(position).await?)?;
         anyhow::Ok(VerifiedChunk::new(position, descriptor, chunk)?)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorumsync_types::{
-    CheckpointDigest, CheckpointNumber, Committee, InclusionProof, InvalidData, Outcome,
+    CheckpointDigest, CheckpointNumber, EraTable, InclusionProof, InvalidData, Outcome,
     ProvenUpdate, UpdateDigest, UpdateId,
 };
 
@@ -21,11 +21,8 @@ pub struct Receipt {
 
 impl Receipt {
     /// Verifies `proof` and returns a receipt for each update that it reveals.
-    pub fn from_proof(
-        proof: InclusionProof,
-        committee: &Committee,
-    ) -> Result<Vec<Self>, InvalidData> {
-        let (header, updates) = proof.verify(committee)?;
+    pub fn from_proof(proof: InclusionProof, eras: &EraTable) -> Result<Vec<Self>, InvalidData> {
+        let (header, updates) = proof.verify(eras)?;
         let (checkpoint_digest, proof) = (header.compute_digest(), Arc::new(proof));
         let to_receipt = |ProvenUpdate { update, outcome }| Self {
             id: update.id(),

@@ -5,7 +5,7 @@ use std::{collections::HashSet, fmt, sync::Arc, time::Duration};
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
-use quorumsync_types::{CheckpointNumber, Committee, InvalidData, require_match};
+use quorumsync_types::{CheckpointNumber, EraTable, InvalidData, require_match};
 use reqwest::Response;
 use tokio::time::Instant;
 use tokio_util::codec::{AnyDelimiterCodec, Decoder};
@@ -28,7 +28,7 @@ pub struct Subscription {
 
 struct CheckpointReader {
     mirror: NodeClient,
-    committee: Arc<Committee>,
+    eras: Arc<EraTable>,
     /// `from` is the next checkpoint to yield.
     query: StreamQuery,
     connection: Option<Connection>,
@@ -46,8 +46,8 @@ struct Connection {
 
 impl Subscription {
     /// With `query.proof`, each checkpoint's updates are verified before they are yielded.
-    pub fn new(mirror: NodeClient, committee: Arc<Committee>, query: StreamQuery) -> Self {
-        let reader = CheckpointReader { mirror, committee, query, connection: None };
+    pub fn new(mirror: NodeClient, eras: Arc<EraTable>, query: StreamQuery) -> Self {
+        let reader = CheckpointReader { mirror, eras, query, connection: None };
         let checkpoints = futures::stream::unfold(reader, |mut reader| async move {
             Some((reader.retry_checkpoint().await, reader))
         });
@@ -113,7 +113,7 @@ impl CheckpointReader {
             };
             if size_check.is_err() && certified_limits.is_none() {
                 let number = CheckpointNumber(self.query.from);
-                let manifest = self.mirror.get_verified_manifest(number, &self.committee).await?;
+                let manifest = self.mirror.get_verified_manifest(number, &self.eras).await?;
                 *certified_limits = Some(ReplyLimits::for_stream_line(&manifest));
                 continue;
             }
@@ -133,13 +133,13 @@ impl CheckpointReader {
             StreamEvent::Error(error) => return Err(error.into()),
         };
         let number = checkpoint.context.checkpoint;
-        self.committee.check_ledger_id(checkpoint.context.ledger_id)?;
+        self.eras.check_ledger_id(checkpoint.context.ledger_id)?;
         require_match(number.0 == self.query.from, "the stream's position", number)?;
         if let Some(accounts) = &self.query.accounts {
             check_accounts(&checkpoint, accounts)?;
         }
         if self.query.proof {
-            checkpoint.verify(&self.committee)?;
+            checkpoint.verify(&self.eras)?;
         }
         Ok(checkpoint)
     }

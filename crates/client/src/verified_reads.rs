@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumsync_types::{
-    AccountId, CheckpointNumber, Committee, InvalidData, Manifest, UpdateId, read_unix_ms,
+    AccountId, CheckpointNumber, EraTable, InvalidData, Manifest, UpdateId, read_unix_ms,
     require_match,
 };
 
@@ -28,11 +28,11 @@ impl NodeClient {
         &self,
         accounts: &[AccountId],
         consistency: Consistency,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Result<BalancesReply, ClientError> {
         let sent_at_ms = read_unix_ms();
         let reply = self.get_balances(accounts, consistency.with_proof()).await?;
-        reply.verify(committee)?;
+        reply.verify(eras)?;
         let has_accounts = reply.balances.iter().map(|entry| &entry.account).eq(accounts);
         require_match(has_accounts, "the request", reply.context.checkpoint)?;
         check_consistency(&reply.context, consistency)?;
@@ -46,20 +46,16 @@ impl NodeClient {
         &self,
         id: UpdateId,
         consistency: Consistency,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Result<UpdateReply, ClientError> {
         let reply = self.get_update(id, consistency.with_proof()).await?;
         // A mirror of another ledger truthfully reports a saved update of this one as expired.
-        committee.check_ledger_id(reply.context.ledger_id)?;
+        eras.check_ledger_id(reply.context.ledger_id)?;
         check_consistency(&reply.context, consistency)?;
         if reply.status == UpdateStatus::Saved || reply.update.is_some() || reply.proof.is_some() {
-            require_match(
-                reply.verify(committee)?.id == id,
-                "the request",
-                reply.context.checkpoint,
-            )?;
+            require_match(reply.verify(eras)?.id == id, "the request", reply.context.checkpoint)?;
         } else if reply.status == UpdateStatus::Expired {
-            self.verify_expiry(id, &reply.context, committee).await?;
+            self.verify_expiry(id, &reply.context, eras).await?;
         }
         Ok(reply)
     }
@@ -68,9 +64,9 @@ impl NodeClient {
     pub async fn get_verified_manifest(
         &self,
         number: CheckpointNumber,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Result<Manifest, ClientError> {
-        let manifest = self.get_checkpoint(number).await?.verify(committee)?;
+        let manifest = self.get_checkpoint(number).await?.verify(eras)?;
         require_match(manifest.header.number == number, "the request", manifest.header.number)?;
         Ok(manifest)
     }
@@ -79,12 +75,11 @@ impl NodeClient {
         &self,
         id: UpdateId,
         context: &ReadContext,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Result<(), ClientError> {
         // A mirror has no certificate of genesis, or of the checkpoint before its oldest.
         let oldest = context.oldest_checkpoint.unwrap_or(CheckpointNumber::GENESIS.next());
-        let header =
-            self.get_verified_manifest(context.checkpoint.max(oldest), committee).await?.header;
+        let header = self.get_verified_manifest(context.checkpoint.max(oldest), eras).await?.header;
         if header.number == context.checkpoint {
             context.check_header(&header)?;
         }

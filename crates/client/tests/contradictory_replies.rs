@@ -40,7 +40,7 @@ async fn read_update(
         .route("/v1/updates/{id}", get(Json(reply)))
         .route("/v1/checkpoints/{number}", get(Json(checkpoint)));
     let mirror = start_mirror(router).await;
-    Ok(mirror.get_verified_update(id, consistency, &ledger.committee).await?.status)
+    Ok(mirror.get_verified_update(id, consistency, &ledger.eras).await?.status)
 }
 
 fn create_id(expires_at_ms: u64) -> UpdateId {
@@ -133,8 +133,7 @@ async fn read_balance(age_ms: u64, consistency: Consistency) -> Result<(), Optio
         proof: Some(Base64::from_value(&proof)),
     };
     let mirror = start_mirror(Router::new().route("/v1/balances", post(Json(reply)))).await;
-    let result =
-        mirror.get_verified_balances(&[AccountId(0)], consistency, &ledger.committee).await;
+    let result = mirror.get_verified_balances(&[AccountId(0)], consistency, &ledger.eras).await;
     result.map(drop).map_err(|error| error.code())
 }
 
@@ -168,7 +167,7 @@ async fn a_stream_line_must_list_its_proven_updates_and_only_those_of_its_accoun
         let mirror = start_mirror(Router::new().route("/v1/checkpoints/stream", get(line))).await;
         let accounts = Some(AccountList(vec![AccountId(account)]));
         let query = StreamQuery { from: 7, accounts, proof: true };
-        Subscription::new(mirror, ledger.committee.clone(), query).receive_checkpoint().await
+        Subscription::new(mirror, ledger.eras.clone(), query).receive_checkpoint().await
     };
     read_line(0, vec![record.clone()]).await.unwrap();
     read_line(1, vec![record.clone()]).await.unwrap();

@@ -13,8 +13,8 @@ use quorumsync_types::{testing::TestLedger, *};
 use support::{create_checkpoint_reply, start_mirror};
 use tokio::time::{Instant, timeout};
 
-fn create_committee(seed: u64) -> Arc<Committee> {
-    TestLedger::new(seed, 1, 2).committee
+fn create_committee(seed: u64) -> Arc<EraTable> {
+    TestLedger::new(seed, 1, 2).eras
 }
 
 /// Returns a context of the ledger with seed 1.

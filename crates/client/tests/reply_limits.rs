@@ -57,7 +57,7 @@ async fn no_proof_is_verified_after_an_unrelated_or_repeated_one() {
         let prove_transfer = |nonce| {
             Base64::from_value(&prove_updates(&ledger, &[create_transfer(&ledger, nonce, 1)]))
         };
-        let (ledger_id, proofs) = (ledger.committee.ledger_id(), nonces.map(prove_transfer).into());
+        let (ledger_id, proofs) = (ledger.eras.ledger_id(), nonces.map(prove_transfer).into());
         let reply = SubmitReply { ledger_id, results: Vec::new(), proofs };
         submit_transfers(Router::new().fallback(any(Json(reply))), 3).await.iter().flatten().count()
     };
@@ -72,7 +72,7 @@ async fn no_proof_is_verified_after_an_unrelated_or_repeated_one() {
 #[tokio::test]
 async fn a_reply_is_bounded_by_its_request_and_in_its_value_count() {
     let post_updates = async |update_count, padding| {
-        let ledger_id = create_ledger().committee.ledger_id();
+        let ledger_id = create_ledger().eras.ledger_id();
         let results = json!([{ "status": "accepted", "id": "1-1-1", "padding": padding }]);
         let reply = json!({ "ledger_id": ledger_id, "results": results, "proofs": [] });
         let authority = start_mirror(Router::new().fallback(any(Json(reply)))).await;
@@ -105,7 +105,7 @@ async fn a_stream_line_may_be_as_large_as_its_certified_checkpoint_needs() {
             .route("/v1/checkpoints/1", get(Json(checkpoint)));
         let query = StreamQuery { from: 1, accounts: None, proof: false };
         let mut subscription =
-            Subscription::new(start_mirror(router).await, ledger.committee.clone(), query);
+            Subscription::new(start_mirror(router).await, ledger.eras.clone(), query);
         subscription.receive_checkpoint().await.map(|checkpoint| checkpoint.updates.len())
     };
     assert_eq!(read_line(UPDATE_COUNT).await.unwrap(), UPDATE_COUNT as usize);

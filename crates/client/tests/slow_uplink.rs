@@ -63,7 +63,7 @@ async fn submit_updates(
             // Each proof has one chunk.
             let proofs = updates.chunks(32).map(|part| support::prove_updates(&ledger, part));
             let proofs = proofs.map(|proof| Base64::from_value(&proof)).collect();
-            let ledger_id = ledger.committee.ledger_id();
+            let ledger_id = ledger.eras.ledger_id();
             Ok(Json(SubmitReply { ledger_id, results: Vec::new(), proofs }))
         };
         let router = Router::new().route("/v1/updates", post(handle_request));

@@ -149,7 +149,7 @@ impl CheckpointBuilder {
         self.state.has_legacy_root &= cut.is_legacy(self.authority_count);
         let parent = self.header;
         let header = CheckpointHeader {
-            format_version: parent.format_version,
+            format_version: cut.version,
             ledger_id: parent.ledger_id,
             number: parent.number.next(),
             parent_digest: parent.compute_digest(),

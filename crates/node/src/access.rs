@@ -7,7 +7,7 @@ use std::{
 };
 
 use quorumsync_transport::Transport;
-use quorumsync_types::{Committee, Domain, MirrorId, Revocation};
+use quorumsync_types::{Domain, EraTable, MirrorId, Revocation};
 use rustls::{
     CertificateError, RootCertStore, ServerConfig,
     client::verify_server_cert_signed_by_trust_anchor,
@@ -36,17 +36,17 @@ pub(crate) struct AccessPolicy {
 }
 
 impl AccessPolicy {
-    pub fn load(settings: &Settings, committee: &Committee) -> Result<Self, NodeError> {
-        Self::load_after(None, settings, committee)
+    pub fn load(settings: &Settings, eras: &EraTable) -> Result<Self, NodeError> {
+        Self::load_after(None, settings, eras)
     }
 
     fn load_after(
         previous: Option<&Self>,
         settings: &Settings,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Result<Self, NodeError> {
         let revoked_mirrors =
-            settings.revocations.as_deref().map(|path| read_revoked_mirrors(path, committee));
+            settings.revocations.as_deref().map(|path| read_revoked_mirrors(path, eras));
         let tls = settings.http.tls.as_ref().map(|tls| load_tls_acceptor(tls, previous));
         let token_digests =
             settings.http.tokens.as_deref().map(|path| read_token_digests(path, previous));
@@ -81,16 +81,16 @@ pub(crate) struct PolicyReloader {
     pub signals: Signal,
     /// The settings of the policy in force.
     pub settings: Settings,
-    pub committee: Arc<Committee>,
+    pub eras: Arc<EraTable>,
     pub current: watch::Sender<AccessPolicy>,
 }
 
 impl PolicyReloader {
     /// Cancelling it loses no signal. `transport` is `None` until the node has one.
     pub async fn handle_signals(&mut self, transport: Option<&Transport>) {
-        let Self { signals, settings, committee, current } = self;
+        let Self { signals, settings, eras, current } = self;
         while signals.recv().await.is_some() {
-            let result = load_edited_policy(&current.borrow(), settings, committee);
+            let result = load_edited_policy(&current.borrow(), settings, eras);
             match result {
                 Ok(policy) => {
                     if let Some(transport) = transport {
@@ -109,7 +109,7 @@ impl PolicyReloader {
 fn load_edited_policy(
     previous: &AccessPolicy,
     applied: &mut Settings,
-    committee: &Committee,
+    eras: &EraTable,
 ) -> Result<AccessPolicy, NodeError> {
     let edited = Settings::load(&applied.path)?;
     let settings = applied.with_access_settings(&edited);
@@ -120,7 +120,7 @@ fn load_edited_policy(
             settings.path.display()
         );
     }
-    let policy = AccessPolicy::load_after(Some(previous), &settings, committee)?;
+    let policy = AccessPolicy::load_after(Some(previous), &settings, eras)?;
     *applied = settings;
     Ok(policy)
 }
@@ -208,12 +208,9 @@ fn read_token_digests(
     Ok(digests)
 }
 
-fn read_revoked_mirrors(
-    path: &Path,
-    committee: &Committee,
-) -> Result<BTreeSet<MirrorId>, NodeError> {
+fn read_revoked_mirrors(path: &Path, eras: &EraTable) -> Result<BTreeSet<MirrorId>, NodeError> {
     let revocations: Vec<Revocation> = read_json(path)?;
     access_file(path, || {
-        revocations.iter().map(|revocation| Ok(revocation.verify(committee)?)).collect()
+        revocations.iter().map(|revocation| Ok(revocation.verify(eras)?)).collect()
     })
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorumsync_storage::{DataDirectory, EvidenceStore, StoreReader};
 use quorumsync_transport::Outbound;
-use quorumsync_types::{Committee, Genesis, Identity};
+use quorumsync_types::{EraTable, Genesis, Identity};
 
 use crate::Settings;
 
@@ -12,7 +12,7 @@ use crate::Settings;
 pub struct NodeContext {
     pub settings: Settings,
     pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
+    pub eras: Arc<EraTable>,
     pub identity: Arc<Identity>,
     pub directory: DataDirectory,
     pub store: StoreReader,

@@ -13,7 +13,7 @@ use quorumsync_storage::{
     open_store,
 };
 use quorumsync_transport::{Transport, TransportConfig};
-use quorumsync_types::{Committee, Credential, Genesis, Identity, InvalidData};
+use quorumsync_types::{Credential, EraTable, Genesis, Identity, InvalidData};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -40,7 +40,7 @@ const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Node {
     pub settings: Settings,
     pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
+    pub eras: Arc<EraTable>,
     pub identity: Arc<Identity>,
 }
 
@@ -49,9 +49,9 @@ impl Node {
     pub fn load(settings_path: &Path) -> Result<Self, NodeError> {
         let settings = Settings::load(settings_path)?;
         let genesis = files::read_genesis(&settings.genesis)?;
-        let committee = genesis.to_committee();
+        let eras = genesis.to_era_table();
         let (address_count, authority_count) =
-            (settings.authority_addresses.len(), committee.size());
+            (settings.authority_addresses.len(), eras.get_committee().size());
         if address_count != authority_count {
             let detail =
                 format!("{address_count} entries, but genesis has {authority_count} authorities");
@@ -59,13 +59,8 @@ impl Node {
                 Err(InvalidData::malformed("authority_addresses", detail).into())
             });
         }
-        let identity = load_identity(&settings, &committee)?;
-        Ok(Self {
-            settings,
-            genesis: genesis.into(),
-            committee: committee.into(),
-            identity: identity.into(),
-        })
+        let identity = load_identity(&settings, &eras)?;
+        Ok(Self { settings, genesis: genesis.into(), eras: eras.into(), identity: identity.into() })
     }
 
     /// Creates the data directory of a node that has never run.
@@ -79,12 +74,12 @@ impl Node {
     /// Like [`Self::initialize`], for a caller that has just created the genesis. The first start
     /// then does not take an old genesis time for the sign of a repeated `init`.
     pub fn initialize_in_new_ledger(&self) -> Result<(), NodeError> {
-        self.initialize_with_state(&SigningState::for_new_ledger(&self.committee))
+        self.initialize_with_state(&SigningState::for_new_ledger(&self.eras))
     }
 
     fn initialize_with_state(&self, state: &SigningState) -> Result<(), NodeError> {
         let directory =
-            DataDirectory::create(Arc::new(self.open_file_system()?), self.committee.ledger_id())?;
+            DataDirectory::create(Arc::new(self.open_file_system()?), self.eras.ledger_id())?;
         if let Some(index) = self.identity.node_id().as_authority() {
             authority::initialize_with_state(&directory, index, state)?;
         }
@@ -93,19 +88,19 @@ impl Node {
 
     /// See [`authority::unfence`]. Panics on a mirror.
     pub fn unfence(&self, options: authority::UnfenceOptions) -> Result<(), NodeError> {
-        let Self { settings, genesis, committee, identity } = self;
+        let Self { settings, genesis, eras, identity } = self;
         let index = identity.node_id().as_authority().expect("identity must be an authority's");
         let directory = self.open_monitored_directory(DiskMonitor::default())?;
         let load_balances = files::create_balance_loader(&settings.accounts, genesis);
         let (mut writer, store) =
             open_store(&directory, genesis, load_balances, settings.storage.to_options())?;
-        Ok(authority::unfence(&directory, &mut writer, &store, committee, index, options)?)
+        Ok(authority::unfence(&directory, &mut writer, &store, eras, index, options)?)
     }
 
     /// Locks the data directory, and refuses it before anything in it changes.
     fn open_monitored_directory(&self, monitor: DiskMonitor) -> Result<DataDirectory, NodeError> {
         let file_system = TimedFileSystem { inner: self.open_file_system()?, monitor };
-        let directory = DataDirectory::open(Arc::new(file_system), self.committee.ledger_id())?;
+        let directory = DataDirectory::open(Arc::new(file_system), self.eras.ledger_id())?;
         preflight::check_data_directory(self, &directory)?;
         Ok(directory)
     }
@@ -118,20 +113,23 @@ impl Node {
     /// Runs the node until a task fails. The process may end at any time without losing data.
     pub async fn run(self, mut middleware: impl Middleware) -> Result<(), NodeError> {
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
-        let access_policy = AccessPolicy::load(&self.settings, &self.committee)?;
+        let access_policy = AccessPolicy::load(&self.settings, &self.eras)?;
         let max_open_files = process_limits::raise_open_file_limit();
-        let descriptors =
-            DescriptorBudget::new(max_open_files, self.committee.size(), http::count_cores())?;
+        let descriptors = DescriptorBudget::new(
+            max_open_files,
+            self.eras.get_committee().size(),
+            http::count_cores(),
+        )?;
         #[cfg(target_os = "linux")]
         process_limits::limit_huge_pages(self.genesis.account_count);
         let disk = DiskMonitor::default();
         let directory = self.open_monitored_directory(disk.clone())?;
         preflight::check_resources(&self)?;
-        let Self { settings, genesis, committee, identity } = self;
+        let Self { settings, genesis, eras, identity } = self;
         let mut options = settings.storage.to_options();
         if identity.node_id().is_authority() {
             // The receipts of one request need most chunks of a checkpoint.
-            let checkpoint_byte_count = Limits::new(&genesis).max_cut_bytes as usize;
+            let checkpoint_byte_count = Limits::new(eras.get_current()).max_cut_bytes as usize;
             options.chunk_cache_byte_count =
                 options.chunk_cache_byte_count.max(checkpoint_byte_count);
         }
@@ -141,7 +139,7 @@ impl Node {
             if let Some(index) = identity.node_id().as_authority() {
                 authority::prepare_logs(&directory, index)?;
             }
-            Ok((writer, store, EvidenceStore::open(&directory, &committee)?))
+            Ok((writer, store, EvidenceStore::open(&directory, &eras)?))
         };
         let (policy_sender, access_policy) = watch::channel(access_policy);
         let (address, max_connections) = (settings.http_address, descriptors.max_http_connections);
@@ -156,7 +154,7 @@ impl Node {
         let mut reloader = PolicyReloader {
             signals: reload_signals,
             settings: settings.clone(),
-            committee: committee.clone(),
+            eras: eras.clone(),
             current: policy_sender,
         };
         let (store_writer, store, evidence) = tokio::select! {
@@ -172,7 +170,7 @@ impl Node {
             .wrap_inbound(Arc::new(EventRouter { sync: sync_sender, authority: authority_sender }));
         let config = TransportConfig {
             identity: identity.clone(),
-            committee: committee.clone(),
+            eras: eras.clone(),
             listen_address: settings.peer_address,
             source_address: settings.source_address,
             shared_descriptor_count: descriptors.shared_peer_descriptor_count,
@@ -180,14 +178,14 @@ impl Node {
         let transport = Transport::start(config, inbound)?;
         access_policy.borrow().apply_revocations(&transport);
         let outbound = middleware.wrap_outbound(transport.clone());
-        for (index, address) in committee.indexes().zip(&settings.authority_addresses) {
+        for (index, address) in eras.get_committee().indexes().zip(&settings.authority_addresses) {
             outbound.set_address(index.into(), address.clone());
         }
 
         let context = Arc::new(NodeContext {
             settings,
             genesis,
-            committee,
+            eras,
             identity,
             directory,
             store,
@@ -221,7 +219,7 @@ impl Node {
         }
         tracing::info!(
             node = %context.identity.node_id(),
-            ledger_id = %context.committee.ledger_id(),
+            ledger_id = %context.eras.ledger_id(),
             stored_through = %context.store.get_stored_through(),
             http_address = %context.settings.http_address,
             "started"
@@ -254,22 +252,22 @@ async fn retry_while_disk_full<T>(
     }
 }
 
-fn load_identity(settings: &Settings, committee: &Committee) -> Result<Identity, NodeError> {
+fn load_identity(settings: &Settings, eras: &EraTable) -> Result<Identity, NodeError> {
     let key = files::read_key(&settings.key)?;
     match &settings.certificate {
         Some(path) => {
             let credential = Credential::Mirror(files::read_json(path)?);
-            files::access_file(path, || Ok(Identity::new(key, credential, committee)?))
+            files::access_file(path, || Ok(Identity::new(key, credential, eras)?))
         }
         None => files::access_file(&settings.key, || {
             let public_key = key.public_key();
-            let index = committee.find_index(&public_key).ok_or_else(|| {
+            let index = eras.get_committee().find_index(&public_key).ok_or_else(|| {
                 format!(
                     "public key {public_key} is not in genesis; \
                      a mirror needs the `certificate` setting"
                 )
             })?;
-            Ok(Identity::new(key, Credential::Authority(index), committee)?)
+            Ok(Identity::new(key, Credential::Authority(index), eras)?)
         }),
     }
 }

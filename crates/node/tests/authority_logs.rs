@@ -36,7 +36,7 @@ impl Fixture {
     }
 
     fn open_directory(&self) -> DataDirectory {
-        DataDirectory::open(Arc::new(self.disk.clone()), self.ledger.committee.ledger_id()).unwrap()
+        DataDirectory::open(Arc::new(self.disk.clone()), self.ledger.eras.ledger_id()).unwrap()
     }
 
     fn corrupt_log(&self, name: &str, corruption: Corruption) {
@@ -72,7 +72,7 @@ impl Fixture {
         let (directory, CheckpointVote { number, digest }) = (self.open_directory(), head);
         let options = UnfenceOptions { checkpoint: number, digest, absent_authorities: Vec::new() };
         let (mut writer, store) = self.open_store(&directory);
-        unfence(&directory, &mut writer, &store, &self.ledger.committee, AuthorityIndex(0), options)
+        unfence(&directory, &mut writer, &store, &self.ledger.eras, AuthorityIndex(0), options)
     }
 
     fn unfence_at_genesis(&self) {
@@ -84,12 +84,13 @@ impl Fixture {
     }
 
     fn create_machine(&self, directory: &DataDirectory) -> (AuthorityExecutor, Authority) {
-        let TestLedger { genesis, committee, .. } = &self.ledger;
+        let TestLedger { genesis, eras, .. } = &self.ledger;
         let (accounts, (_, store)) = (self.ledger.create_accounts(), self.open_store(directory));
         let config = AuthorityConfig {
             genesis: genesis.clone(),
+            eras: eras.clone(),
             identity: Arc::new(self.ledger.derive_identity(AuthorityIndex(0))),
-            verifier: Arc::new(SimplexVerifier::new(committee.clone())),
+            verifier: Arc::new(SimplexVerifier::new(eras.get_committee().clone())),
             generate_seed: Box::new(|| [1; 32]),
             certificate_timeout: Duration::ZERO,
         };
@@ -103,7 +104,7 @@ impl Fixture {
         let directory = self.open_directory();
         let (executor, mut machine) = self.create_machine(&directory);
         let config = ConsensusConfig {
-            committee: self.ledger.committee.clone(),
+            committee: self.ledger.eras.get_committee().clone(),
             key: self.ledger.derive_identity(AuthorityIndex(0)).key().clone(),
             seed: [2; 32],
         };

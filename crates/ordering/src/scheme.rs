@@ -16,7 +16,8 @@ use commonware_cryptography::{
 use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, Participant, iter::NonEmpty, ordered::Set};
 use quorumsync_types::{
-    Committee, Domain, SecretKey, Signature, SignatureCheck, SigningDigest, verify_batch,
+    AuthorityIndex, Committee, Domain, SecretKey, Signature, SignatureCheck, SigningDigest,
+    verify_batch,
 };
 use rand::CryptoRng;
 
@@ -65,7 +66,8 @@ impl VoteScheme {
         signer: Participant,
         signature: &Lazy<ed25519::Signature>,
     ) -> Option<SignatureCheck> {
-        let key = *self.committee.keys().get(usize::from(signer))?;
+        let index = AuthorityIndex(usize::from(signer).try_into().ok()?);
+        let key = self.committee.get_key(index).ok()?;
         let signature = Signature(signature.get()?.as_ref().try_into().ok()?);
         Some(SignatureCheck { key, digest, signature })
     }

@@ -139,7 +139,7 @@ impl Clients {
             } else {
                 draw_transfer(account_count, rng)
             };
-            let ledger_id = self.ledger.committee.ledger_id();
+            let ledger_id = self.ledger.eras.ledger_id();
             Update::sign(id, operation, &vec![0; memo_bytes], self.get_key(id.payer), ledger_id)
                 .expect("the memo fits in an update")
         };
@@ -161,7 +161,7 @@ impl Clients {
     fn create_irregular_update(&self, rng: &mut ChaCha8Rng) -> Option<Bytes> {
         let (earlier, newest) = (self.created_updates.choose(rng)?, self.created_updates.last()?);
         let mut id = UpdateId { nonce: rng.random(), ..newest.id() };
-        let (mut signer, mut ledger_id) = (id.payer, self.ledger.committee.ledger_id());
+        let (mut signer, mut ledger_id) = (id.payer, self.ledger.eras.ledger_id());
         match rng.random_range(0..6) {
             0 => return Some(earlier.bytes().clone()),
             1 => return Some(earlier.bytes().slice(..rng.random_range(0..earlier.bytes().len()))),

@@ -84,7 +84,7 @@ fn create_simulation<'a>(
     };
     let simulation = Simulation::new(plan.clone(), ledger, workload);
     for (host, host_plan) in simulation.hosts.iter().zip(&plan.hosts) {
-        let ledger_id = simulation.ledger.committee.ledger_id();
+        let ledger_id = simulation.ledger.eras.ledger_id();
         let directory = DataDirectory::create(Arc::new(host.disk.clone()), ledger_id)
             .expect("a new disk has no fault");
         if let Some(authority) = host_plan.node.as_authority() {

@@ -162,7 +162,7 @@ impl<W: Workload> Simulation<W> {
 
     fn open_stopped_authority(&self, index: HostIndex) -> (DataDirectory, AuthorityIndex) {
         let file_system = Arc::new(self.hosts[index].disk.clone());
-        let directory = DataDirectory::open(file_system, self.ledger.committee.ledger_id());
+        let directory = DataDirectory::open(file_system, self.ledger.eras.ledger_id());
         let authority = self.plan.hosts[index].node.as_authority();
         (directory.expect("the host is stopped"), authority.expect("the host is an authority"))
     }
@@ -184,7 +184,7 @@ impl<W: Workload> Simulation<W> {
         let head = store.get_stored_header().to_vote();
         let options =
             UnfenceOptions { checkpoint: head.number, digest: head.digest, absent_authorities };
-        match unfence(&directory, &mut writer, &store, &ledger.committee, authority, options) {
+        match unfence(&directory, &mut writer, &store, &ledger.eras, authority, options) {
             Ok(()) => self.workload.observe_unfence(index),
             Err(
                 error @ (UnfenceError::LaterCertificate { .. } | UnfenceError::IncompleteHistory),

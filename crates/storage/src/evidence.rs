@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumsync_types::{
-    Committee, Evidence, ForkRecord, Incident, MAX_EVIDENCE_BYTES, NodeId, VerifiedEvidence,
+    EraTable, Evidence, ForkRecord, Incident, MAX_EVIDENCE_BYTES, NodeId, VerifiedEvidence,
     encoded_len,
 };
 
@@ -53,13 +53,13 @@ impl EvidenceStore {
     }
 
     /// Loads and verifies every proof. A damaged file is skipped and left for the operator.
-    pub fn open(directory: &DataDirectory, committee: &Committee) -> Result<Self> {
+    pub fn open(directory: &DataDirectory, eras: &EraTable) -> Result<Self> {
         let mut proofs = BTreeMap::<_, Vec<_>>::new();
         for name in directory.open_subdirectory(DIRECTORY)? {
             let path = format!("{DIRECTORY}/{name}");
             let content = directory.read_file(&path)?.unwrap_or_default();
             let path = directory.describe_path(&path);
-            match Evidence::verify_file(&content, committee) {
+            match Evidence::verify_file(&content, eras) {
                 Ok(evidence) => proofs
                     .entry(evidence.offender())
                     .or_default()

@@ -82,7 +82,7 @@ impl CertificateExchange {
         {
             return;
         }
-        match certificate.clone().verify(&state.config.committee) {
+        match certificate.clone().verify(&state.config.eras) {
             Ok(certificate) => {
                 self.record_certificate(&certificate);
                 self.received = Some(certificate);

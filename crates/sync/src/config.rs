@@ -2,15 +2,12 @@
 
 use std::{num::NonZeroU64, sync::Arc};
 
-use quorumsync_types::{
-    Chunk, Committee, Contact, FeedBatch, FeedFrame, Identity, MirrorId, Parameters,
-};
+use quorumsync_types::{Chunk, Contact, EraTable, FeedBatch, FeedFrame, Identity, MirrorId};
 
 /// The fixed inputs of a [`crate::SyncMachine`].
 #[derive(Clone, Debug)]
 pub struct SyncConfig {
-    pub committee: Arc<Committee>,
-    pub parameters: Parameters,
+    pub eras: Arc<EraTable>,
     pub genesis_account_count: u64,
     /// Also decides the role.
     pub identity: Arc<Identity>,

@@ -90,7 +90,7 @@ impl ContinuityMonitor {
 
     /// Takes the send time of the newest satisfied probe. Call it after each batch of replies.
     pub fn evaluate_replies(&mut self, state: &State, fresh_at: Option<Duration>) {
-        let count = state.config.committee.max_faulty() + 1;
+        let count = state.config.eras.get_committee().max_faulty() + 1;
         let (confirmed_at, certified_through) =
             select_highest(&self.authorities, count, |record| record.answered_probe).unzip();
         let height = select_highest(&self.authorities, count, |record| record.height);
@@ -129,12 +129,14 @@ impl ContinuityMonitor {
     /// If more than f control connections to authorities have ended since the newest satisfied probe
     /// was sent, and fewer than a quorum are old, returns the newest checkpoint that was known before.
     pub fn find_height_before_outage(&self, state: &State) -> Option<CheckpointNumber> {
-        let committee = &state.config.committee;
+        let eras = &state.config.eras;
         let heights = self.iter_disconnection_heights();
-        let old_indexes =
-            committee.indexes().filter(|&index| self.is_old((index.into(), Lane::Control)));
-        let is_outage = heights.clone().count() > committee.max_faulty()
-            && old_indexes.count() < committee.quorum();
+        let old_indexes = eras
+            .get_committee()
+            .indexes()
+            .filter(|&index| self.is_old((index.into(), Lane::Control)));
+        let is_outage = heights.clone().count() > eras.get_committee().max_faulty()
+            && old_indexes.count() < eras.get_committee().quorum();
         let height = heights.min().filter(|_| is_outage)?.max(self.certified_through);
         // A target just beyond the store may have been only signed.
         Some(if state.progress.is_lagging() { height.max(self.target) } else { height })

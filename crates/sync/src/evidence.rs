@@ -140,7 +140,7 @@ impl EvidenceExchange {
         if !self.cancel_request(peer, offender) && !accepts_unsolicited {
             return false;
         }
-        match evidence.verify(&state.config.committee) {
+        match evidence.verify(&state.config.eras) {
             Ok(evidence) => events.emit(Event::Evidence(evidence)),
             Err(error) => {
                 self.back_off_until.insert(peer, now + TUNING.long_period);

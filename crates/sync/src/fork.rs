@@ -59,7 +59,7 @@ impl ForkMonitor {
     pub fn record_fork(&mut self, state: &State, events: &mut Events, record: ForkRecord) {
         if let Some(proof) = record.proof.as_deref().filter(|proof| self.is_new(state, proof)) {
             for evidence in proof.list_evidence() {
-                if let Ok(evidence) = evidence.verify(&state.config.committee) {
+                if let Ok(evidence) = evidence.verify(&state.config.eras) {
                     events.emit(Event::Evidence(evidence));
                 }
             }
@@ -135,7 +135,7 @@ impl ForkMonitor {
         }
         let mut error = None;
         if self.is_new(state, &proof) {
-            match proof.verify(&state.config.committee) {
+            match proof.verify(&state.config.eras) {
                 Ok(number) => {
                     self.record_fork(state, events, ForkRecord { number, proof: Some(proof) })
                 }

@@ -222,14 +222,16 @@ impl Freshness {
         for responder in &mut self.responders {
             responder.release_replies(stored_through);
         }
-        let committee = &state.config.committee;
-        let answered_at = select_highest(&self.responders, committee.quorum(), |responder| {
-            responder.answered_probe
-        });
-        let fresh_probe = select_highest(&self.responders, committee.quorum(), |responder| {
-            responder.satisfied_probe
-        })
-        .min(self.confirmed_probe);
+        let eras = &state.config.eras;
+        let answered_at =
+            select_highest(&self.responders, eras.get_committee().quorum(), |responder| {
+                responder.answered_probe
+            });
+        let fresh_probe =
+            select_highest(&self.responders, eras.get_committee().quorum(), |responder| {
+                responder.satisfied_probe
+            })
+            .min(self.confirmed_probe);
         let [previous_fresh_at, fresh_at] =
             [self.fresh_probe, fresh_probe].map(|probe| Some(probe?.sent_at));
         for (previous, newest, samples, is_late) in [
@@ -253,9 +255,10 @@ impl Freshness {
         (self.answered_at, self.fresh_probe) = (answered_at, fresh_probe);
         self.continuity.evaluate_replies(state, fresh_at);
         // At least one honest authority reported this height or a greater one.
-        let height = select_highest(&self.responders, committee.max_faulty() + 1, |responder| {
-            responder.height
-        });
+        let height =
+            select_highest(&self.responders, eras.get_committee().max_faulty() + 1, |responder| {
+                responder.height
+            });
         events.emit(Event::Target(height));
     }
 
@@ -291,7 +294,7 @@ impl Freshness {
         let nonce = self.rng.next_u64();
         let Now { monotonic: sent_at, unix_ms: sent_at_unix_ms } = state.clock.reading;
         self.probes.push_back(Probe { sent_at, sent_at_unix_ms, nonce, certified_through });
-        let authorities = state.config.committee.indexes().map(NodeId::from).collect();
+        let authorities = state.config.eras.get_committee().indexes().map(NodeId::from).collect();
         events.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
         events.counters.probes_sent += 1;
     }

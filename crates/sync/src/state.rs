@@ -43,7 +43,7 @@ impl State {
     pub fn sample_authorities(&self) -> impl Iterator<Item = NodeId> {
         let authorities =
             self.list_usable_peers().map(|peer| peer.id).filter(|id| id.is_authority());
-        authorities.take(self.config.committee.max_faulty() + 1)
+        authorities.take(self.config.eras.get_committee().max_faulty() + 1)
     }
 
     /// Returns the delay that any message may have, as when this node, its peers or a proxy wait for the

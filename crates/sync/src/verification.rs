@@ -1,7 +1,7 @@
 //! Checks of data replies, and the evidence that a failed check yields.
 
 use quorumsync_types::{
-    CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Committee, Credential,
+    CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Credential, EraTable,
     Evidence, FeedFrame, Manifest, Signed, SignedClaim, Update, UpdateDigest, UpdatesReply,
     VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
@@ -15,8 +15,8 @@ pub(crate) enum WrongData {
 }
 
 impl WrongData {
-    fn from_candidate(candidate: Evidence, committee: &Committee) -> Self {
-        candidate.verify(committee).map_or(Self::Unsigned, Self::Proven)
+    fn from_candidate(candidate: Evidence, eras: &EraTable) -> Self {
+        candidate.verify(eras).map_or(Self::Unsigned, Self::Proven)
     }
 }
 
@@ -24,15 +24,15 @@ impl WrongData {
 /// digests of the updates of each batch.
 pub(crate) fn verify_frame(
     frame: &Signed<FeedFrame>,
-    committee: &Committee,
+    eras: &EraTable,
 ) -> Result<Vec<Vec<UpdateDigest>>, WrongData> {
     let (server, signature) = (Credential::Authority(frame.signer), frame.signature);
     let update_digests = frame.body.hash_updates();
     let claim = SignedClaim { server, claim: frame.body.compute_claim(&update_digests), signature };
     if claim.claim.is_contradictory() {
-        return Err(WrongData::from_candidate(Evidence::WrongUpdates { claim }, committee));
+        return Err(WrongData::from_candidate(Evidence::WrongUpdates { claim }, eras));
     }
-    claim.verify(committee).map(|()| update_digests).map_err(|_| WrongData::Unsigned)
+    claim.verify(eras).map(|()| update_digests).map_err(|_| WrongData::Unsigned)
 }
 
 /// One checkpoint of a verified window. Cloning is cheap.
@@ -91,7 +91,7 @@ impl ExpectedChunk {
     pub(crate) fn verify_reply(
         &self,
         reply: ChunkReply,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Result<VerifiedChunk, WrongData> {
         let verified = Chunk::parse_with_checksum(reply.bytes, reply.checksum)
             .and_then(|chunk| VerifiedChunk::new(self.position(), self.descriptor(), chunk));
@@ -104,7 +104,7 @@ impl ExpectedChunk {
                 checkpoint: Box::new(proof),
                 descriptors: manifest.chunks.clone(),
             };
-            WrongData::from_candidate(candidate, committee)
+            WrongData::from_candidate(candidate, eras)
         })
     }
 }
@@ -114,7 +114,7 @@ impl ExpectedChunk {
 pub(crate) fn verify_updates_reply(
     reply: UpdatesReply,
     pulls: &[Vec<UpdateDigest>],
-    committee: &Committee,
+    eras: &EraTable,
 ) -> Result<(usize, Vec<Update>), WrongData> {
     let digests: Vec<_> = reply.bodies.iter().map(|body| UpdateDigest::compute(body)).collect();
     if let Some(index) = pulls.iter().position(|pull| *pull == digests)
@@ -122,5 +122,5 @@ pub(crate) fn verify_updates_reply(
     {
         return Ok((index, updates));
     }
-    Err(WrongData::from_candidate(Evidence::WrongUpdates { claim: reply.claim }, committee))
+    Err(WrongData::from_candidate(Evidence::WrongUpdates { claim: reply.claim }, eras))
 }

@@ -38,7 +38,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let start_transport = |node: NodeId| {
         let config = TransportConfig {
             identity: Arc::new(ledger.derive_identity(node)),
-            committee: ledger.committee.clone(),
+            eras: ledger.eras.clone(),
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             source_address: None,
             shared_descriptor_count: 64,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumsync_types::{Committee, Credential, Identity, Lane, LedgerId, NodeId, decode, encode};
+use quorumsync_types::{Credential, EraTable, Identity, Lane, LedgerId, NodeId, decode, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -57,11 +57,11 @@ pub(crate) struct Authenticator {
     pub credential: Credential,
     pub protocol_version: u16,
     started_at_ns: u64,
-    committee: Arc<Committee>,
+    eras: Arc<EraTable>,
 }
 
 impl Authenticator {
-    pub fn new(identity: &Identity, committee: Arc<Committee>) -> Result<Self, rustls::Error> {
+    pub fn new(identity: &Identity, eras: Arc<EraTable>) -> Result<Self, rustls::Error> {
         let (client, server) = tls::create_configs(identity.key())?;
         Ok(Self {
             connector: Arc::new(client).into(),
@@ -69,7 +69,7 @@ impl Authenticator {
             credential: identity.credential(),
             protocol_version: PROTOCOL_VERSION,
             started_at_ns: UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
-            committee,
+            eras,
         })
     }
 
@@ -117,7 +117,7 @@ impl Authenticator {
     async fn write_hello(&self, stream: &mut Stream, lane: Lane) -> io::Result<()> {
         let hello = Hello {
             protocol_version: self.protocol_version,
-            ledger_id: self.committee.ledger_id(),
+            ledger_id: self.eras.ledger_id(),
             body: encode(&(lane, self.credential, self.started_at_ns)),
         };
         write_frame(stream, Frame::encode(&hello)).await
@@ -135,12 +135,12 @@ impl Authenticator {
                 remote: protocol_version,
             });
         }
-        let local = self.committee.ledger_id();
+        let local = self.eras.ledger_id();
         if ledger_id != local {
             return Err(ConnectionError::WrongLedger { local, remote: ledger_id });
         }
         let (lane, credential, started_at_ns): (Lane, Credential, u64) = decode(&body)?;
-        if tls::get_peer_key(stream.get_ref().1) != Some(credential.verify(&self.committee)?) {
+        if tls::get_peer_key(stream.get_ref().1) != Some(credential.verify(&self.eras)?) {
             return Err(ConnectionError::WrongKey { claimed: credential.node_id() });
         }
         Ok(AuthenticatedPeer {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumsync_types::{Committee, Identity, Lane, Lease, Message, MirrorId, NodeId};
+use quorumsync_types::{EraTable, Identity, Lane, Lease, Message, MirrorId, NodeId};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -19,7 +19,7 @@ use crate::{
 
 pub struct TransportConfig {
     pub identity: Arc<Identity>,
-    pub committee: Arc<Committee>,
+    pub eras: Arc<EraTable>,
     pub listen_address: SocketAddr,
     /// The local address of outgoing connections; by default the operating system chooses.
     pub source_address: Option<IpAddr>,
@@ -46,12 +46,12 @@ impl Transport {
             .map_err(|error| TransportError::Listen { address, error })?;
         let endpoint = Arc::new(Endpoint {
             descriptors: DescriptorPools::new(
-                config.committee.size(),
+                config.eras.get_committee().size(),
                 config.shared_descriptor_count,
             ),
             processes: ProcessTable::default(),
             authority_sources: Mutex::default(),
-            authenticator: Authenticator::new(&config.identity, config.committee)?,
+            authenticator: Authenticator::new(&config.identity, config.eras)?,
             inbound,
             source_address: config.source_address,
             peers: PeerTable::new(config.identity.node_id()),

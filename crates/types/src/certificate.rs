@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AuthorityIndex, CheckpointHeader, CheckpointVote, Committee, InvalidData, Signature, Signed,
+    AuthorityIndex, CheckpointHeader, CheckpointVote, EraTable, InvalidData, Signature, Signed,
     require_match, verify_batch,
 };
 
@@ -18,8 +18,10 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificate, InvalidData> {
-        committee.check_ledger_id(self.header.ledger_id)?;
+    /// Requires a quorum of the era to which the header's number belongs.
+    pub fn verify(self, eras: &EraTable) -> Result<VerifiedCertificate, InvalidData> {
+        eras.check_ledger_id(self.header.ledger_id)?;
+        let committee = &eras.find_era(self.header.number).committee;
         if !self.signatures.is_sorted_by(|left, right| left.0 < right.0) {
             return Err(InvalidData::malformed(
                 "certificate",

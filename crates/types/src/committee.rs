@@ -1,4 +1,4 @@
-//! The authorities of a ledger, and messages that one of them signed.
+//! The authorities of an era, and messages that one of them signed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -7,27 +7,29 @@ use crate::{
     SignatureCheck,
 };
 
-/// Everything that is needed to verify a ledger's signatures. Derived from [`crate::Genesis`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The authorities of one [`crate::Era`].
+#[derive(Debug, PartialEq, Eq)]
 pub struct Committee {
-    pub(crate) ledger_id: LedgerId,
-    pub(crate) keys: Vec<PublicKey>,
-    pub(crate) operator_key: PublicKey,
+    ledger_id: LedgerId,
+    /// Strictly ascending by index.
+    members: Vec<(AuthorityIndex, PublicKey)>,
 }
 
 impl Committee {
+    pub(crate) fn new(
+        ledger_id: LedgerId,
+        members: impl IntoIterator<Item = (AuthorityIndex, PublicKey)>,
+    ) -> Self {
+        Self { ledger_id, members: members.into_iter().collect() }
+    }
+
     pub fn ledger_id(&self) -> LedgerId {
         self.ledger_id
     }
 
-    /// The authorities' keys, by index.
-    pub fn keys(&self) -> &[PublicKey] {
-        &self.keys
-    }
-
     /// The number of authorities, n.
     pub fn size(&self) -> usize {
-        self.keys.len()
+        self.members.len()
     }
 
     /// The number of Byzantine authorities that the ledger tolerates, f.
@@ -46,24 +48,21 @@ impl Committee {
         self.size() / 2 + 1
     }
 
+    /// Iterates over the members in ascending order.
     pub fn indexes(&self) -> impl Iterator<Item = AuthorityIndex> + Clone + use<> {
-        (0..self.size() as u16).map(AuthorityIndex)
+        Vec::from_iter(self.members.iter().map(|&(index, _)| index)).into_iter()
     }
 
+    /// Fails unless `index` is a member.
     pub fn get_key(&self, index: AuthorityIndex) -> Result<PublicKey, InvalidData> {
-        self.keys.get(index.as_usize()).copied().ok_or(InvalidData::UnknownAuthority(index))
+        let position = self.members.binary_search_by_key(&index, |&(member, _)| member);
+        position
+            .map(|position| self.members[position].1)
+            .map_err(|_| InvalidData::UnknownAuthority(index))
     }
 
     pub fn find_index(&self, key: &PublicKey) -> Option<AuthorityIndex> {
-        self.indexes().find(|index| self.keys[index.as_usize()] == *key)
-    }
-
-    /// Fails with an error that names both IDs unless `actual` is this committee's ledger.
-    pub fn check_ledger_id(&self, actual: LedgerId) -> Result<(), InvalidData> {
-        if actual == self.ledger_id {
-            return Ok(());
-        }
-        Err(InvalidData::WrongLedger { expected: self.ledger_id, actual })
+        self.members.iter().find(|(_, member_key)| member_key == key).map(|&(index, _)| index)
     }
 }
 

@@ -1,19 +1,21 @@
 //! The value on which consensus agrees: the commitments of one checkpoint.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AuthorityIndex, CheckpointNumber, CommitmentDigest, CutDigest, Domain, Round, Signable, Signed,
+    AuthorityIndex, CheckpointNumber, CheckpointVersion, CommitmentDigest, CutDigest, Domain,
+    Round, Signable, Signed,
 };
 
 /// The least time between one proposal and an honest leader's next, unless a view has failed.
 pub const CUT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The input of one checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cut {
+    pub version: CheckpointVersion,
     /// The checkpoint that this cut becomes.
     pub number: CheckpointNumber,
     pub epoch: u64,
@@ -40,9 +42,12 @@ impl Cut {
     /// encoding.
     pub const VERSION_MARKER: Allowance = Allowance { update_count: 0, byte_count: 0 };
 
-    /// Tells whether this valid cut lacks [`Self::VERSION_MARKER`].
-    pub fn is_legacy(&self, authority_count: usize) -> bool {
-        self.allowances.len() == authority_count
+    /// Tells whether this valid cut lacks [`Self::VERSION_MARKER`]. Only the committee of genesis
+    /// orders cuts of version 1, so no other size of committee matters.
+    pub fn is_legacy(&self, genesis_authority_count: usize) -> bool {
+        match self.version {
+            CheckpointVersion::V1 => self.allowances.len() == genesis_authority_count,
+        }
     }
 
     pub fn compute_digest(&self) -> CutDigest {
@@ -55,6 +60,57 @@ impl Cut {
 
     pub fn get_child_epoch(&self) -> u64 {
         self.epoch.saturating_add(self.ends_epoch.into())
+    }
+}
+
+/// The fields in order, except that `version` shares the last byte with `ends_epoch`: that byte is
+/// `2 * (version - 1) + ends_epoch`. Version 1 thus encodes as the cuts that had no version, a
+/// decoder of those rejects every later one, and a later version can append fields.
+impl BorshSerialize for Cut {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            version,
+            number,
+            epoch,
+            view,
+            parent_digest,
+            timestamp_ms,
+            clock_readings,
+            entries,
+            allowances,
+            fences,
+            complaints,
+            penalties,
+            ends_epoch,
+        } = self;
+        (number, epoch, view, parent_digest, timestamp_ms).serialize(writer)?;
+        (clock_readings, entries, allowances, fences, complaints, penalties).serialize(writer)?;
+        (2 * (u16::from(*version) - 1) as u8 + u8::from(*ends_epoch)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Cut {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (number, epoch, view, parent_digest, timestamp_ms) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (clock_readings, entries, allowances, fences, complaints, penalties) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let last_byte = u8::deserialize_reader(reader)?;
+        Ok(Self {
+            version: (u16::from(last_byte / 2) + 1).try_into().map_err(io::Error::other)?,
+            number,
+            epoch,
+            view,
+            parent_digest,
+            timestamp_ms,
+            clock_readings,
+            entries,
+            allowances,
+            fences,
+            complaints,
+            penalties,
+            ends_epoch: last_byte % 2 == 1,
+        })
     }
 }
 

@@ -18,7 +18,9 @@ pub fn encoded_len<T: BorshSerialize + ?Sized>(value: &T) -> usize {
 
 /// Decodes a value that spans all of `bytes`.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, InvalidData> {
-    borsh::from_slice(bytes).map_err(|error| InvalidData::malformed("encoding", error))
+    borsh::from_slice(bytes).map_err(|error| {
+        error.downcast().unwrap_or_else(|error| InvalidData::malformed("encoding", error))
+    })
 }
 
 /// Decodes a `Vec` of at most `MAX_LENGTH` elements, for `#[borsh(deserialize_with)]`. A list whose

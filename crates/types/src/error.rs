@@ -17,6 +17,8 @@ pub enum InvalidData {
     BelowQuorum { actual: usize, required: usize },
     #[error("ledger ID is {actual}, expected {expected}")]
     WrongLedger { expected: LedgerId, actual: LedgerId },
+    #[error("checkpoint format version {0} is unknown to this release")]
+    UnknownVersion(u16),
     #[error("{field} does not match checkpoint {number}")]
     Mismatch { field: &'static str, number: CheckpointNumber },
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::{
     CheckpointProof, CheckpointVote, ChunkDescriptor, ChunkDigest, ChunkPosition, Commitment,
-    Committee, Credential, Digest, Domain, FORMAT_VERSION, Identity, InvalidData, LedgerId,
+    Credential, Digest, Domain, EraTable, FORMAT_VERSION, Identity, InvalidData, LedgerId,
     MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, NodeId, Signable, Signature, Signed, SliceProof,
     UpdateDigest, UpdateView, compute_chunk_list_root, decode, encode, encoded_len, require_match,
 };
@@ -72,10 +72,10 @@ impl SignedClaim {
         Self { server: identity.credential(), claim, signature: identity.sign(&claim) }
     }
 
-    pub fn verify(&self, committee: &Committee) -> Result<(), InvalidData> {
+    pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
         self.server
-            .verify(committee)?
-            .verify(self.claim.compute_signing_digest(committee.ledger_id()), &self.signature)
+            .verify(eras)?
+            .verify(self.claim.compute_signing_digest(eras.ledger_id()), &self.signature)
     }
 }
 
@@ -126,14 +126,14 @@ impl Evidence {
     }
 
     /// Returns a proof of the same offence in at most [`MAX_EVIDENCE_BYTES`].
-    pub fn verify(self, committee: &Committee) -> Result<VerifiedEvidence, InvalidData> {
+    pub fn verify(self, eras: &EraTable) -> Result<VerifiedEvidence, InvalidData> {
         let evidence = self.into_compact();
         let byte_count = encoded_len(&evidence);
         if byte_count > MAX_EVIDENCE_BYTES {
             let detail = format!("{byte_count} bytes exceed the limit of {MAX_EVIDENCE_BYTES}");
             return Err(InvalidData::malformed("evidence", detail));
         }
-        evidence.verify_offence(committee)
+        evidence.verify_offence(eras)
     }
 
     /// Replaces an oversized body by the proof of its size.
@@ -147,8 +147,8 @@ impl Evidence {
         }
     }
 
-    fn verify_offence(self, committee: &Committee) -> Result<VerifiedEvidence, InvalidData> {
-        if self.shows_offence(committee)? {
+    fn verify_offence(self, eras: &EraTable) -> Result<VerifiedEvidence, InvalidData> {
+        if self.shows_offence(eras)? {
             return Ok(VerifiedEvidence(Box::new(self)));
         }
         Err(InvalidData::malformed(
@@ -157,11 +157,11 @@ impl Evidence {
         ))
     }
 
-    fn shows_offence(&self, committee: &Committee) -> Result<bool, InvalidData> {
+    fn shows_offence(&self, eras: &EraTable) -> Result<bool, InvalidData> {
         Ok(match self {
             Self::WrongChunk { claim, checkpoint, descriptors } => {
-                claim.verify(committee)?;
-                let header = checkpoint.verify(committee)?;
+                claim.verify(eras)?;
+                let header = checkpoint.verify(eras)?;
                 require_match(
                     compute_chunk_list_root(descriptors) == header.chunk_list_root,
                     "chunk list",
@@ -173,24 +173,22 @@ impl Evidence {
                 position.checkpoint == header.number && certified_digest != Some(digest)
             }
             Self::WrongUpdates { claim } => {
-                claim.verify(committee)?;
+                claim.verify(eras)?;
                 claim.claim.is_contradictory()
             }
             Self::InvalidUpdate { commitment, body } => {
-                commitment.verify(committee)?;
+                eras.verify_signature(commitment)?;
                 commitment.body.update_digests.contains(&UpdateDigest::compute(body))
                     && UpdateView::parse(body)
-                        .and_then(|update| {
-                            update.to_signature_check(committee.ledger_id()).verify()
-                        })
+                        .and_then(|update| update.to_signature_check(eras.ledger_id()).verify())
                         .is_err()
             }
-            Self::ConflictingCommitments(pair) => is_equivocation(pair, committee, |commitment| {
+            Self::ConflictingCommitments(pair) => is_equivocation(pair, eras, |commitment| {
                 (commitment.incarnation, commitment.sequence)
             })?,
-            Self::ConflictingHeaders(pair) => is_equivocation(pair, committee, |vote| vote.number)?,
+            Self::ConflictingHeaders(pair) => is_equivocation(pair, eras, |vote| vote.number)?,
             Self::OversizedUpdate { commitment, digest, excess } => {
-                commitment.verify(committee)?;
+                eras.verify_signature(commitment)?;
                 commitment.body.update_digests.contains(digest)
                     && excess.verify(Domain::UPDATE, &digest.0)?.get_bytes(EXCESS_RANGE).is_ok()
             }
@@ -207,10 +205,7 @@ impl Evidence {
     }
 
     /// Decodes and verifies the content of an evidence file, of any size.
-    pub fn verify_file(
-        content: &[u8],
-        committee: &Committee,
-    ) -> Result<VerifiedEvidence, InvalidData> {
+    pub fn verify_file(content: &[u8], eras: &EraTable) -> Result<VerifiedEvidence, InvalidData> {
         let Some(rest) = content.strip_prefix(&*encode(&(Self::FILE_MAGIC, FORMAT_VERSION))) else {
             return Err(InvalidData::malformed(
                 "file header",
@@ -218,18 +213,18 @@ impl Evidence {
             ));
         };
         let (ledger_id, evidence): (LedgerId, Self) = decode(rest)?;
-        committee.check_ledger_id(ledger_id)?;
-        evidence.verify_offence(committee)
+        eras.check_ledger_id(ledger_id)?;
+        evidence.verify_offence(eras)
     }
 }
 
 fn is_equivocation<T: Signable + PartialEq, P: PartialEq>(
     [first, second]: &[Signed<T>; 2],
-    committee: &Committee,
+    eras: &EraTable,
     get_position: impl Fn(&T) -> P,
 ) -> Result<bool, InvalidData> {
-    first.verify(committee)?;
-    second.verify(committee)?;
+    eras.verify_signature(first)?;
+    eras.verify_signature(second)?;
     Ok(first.signer == second.signer
         && get_position(&first.body) == get_position(&second.body)
         && first.body != second.body)

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{CheckpointNumber, CheckpointProof, Committee, Evidence, InvalidData, Signed};
+use crate::{CheckpointNumber, CheckpointProof, EraTable, Evidence, InvalidData, Signed};
 
 /// Two certified headers that no single chain can hold.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -10,7 +10,7 @@ pub struct ForkProof(pub [CheckpointProof; 2]);
 
 impl ForkProof {
     /// Returns a number at which the two branches differ.
-    pub fn verify(&self, committee: &Committee) -> Result<CheckpointNumber, InvalidData> {
+    pub fn verify(&self, eras: &EraTable) -> Result<CheckpointNumber, InvalidData> {
         let [first, second] = self.0.each_ref().map(CheckpointProof::get_header);
         let number = first.number.min(second.number);
         let digests = first.find_digest(number).zip(second.find_digest(number));
@@ -18,7 +18,7 @@ impl ForkProof {
             let detail = format!("headers {} and {} do not conflict", first.number, second.number);
             return Err(InvalidData::malformed("fork proof", detail));
         }
-        self.0.iter().try_for_each(|proof| proof.verify(committee).map(drop))?;
+        self.0.iter().try_for_each(|proof| proof.verify(eras).map(drop))?;
         Ok(number)
     }
 

@@ -10,9 +10,10 @@ use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, CheckpointDigest, CheckpointHeader, CheckpointNumber, Committee, CutDigest, Digest,
-    Domain, FORMAT_VERSION, InvalidData, LedgerId, Parameters, PublicKey, compute_balances_root,
-    compute_chunk_list_root, compute_outcomes_root, compute_state_root, extend_keys_digest,
+    AccountId, CheckpointDigest, CheckpointHeader, CheckpointNumber, CheckpointVersion, CutDigest,
+    Digest, Domain, FORMAT_VERSION, InvalidData, LedgerId, Parameters, PublicKey,
+    compute_balances_root, compute_chunk_list_root, compute_outcomes_root, compute_state_root,
+    extend_keys_digest,
 };
 
 /// The largest supported committee.
@@ -102,19 +103,11 @@ impl Genesis {
         LedgerId(const { Domain::new("genesis") }.hash_value(self))
     }
 
-    pub fn to_committee(&self) -> Committee {
-        Committee {
-            ledger_id: self.compute_ledger_id(),
-            keys: self.authority_keys.clone(),
-            operator_key: self.operator_key,
-        }
-    }
-
     /// Returns the header of checkpoint 0, which needs no certificate. Its cut digest is the ledger ID.
     pub fn to_header(&self) -> CheckpointHeader {
         let ledger_id = self.compute_ledger_id();
         CheckpointHeader {
-            format_version: FORMAT_VERSION,
+            format_version: CheckpointVersion::V1,
             ledger_id,
             number: CheckpointNumber::GENESIS,
             parent_digest: CheckpointDigest::default(),
@@ -162,7 +155,7 @@ impl GenesisAccounts {
     pub fn read_balances(genesis: &Genesis, mut reader: impl Read) -> io::Result<Vec<u64>> {
         let mut ledger_id = LedgerId::default();
         read_field(&mut reader, "ledger ID", &mut ledger_id.0)?;
-        genesis.to_committee().check_ledger_id(ledger_id).map_err(io::Error::other)?;
+        genesis.to_era_table().check_ledger_id(ledger_id).map_err(io::Error::other)?;
         read_column(genesis, reader, "balance column", |balances| {
             compute_balances_root(balances) == genesis.balances_root
         })

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CheckpointDigest, CheckpointNumber, CutDigest, Digest, Domain, LedgerId, Outcome, PublicKey,
-    Signable,
+    CheckpointDigest, CheckpointNumber, CheckpointVersion, CutDigest, Digest, Domain, LedgerId,
+    Outcome, PublicKey, Signable,
 };
 
 // Columns are hashed and stored as they lie in memory.
@@ -15,7 +15,8 @@ const _: () = assert!(cfg!(target_endian = "little"), "formats require a little-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct CheckpointHeader {
-    pub format_version: u16,
+    #[schema(value_type = u16)]
+    pub format_version: CheckpointVersion,
     pub ledger_id: LedgerId,
     pub number: CheckpointNumber,
     pub parent_digest: CheckpointDigest,

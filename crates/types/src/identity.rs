@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuthorityIndex, Committee, Domain, InvalidData, LedgerId, MirrorId, NodeId, PublicKey,
+    AuthorityIndex, Domain, EraTable, InvalidData, LedgerId, MirrorId, NodeId, PublicKey,
     SecretKey, Signable, Signature,
 };
 
@@ -58,13 +58,13 @@ impl Revocation {
     }
 
     /// Returns the revoked mirror if the operator signed this revocation.
-    pub fn verify(&self, committee: &Committee) -> Result<MirrorId, InvalidData> {
-        let digest = RevokedMirror(self.id).compute_signing_digest(committee.ledger_id);
-        committee.operator_key.verify(digest, &self.signature).map(|()| self.id)
+    pub fn verify(&self, eras: &EraTable) -> Result<MirrorId, InvalidData> {
+        let digest = RevokedMirror(self.id).compute_signing_digest(eras.ledger_id());
+        eras.get_current().operator_key.verify(digest, &self.signature).map(|()| self.id)
     }
 }
 
-/// Links a node ID to a public key, given only genesis.
+/// Links a node ID to a public key, given only the [`EraTable`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Credential {
     Authority(AuthorityIndex),
@@ -79,13 +79,13 @@ impl Credential {
         }
     }
 
-    /// Returns the node's key if genesis lists it or the operator has certified it.
-    pub fn verify(&self, committee: &Committee) -> Result<PublicKey, InvalidData> {
+    /// Returns the node's key if an era lists it or the operator has certified it.
+    pub fn verify(&self, eras: &EraTable) -> Result<PublicKey, InvalidData> {
         match *self {
-            Self::Authority(index) => committee.get_key(index),
+            Self::Authority(index) => eras.get_key(index),
             Self::Mirror(MirrorCertificate { id, key, signature }) => {
-                let digest = (id, key).compute_signing_digest(committee.ledger_id);
-                committee.operator_key.verify(digest, &signature).map(|()| key)
+                let digest = (id, key).compute_signing_digest(eras.ledger_id());
+                eras.get_current().operator_key.verify(digest, &signature).map(|()| key)
             }
         }
     }
@@ -103,15 +103,15 @@ impl Identity {
     pub fn new(
         key: SecretKey,
         credential: Credential,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Result<Self, InvalidData> {
-        let (expected, actual) = (credential.verify(committee)?, key.public_key());
+        let (expected, actual) = (credential.verify(eras)?, key.public_key());
         if expected != actual {
             let detail =
                 format!("{} has public key {expected}, not {actual}", credential.node_id());
             return Err(InvalidData::malformed("key", detail));
         }
-        Ok(Self { key, credential, ledger_id: committee.ledger_id })
+        Ok(Self { key, credential, ledger_id: eras.ledger_id() })
     }
 
     pub fn node_id(&self) -> NodeId {

@@ -1,6 +1,6 @@
 //! Identifiers, signed messages, certificates, proofs and evidence.
 //!
-//! Trust starts at [`Genesis`], which yields the [`Committee`]. Data from a peer has a plain type
+//! Trust starts at [`Genesis`], which yields the [`EraTable`]. Data from a peer has a plain type
 //! ([`Certificate`], [`ManifestWindow`], [`Evidence`]) whose `verify` method is the only way to
 //! obtain its `Verified` counterpart, and storage accepts only the latter.
 
@@ -14,6 +14,7 @@ mod crypto;
 mod cut;
 mod decoded_updates;
 mod encoding;
+mod era;
 mod error;
 mod evidence;
 mod fair_queue;
@@ -35,6 +36,7 @@ pub mod testing;
 mod time;
 mod token_bucket;
 mod update;
+mod version;
 
 pub use alignment::*;
 pub use certificate::*;
@@ -46,6 +48,7 @@ pub use crypto::*;
 pub use cut::*;
 pub use decoded_updates::*;
 pub use encoding::*;
+pub use era::*;
 pub use error::*;
 pub use evidence::*;
 pub use fair_queue::*;
@@ -65,6 +68,7 @@ pub use status::*;
 pub use time::*;
 pub use token_bucket::*;
 pub use update::*;
+pub use version::*;
 
-/// The version of every signed, stored and wire format.
+/// The version of genesis and of stored files. Cuts and headers have a [`CheckpointVersion`].
 pub const FORMAT_VERSION: u16 = 1;

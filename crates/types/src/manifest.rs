@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition,
-    Committee, Cut, InvalidData, VerifiedCertificate, VerifiedChunk, compute_chunk_list_root,
+    Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, Cut,
+    EraTable, InvalidData, VerifiedCertificate, VerifiedChunk, compute_chunk_list_root,
     encoded_len, require_match,
 };
 
@@ -66,8 +66,8 @@ pub struct ManifestWindow {
 }
 
 impl ManifestWindow {
-    pub fn verify(self, committee: &Committee) -> Result<VerifiedWindow, InvalidData> {
-        VerifiedWindow::new(self.manifests, self.certificate.verify(committee)?)
+    pub fn verify(self, eras: &EraTable) -> Result<VerifiedWindow, InvalidData> {
+        VerifiedWindow::new(self.manifests, self.certificate.verify(eras)?)
     }
 }
 

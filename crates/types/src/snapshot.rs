@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointHeader, CheckpointProof, Committee, Digest, Domain, InvalidData, MAX_CHUNK_BYTES,
+    CheckpointHeader, CheckpointProof, Digest, Domain, EraTable, InvalidData, MAX_CHUNK_BYTES,
     PublicKey, compute_state_root, extend_keys_digest, hash_at_offset, require_match,
 };
 
@@ -106,10 +106,10 @@ impl SnapshotAssembler {
     /// Verifies `offer`. Nothing is allocated for the columns until parts arrive.
     pub fn new(
         offer: SnapshotOffer,
-        committee: &Committee,
+        eras: &EraTable,
         genesis_account_count: u64,
     ) -> Result<Self, InvalidData> {
-        let header = offer.checkpoint.verify(committee)?;
+        let header = offer.checkpoint.verify(eras)?;
         offer.digests.check_state_root(&header)?;
         let key_column_length =
             (header.account_count - genesis_account_count) as usize * size_of::<PublicKey>();

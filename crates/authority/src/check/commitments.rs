@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, iter::once, sync::Arc};
 
 use quorumsync_ledger::AdmissionView;
 use quorumsync_types::{
-    AuthorityIndex, CommitmentBatch, Committee, CutEntry, Evidence, IncidentKind, InvalidData,
+    AuthorityIndex, CommitmentBatch, CutEntry, EraTable, Evidence, IncidentKind, InvalidData,
     SignatureCheck, SignedClaim, Update, UpdateDigest, UpdateView, VerifiedEvidence, verify_batch,
 };
 
@@ -48,18 +48,17 @@ type Verdict = (ReceivedCommitment, Result<Vec<CheckedUpdate>, Fault>);
 pub struct CheckedCommitments(pub(crate) Vec<Verdict>);
 
 impl CommitmentCheck {
-    pub fn run(self, committee: &Committee, admission: &AdmissionView) -> Completion {
+    pub fn run(self, eras: &EraTable, admission: &AdmissionView) -> Completion {
         // One invalid signature makes its whole batch cost three times as much, so commitments
         // share batches only while their sender has never caused that.
         let (suspects, others): (Vec<_>, Vec<_>) =
             self.0.into_iter().partition(|received| received.is_suspect);
         let (mut verdicts, mut others) = (Vec::new(), others.into_iter());
         while others.len() > 0 {
-            verdicts.extend(check_batch(&mut others, committee));
+            verdicts.extend(check_batch(&mut others, eras));
         }
-        verdicts.extend(
-            suspects.into_iter().flat_map(|received| check_batch(once(received), committee)),
-        );
+        verdicts
+            .extend(suspects.into_iter().flat_map(|received| check_batch(once(received), eras)));
         for updates in verdicts.iter_mut().filter_map(|(_, verdict)| verdict.as_mut().ok()) {
             updates.retain(|checked| check_admission(&checked.update, admission) == Ok(true));
         }
@@ -70,17 +69,17 @@ impl CommitmentCheck {
 /// Checks as many of `commitments` as fill one signature batch.
 fn check_batch(
     mut commitments: impl Iterator<Item = ReceivedCommitment>,
-    committee: &Committee,
+    eras: &EraTable,
 ) -> Vec<Verdict> {
     let (mut verdicts, mut checks) = (Vec::new(), Vec::new());
     while checks.len() < SIGNATURE_BATCH_SIZE
         && let Some(received) = commitments.next()
     {
         // A fault without a proof must not hide one that has a proof.
-        let verdict = parse_commitment(&received, committee, &mut checks).map_err(|fault| {
+        let verdict = parse_commitment(&received, eras, &mut checks).map_err(|fault| {
             if let Fault::Unproven(..) = fault
                 && let Err(proven @ Fault::Proven(_)) =
-                    verify_signatures_singly(&received.batch, committee)
+                    verify_signatures_singly(&received.batch, eras)
             {
                 return proven;
             }
@@ -90,7 +89,7 @@ fn check_batch(
     }
     if verify_batch(&checks).is_err() {
         for (received, verdict) in verdicts.iter_mut().filter(|(_, verdict)| verdict.is_ok()) {
-            if let Err(fault) = verify_signatures_singly(&received.batch, committee) {
+            if let Err(fault) = verify_signatures_singly(&received.batch, eras) {
                 *verdict = Err(fault);
             }
         }
@@ -101,26 +100,26 @@ fn check_batch(
 /// Checks everything but the signatures, which it appends to `checks`.
 fn parse_commitment(
     received: &ReceivedCommitment,
-    committee: &Committee,
+    eras: &EraTable,
     checks: &mut Vec<SignatureCheck>,
 ) -> Result<Vec<CheckedUpdate>, Fault> {
-    check_bodies_match(received, committee)?;
+    check_bodies_match(received, eras)?;
     let CommitmentBatch { commitment, bodies } = &*received.batch;
     let to_invalid_message = |error| Fault::Unproven(IncidentKind::InvalidMessage, error);
     let parsed: Result<Vec<_>, _> = bodies.iter().cloned().map(Update::parse).collect();
     let updates = parsed.map_err(to_invalid_message)?;
     check_totals(&received.entry, &updates).map_err(to_invalid_message)?;
-    checks.push(commitment.to_signature_check(committee).map_err(to_invalid_message)?);
+    checks.push(commitment.to_signature_check(eras.get_committee()).map_err(to_invalid_message)?);
     if !received.is_attested {
         checks.extend(
-            updates.iter().map(|update| update.view().to_signature_check(committee.ledger_id())),
+            updates.iter().map(|update| update.view().to_signature_check(eras.ledger_id())),
         );
     }
     let digests = commitment.body.update_digests.iter();
     Ok(digests.zip(updates).map(|(&digest, update)| CheckedUpdate { digest, update }).collect())
 }
 
-fn check_bodies_match(received: &ReceivedCommitment, committee: &Committee) -> Result<(), Fault> {
+fn check_bodies_match(received: &ReceivedCommitment, eras: &EraTable) -> Result<(), Fault> {
     let CommitmentBatch { commitment, bodies } = &*received.batch;
     let actual_digests = bodies.iter().map(|body| UpdateDigest::compute(body));
     if actual_digests.eq(commitment.body.update_digests.iter().copied()) {
@@ -129,7 +128,7 @@ fn check_bodies_match(received: &ReceivedCommitment, committee: &Committee) -> R
     let evidence = received
         .claim
         .as_deref()
-        .and_then(|&claim| Evidence::WrongUpdates { claim }.verify(committee).ok());
+        .and_then(|&claim| Evidence::WrongUpdates { claim }.verify(eras).ok());
     Err(evidence.map_or_else(
         || {
             let detail = format!("they do not match commitment {}", received.entry.digest);
@@ -154,18 +153,18 @@ fn check_totals(entry: &CutEntry, updates: &[Update]) -> Result<(), InvalidData>
 }
 
 /// Finds an invalid signature of the owner, or a committed body with an invalid encoding or signature.
-fn verify_signatures_singly(batch: &CommitmentBatch, committee: &Committee) -> Result<(), Fault> {
+fn verify_signatures_singly(batch: &CommitmentBatch, eras: &EraTable) -> Result<(), Fault> {
     let to_unsigned_garbage = |error| Fault::Unproven(IncidentKind::UnsignedGarbage, error);
-    batch.commitment.verify(committee).map_err(to_unsigned_garbage)?;
+    batch.commitment.verify(eras.get_committee()).map_err(to_unsigned_garbage)?;
     let digests = BTreeSet::from_iter(&batch.commitment.body.update_digests);
     let invalid_body = batch.bodies.iter().find(|body| {
         digests.contains(&UpdateDigest::compute(body))
             && UpdateView::parse(body)
-                .and_then(|view| view.to_signature_check(committee.ledger_id()).verify())
+                .and_then(|view| view.to_signature_check(eras.ledger_id()).verify())
                 .is_err()
     });
     let Some(body) = invalid_body else { return Ok(()) };
     let evidence =
         Evidence::InvalidUpdate { commitment: batch.commitment.clone(), body: body.clone() };
-    Err(evidence.verify(committee).map_or_else(to_unsigned_garbage, Fault::Proven))
+    Err(evidence.verify(eras).map_or_else(to_unsigned_garbage, Fault::Proven))
 }

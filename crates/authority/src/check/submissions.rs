@@ -1,7 +1,7 @@
 //! The check of updates from clients.
 
 use quorumsync_ledger::AdmissionView;
-use quorumsync_types::{Committee, Update, find_invalid_signatures};
+use quorumsync_types::{EraTable, Update, find_invalid_signatures};
 
 use super::{CheckedUpdate, check_admission};
 use crate::{Completion, Rejection, intake::ResultSlot};
@@ -20,12 +20,12 @@ pub struct CheckedSubmissions(
 );
 
 impl SubmissionCheck {
-    pub fn run(self, committee: &Committee, admission: &AdmissionView) -> Completion {
+    pub fn run(self, eras: &EraTable, admission: &AdmissionView) -> Completion {
         let mut verdicts = Vec::with_capacity(self.0.len());
         for batch in self.0.chunks(SIGNATURE_BATCH_SIZE) {
             let checks: Vec<_> = batch
                 .iter()
-                .map(|(_, update)| update.view().to_signature_check(committee.ledger_id()))
+                .map(|(_, update)| update.view().to_signature_check(eras.ledger_id()))
                 .collect();
             let invalid_indexes = find_invalid_signatures(&checks);
             for (index, (slot, update)) in batch.iter().enumerate() {

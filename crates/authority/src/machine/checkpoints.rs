@@ -183,8 +183,7 @@ impl Authority {
         let newer = certificate.filter(|certificate| {
             certificate.header.number > self.heights.get_certificate_number()
         });
-        if let Some(certificate) =
-            newer.and_then(|certificate| certificate.verify(&self.committee).ok())
+        if let Some(certificate) = newer.and_then(|certificate| certificate.verify(&self.eras).ok())
         {
             self.record_certificate(certificate);
         }
@@ -296,7 +295,7 @@ impl Authority {
         if certificate.header.number <= self.heights.get_certified_through() {
             return;
         }
-        match certificate.verify(&self.committee) {
+        match certificate.verify(&self.eras) {
             Ok(certificate) => self.accept_certificate(certificate),
             Err(error) => self.report_incident(sender, IncidentKind::InvalidMessage, error),
         }
@@ -365,7 +364,7 @@ impl Authority {
             .newest_certificate
             .clone()
             .filter(|certificate| certificate.header.number == number);
-        known.or_else(|| self.certifier.assemble_certificate(number, &self.committee))
+        known.or_else(|| self.certifier.assemble_certificate(number, &self.eras))
     }
 
     pub(super) fn retry_checkpoints(&mut self) {

@@ -22,8 +22,8 @@ use std::{
 };
 
 use quorumsync_types::{
-    AuthorityCounters, AuthorityIndex, Committee, ConsensusVerifier, CutDigest, FenceNonce,
-    Finalization, Genesis, Identity, NodeId, Now, Signable, Signed,
+    AuthorityCounters, AuthorityIndex, Committee, ConsensusVerifier, CutDigest, EraTable,
+    FenceNonce, Finalization, Genesis, Identity, NodeId, Now, Signable, Signed,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -60,6 +60,7 @@ type SeedGenerator = Box<dyn FnMut() -> [u8; 32] + Send>;
 
 pub struct AuthorityConfig {
     pub genesis: Arc<Genesis>,
+    pub eras: Arc<EraTable>,
     /// Must be an authority's.
     pub identity: Arc<Identity>,
     pub verifier: Arc<dyn ConsensusVerifier>,
@@ -74,7 +75,9 @@ pub struct AuthorityConfig {
 pub struct Authority {
     index: AuthorityIndex,
     identity: Arc<Identity>,
-    committee: Committee,
+    eras: Arc<EraTable>,
+    /// Of the era that this machine serves.
+    committee: Arc<Committee>,
     limits: Limits,
     verifier: Arc<dyn ConsensusVerifier>,
     generate_seed: SeedGenerator,
@@ -137,10 +140,17 @@ pub struct Authority {
 impl Authority {
     /// Panics if `config.identity` is a mirror's.
     pub fn new(config: AuthorityConfig, recovered: RecoveredState, now: Now) -> Self {
-        let AuthorityConfig { genesis, identity, verifier, mut generate_seed, certificate_timeout } =
-            config;
+        let AuthorityConfig {
+            genesis,
+            eras,
+            identity,
+            verifier,
+            mut generate_seed,
+            certificate_timeout,
+        } = config;
         let index = identity.node_id().as_authority().expect("identity must be an authority's");
-        let (committee, limits) = (genesis.to_committee(), Limits::new(&genesis));
+        let era = eras.get_current();
+        let (committee, limits) = (era.committee.clone(), Limits::new(era));
         let size = committee.size();
         let mut rng = ChaCha20Rng::from_seed(generate_seed());
         // An authority without signing state is recovering, never new.
@@ -191,6 +201,7 @@ impl Authority {
             actions: VecDeque::new(),
             index,
             identity,
+            eras,
             committee,
             limits,
             verifier,

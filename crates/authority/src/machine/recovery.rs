@@ -357,7 +357,7 @@ impl Authority {
         };
         // After `unfence`, the operator has confirmed the newest checkpoint.
         !self.is_fence_overridden()
-            && !self.signing_state.is_ledger_new(&self.committee)
+            && !self.signing_state.is_ledger_new(&self.eras)
             && Duration::from_millis(self.now.unix_ms.saturating_sub(time_ms)) > max_age
     }
 

@@ -83,7 +83,7 @@ impl Authority {
     /// Reports `evidence` if it verifies and is the first of its kind against its offender.
     pub(super) fn report_evidence(&mut self, evidence: Evidence) {
         if !self.is_proven(&evidence)
-            && let Ok(evidence) = evidence.verify(&self.committee)
+            && let Ok(evidence) = evidence.verify(&self.eras)
         {
             self.report_verified_evidence(evidence);
         }

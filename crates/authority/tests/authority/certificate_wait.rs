@@ -44,15 +44,15 @@ fn restart_with_wait(mut node: Node) -> Node {
     node
 }
 
-fn start_on_empty_disk(genesis_age_ms: u64, create_state: fn(&Committee) -> SigningState) -> Node {
+fn start_on_empty_disk(genesis_age_ms: u64, create_state: fn(&EraTable) -> SigningState) -> Node {
     let mut node = Node::new();
     node.disk = Disk::default();
-    node.disk.state.signing_state = Some(create_state(&node.peers.ledger.committee));
+    node.disk.state.signing_state = Some(create_state(&node.peers.ledger.eras));
     node.now.unix_ms = node.peers.ledger.genesis.timestamp_ms + genesis_age_ms;
     restart_with_wait(node)
 }
 
-fn create_initial_state(_: &Committee) -> SigningState {
+fn create_initial_state(_: &EraTable) -> SigningState {
     SigningState::new(FenceState::Clear)
 }
 

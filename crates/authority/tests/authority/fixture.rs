@@ -94,6 +94,7 @@ impl Node {
         let mut seed_count = 0_u64;
         let config = AuthorityConfig {
             genesis: genesis.clone(),
+            eras: peers.ledger.eras.clone(),
             identity: Arc::new(peers.ledger.derive_identity(OWN)),
             verifier: Arc::new(FakeVerifier),
             generate_seed: Box::new(move || {
@@ -151,7 +152,7 @@ impl Node {
 
     /// Returns the first peers that form a quorum with this authority.
     fn list_quorum_peers(&self) -> Range<u16> {
-        1..self.peers.ledger.committee.quorum() as u16
+        1..self.peers.ledger.eras.get_committee().quorum() as u16
     }
 
     pub fn set_disk_mode(&mut self, mode: DiskMode) {
@@ -331,11 +332,10 @@ impl Node {
     }
 
     fn execute_job(&mut self, job: Job) {
-        let (committee, admission) =
-            (&self.peers.ledger.committee, self.builder.get_admission_view());
+        let (eras, admission) = (&self.peers.ledger.eras, self.builder.get_admission_view());
         let completion = match (job, self.disk_mode) {
-            (Job::CheckSubmissions(check), _) => check.run(committee, &admission),
-            (Job::CheckCommitments(check), _) => check.run(committee, &admission),
+            (Job::CheckSubmissions(check), _) => check.run(eras, &admission),
+            (Job::CheckCommitments(check), _) => check.run(eras, &admission),
             (Job::Build(build), _) => Completion::Built(build.run(&mut self.builder).into()),
             (Job::Replay, _) => {
                 let unbuilt = &self.disk.store[self.builder.get_header().number.0 as usize..];

@@ -13,7 +13,7 @@ fn invalid_updates_get_their_own_errors_and_do_not_affect_valid_ones() {
     let peers = &mut node.peers;
     let valid = peers.create_update(1, EXPIRY_MS);
     let (other_key, ledger_id) =
-        (peers.ledger.get_account_key(AccountId(2)), peers.ledger.committee.ledger_id());
+        (peers.ledger.get_account_key(AccountId(2)), peers.ledger.eras.ledger_id());
     let updates = [
         Update::sign(valid.id(), valid.view().operation, b"", other_key, ledger_id).unwrap(),
         peers.create_forged_update(),
@@ -112,7 +112,7 @@ fn many_flooding_clients_leave_queue_capacity_for_another() {
     let valid = node.peers.create_updates(1);
     // The payer does not exist, so these updates use none of the stream.
     let id = UpdateId { payer: AccountId(99), ..valid[0].id() };
-    let (key, ledger_id) = (SecretKey::from_seed([1; 32]), node.peers.ledger.committee.ledger_id());
+    let (key, ledger_id) = (SecretKey::from_seed([1; 32]), node.peers.ledger.eras.ledger_id());
     let memo = [0; MAX_UPDATE_BYTES - MIN_UPDATE_BYTES];
     let invalid = Update::sign(id, valid[0].view().operation, &memo, &key, ledger_id).unwrap();
     let flood = vec![invalid; 2048];

@@ -62,7 +62,8 @@ fn failed_leader_is_suspended_for_longer_each_time_and_then_leads_again() {
 
 #[test]
 fn regular_sets_of_faulty_indexes_lead_at_most_two_views_in_a_row() {
-    let schedule = compute_leader_schedule(&Peers::new(40).ledger.committee, 0, &[]).repeat(2);
+    let schedule =
+        compute_leader_schedule(Peers::new(40).ledger.eras.get_committee(), 0, &[]).repeat(2);
     let one_zone = Vec::from_iter(0..13);
     let third_of_each_zone = Vec::from_iter((0..5).chain(14..18).chain(27..31));
     let every_third = Vec::from_iter((0..39).step_by(3));
@@ -283,7 +284,7 @@ proptest! {
             is_suspended: false,
         };
         let penalties: Vec<_> = suspects.iter().map(create_penalty).collect();
-        let schedule = compute_leader_schedule(&Peers::new(40).ledger.committee, epoch, &penalties);
+        let schedule = compute_leader_schedule(Peers::new(40).ledger.eras.get_committee(), epoch, &penalties);
         let is_suspect = |view: usize| suspects.contains(&schedule[view % 40].0);
         prop_assert!((0..40).all(|view| !(is_suspect(view) && is_suspect(view + 1))));
     }

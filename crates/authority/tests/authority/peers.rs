@@ -41,7 +41,7 @@ impl Peers {
         let parameters = Parameters::with_stream_rate(stream_rate);
         let ledger = TestLedger::with_parameters(1, authority_count, 4, parameters).unwrap();
         Self {
-            limits: Limits::new(&ledger.genesis),
+            limits: Limits::new(ledger.eras.get_current()),
             head: Cut { timestamp_ms: GENESIS_TIMESTAMP_MS, ..Cut::default() },
             head_digest: ledger.genesis.to_header().cut_digest,
             ordered: BTreeSet::new(),
@@ -112,7 +112,7 @@ impl Peers {
 
     pub fn compute_schedule(&self) -> Vec<AuthorityIndex> {
         compute_leader_schedule(
-            &self.ledger.committee,
+            self.ledger.eras.get_committee(),
             self.head.get_child_epoch(),
             &self.head.penalties,
         )
@@ -125,7 +125,7 @@ impl Peers {
 
     pub fn apply_rules<T>(&self, failed_view_count: u64, apply: impl FnOnce(CutRules) -> T) -> T {
         apply(CutRules {
-            committee: &self.ledger.committee,
+            committee: self.ledger.eras.get_committee(),
             limits: &self.limits,
             context: self.create_context(failed_view_count),
             parent: &self.head,
@@ -141,12 +141,13 @@ impl Peers {
         complaints: Vec<Signed<Complaint>>,
         entries: Vec<CutEntry>,
     ) -> Cut {
-        let committee = &self.ledger.committee;
-        let signers = 0..=committee.size() as u16 / 2;
+        let eras = &self.ledger.eras;
+        let signers = 0..=eras.get_committee().size() as u16 / 2;
         let readings = signers
             .map(|signer| self.sign(signer, ClockReading { unix_ms, number: self.head.number }))
             .collect();
-        let streams = committee
+        let streams = eras
+            .get_committee()
             .indexes()
             .map(|owner| entries.iter().copied().filter(move |entry| entry.owner == owner));
         self.apply_rules(failed_view_count, |rules| {

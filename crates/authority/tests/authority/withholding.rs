@@ -13,7 +13,7 @@ fn create_node(authority_count: u16) -> Node {
 
 /// Removes the actions of `node`, and returns the recipient and the target of each pull.
 fn take_pulls(node: &mut Node) -> Vec<(u16, PullTarget)> {
-    let indexes = 1..node.peers.ledger.committee.size() as u16;
+    let indexes = 1..node.peers.ledger.eras.get_committee().size() as u16;
     let mut pulls = Vec::new();
     for action in mem::take(&mut node.actions) {
         match action {

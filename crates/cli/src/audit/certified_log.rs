@@ -8,7 +8,7 @@ use pariter::IteratorExt;
 use quorumsync_node::files::{create_balance_loader, read_genesis};
 use quorumsync_storage::{OfflineStore, Payload, StorageError, file_system::ReadOnlyFileSystem};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, Committee, Genesis, Manifest, ManifestWindow,
+    CheckpointHeader, CheckpointNumber, Chunk, EraTable, Genesis, Manifest, ManifestWindow,
 };
 
 /// A checkpoint whose manifest and chunks match a valid certificate.
@@ -19,7 +19,7 @@ pub struct Checkpoint {
 
 pub struct CertifiedLog {
     pub genesis: Genesis,
-    pub committee: Committee,
+    pub eras: EraTable,
     pub store: OfflineStore,
 }
 
@@ -37,7 +37,7 @@ impl CertifiedLog {
             &genesis,
             create_balance_loader(accounts_path, &genesis),
         )?;
-        Ok(Self { committee: genesis.to_committee(), genesis, store })
+        Ok(Self { eras: genesis.to_era_table(), genesis, store })
     }
 
     /// Yields the results of `prepare` for the checkpoints `first` through `last`, in order.
@@ -94,7 +94,7 @@ impl CertifiedLog {
 
     fn verify_window(&self, window: ManifestWindow) -> Result<Vec<Manifest>> {
         let first = window.manifests[0].header.number;
-        let window = window.verify(&self.committee).with_context(|| describe_damage(first))?;
+        let window = window.verify(&self.eras).with_context(|| describe_damage(first))?;
         Ok(window.manifests().to_vec())
     }
 

@@ -30,7 +30,7 @@ pub fn verify_log(
     log.store.require_all_history().context("verification starts at genesis")?;
     let mut builder = CheckpointBuilder::from_genesis(&log.genesis, accounts)?;
     let mut roots = RootBatch::default();
-    let prepare = |checkpoint| verify_payload(checkpoint, log.committee.ledger_id());
+    let prepare = |checkpoint| verify_payload(checkpoint, log.eras.ledger_id());
     let result = thread::scope(|scope| {
         for payload in log.scan_checkpoints(scope, [CheckpointNumber(1), last], prepare) {
             let number = builder.get_header().number.next();

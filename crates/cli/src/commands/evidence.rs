@@ -54,13 +54,13 @@ fn list_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
 }
 
 fn verify_files(paths: &[PathBuf], genesis_path: &Path) -> Result<()> {
-    let committee = read_genesis(genesis_path)?.to_committee();
+    let eras = read_genesis(genesis_path)?.to_era_table();
     if paths.is_empty() {
         writeln!(stdout(), "no evidence files")?;
     }
     let mut invalid_count = 0;
     for path in paths {
-        match access_file(path, || Ok(Evidence::verify_file(&fs::read(path)?, &committee)?)) {
+        match access_file(path, || Ok(Evidence::verify_file(&fs::read(path)?, &eras)?)) {
             Ok(evidence) => writeln!(
                 stdout(),
                 "{}: valid proof of {} by {}",

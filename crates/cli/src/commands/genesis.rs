@@ -73,13 +73,13 @@ impl Arguments {
             }
         }
         files::write_genesis(&self.output_directory, &genesis, &accounts)?;
-        let committee = genesis.to_committee();
-        writeln!(stdout(), "ledger {}", committee.ledger_id())?;
+        let eras = genesis.to_era_table();
+        writeln!(stdout(), "ledger {}", eras.ledger_id())?;
         writeln!(
             stdout(),
             "{} authorities, of which {} may be faulty; {} accounts; supply {}",
-            committee.size(),
-            committee.max_faulty(),
+            eras.get_committee().size(),
+            eras.get_committee().max_faulty(),
             genesis.account_count,
             genesis.supply
         )?;

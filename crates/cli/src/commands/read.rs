@@ -12,7 +12,7 @@ use quorumsync_client::{
     api::{Consistency, OperationRecord, ReadContext, UpdateStatus},
 };
 use quorumsync_node::files::read_genesis;
-use quorumsync_types::{AccountId, CheckpointNumber, Committee, Outcome, UpdateId};
+use quorumsync_types::{AccountId, CheckpointNumber, EraTable, Outcome, UpdateId};
 
 use super::print_json;
 use crate::{node_url::NodeUrlParser, opened_account::find_opened_account};
@@ -56,10 +56,8 @@ pub struct Options {
 impl Options {
     pub async fn print_balances(self, accounts: &[AccountId]) -> Result<()> {
         let (mirror, consistency) = (NodeClient::new(self.mirror.clone())?, self.get_consistency());
-        let reply = match self.load_committee()? {
-            Some(committee) => {
-                mirror.get_verified_balances(accounts, consistency, &committee).await?
-            }
+        let reply = match self.load_eras()? {
+            Some(eras) => mirror.get_verified_balances(accounts, consistency, &eras).await?,
             None => mirror.get_balances(accounts, consistency).await?,
         };
         if self.json {
@@ -80,13 +78,13 @@ impl Options {
 
     pub async fn print_update(self, id: UpdateId) -> Result<()> {
         let (mirror, consistency) = (NodeClient::new(self.mirror.clone())?, self.get_consistency());
-        let committee = self.load_committee()?;
-        let reply = match &committee {
-            Some(committee) => mirror.get_verified_update(id, consistency, committee).await?,
+        let eras = self.load_eras()?;
+        let reply = match &eras {
+            Some(eras) => mirror.get_verified_update(id, consistency, eras).await?,
             None => mirror.get_update(id, consistency).await?,
         };
         let find_account = async {
-            let (Some(committee), Some(update)) = (&committee, &reply.update) else {
+            let (Some(eras), Some(update)) = (&eras, &reply.update) else {
                 return Ok(None);
             };
             let (OperationRecord::OpenAccount { .. }, Outcome::Applied) =
@@ -94,7 +92,7 @@ impl Options {
             else {
                 return Ok(None);
             };
-            find_opened_account(&mirror, committee, update.checkpoint, id).await.map(Some)
+            find_opened_account(&mirror, eras, update.checkpoint, id).await.map(Some)
         };
         if self.json {
             if self.verify && reply.update.is_none() {
@@ -139,9 +137,9 @@ impl Options {
     }
 
     /// Returns `None` unless the answer is to be verified.
-    fn load_committee(&self) -> Result<Option<Committee>> {
+    fn load_eras(&self) -> Result<Option<EraTable>> {
         let path = self.genesis.as_deref().filter(|_| self.verify);
-        Ok(path.map(read_genesis).transpose()?.map(|genesis| genesis.to_committee()))
+        Ok(path.map(read_genesis).transpose()?.map(|genesis| genesis.to_era_table()))
     }
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumsync_client::{Client, DEFAULT_TTL, NodeClient, Receipt, RetryPolicy, Url};
 use quorumsync_node::files::{read_genesis, read_key};
 use quorumsync_types::{
-    AccountId, CheckpointNumber, Committee, Operation, Outcome, PublicKey, Update, UpdateId,
+    AccountId, CheckpointNumber, EraTable, Operation, Outcome, PublicKey, Update, UpdateId,
     read_unix_ms,
 };
 use serde_json::json;
@@ -102,7 +102,7 @@ impl Arguments {
             json!({ "id": id, "digest": digest, "checkpoint": checkpoint, "outcome": outcome });
         let mut text = format!("saved in checkpoint {checkpoint} (receipt verified): {outcome}");
         if self.open_account.is_some() && outcome == Outcome::Applied {
-            let account = self.find_account(&genesis.to_committee(), checkpoint, id).await;
+            let account = self.find_account(&genesis.to_era_table(), checkpoint, id).await;
             let account = account.with_context(|| {
                 format!(
                     "the account is open; get its number with `quorumsync update {id} --verify`"
@@ -122,14 +122,14 @@ impl Arguments {
     /// Asks one authority after another, since any of them may be down or faulty.
     async fn find_account(
         &self,
-        committee: &Committee,
+        eras: &EraTable,
         checkpoint: CheckpointNumber,
         id: UpdateId,
     ) -> Result<AccountId> {
         let mut last_error = anyhow!("--authorities is empty");
         for url in &self.authorities {
             let authority = NodeClient::new(url.clone())?;
-            let lookup = find_opened_account(&authority, committee, checkpoint, id);
+            let lookup = find_opened_account(&authority, eras, checkpoint, id);
             match timeout(LOOKUP_TIMEOUT, lookup).await.map_err(Into::into).flatten() {
                 Ok(account) => return Ok(account),
                 Err(error) => last_error = error,

@@ -155,7 +155,7 @@ fn print_instructions(
     authority_urls: &[Url],
     mirror_urls: &[Url],
 ) -> std::io::Result<()> {
-    writeln!(stdout(), "Ledger {}", layout.ledger().committee.ledger_id())?;
+    writeln!(stdout(), "Ledger {}", layout.ledger().eras.ledger_id())?;
     writeln!(stdout(), "Keys, data and logs are in {}\n", directory.display())?;
     for (role, urls) in [("authority", authority_urls), ("mirror", mirror_urls)] {
         for (index, url) in urls.iter().enumerate() {

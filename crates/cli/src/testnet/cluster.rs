@@ -34,14 +34,15 @@ impl Testnet {
     /// Writes, initializes and starts every authority of `layout`, and `mirror_count` mirrors.
     pub fn start(layout: &Layout, mirror_count: u32, host: Ipv4Addr) -> Result<Self> {
         let mut ports = ReservedPorts::new(host);
-        let committee = &layout.ledger().committee;
-        let ids = committee
+        let eras = &layout.ledger().eras;
+        let ids = eras
+            .get_committee()
             .indexes()
             .map(NodeId::from)
             .chain((0..mirror_count).map(|id| MirrorId(id).into()));
         let nodes: Vec<_> =
             ids.map(|id| Ok((id, ports.create_settings()?))).collect::<Result<_>>()?;
-        let authority_addresses: Vec<_> = nodes[..committee.size()]
+        let authority_addresses: Vec<_> = nodes[..eras.get_committee().size()]
             .iter()
             .map(|(_, settings)| settings.get_advertised_address())
             .collect();

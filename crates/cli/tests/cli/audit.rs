@@ -49,7 +49,7 @@ fn store_selected_chunks(
     let root = TempDir::new().unwrap();
     Layout::create(root.path(), ledger.clone()).unwrap();
     let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
-    drop(DataDirectory::create(file_system, ledger.committee.ledger_id()).unwrap());
+    drop(DataDirectory::create(file_system, ledger.eras.ledger_id()).unwrap());
     let mut writer = open_writer(ledger, &root, StoreOptions::default());
     for window in checkpoints.chunks(window_length) {
         let manifests = window.iter().map(|built| built.manifest.clone()).collect();
@@ -68,7 +68,7 @@ fn store_selected_chunks(
 
 fn open_writer(ledger: &TestLedger, root: &TempDir, options: StoreOptions) -> StoreWriter {
     let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
-    let directory = DataDirectory::open(file_system, ledger.committee.ledger_id()).unwrap();
+    let directory = DataDirectory::open(file_system, ledger.eras.ledger_id()).unwrap();
     let balances = ledger.create_accounts().balances;
     open_store(&directory, &ledger.genesis, move || Ok(balances.clone()), options).unwrap().0
 }

@@ -59,7 +59,7 @@ async fn bad_requests_and_frames_get_errors_and_do_not_affect_valid_updates() {
                 operation,
                 b"",
                 &SecretKey::generate(),
-                ledger.committee.ledger_id(),
+                ledger.eras.ledger_id(),
             )
             .unwrap(),
             Err(ErrorCode::WrongKey),

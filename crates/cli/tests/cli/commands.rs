@@ -45,7 +45,7 @@ fn commands_work_against_a_testnet_that_stops_on_interrupt() {
     };
     for (name, votes) in [("valid", [vote(0), vote(1)]), ("invalid", [vote(0), vote(0)])] {
         let content =
-            Evidence::ConflictingHeaders(votes).encode_file(cluster.ledger.committee.ledger_id());
+            Evidence::ConflictingHeaders(votes).encode_file(cluster.ledger.eras.ledger_id());
         fs::write(cluster.directory.path().join(name), content).unwrap();
     }
     assert_eq!(

@@ -108,7 +108,8 @@ impl Cluster {
     }
 
     pub fn create_client(&self) -> Client {
-        let urls = self.ledger.committee.indexes().map(|index| self.get_url(index.into()));
+        let urls =
+            self.ledger.eras.get_committee().indexes().map(|index| self.get_url(index.into()));
         Client::new(&self.ledger.genesis, urls.collect()).unwrap()
     }
 

@@ -78,7 +78,7 @@ async fn assert_halted_with_evidence(ledger: &TestLedger, node: NodeId, url: &Ur
     let reply = wait_for_reply(url, "v1/evidence", |reply| list_records(reply).len() >= 2).await;
     let offenders = BTreeSet::from_iter(list_records(&reply).iter().map(|record| {
         let content = fs::read(record["path"].as_str().unwrap()).unwrap();
-        let evidence = Evidence::verify_file(&content, &ledger.committee).unwrap();
+        let evidence = Evidence::verify_file(&content, &ledger.eras).unwrap();
         assert_eq!(evidence.kind(), "conflicting_headers");
         evidence.offender()
     }));
@@ -90,7 +90,7 @@ async fn joined_branches_halt_every_node_with_evidence_also_after_a_restart() {
     let (root, ledger) = (TempDir::new().unwrap(), TestLedger::new(5, 4, 100));
     let layouts = ["first", "second"]
         .map(|name| Layout::create(&root.path().join(name), ledger.clone()).unwrap());
-    let nodes = ledger.committee.indexes().map(NodeId::from).chain([MIRROR, NEW_MIRROR]);
+    let nodes = ledger.eras.get_committee().indexes().map(NodeId::from).chain([MIRROR, NEW_MIRROR]);
     let (nodes, mut ports) = (Vec::from_iter(nodes), ReservedPorts::default());
     let urls = initialize_branches(&layouts, &nodes, &mut ports);
     let start_node = |branch: usize, index: usize| {

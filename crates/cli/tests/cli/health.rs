@@ -164,7 +164,7 @@ async fn proven_offender_is_named_by_a_node_that_got_the_evidence_from_a_peer() 
     });
     let directory = processes.layout.get_data_directory(AUTHORITY).join("evidence");
     fs::create_dir_all(&directory).unwrap();
-    let content = Evidence::ConflictingHeaders(votes).encode_file(ledger.committee.ledger_id());
+    let content = Evidence::ConflictingHeaders(votes).encode_file(ledger.eras.ledger_id());
     fs::write(directory.join("authority-3.evidence"), content).unwrap();
     processes.start_nodes(&processes.list_nodes());
     let detail = wait_for_problem(&processes.urls[&MIRROR], ProblemKind::ProvenOffender).await;

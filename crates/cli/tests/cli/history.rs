@@ -42,17 +42,14 @@ async fn history_pages_and_the_stream_list_the_same_updates_once() {
     assert_eq!(retry_while_behind(|| mirror.get_history(account, query)).await.entries, []);
 
     let query = StreamQuery { from: 1, accounts: Some(AccountList(vec![account])), proof: true };
-    let mut subscription = Subscription::new(mirror, cluster.ledger.committee.clone(), query);
+    let mut subscription = Subscription::new(mirror, cluster.ledger.eras.clone(), query);
     let mut streamed = Vec::new();
     for number in 1..=last.0 + 2 {
         let mut checkpoint = subscription.receive_checkpoint().await.unwrap();
         assert_eq!(checkpoint.context.checkpoint.0, number);
         streamed.extend(checkpoint.updates.clone());
         checkpoint.updates.extend_from_within(..);
-        assert_eq!(
-            checkpoint.verify(&cluster.ledger.committee).is_ok(),
-            checkpoint.updates.is_empty()
-        );
+        assert_eq!(checkpoint.verify(&cluster.ledger.eras).is_ok(), checkpoint.updates.is_empty());
     }
     assert!(entries.into_iter().map(|entry| entry.update).eq(streamed));
 }

@@ -50,7 +50,7 @@ async fn ledger_with_legacy_roots_verifies_syncs_and_continues() {
         let mirror = processes.connect_to(node);
         let read_balance = || mirror.get_balance(ACCOUNT, Consistency::Current.with_proof());
         let reply = retry_while_behind(read_balance).await;
-        assert_eq!(reply.verify(&processes.layout.ledger().committee), Ok(()));
+        assert_eq!(reply.verify(&processes.layout.ledger().eras), Ok(()));
         assert_eq!(reply.balance.0, BALANCE);
     }
     processes.save_transfer(5).await;
@@ -111,7 +111,7 @@ fn open_store_with_options(
 ) -> (StoreWriter, StoreReader) {
     let ledger = processes.layout.ledger();
     let disk = DiskFileSystem::new(processes.layout.get_data_directory(node)).unwrap();
-    let directory = DataDirectory::open(Arc::new(disk), ledger.committee.ledger_id());
+    let directory = DataDirectory::open(Arc::new(disk), ledger.eras.ledger_id());
     let balances = ledger.create_accounts().balances;
     open_store(&directory.unwrap(), &ledger.genesis, move || Ok(balances.clone()), options).unwrap()
 }
@@ -147,7 +147,7 @@ fn balances_that_a_legacy_root_omits_are_withheld_until_a_complete_root_confirms
         let source = open_node_store(MIRROR).1;
         while let Some(window) = source.read_window(reader.get_manifests_through().next()).unwrap()
         {
-            writer.append_window(&window.verify(&ledger.committee).unwrap()).unwrap();
+            writer.append_window(&window.verify(&ledger.eras).unwrap()).unwrap();
         }
         writer.append_window(&certify_next_checkpoint(&processes, &source)).unwrap();
         let is_intact = changes == [0; 3];

@@ -146,7 +146,7 @@ async fn mirror_names_an_unreachable_authority_and_then_its_own_revocation() {
 
     let ledger = pair.layout.ledger();
     let revocation =
-        Revocation::issue(MirrorId(0), &ledger.derive_operator_key(), ledger.committee.ledger_id());
+        Revocation::issue(MirrorId(0), &ledger.derive_operator_key(), ledger.eras.ledger_id());
     let list_path = settings.revocations.insert(pair.directory.path().join("revocations.json"));
     files::write_json(list_path, &[revocation]).unwrap();
     fs::write(pair.layout.get_settings_path(AUTHORITY), toml::to_string(&settings).unwrap())

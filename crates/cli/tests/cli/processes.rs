@@ -36,11 +36,11 @@ impl NodeProcesses {
     pub fn create(ledger: TestLedger, mirrors: &[(NodeId, StorageSettings)]) -> Self {
         let (directory, mut ports) = (TempDir::new().unwrap(), ReservedPorts::default());
         let authorities =
-            ledger.committee.indexes().map(|index| (index.into(), Default::default()));
+            ledger.eras.get_committee().indexes().map(|index| (index.into(), Default::default()));
         let nodes: Vec<(NodeId, _)> = (authorities.chain(mirrors.iter().cloned()))
             .map(|(node, storage)| (node, Settings { storage, ..ports.create_settings().unwrap() }))
             .collect();
-        let authority_addresses: Vec<_> = nodes[..ledger.committee.size()]
+        let authority_addresses: Vec<_> = nodes[..ledger.eras.get_committee().size()]
             .iter()
             .map(|(_, settings)| settings.peer_address.to_string())
             .collect();
@@ -66,7 +66,7 @@ impl NodeProcesses {
     }
 
     pub fn list_authorities(&self) -> Vec<NodeId> {
-        self.layout.ledger().committee.indexes().map(NodeId::from).collect()
+        self.layout.ledger().eras.get_committee().indexes().map(NodeId::from).collect()
     }
 
     pub fn initialize_nodes(&self) {

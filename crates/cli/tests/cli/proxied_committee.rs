@@ -93,7 +93,7 @@ impl ProxiedCommittee {
             Node::load(&path).unwrap().initialize_in_new_ledger().unwrap();
         }
         let urls = settings.iter().map(|node| format!("http://{}", node.http_address));
-        let mut committee = Self {
+        let mut eras = Self {
             processes: indexes.iter().map(|_| None).collect(),
             layout,
             urls: urls.map(|url| url.parse().unwrap()).collect(),
@@ -101,9 +101,9 @@ impl ProxiedCommittee {
             _ports: ports,
             _directory: directory,
         };
-        committee.start_authorities(&indexes);
-        committee.wait_until_ready(&indexes).await;
-        committee
+        eras.start_authorities(&indexes);
+        eras.wait_until_ready(&indexes).await;
+        eras
     }
 
     pub fn start_authorities(&mut self, indexes: &[u16]) {

@@ -12,7 +12,7 @@ use crate::fixture::{
 #[tokio::test]
 async fn every_kind_of_read_reflects_a_saved_transfer() {
     let cluster = Cluster::start();
-    let (mirror, committee) = (cluster.connect_to(MIRROR), &cluster.ledger.committee);
+    let (mirror, eras) = (cluster.connect_to(MIRROR), &cluster.ledger.eras);
     let update =
         cluster.ledger.sign_update(create_update_id(1, 0), create_transfer(2, 40), b"invoice");
     let receipt = cluster.create_client().submit(&[update]).await.remove(0).unwrap();
@@ -31,19 +31,12 @@ async fn every_kind_of_read_reflects_a_saved_transfer() {
         );
         let reply =
             retry_while_behind(|| mirror.get_update(receipt.id, consistency.with_proof())).await;
-        assert_eq!(reply.verify(committee).unwrap().memo.0, "invoice");
+        assert_eq!(reply.verify(eras).unwrap().memo.0, "invoice");
     }
     assert_eq!(mirror.get_balance(AccountId(2), before).await.unwrap().balance.0, INITIAL_BALANCE);
     assert_eq!(mirror.get_update(receipt.id, before).await.unwrap().status, UpdateStatus::NotFound);
     assert_eq!(
-        mirror
-            .get_checkpoint(saved_at)
-            .await
-            .unwrap()
-            .verify(committee)
-            .unwrap()
-            .header
-            .update_count,
+        mirror.get_checkpoint(saved_at).await.unwrap().verify(eras).unwrap().header.update_count,
         1
     );
 
@@ -51,9 +44,9 @@ async fn every_kind_of_read_reflects_a_saved_transfer() {
         .get_balance(AccountId(2), Consistency::AtLeast(saved_at).with_proof())
         .await
         .unwrap();
-    assert_eq!(reply.verify(committee), Ok(()));
+    assert_eq!(reply.verify(eras), Ok(()));
     reply.balance.0 += 1;
-    assert!(reply.verify(committee).is_err());
+    assert!(reply.verify(eras).is_err());
 
     let error = mirror
         .get_balance(AccountId(2), Consistency::AtLeast(CheckpointNumber(u64::MAX)))

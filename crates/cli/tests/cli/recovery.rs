@@ -39,32 +39,32 @@ fn assert_has_reached(status: &StatusReply, cut: &Cut) {
 
 #[tokio::test]
 async fn authorities_restored_one_at_a_time_cannot_fork_the_ledger() {
-    let mut committee = ProxiedCommittee::start(7).await;
-    committee.set_groups(split_network(0));
-    RESTORED.iter().for_each(|&index| committee.back_up_disk(index));
-    let receipt = committee.submit_transfer(RELAYS[0]).await;
+    let mut eras = ProxiedCommittee::start(7).await;
+    eras.set_groups(split_network(0));
+    RESTORED.iter().for_each(|&index| eras.back_up_disk(index));
+    let receipt = eras.submit_transfer(RELAYS[0]).await;
 
     let mut statuses_at_first_vote = Vec::new();
     for (position, index) in RESTORED.into_iter().enumerate() {
         let restarted = &RESTORED[position..];
-        committee.stop_authorities(restarted).await;
-        committee.restore_disk(index);
+        eras.stop_authorities(restarted).await;
+        eras.restore_disk(index);
         // Those not yet restored reach it only for its start check.
         let links = restarted.iter().map(|&other| vec![index, other]);
-        committee.set_groups(links.chain(split_network(position + 1)).collect());
-        committee.start_authorities(restarted);
-        let status = committee.wait_for_phase(index, AuthorityPhase::Active).await;
-        committee.set_groups(split_network(position + 1));
+        eras.set_groups(links.chain(split_network(position + 1)).collect());
+        eras.start_authorities(restarted);
+        let status = eras.wait_for_phase(index, AuthorityPhase::Active).await;
+        eras.set_groups(split_network(position + 1));
         statuses_at_first_vote.push(status);
-        if !committee.is_ready(index).await {
-            committee.set_groups(vec![[&RELAYS[..], &RESTORED].concat()]);
-            committee.wait_until_ready(&[index]).await;
+        if !eras.is_ready(index).await {
+            eras.set_groups(vec![[&RELAYS[..], &RESTORED].concat()]);
+            eras.wait_until_ready(&[index]).await;
         }
     }
 
-    committee.set_groups(split_network(RESTORED.len()));
-    committee.submit_transfer(LAGGING[0]).await;
-    let cut = committee.assert_holds_receipt(LAGGING[0], &receipt).await;
+    eras.set_groups(split_network(RESTORED.len()));
+    eras.submit_transfer(LAGGING[0]).await;
+    let cut = eras.assert_holds_receipt(LAGGING[0], &receipt).await;
     statuses_at_first_vote.iter().for_each(|status| assert_has_reached(status, &cut));
 }
 
@@ -81,34 +81,34 @@ fn run_unfence(
 #[tokio::test]
 async fn ledger_resumes_after_every_signing_state_is_lost_and_a_quorum_is_unfenced() {
     let indexes = [0, 1, 2, 3];
-    let mut committee = ProxiedCommittee::start(4).await;
+    let mut eras = ProxiedCommittee::start(4).await;
     // Only one backup holds the second receipt.
-    let first_receipt = committee.submit_transfer(0).await;
-    indexes[1..].iter().for_each(|&index| committee.back_up_disk(index));
-    let second_receipt = committee.submit_transfer(0).await;
-    committee.back_up_disk(0);
+    let first_receipt = eras.submit_transfer(0).await;
+    indexes[1..].iter().for_each(|&index| eras.back_up_disk(index));
+    let second_receipt = eras.submit_transfer(0).await;
+    eras.back_up_disk(0);
 
-    committee.stop_authorities(&indexes).await;
+    eras.stop_authorities(&indexes).await;
     for index in indexes {
-        committee.restore_disk(index);
-        fs::remove_dir_all(committee.get_data_directory(index).join("signing")).unwrap();
+        eras.restore_disk(index);
+        fs::remove_dir_all(eras.get_data_directory(index).join("signing")).unwrap();
     }
-    committee.start_authorities(&indexes);
-    let newest = committee.wait_for_phase(0, AuthorityPhase::Fenced).await.stored_through;
+    eras.start_authorities(&indexes);
+    let newest = eras.wait_for_phase(0, AuthorityPhase::Fenced).await.stored_through;
     for index in indexes {
-        committee.wait_for_status(index, |status| status.stored_through >= newest).await;
+        eras.wait_for_status(index, |status| status.stored_through >= newest).await;
     }
 
-    let digest = committee.connect_to(0).get_checkpoint(newest).await.unwrap().digest;
-    committee.stop_authorities(&indexes[1..]).await;
+    let digest = eras.connect_to(0).get_checkpoint(newest).await.unwrap().digest;
+    eras.stop_authorities(&indexes[1..]).await;
     for &index in &indexes[1..] {
-        run_unfence(&committee.layout, AuthorityIndex(index).into(), newest, digest).unwrap();
+        run_unfence(&eras.layout, AuthorityIndex(index).into(), newest, digest).unwrap();
     }
-    committee.start_authorities(&indexes[1..]);
-    committee.wait_until_ready(&indexes).await;
-    let last_receipt = committee.submit_transfer(0).await;
+    eras.start_authorities(&indexes[1..]);
+    eras.wait_until_ready(&indexes).await;
+    let last_receipt = eras.submit_transfer(0).await;
     for receipt in [first_receipt, second_receipt, last_receipt] {
-        committee.assert_holds_receipt(3, &receipt).await;
+        eras.assert_holds_receipt(3, &receipt).await;
     }
 }
 

@@ -57,7 +57,7 @@ async fn a_log_of_a_later_format_version_is_refused_without_any_change() {
         let processes = extract_released_data();
         {
             let disk = DiskFileSystem::new(processes.layout.get_data_directory(AUTHORITY)).unwrap();
-            let ledger_id = processes.layout.ledger().committee.ledger_id();
+            let ledger_id = processes.layout.ledger().eras.ledger_id();
             let directory = DataDirectory::open(std::sync::Arc::new(disk), ledger_id).unwrap();
             Wal::open(&directory.with_format_version(99), name).unwrap().0.sync().unwrap();
         }

@@ -55,7 +55,7 @@ async fn released_data_verifies_and_its_ledger_continues() {
         let mirror = processes.connect_to(node);
         let read_balance = || mirror.get_balance(AccountId(2), Consistency::Current.with_proof());
         let reply = retry_while_behind(read_balance).await;
-        assert_eq!(reply.verify(&processes.layout.ledger().committee), Ok(()));
+        assert_eq!(reply.verify(&processes.layout.ledger().eras), Ok(()));
         assert_eq!(reply.balance.0, INITIAL_BALANCE + TRANSFERRED_AMOUNT + 5);
         assert_eq!(reply.context.oldest_checkpoint.is_some(), node == PRUNED_MIRROR);
     }

@@ -65,10 +65,7 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
             mirror.get_balance(AccountId(2), Consistency::AtLeast(oldest).with_proof())
         })
         .await;
-        assert_eq!(
-            (reply.verify(&ledger.committee), reply.balance.0),
-            (Ok(()), INITIAL_BALANCE + 40)
-        );
+        assert_eq!((reply.verify(&ledger.eras), reply.balance.0), (Ok(()), INITIAL_BALANCE + 40));
         for error in [
             mirror.get_update(old.id, Consistency::AtLeast(oldest)).await.unwrap_err(),
             mirror
@@ -87,7 +84,7 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
     let (new, mirror) = (save_transfer(1).await, NodeClient::new(mirror_urls[1].clone()).unwrap());
     let reply =
         retry_while_behind(|| mirror.get_update(new.id, Consistency::Current.with_proof())).await;
-    assert_eq!(reply.verify(&ledger.committee).unwrap().checkpoint, new.checkpoint);
+    assert_eq!(reply.verify(&ledger.eras).unwrap().checkpoint, new.checkpoint);
 }
 
 #[tokio::test]
@@ -145,10 +142,7 @@ async fn only_a_mirror_with_both_settings_skips_an_outage_longer_than_its_retent
             mirror.get_balance(AccountId(2), Consistency::Current.with_proof())
         })
         .await;
-        assert_eq!(
-            (reply.verify(&ledger.committee), reply.balance.0),
-            (Ok(()), INITIAL_BALANCE + 40)
-        );
+        assert_eq!((reply.verify(&ledger.eras), reply.balance.0), (Ok(()), INITIAL_BALANCE + 40));
         // The counters are published periodically, so only a change shows that they follow the reply.
         let get_counters = async || mirror.get_status().await.unwrap().sync.counters;
         let probe_count = get_counters().await.probes_sent;

@@ -21,7 +21,7 @@ pub async fn send_repeatedly(layout: &Layout, senders: &[NodeId], message: Messa
     let start_transport = |&sender: &NodeId| {
         let config = TransportConfig {
             identity: layout.ledger().derive_identity(sender).into(),
-            committee: layout.ledger().committee.clone(),
+            eras: layout.ledger().eras.clone(),
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             source_address: None,
             shared_descriptor_count: 64,

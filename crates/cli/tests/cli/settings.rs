@@ -73,7 +73,7 @@ fn data_directory_of_another_ledger_fails_with_both_ids() {
     run_with_settings("init", &first).unwrap();
     let error = run_with_settings("authority", &second).unwrap_err();
     assert!(
-        ledgers.iter().all(|ledger| error.contains(&ledger.committee.ledger_id().to_string())),
+        ledgers.iter().all(|ledger| error.contains(&ledger.eras.ledger_id().to_string())),
         "{error}"
     );
 }
@@ -92,7 +92,7 @@ fn revocation_reaches_the_target_of_a_symbolic_link_after_an_interrupted_one() {
         "certificate revoke --genesis genesis.json --key operator.key --id 7 --list link";
     run_command(create_command(arguments).current_dir(path)).unwrap();
     let [revocation]: [Revocation; 1] = files::read_json(&path.join("list.json")).unwrap();
-    assert_eq!(revocation.verify(&genesis.to_committee()), Ok(MirrorId(7)));
+    assert_eq!(revocation.verify(&genesis.to_era_table()), Ok(MirrorId(7)));
 }
 
 #[test]

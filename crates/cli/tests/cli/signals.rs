@@ -148,7 +148,7 @@ async fn reload_applies_a_new_revocations_setting_and_names_what_needs_a_restart
 
     let (ledger, path) = (TestLedger::new(1, 1, 2), network.get_path("new-revocations.json"));
     let revocation =
-        Revocation::issue(MirrorId(0), &ledger.derive_operator_key(), ledger.committee.ledger_id());
+        Revocation::issue(MirrorId(0), &ledger.derive_operator_key(), ledger.eras.ledger_id());
     write_json(&path, &[revocation]).unwrap();
     network.edit_authority_settings(|settings| settings.revocations = Some(path.clone()));
     let log = authority.reload_files().await;

@@ -1,6 +1,6 @@
 //! Balance reads.
 
-use quorumsync_types::{AccountId, BalanceProof, Committee, InvalidData, require_match};
+use quorumsync_types::{AccountId, BalanceProof, EraTable, InvalidData, require_match};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -49,16 +49,16 @@ pub struct AccountBalance {
 
 impl BalanceReply {
     /// Verifies the balance and its checkpoint. No proof covers the consistency label.
-    pub fn verify(&self, committee: &Committee) -> Result<(), InvalidData> {
+    pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
         let claimed = AccountBalance { account: self.account, balance: Some(self.balance) };
-        verify_balances(&self.context, &[claimed], self.proof.as_ref(), committee)
+        verify_balances(&self.context, &[claimed], self.proof.as_ref(), eras)
     }
 }
 
 impl BalancesReply {
     /// Verifies the balances and their checkpoint. No proof covers the consistency label.
-    pub fn verify(&self, committee: &Committee) -> Result<(), InvalidData> {
-        verify_balances(&self.context, &self.balances, self.proof.as_ref(), committee)
+    pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
+        verify_balances(&self.context, &self.balances, self.proof.as_ref(), eras)
     }
 }
 
@@ -66,10 +66,10 @@ fn verify_balances(
     context: &ReadContext,
     claimed: &[AccountBalance],
     proof: Option<&Base64>,
-    committee: &Committee,
+    eras: &EraTable,
 ) -> Result<(), InvalidData> {
     let accounts: Vec<_> = claimed.iter().map(|entry| entry.account).collect();
-    let (header, proven) = decode_proof::<BalanceProof>(proof)?.verify(committee, &accounts)?;
+    let (header, proven) = decode_proof::<BalanceProof>(proof)?.verify(eras, &accounts)?;
     context.check_header(&header)?;
     let matches =
         claimed.iter().zip(proven).all(|(entry, balance)| entry.balance == balance.map(Amount));

@@ -1,7 +1,7 @@
 //! Reads of certified checkpoints.
 
 use quorumsync_types::{
-    CheckpointDigest, CheckpointHeader, CheckpointProof, ChunkDescriptor, Committee, InvalidData,
+    CheckpointDigest, CheckpointHeader, CheckpointProof, ChunkDescriptor, EraTable, InvalidData,
     Manifest, require_match,
 };
 use serde::{Deserialize, Serialize};
@@ -22,8 +22,8 @@ pub struct CheckpointReply {
 
 impl CheckpointReply {
     /// Verifies every field against the proof, and returns them as a manifest.
-    pub fn verify(&self, committee: &Committee) -> Result<Manifest, InvalidData> {
-        let header = self.proof.decode_value::<CheckpointProof>()?.verify(committee)?;
+    pub fn verify(&self, eras: &EraTable) -> Result<Manifest, InvalidData> {
+        let header = self.proof.decode_value::<CheckpointProof>()?.verify(eras)?;
         require_match(
             self.header == header && self.digest == header.compute_digest(),
             "the reply's header",

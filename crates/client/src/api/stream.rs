@@ -1,6 +1,6 @@
 //! The checkpoint stream.
 
-use quorumsync_types::{AccountId, Committee, InvalidData};
+use quorumsync_types::{AccountId, EraTable, InvalidData};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -74,10 +74,10 @@ pub struct CheckpointUpdates {
 impl CheckpointUpdates {
     /// Verifies that each listed update is saved in this checkpoint, and is listed once. No proof
     /// shows that the mirror omitted none; a proven balance does.
-    pub fn verify(&self, committee: &Committee) -> Result<(), InvalidData> {
+    pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
         if self.updates.is_empty() && self.proof.is_none() {
             return Ok(());
         }
-        self.context.check_header(&verify_records(&self.updates, self.proof.as_ref(), committee)?)
+        self.context.check_header(&verify_records(&self.updates, self.proof.as_ref(), eras)?)
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointNumber, Committee, InclusionProof, InvalidData,
+    AccountId, CheckpointHeader, CheckpointNumber, EraTable, InclusionProof, InvalidData,
     Operation, Outcome, PublicKey, UpdateDigest, UpdateId, UpdateView, require_match,
 };
 use serde::{Deserialize, Serialize};
@@ -76,12 +76,12 @@ pub struct UpdateReply {
 
 impl UpdateReply {
     /// Returns the saved update if the proof supports each of its fields.
-    pub fn verify(&self, committee: &Committee) -> Result<&UpdateRecord, InvalidData> {
+    pub fn verify(&self, eras: &EraTable) -> Result<&UpdateRecord, InvalidData> {
         let claimed = self
             .update
             .as_ref()
             .ok_or_else(|| InvalidData::malformed("update", "the reply has none"))?;
-        let header = verify_records(std::slice::from_ref(claimed), self.proof.as_ref(), committee)?;
+        let header = verify_records(std::slice::from_ref(claimed), self.proof.as_ref(), eras)?;
         require_match(self.status == UpdateStatus::Saved, "the reply's status", header.number)?;
         if self.context.checkpoint <= header.number {
             self.context.check_header(&header)?;
@@ -94,9 +94,9 @@ impl UpdateReply {
 pub(super) fn verify_records(
     claimed: &[UpdateRecord],
     proof: Option<&Base64>,
-    committee: &Committee,
+    eras: &EraTable,
 ) -> Result<CheckpointHeader, InvalidData> {
-    let (header, proven) = decode_proof::<InclusionProof>(proof)?.verify(committee)?;
+    let (header, proven) = decode_proof::<InclusionProof>(proof)?.verify(eras)?;
     let proven: Vec<_> = proven
         .iter()
         .map(|proven| UpdateRecord::new(proven.update.view(), header.number, proven.outcome))

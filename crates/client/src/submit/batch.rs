@@ -131,7 +131,7 @@ impl<'a> Batch<'a> {
         let mut unproven_ids: BTreeSet<_> =
             attempt.indexes.iter().map(|&index| self.updates[index].id()).collect();
         for proof in reply.proofs {
-            let mut receipts = Receipt::from_proof(proof.decode_value()?, &self.client.committee)?;
+            let mut receipts = Receipt::from_proof(proof.decode_value()?, &self.client.eras)?;
             receipts.retain(|receipt| unproven_ids.remove(&receipt.id));
             if receipts.is_empty() {
                 return Err(InvalidData::malformed(
@@ -172,11 +172,11 @@ impl<'a> Batch<'a> {
 
     /// Returns how many authorities must answer `code` to end the attempts; `None` if no number does.
     fn count_required_rejections(&self, id: UpdateId, code: ErrorCode) -> Option<usize> {
-        let Client { committee, authorities, max_ttl_ms, .. } = self.client;
-        let one_honest_count = authorities.len().min(committee.max_faulty() + 1);
+        let Client { eras, authorities, max_ttl_ms, .. } = self.client;
+        let one_honest_count = authorities.len().min(eras.get_committee().max_faulty() + 1);
         match code {
             // Any fewer may all lag or lie. A quorum has an honest signer of every certificate.
-            ErrorCode::UnknownPayer => Some(committee.quorum()),
+            ErrorCode::UnknownPayer => Some(eras.get_committee().quorum()),
             // An authority's time may lag, so the client's own clock must agree.
             ErrorCode::ExpiryTooLate => {
                 (id.expires_at_ms > read_unix_ms() + max_ttl_ms).then_some(one_honest_count)

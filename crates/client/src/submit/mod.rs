@@ -11,7 +11,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use quorumsync_types::{Committee, Genesis, Update};
+use quorumsync_types::{EraTable, Genesis, Update};
 use reqwest::Url;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -50,7 +50,7 @@ impl Default for RetryPolicy {
 /// A client of a ledger's committee. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Client {
-    committee: Arc<Committee>,
+    eras: Arc<EraTable>,
     max_ttl_ms: u64,
     authorities: Arc<[NodeClient]>,
     policy: RetryPolicy,
@@ -87,7 +87,7 @@ impl Client {
             );
         }
         Ok(Self {
-            committee: Arc::new(genesis.to_committee()),
+            eras: Arc::new(genesis.to_era_table()),
             max_ttl_ms: genesis.parameters.max_ttl_ms,
             suspects: Arc::default(),
             retry_budget: Arc::default(),
@@ -147,7 +147,7 @@ impl Client {
         let mut schedule = Schedule::new(
             self.authorities.len(),
             first_index,
-            self.committee.max_faulty(),
+            self.eras.get_committee().max_faulty(),
             self.policy.resend_after,
             window.get_resend_delay(),
         );

@@ -34,7 +34,7 @@ impl MockAuthority {
         let start_listener = |index| {
             let config = TransportConfig {
                 identity: Arc::new(ledger.derive_identity(index)),
-                committee: ledger.committee.clone(),
+                eras: ledger.eras.clone(),
                 listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
                 source_address: None,
                 shared_descriptor_count: 4096,
@@ -53,7 +53,7 @@ impl MockAuthority {
             });
             Ok(address)
         };
-        ledger.committee.indexes().map(start_listener).collect()
+        ledger.eras.get_committee().indexes().map(start_listener).collect()
     }
 
     fn create_reply(&self, message: Message) -> Option<Message> {

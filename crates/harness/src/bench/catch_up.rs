@@ -168,7 +168,7 @@ async fn measure_catch_up(
     let as_of_p99_ms = compute_p99_ms(time_as_of_reads(&replica.client, expected).await?);
     let update_status_p99_ms =
         compute_p99_ms(time_update_status_reads(&replica.client, expected).await?);
-    check_other_reads(&replica.client, &layout.ledger().committee, expected).await?;
+    check_other_reads(&replica.client, &layout.ledger().eras, expected).await?;
     let rss_max_mib = replica.process.read_resource_usage().peak_rss_mib;
     drop(replica);
     let mut replica = start_replica()?;

@@ -71,7 +71,7 @@ impl History {
         [shared_count, backlog_count]: [usize; 2],
         cache_directory: &Path,
     ) -> Result<Self> {
-        let ledger_id = workload.ledger.committee.ledger_id();
+        let ledger_id = workload.ledger.eras.ledger_id();
         let directory =
             cache_directory.join(format!("{ledger_id:.12}-{shared_count}-{backlog_count}"));
         let [replica_directory, source_directory, expected_path] =
@@ -156,7 +156,7 @@ fn build_checkpoints(
 
 fn create_store(ledger: &TestLedger, path: &Path) -> Result<StoreWriter> {
     let directory =
-        DataDirectory::create(Arc::new(DiskFileSystem::new(path)?), ledger.committee.ledger_id())?;
+        DataDirectory::create(Arc::new(DiskFileSystem::new(path)?), ledger.eras.ledger_id())?;
     let account_count = ledger.genesis.account_count as usize;
     let load_balances = move || Ok(vec![INITIAL_BALANCE; account_count]);
     Ok(open_store(&directory, &ledger.genesis, load_balances, StoreOptions::default())?.0)
@@ -172,7 +172,7 @@ fn store_checkpoints(
         let (header, chunks) = (manifest.header, manifest.verify_chunks(chunks)?);
         let window =
             ManifestWindow { manifests: vec![manifest], certificate: ledger.certify(header) };
-        let window = window.verify(&ledger.committee)?;
+        let window = window.verify(&ledger.eras)?;
         let stored_count = header.cumulative_update_count as usize;
         for (writer, update_count) in stores.iter_mut().filter(|store| stored_count <= store.1) {
             writer.append_window(&window)?;
@@ -226,7 +226,7 @@ impl<'a> Workload<'a> {
 
     /// Returns a cut of realistic size. A mirror that catches up stores cuts without reading them.
     pub(super) fn create_cut(&self, number: CheckpointNumber, update_count: usize) -> Cut {
-        let committee = &self.ledger.committee;
+        let eras = &self.ledger.eras;
         let timestamp_ms = self.ledger.genesis.timestamp_ms + number.0 * CHECKPOINT_INTERVAL_MS;
         let mut rng = create_rng(self.seed, &format!("cut {number}"));
         let sign_reading = |signer| {
@@ -239,18 +239,22 @@ impl<'a> Workload<'a> {
             byte_count: (UPDATES_PER_COMMITMENT * UPDATE_BYTES) as u32,
             expires_at_ms: timestamp_ms + TTL_MS,
         };
-        let owners =
-            committee.indexes().cycle().take(update_count.div_ceil(UPDATES_PER_COMMITMENT));
+        let owners = eras
+            .get_committee()
+            .indexes()
+            .cycle()
+            .take(update_count.div_ceil(UPDATES_PER_COMMITMENT));
         Cut {
             number,
             timestamp_ms,
-            clock_readings: committee
+            clock_readings: eras
+                .get_committee()
                 .indexes()
-                .take(committee.size() / 2 + 1)
+                .take(eras.get_committee().size() / 2 + 1)
                 .map(sign_reading)
                 .collect(),
             entries: owners.map(create_entry).collect(),
-            allowances: vec![Allowance::default(); committee.size()],
+            allowances: vec![Allowance::default(); eras.get_committee().size()],
             ..Cut::default()
         }
     }

@@ -111,17 +111,19 @@ fn print_latencies(Latencies { saved, visible, current }: &Latencies, end_s: u64
 }
 
 fn list_attackers(arguments: &LeadersArguments) -> Vec<AuthorityIndex> {
-    let committee = TestLedger::new(arguments.seed, arguments.authorities, 1).committee;
+    let eras = TestLedger::new(arguments.seed, arguments.authorities, 1).eras;
     match &arguments.attackers {
-        Some(selection) => {
-            committee.indexes().filter(|index| selection.contains(index.0.into())).collect()
-        }
+        Some(selection) => eras
+            .get_committee()
+            .indexes()
+            .filter(|index| selection.contains(index.0.into()))
+            .collect(),
         None if arguments.consecutive => {
             let first_view = (ATTACK_START_S * 1000) as usize / CUT_INTERVAL.as_millis() as usize;
-            let leaders = compute_leader_schedule(&committee, 0, &[]).into_iter().cycle();
-            leaders.skip(first_view).take(committee.max_faulty()).collect()
+            let leaders = compute_leader_schedule(eras.get_committee(), 0, &[]).into_iter().cycle();
+            leaders.skip(first_view).take(eras.get_committee().max_faulty()).collect()
         }
-        None => committee.indexes().take(committee.max_faulty()).collect(),
+        None => eras.get_committee().indexes().take(eras.get_committee().max_faulty()).collect(),
     }
 }
 

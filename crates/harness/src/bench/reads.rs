@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use quorumsync_client::NodeClient;
 use quorumsync_client::api::{Amount, Consistency, HistoryCursor, HistoryQuery};
-use quorumsync_types::{ChunkDigest, ChunkPosition, Committee};
+use quorumsync_types::{ChunkDigest, ChunkPosition, EraTable};
 
 use super::history::ExpectedAnswers;
 use crate::metrics::compute_quantile;
@@ -56,15 +56,15 @@ pub(super) fn compute_p99_ms(latencies: Vec<Duration>) -> Option<f64> {
 /// Checks proofs, account history, checkpoints and chunks.
 pub(super) async fn check_other_reads(
     client: &NodeClient,
-    committee: &Committee,
+    eras: &EraTable,
     expected: &ExpectedAnswers,
 ) -> Result<()> {
     let consistency = Consistency::AtLeast(expected.latest.checkpoint);
-    client.get_verified_balances(&expected.accounts[..10], consistency, committee).await?;
+    client.get_verified_balances(&expected.accounts[..10], consistency, eras).await?;
     let step = expected.updates.len().div_ceil(CHECKED_CHECKPOINT_COUNT);
     for &(checkpoint, index, id, outcome) in expected.updates.iter().step_by(step) {
         let reply = client.get_update(id, consistency.with_proof()).await?;
-        let proven = reply.verify(committee)?;
+        let proven = reply.verify(eras)?;
         ensure!((proven.id, proven.outcome) == (id, outcome), "wrong proof for update {id}");
 
         let cursor = Some(HistoryCursor((checkpoint, index)));
@@ -80,7 +80,7 @@ pub(super) async fn check_other_reads(
             "update {id} is not in its payer's history"
         );
 
-        let manifest = client.get_checkpoint(checkpoint).await?.verify(committee)?;
+        let manifest = client.get_checkpoint(checkpoint).await?.verify(eras)?;
         let position = ChunkPosition { checkpoint, index: 0 };
         let digest = ChunkDigest::compute(&client.get_chunk(position).await?);
         ensure!(digest == manifest.chunks[0].digest, "wrong bytes for {position}");

@@ -51,7 +51,7 @@ impl Context {
     pub fn new(config: AdversaryConfig) -> Self {
         let AdversaryConfig { node, ledger, colluders, flood_accounts, seed, .. } = config;
         let byzantine_nodes: BTreeSet<_> = colluders.into_iter().chain([node]).collect();
-        let honest_authorities: Vec<_> = (ledger.committee.indexes().map(NodeId::from))
+        let honest_authorities: Vec<_> = (ledger.eras.get_committee().indexes().map(NodeId::from))
             .filter(|authority| !byzantine_nodes.contains(authority))
             .collect();
         Self {

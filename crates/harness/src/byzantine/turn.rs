@@ -7,8 +7,11 @@ use super::context::Context;
 
 /// Returns one cycle of the schedule, from the leader of the view that follows `cut`.
 fn list_next_leaders(context: &Context, cut: &Cut) -> Vec<NodeId> {
-    let schedule =
-        compute_leader_schedule(&context.ledger.committee, cut.get_child_epoch(), &cut.penalties);
+    let schedule = compute_leader_schedule(
+        context.ledger.eras.get_committee(),
+        cut.get_child_epoch(),
+        &cut.penalties,
+    );
     let next_view = if cut.ends_epoch { 1 } else { cut.view as usize + 1 };
     let views = next_view..next_view + schedule.len();
     views.map(|view| schedule[view % schedule.len()].into()).collect()

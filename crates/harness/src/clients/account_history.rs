@@ -70,8 +70,8 @@ async fn read_pages(
 
 async fn read_stream(recorder: Arc<Recorder>, mirror: NodeId, account: AccountId, from: u64) {
     let query = StreamQuery { from, accounts: Some(AccountList(vec![account])), proof: false };
-    let (client, committee) = (recorder.nodes[&mirror].clone(), recorder.ledger.committee.clone());
-    let mut subscription = Subscription::new(client, committee, query);
+    let (client, eras) = (recorder.nodes[&mirror].clone(), recorder.ledger.eras.clone());
+    let mut subscription = Subscription::new(client, eras, query);
     for number in (from..from + LINES_PER_READ).map(CheckpointNumber) {
         let (subject, consistency) = (Subject::StreamLine(account), Consistency::AsOf(number));
         let request = fetch_stream_line(&mut subscription);

@@ -87,7 +87,7 @@ impl<'a> EvidenceCollector<'a> {
         holder: NodeId,
         first_seen_s: f64,
     ) -> Result<SavedEvidence> {
-        let verified = Evidence::verify_file(&proof.content.0, &self.recorder.ledger.committee);
+        let verified = Evidence::verify_file(&proof.content.0, &self.recorder.ledger.eras);
         let offender = verified.as_ref().map_or(proof.offender, |evidence| evidence.offender());
         let path = self.directory.join(format!("{offender}-{}.evidence", self.proofs.len()));
         (std::fs::create_dir_all(&self.directory)

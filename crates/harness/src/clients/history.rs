@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use quorumsync_client::NodeClient;
 use quorumsync_client::api::CheckpointReply;
 use quorumsync_types::{
-    CheckpointNumber, CheckpointProof, Chunk, ChunkPosition, Committee, Manifest, UpdateView,
+    CheckpointNumber, CheckpointProof, Chunk, ChunkPosition, EraTable, Manifest, UpdateView,
 };
 use rand::seq::IteratorRandom;
 use rayon::prelude::*;
@@ -93,7 +93,7 @@ fn decode_checkpoint(
     reply: CheckpointReply,
     chunks: Vec<Bytes>,
 ) -> CertifiedCheckpoint {
-    let signer_count = count_signers(&reply, &recorder.ledger.committee);
+    let signer_count = count_signers(&reply, &recorder.ledger.eras);
     let cut = reply.cut.decode_value().unwrap_or_default();
     let manifest = Manifest { header: reply.header, chunks: reply.chunks, cut };
     let chunks: Vec<_> = chunks.into_iter().flat_map(Chunk::parse).collect();
@@ -115,7 +115,7 @@ fn decode_checkpoint(
 }
 
 /// Counts signatures without the product's quorum rule, which is under test.
-fn count_signers(reply: &CheckpointReply, committee: &Committee) -> usize {
+fn count_signers(reply: &CheckpointReply, eras: &EraTable) -> usize {
     let Ok(CheckpointProof { ancestors: mut headers, certificate }) = reply.proof.decode_value()
     else {
         return 0;
@@ -124,7 +124,7 @@ fn count_signers(reply: &CheckpointReply, committee: &Committee) -> usize {
     let is_linked = headers[0] == reply.header
         && headers.windows(2).all(|pair| pair[0].compute_digest() == pair[1].parent_digest);
     let valid_votes =
-        certificate.votes().filter(|vote| is_linked && vote.verify(committee).is_ok());
+        certificate.votes().filter(|vote| is_linked && eras.verify_signature(vote).is_ok());
     valid_votes.map(|vote| vote.signer).collect::<std::collections::BTreeSet<_>>().len()
 }
 
@@ -137,6 +137,6 @@ fn decode_update(recorder: &Recorder, view: &UpdateView) -> SavedUpdate {
         is_valid_flood: (recorder.scenario.load.accounts..ledger.genesis.account_count)
             .contains(&view.id.payer.0)
             && *view.signer == ledger.get_account_key(view.id.payer).public_key()
-            && view.to_signature_check(ledger.committee.ledger_id()).verify().is_ok(),
+            && view.to_signature_check(ledger.eras.ledger_id()).verify().is_ok(),
     }
 }

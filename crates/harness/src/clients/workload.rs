@@ -46,7 +46,7 @@ impl UpdatePlan {
         let ledger_id = if has_defect(Defect::WrongLedger) {
             LedgerId::default()
         } else {
-            ledger.committee.ledger_id()
+            ledger.eras.ledger_id()
         };
         let operation = Operation::Transfer { payee: self.payee, amount: self.amount };
         let update =

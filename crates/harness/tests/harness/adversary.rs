@@ -86,7 +86,7 @@ impl Attacker {
         let [(_, Message::Sync(SyncMessage::Updates(reply)))] = &sent[..] else {
             panic!("{sent:?}")
         };
-        let evidence = Evidence::WrongUpdates { claim: reply.claim }.verify(&self.ledger.committee);
+        let evidence = Evidence::WrongUpdates { claim: reply.claim }.verify(&self.ledger.eras);
         (reply.bodies == self.create_bodies(), evidence.is_ok())
     }
 }
@@ -172,7 +172,7 @@ fn equivocation_gives_f_honest_authorities_another_header() {
     let [(_, Message::Authority(AuthorityMessage::CheckpointVote(other)))] = sent[..] else {
         panic!("{sent:?}")
     };
-    Evidence::ConflictingHeaders([vote, other]).verify(&attacker.ledger.committee).unwrap();
+    Evidence::ConflictingHeaders([vote, other]).verify(&attacker.ledger.eras).unwrap();
 }
 
 #[test]
@@ -183,10 +183,9 @@ fn flood_commits_valid_updates_at_its_multiple_of_the_fair_rate() {
     for message in attacker.take_messages() {
         if let (AUTHORITY_0, Message::Authority(AuthorityMessage::Commitment(batch))) = message {
             let updates = batch.bodies.iter().map(|body| UpdateView::parse(body).unwrap());
-            checks
-                .extend(updates.map(|update| {
-                    update.to_signature_check(attacker.ledger.committee.ledger_id())
-                }));
+            checks.extend(
+                updates.map(|update| update.to_signature_check(attacker.ledger.eras.ledger_id())),
+            );
         }
     }
     assert!((1500..=1501).contains(&checks.len()), "{} updates", checks.len());
@@ -199,10 +198,8 @@ fn client_rejects_every_kind_of_false_receipt() {
     let (bodies, mut errors) = (attacker.create_bodies(), std::collections::BTreeSet::new());
     for _ in 0..30 {
         let reply = attacker.adversary.intercept_submission(attacker.now, &bodies).unwrap().reply;
-        let receipts = Receipt::from_proof(
-            reply.proofs[0].decode_value().unwrap(),
-            &attacker.ledger.committee,
-        );
+        let receipts =
+            Receipt::from_proof(reply.proofs[0].decode_value().unwrap(), &attacker.ledger.eras);
         errors.insert(receipts.unwrap_err().to_string());
     }
     assert_eq!(errors.len(), 3, "{errors:?}");
@@ -240,7 +237,7 @@ fn relay_forges_junk_feed_only_below_a_colluding_root() {
         let frame = relay.ledger.sign_as_authority(root, body.clone());
         let sent = relay.send_message(&[MIRROR_0], Message::Sync(SyncMessage::Feed(frame.into())));
         let [(_, Message::Sync(SyncMessage::Feed(frame)))] = &sent[..] else { panic!("{sent:?}") };
-        frame.verify(&relay.ledger.committee).unwrap();
+        frame.verify(relay.ledger.eras.get_committee()).unwrap();
         assert_eq!((frame.signer, frame.body != body), (root, expects_junk));
     }
 }

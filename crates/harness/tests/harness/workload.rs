@@ -33,7 +33,7 @@ fn updates_are_invalid_exactly_as_labelled() {
     for plan in Workload::new(&scenario, START_UNIX_MS).draw_plans(1.0) {
         let bytes = plan.sign_update(&ledger);
         let is_valid = UpdateView::parse(&bytes).is_ok_and(|view| {
-            view.to_signature_check(ledger.committee.ledger_id()).verify().is_ok()
+            view.to_signature_check(ledger.eras.ledger_id()).verify().is_ok()
                 && *view.signer == ledger.get_account_key(view.id.payer).public_key()
                 && view.id.expires_at_ms > START_UNIX_MS
         });

@@ -4,14 +4,8 @@ use crate::{Fixture, list_updates, make_id};
 
 fn sign_with_key(fixture: &Fixture, payer: u64, key: &SecretKey, amount: u64) -> Update {
     let operation = Operation::Transfer { payee: AccountId(0), amount };
-    Update::sign(
-        make_id(9_000, payer, 0),
-        operation,
-        b"",
-        key,
-        fixture.ledger.committee.ledger_id(),
-    )
-    .unwrap()
+    Update::sign(make_id(9_000, payer, 0), operation, b"", key, fixture.ledger.eras.ledger_id())
+        .unwrap()
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn the_cached_tree_matches_a_flat_hash_as_accounts_change_and_grow() {
                 };
                 let proof = state.open_balances(&[account]).into_proof(checkpoint);
                 assert_eq!(proof.balances_root, compute_balances_root(state.get_balances()));
-                let proven = proof.verify(&fixture.ledger.committee, &[account]);
+                let proven = proof.verify(&fixture.ledger.eras, &[account]);
                 assert_eq!(
                     proven,
                     Ok((header, vec![state.get_balance(account)])),

@@ -47,14 +47,14 @@ pub(crate) fn start(
 ) -> Result<(AuthorityHandle, impl Future<Output = Result<(), NodeError>>), NodeError> {
     let (executor, machine) = create_executor_and_machine(&context)?;
     let config = ConsensusConfig {
-        committee: context.committee.clone(),
+        committee: context.eras.get_committee().clone(),
         key: context.identity.key().clone(),
         seed: rand::random(),
     };
     let consensus = Consensus::open(&context.directory, config)?;
     let (submission_sender, submissions) = mpsc::channel(MAX_QUEUED_SUBMISSIONS);
     let (status, status_receiver) = watch::channel(machine.get_status());
-    let authorities = context.committee.indexes().map(NodeId::from);
+    let authorities = context.eras.get_committee().indexes().map(NodeId::from);
     let executor = Arc::new(executor);
     let driver = Driver {
         machine,
@@ -88,8 +88,9 @@ fn create_executor_and_machine(
 ) -> Result<(AuthorityExecutor, Authority), StorageError> {
     let config = AuthorityConfig {
         genesis: context.genesis.clone(),
+        eras: context.eras.clone(),
         identity: context.identity.clone(),
-        verifier: Arc::new(SimplexVerifier::new(context.committee.clone())),
+        verifier: Arc::new(SimplexVerifier::new(context.eras.get_committee().clone())),
         generate_seed: Box::new(|| UnwrapErr(SysRng).random()),
         certificate_timeout: CERTIFICATE_TIMEOUT,
     };

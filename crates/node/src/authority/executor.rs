@@ -11,7 +11,7 @@ use quorumsync_authority::{
 };
 use quorumsync_ledger::{AdmissionView, CheckpointBuilder};
 use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
-use quorumsync_types::{Committee, Now, PublicKey};
+use quorumsync_types::{EraTable, Now, PublicKey};
 
 use super::{
     id_cache::IdCache,
@@ -25,7 +25,7 @@ const PRECONDITION: &str = "checks and builds follow the first replay";
 
 /// Runs an authority machine's jobs. It blocks, needs no runtime, and may be shared between threads.
 pub struct AuthorityExecutor {
-    committee: Committee,
+    eras: Arc<EraTable>,
     store: StoreReader,
     load_genesis_keys: Box<dyn Fn() -> io::Result<Vec<PublicKey>> + Send + Sync>,
     pending_log: PendingLog,
@@ -48,17 +48,17 @@ impl AuthorityExecutor {
         let index = config.identity.node_id().as_authority().expect("identity is an authority's");
         let (signing_log, signing_state) = SigningLog::open(directory, index)?;
         let (pending_log, records) = PendingLog::open(directory)?;
-        let committee = config.genesis.to_committee();
+        let eras = config.eras.clone();
         let recovered = RecoveredState {
             finalization: find_buildable_finalization(&records, &store, signing_state.as_ref()),
             signing_state,
             absent_authorities: signing_log.absent_authorities.clone(),
             records,
             stored_through: store.get_stored_through(),
-            certificate: read_newest_certificate(&store, &committee),
+            certificate: read_newest_certificate(&store, &eras),
         };
         let executor = Self {
-            committee,
+            eras,
             store,
             load_genesis_keys: Box::new(load_genesis_keys),
             pending_log,
@@ -79,8 +79,8 @@ impl AuthorityExecutor {
     pub fn execute(&self, job: Job) -> Result<Completion, StorageError> {
         let get_admission = || self.admission.get().expect(PRECONDITION);
         match job {
-            Job::CheckSubmissions(check) => Ok(check.run(&self.committee, get_admission())),
-            Job::CheckCommitments(check) => Ok(check.run(&self.committee, get_admission())),
+            Job::CheckSubmissions(check) => Ok(check.run(&self.eras, get_admission())),
+            Job::CheckCommitments(check) => Ok(check.run(&self.eras, get_admission())),
             Job::Build(build) => self.build_checkpoint(build),
             Job::Replay => match self.replay_store() {
                 Err(error) if !error.is_fatal() => Ok(Completion::ReplayUnavailable),

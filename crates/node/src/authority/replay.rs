@@ -75,7 +75,7 @@ mod tests {
             ..Cut::default()
         };
         let disk = Arc::new(MemoryFileSystem::new(1));
-        let directory = DataDirectory::open(disk, ledger.committee.ledger_id()).unwrap();
+        let directory = DataDirectory::open(disk, ledger.eras.ledger_id()).unwrap();
         let balances = ledger.create_accounts().balances;
         let load_balances = move || Ok(balances.clone());
         let (mut writer, store) =

@@ -4,7 +4,7 @@ use quorumsync_authority::{FenceState, SigningState};
 use quorumsync_storage::{
     DataDirectory, MaintenanceStatus, StorageError, StoreReader, StoreWriter,
 };
-use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber, Committee};
+use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber, EraTable};
 
 use super::{
     logged_cuts::LoggedCuts,
@@ -55,12 +55,13 @@ pub fn unfence(
     directory: &DataDirectory,
     writer: &mut StoreWriter,
     store: &StoreReader,
-    committee: &Committee,
+    eras: &EraTable,
     index: AuthorityIndex,
     options: UnfenceOptions,
 ) -> Result<(), UnfenceError> {
-    let is_unknown =
-        |other: &&AuthorityIndex| **other == index || other.as_usize() >= committee.size();
+    let is_unknown = |other: &&AuthorityIndex| {
+        **other == index || other.as_usize() >= eras.get_committee().size()
+    };
     if let Some(&unknown) = options.absent_authorities.iter().find(is_unknown) {
         return Err(UnfenceError::UnknownAuthority(unknown));
     }

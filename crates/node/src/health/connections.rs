@@ -12,7 +12,7 @@ pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
         let PeerFailure { kind, detail } = transport.get_failure(peer)?;
         Some(Problem::new(to_problem_kind(kind), format!("{peer}: {detail} (address {address})")))
     };
-    let authorities = context.committee.indexes().map(NodeId::from);
+    let authorities = context.eras.get_committee().indexes().map(NodeId::from);
     let mut problems: Vec<_> =
         authorities.zip(&context.settings.authority_addresses).filter_map(find_problem).collect();
     if transport.lacks_descriptors() {

@@ -37,7 +37,7 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
         authority: authority.as_ref(),
     });
     StatusReply {
-        ledger_id: context.committee.ledger_id(),
+        ledger_id: context.eras.ledger_id(),
         node: context.identity.node_id(),
         zone: context.settings.zone.clone(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -63,8 +63,7 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
     responses((status = 200, body = EvidenceReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_evidence(caller: Caller) -> HttpResult<Json<EvidenceReply>> {
-    let (ledger_id, store) =
-        (caller.context.committee.ledger_id(), caller.context.evidence.clone());
+    let (ledger_id, store) = (caller.context.eras.ledger_id(), caller.context.evidence.clone());
     let to_record = move |StoredEvidence { path, evidence }| EvidenceRecord {
         offender: evidence.offender(),
         kind: evidence.kind().to_owned(),

@@ -170,7 +170,7 @@ impl Submission {
         let proofs =
             collect_proofs(reads, |proof, byte_count| caller.charge_buffer(proof, byte_count))
                 .await?;
-        Ok(SubmitReply { ledger_id: caller.context.committee.ledger_id(), results, proofs })
+        Ok(SubmitReply { ledger_id: caller.context.eras.ledger_id(), results, proofs })
     }
 }
 

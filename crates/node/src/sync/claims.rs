@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{
-    CheckpointProof, Committee, DataClaim, Evidence, SignedClaim, VerifiedEvidence,
+    CheckpointProof, DataClaim, EraTable, Evidence, SignedClaim, VerifiedEvidence,
 };
 
 use super::skip_recoverable;
@@ -12,13 +12,13 @@ use super::skip_recoverable;
 /// Returns one proof for each server that has signed a false one of `claims`.
 pub(super) fn check_claims(
     store: &StoreReader,
-    committee: &Committee,
+    eras: &EraTable,
     claims: Vec<SignedClaim>,
 ) -> Result<Vec<VerifiedEvidence>, StorageError> {
     let mut proofs = BTreeMap::new();
     for claim in claims {
         if !proofs.contains_key(&claim.server.node_id())
-            && let Some(proof) = skip_recoverable(build_proof(store, committee, claim))?.flatten()
+            && let Some(proof) = skip_recoverable(build_proof(store, eras, claim))?.flatten()
         {
             proofs.insert(proof.offender(), proof);
         }
@@ -28,20 +28,20 @@ pub(super) fn check_claims(
 
 fn build_proof(
     store: &StoreReader,
-    committee: &Committee,
+    eras: &EraTable,
     claim: SignedClaim,
 ) -> Result<Option<VerifiedEvidence>, StorageError> {
     let DataClaim::Chunk { position, digest } = claim.claim else { return Ok(None) };
     let Some(manifest) = store.read_manifest(position.checkpoint)? else { return Ok(None) };
     let descriptor = manifest.chunks.get(position.index as usize);
-    if descriptor.is_some_and(|chunk| chunk.digest == digest) || claim.verify(committee).is_err() {
+    if descriptor.is_some_and(|chunk| chunk.digest == digest) || claim.verify(eras).is_err() {
         return Ok(None);
     }
     Ok(store.read_window_prefix(position.checkpoint, 1)?.and_then(|window| {
-        let window = window.verify(committee).ok()?;
+        let window = window.verify(eras).ok()?;
         let proof =
             CheckpointProof::build(position.checkpoint, window.manifests(), window.certificate());
         let (checkpoint, descriptors) = (Box::new(proof), manifest.chunks.clone());
-        Evidence::WrongChunk { claim, checkpoint, descriptors }.verify(committee).ok()
+        Evidence::WrongChunk { claim, checkpoint, descriptors }.verify(eras).ok()
     }))
 }

@@ -3,7 +3,7 @@
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_sync::{Comparison, Completion};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, CheckpointProof, Committee, VerifiedWindow,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, EraTable, VerifiedWindow,
 };
 
 use super::skip_recoverable;
@@ -11,7 +11,7 @@ use super::skip_recoverable;
 /// A peer's signatures are verified only if its header contradicts the store.
 pub(super) fn run_comparison(
     store: &StoreReader,
-    committee: &Committee,
+    eras: &EraTable,
     comparison: Comparison,
 ) -> Result<Completion, StorageError> {
     let number = match &comparison {
@@ -21,7 +21,7 @@ pub(super) fn run_comparison(
         Comparison::Checkpoint(_, remote) => {
             let number = find_conflicting_header(store, remote.get_header())?;
             if number.is_some()
-                && let Err(error) = remote.verify(committee)
+                && let Err(error) = remote.verify(eras)
             {
                 return Ok(Completion::Compared(comparison, Err(error)));
             }

@@ -64,8 +64,7 @@ fn create_config(context: &NodeContext) -> SyncConfig {
     let settings = &context.settings;
     SyncConfig {
         update_padding: Default::default(),
-        committee: context.committee.clone(),
-        parameters: context.genesis.parameters.clone(),
+        eras: context.eras.clone(),
         genesis_account_count: context.genesis.account_count,
         identity: context.identity.clone(),
         contact: Contact {

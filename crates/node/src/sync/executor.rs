@@ -7,7 +7,7 @@ use quorumsync_storage::{Damage, EvidenceStore, StorageError, StoreReader, Store
 use quorumsync_sync::{
     Command, Completion, DamageList, ExpectedChunk, Job, SyncConfig, SyncMachine,
 };
-use quorumsync_types::{CheckpointNumber, Committee, Message, Now, VerifiedWindow, encoded_len};
+use quorumsync_types::{CheckpointNumber, EraTable, Message, Now, VerifiedWindow, encoded_len};
 
 use super::{
     claims::check_claims, conflicts::run_comparison, responder::Responder, skip_recoverable,
@@ -23,7 +23,7 @@ pub struct SyncExecutor {
     writer: Mutex<StoreWriter>,
     store: StoreReader,
     evidence: EvidenceStore,
-    committee: Arc<Committee>,
+    eras: Arc<EraTable>,
     responder: Responder,
 }
 
@@ -36,14 +36,14 @@ impl SyncExecutor {
         evidence: EvidenceStore,
         now: Now,
     ) -> (Self, SyncMachine) {
-        let committee = config.committee.clone();
+        let eras = config.eras.clone();
         let responder = Responder::new(store.clone(), evidence.clone(), config.identity.clone());
         let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
         machine.set_write_ahead_limit(writer.get_write_ahead_limit());
         machine.set_history_complete(writer.is_history_complete());
         machine.set_store_used(writer.has_held_checkpoints(), writer.get_held_timestamp_ms());
         machine.set_pruned_through(store.get_pruned_through());
-        if let Some(certificate) = read_newest_certificate(&store, &committee) {
+        if let Some(certificate) = read_newest_certificate(&store, &eras) {
             machine.record_stored_certificate(&certificate);
         }
         if let Some(record) = evidence.get_recovered_fork() {
@@ -52,7 +52,7 @@ impl SyncExecutor {
         for proof in evidence.list_evidence() {
             machine.handle_command(now, Command::ReportEvidence(proof.evidence));
         }
-        (Self { writer: Mutex::new(writer), store, evidence, committee, responder }, machine)
+        (Self { writer: Mutex::new(writer), store, evidence, eras, responder }, machine)
     }
 
     /// Fails only if the node must stop.
@@ -78,13 +78,13 @@ impl SyncExecutor {
                 skip_recoverable(self.locate_chunk(chunk_index))?.flatten(),
             ),
             Job::CheckClaims(claims) => {
-                Completion::ClaimsChecked(check_claims(&self.store, &self.committee, claims)?)
+                Completion::ClaimsChecked(check_claims(&self.store, &self.eras, claims)?)
             }
             Job::SaveEvidence(evidence) => {
                 let saved = skip_recoverable(self.evidence.save_evidence(&evidence))?;
                 Completion::EvidenceSaved(saved.map(|_| evidence.offender()).ok_or(evidence))
             }
-            Job::Compare(comparison) => run_comparison(&self.store, &self.committee, comparison)?,
+            Job::Compare(comparison) => run_comparison(&self.store, &self.eras, comparison)?,
             Job::SaveFork(record) => Completion::ForkSaved {
                 is_saved: skip_recoverable(self.evidence.save_fork(&record))?.is_some(),
             },
@@ -135,6 +135,6 @@ impl SyncExecutor {
     /// Returns `None` if the manifests from `first` are damaged.
     fn load_window(&self, first: CheckpointNumber) -> Result<Option<VerifiedWindow>, StorageError> {
         let window = skip_recoverable(self.store.read_window(first))?.flatten();
-        Ok(window.and_then(|window| window.verify(&self.committee).ok()))
+        Ok(window.and_then(|window| window.verify(&self.eras).ok()))
     }
 }

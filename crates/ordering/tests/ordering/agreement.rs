@@ -200,7 +200,8 @@ fn only_the_first_invalid_certificate_of_a_burst_is_verified() {
     cluster.finalize_views(2);
     let key = cluster.ledger.derive_identity(sender).key().clone();
     let round = Round { epoch: 0, view: 10_000 };
-    let message = create_invalid_certificate(&cluster.ledger.committee, &key, round).unwrap();
+    let message =
+        create_invalid_certificate(cluster.ledger.eras.get_committee(), &key, round).unwrap();
     // Progress now needs the votes of the blocked sender.
     cluster.nodes[2].consensus = None;
     for _ in 0..2 {

@@ -42,7 +42,7 @@ fn record_branch(branch_index: u64) -> Vec<ConsensusCommand> {
     cluster.invalid_leader = Some(AuthorityIndex(branch_index as u16));
     cluster.unfinalizable_views = 0..branch_index % 3 * 2;
     cluster.finalize_views(3);
-    let senders = cluster.ledger.committee.indexes().zip(cluster.nodes).skip(1);
+    let senders = cluster.ledger.eras.get_committee().indexes().zip(cluster.nodes).skip(1);
     senders
         .flat_map(|(sender, node)| {
             let messages = node.sent_messages.into_iter();
@@ -104,7 +104,7 @@ fn arbitrary_certificates_of_a_faulty_quorum_do_not_stop_the_engine() {
     for seed in 0..200 {
         let (mut cluster, mut rng) = (Cluster::start(3), ChaCha8Rng::seed_from_u64(seed));
         cluster.nodes[1..].iter_mut().for_each(|node| node.consensus = None);
-        let committee = cluster.ledger.committee.clone();
+        let eras = cluster.ledger.eras.clone();
         let identities = derive_peer_identities(&cluster);
         let keys = identities.each_ref().map(Identity::key);
         for step in 0..40 {
@@ -126,9 +126,17 @@ fn arbitrary_certificates_of_a_faulty_quorum_do_not_stop_the_engine() {
                     cluster.restart_node(0);
                 }
                 2..9 => (1..).zip(keys).take(rng.random_range(1..=3)).for_each(|(sender, key)| {
-                    deliver_message(&mut cluster, sender, sign_vote(&committee, key, body))
+                    deliver_message(
+                        &mut cluster,
+                        sender,
+                        sign_vote(eras.get_committee(), key, body),
+                    )
                 }),
-                _ => deliver_message(&mut cluster, 1, create_certificate(&committee, &keys, body)),
+                _ => deliver_message(
+                    &mut cluster,
+                    1,
+                    create_certificate(eras.get_committee(), &keys, body),
+                ),
             }
             // An engine ignores the certificates of a peer that it has reported.
             if !std::mem::take(&mut cluster.offenders).is_empty() {
@@ -150,7 +158,7 @@ fn authority_recovers_from_thousands_of_skipped_views() {
     let keys = identities.each_ref().map(Identity::key);
     for view in 1..=3000 {
         let body = VoteBody::Nullify(Round { epoch: 0, view });
-        let message = create_certificate(&cluster.ledger.committee, &keys, body).unwrap();
+        let message = create_certificate(cluster.ledger.eras.get_committee(), &keys, body).unwrap();
         for index in [1, 2] {
             let (sender, message) = (AuthorityIndex(3), message.clone());
             let command = ConsensusCommand::Deliver { sender, message };

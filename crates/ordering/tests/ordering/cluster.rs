@@ -66,7 +66,7 @@ impl Cluster {
         };
         let mut cluster = Self {
             nodes: (0..size.into()).map(create_node).collect(),
-            leaders: ledger.committee.indexes().collect(),
+            leaders: ledger.eras.get_committee().indexes().collect(),
             ledger,
             now: Duration::ZERO,
             delay: Duration::from_millis(20),
@@ -215,7 +215,7 @@ impl Cluster {
                         return;
                     }
                 }
-                for peer in self.ledger.committee.indexes() {
+                for peer in self.ledger.eras.get_committee().indexes() {
                     if recipient.map_or(peer != sender, |recipient| recipient == peer) {
                         let command =
                             ConsensusCommand::Deliver { sender, message: message.clone() };
@@ -235,15 +235,15 @@ impl Cluster {
 
 pub fn initialize_disk(ledger: &TestLedger, index: usize, seed: u64) -> MemoryFileSystem {
     let disk = MemoryFileSystem::new(seed);
-    let directory = DataDirectory::create(Arc::new(disk.clone()), ledger.committee.ledger_id());
+    let directory = DataDirectory::create(Arc::new(disk.clone()), ledger.eras.ledger_id());
     Consensus::initialize(&directory.unwrap(), AuthorityIndex(index as u16)).unwrap();
     disk
 }
 
 pub fn open_consensus(ledger: &TestLedger, index: usize, disk: &MemoryFileSystem) -> Consensus {
-    let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.committee.ledger_id());
+    let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.eras.ledger_id());
     let config = ConsensusConfig {
-        committee: ledger.committee.clone(),
+        committee: ledger.eras.get_committee().clone(),
         key: ledger.derive_identity(AuthorityIndex(index as u16)).key().clone(),
         seed: [index as u8; 32],
     };

@@ -17,16 +17,18 @@ fn flip_each_byte(bytes: &[u8]) -> impl Iterator<Item = bytes::Bytes> {
 #[test]
 fn vote_verifies_only_for_its_signer_round_content_and_ledger() {
     let (ledger, signer) = (TestLedger::new(1, 4, 1), AuthorityIndex(2));
-    let verifier = SimplexVerifier::new(ledger.committee.clone());
+    let verifier = SimplexVerifier::new(ledger.eras.get_committee().clone());
     // The same authority keys under another genesis.
-    let other_verifier = SimplexVerifier::new(TestLedger::new(1, 4, 2).committee);
+    let other_verifier =
+        SimplexVerifier::new(TestLedger::new(1, 4, 2).eras.get_committee().clone());
     let round = Round { epoch: 1, view: 9 };
     let proposal = VotedProposal { round, parent_view: 8, digest: CutDigest([3; 32]) };
     for body in
         [VoteBody::Notarize(proposal), VoteBody::Nullify(round), VoteBody::Finalize(proposal)]
     {
         let vote =
-            sign_vote(&ledger.committee, ledger.derive_identity(signer).key(), body).unwrap();
+            sign_vote(ledger.eras.get_committee(), ledger.derive_identity(signer).key(), body)
+                .unwrap();
         assert_eq!(decode_vote(&vote), Some(body));
         assert_eq!(verifier.verify_vote(signer, &vote), Some(round));
         assert_eq!(verifier.verify_vote(AuthorityIndex(1), &vote), None);
@@ -43,7 +45,7 @@ fn vote_verifies_only_for_its_signer_round_content_and_ledger() {
 fn finalization_verifies_only_unchanged() {
     let mut cluster = Cluster::start(2);
     cluster.finalize_views(2);
-    let verifier = SimplexVerifier::new(cluster.ledger.committee.clone());
+    let verifier = SimplexVerifier::new(cluster.ledger.eras.get_committee().clone());
     let valid = cluster.get_newest_finalization();
     assert!(verifier.verify_finalization(&valid));
     for proof in flip_each_byte(&valid.proof) {

@@ -21,7 +21,7 @@ impl FairnessChecker {
     pub fn new(genesis: &Genesis, parameters: &Parameters) -> Self {
         Self {
             rates: [parameters.stream_rate, parameters.stream_byte_rate],
-            burst_seconds: genesis.to_committee().max_faulty() as u64 + 1,
+            burst_seconds: genesis.to_era_table().get_committee().max_faulty() as u64 + 1,
             levels: BTreeMap::new(),
             timestamp_ms: genesis.timestamp_ms,
         }

@@ -64,7 +64,7 @@ impl History {
     }
 
     pub fn get_ledger_id(&self) -> LedgerId {
-        self.ledger.committee.ledger_id()
+        self.ledger.eras.ledger_id()
     }
 
     pub fn get_checkpoint(&self, number: CheckpointNumber) -> Option<&Checkpoint> {
@@ -102,8 +102,10 @@ impl History {
         window: &VerifiedWindow,
         chunks: &[VerifiedChunk],
     ) -> Result<(), Violation> {
-        let votes =
-            window.certificate().votes().filter(|vote| vote.verify(&self.ledger.committee).is_ok());
+        let votes = window
+            .certificate()
+            .votes()
+            .filter(|vote| self.ledger.eras.verify_signature(vote).is_ok());
         let signer_count = votes.map(|vote| vote.signer).collect::<BTreeSet<_>>().len();
         let last = window.last_number();
         ensure!(

@@ -61,7 +61,7 @@ impl ValidityChecker {
     fn check_admission(&mut self, update: &UpdateView, timestamp_ms: u64) -> Result<(), Violation> {
         let id = update.id;
         let is_authentic = self.keys.get(id.payer.0 as usize) == Some(update.signer)
-            && update.to_signature_check(self.ledger.committee.ledger_id()).verify().is_ok();
+            && update.to_signature_check(self.ledger.eras.ledger_id()).verify().is_ok();
         ensure!(Validity, is_authentic, "update {id} is not signed by its payer");
         let valid_expiries = timestamp_ms + 1..=timestamp_ms + self.max_ttl_ms;
         ensure!(

@@ -48,15 +48,16 @@ impl AuthorityTask {
         identity: Arc<Identity>,
         store: StoreReader,
     ) -> Result<Self, NodeError> {
-        let (committee, rng) = (&ledger.committee, &mut environment.scheduler.rng);
+        let (eras, rng) = (&ledger.eras, &mut environment.scheduler.rng);
         let mut seed_rng = ChaCha8Rng::from_seed(rng.random());
         // The times of a plan count from the first vote, before which no certificate exists.
         let skips_wait =
             environment.id.start_count == 1 || !environment.plan.waits_for_certificates;
         let config = AuthorityConfig {
             genesis: ledger.genesis.clone(),
+            eras: eras.clone(),
             identity: identity.clone(),
-            verifier: Arc::new(SimplexVerifier::new(committee.clone())),
+            verifier: Arc::new(SimplexVerifier::new(eras.get_committee().clone())),
             generate_seed: Box::new(move || seed_rng.random()),
             certificate_timeout: if skips_wait { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
         };
@@ -70,11 +71,11 @@ impl AuthorityTask {
             environment.now,
         )?;
         let config = ConsensusConfig {
-            committee: committee.clone(),
+            committee: eras.get_committee().clone(),
             key: identity.key().clone(),
             seed: rng.random(),
         };
-        let authorities = committee.indexes().map(NodeId::from);
+        let authorities = eras.get_committee().indexes().map(NodeId::from);
         Ok(Self {
             machine,
             consensus: Consensus::open(directory, config)?,

@@ -109,7 +109,7 @@ impl Process {
             let sync = SyncTask::with_size_only_store(environment, ledger, store, identity);
             return Ok(Self { sync, authority: None });
         }
-        let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.committee.ledger_id())?;
+        let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.eras.ledger_id())?;
         let sync = SyncTask::open_real_store(environment, ledger, &directory, identity.clone())?;
         let runs_consensus =
             identity.node_id().is_authority() && workload.get_scripted_height(now).is_none();

@@ -57,7 +57,7 @@ impl SyncTask {
         let balances = ledger.create_accounts().balances;
         let (writer, reader) =
             open_store(directory, &ledger.genesis, move || Ok(balances.clone()), options)?;
-        let evidence = EvidenceStore::open(directory, &ledger.committee)?;
+        let evidence = EvidenceStore::open(directory, &ledger.eras)?;
         let (executor, machine) = SyncExecutor::create_with_machine(
             create_config(environment, ledger, identity),
             writer,
@@ -315,8 +315,7 @@ fn create_config(
 ) -> SyncConfig {
     let host = environment.get_host_plan();
     SyncConfig {
-        committee: ledger.committee.clone(),
-        parameters: ledger.genesis.parameters.clone(),
+        eras: ledger.eras.clone(),
         genesis_account_count: ledger.genesis.account_count,
         identity,
         contact: Contact { address: host.node.to_string(), zone: format!("zone-{}", host.zone) },

@@ -355,7 +355,7 @@ impl Cluster {
     }
 
     fn command_authorities(&mut self, create_command: impl Fn() -> Command) {
-        for host in 0..self.chain.ledger.committee.size() {
+        for host in 0..self.chain.ledger.eras.get_committee().size() {
             self.simulation.schedule_command(self.now, host, create_command());
         }
     }

@@ -144,7 +144,7 @@ fn repair_takes_no_manifest_from_another_branch() {
 
     let offer_repair = |source: &Cluster| {
         let window = source.get_process(authority(0)).store.read_window_prefix(damaged, 1);
-        let window = window.unwrap().unwrap().verify(&source.chain.ledger.committee).unwrap();
+        let window = window.unwrap().unwrap().verify(&source.chain.ledger.eras).unwrap();
         let writes = StoreWrites { windows: vec![window], ..StoreWrites::default() };
         let batch = StoreBatch { writes, force_commit: true, run_maintenance: false };
         let Ok(Completion::Stored(report)) = executor.execute(Job::Store(batch)) else { panic!() };
@@ -165,14 +165,14 @@ fn snapshot_that_contradicts_held_manifests_is_not_installed() {
         (report.conflicting_checkpoint.is_some(), report.stored.number > CheckpointNumber::GENESIS)
     };
     let window = own.get_process(authority(0)).store.read_window(CheckpointNumber(1));
-    let window = window.unwrap().unwrap().verify(&ledger.committee).unwrap();
+    let window = window.unwrap().unwrap().verify(&ledger.eras).unwrap();
     write_batch(StoreWrites { windows: vec![window], ..StoreWrites::default() });
 
     let install_snapshot = |source: &Cluster| {
         let store = source.get_process(authority(0)).store;
         let offer = store.read_snapshot_offer().unwrap().unwrap();
         let mut assembler =
-            SnapshotAssembler::new(offer, &ledger.committee, ledger.genesis.account_count).unwrap();
+            SnapshotAssembler::new(offer, &ledger.eras, ledger.genesis.account_count).unwrap();
         for part in assembler.list_parts() {
             let bytes = store.read_snapshot_part(assembler.header().number, part).unwrap().unwrap();
             assembler.add_part(part, bytes.into()).unwrap();

@@ -46,28 +46,26 @@ fn large_proof_does_not_keep_an_offender_from_being_known() {
 #[test]
 fn proofs_of_one_kind_do_not_displace_another_kind() {
     let cluster = Cluster::start(1, 4, 1);
-    let (store, committee) =
-        (cluster.get_process(mirror(0)).evidence, &cluster.chain.ledger.committee);
+    let (store, eras) = (cluster.get_process(mirror(0)).evidence, &cluster.chain.ledger.eras);
     // An earlier release could save these.
     for index in 0..4 {
         let proof = create_own_proof(&cluster, 1, MAX_EVIDENCE_BYTES / 32 + index);
-        let file = proof.encode_file(committee.ledger_id());
-        assert!(store.save_evidence(&Evidence::verify_file(&file, committee).unwrap()).unwrap());
+        let file = proof.encode_file(eras.ledger_id());
+        assert!(store.save_evidence(&Evidence::verify_file(&file, eras).unwrap()).unwrap());
     }
     let Message::Sync(SyncMessage::Evidence(proof)) = create_proof(&cluster, OFFENDER) else {
         panic!("create_proof returned no evidence");
     };
-    assert!(store.save_evidence(&proof.clone().verify(committee).unwrap()).unwrap());
+    assert!(store.save_evidence(&proof.clone().verify(eras).unwrap()).unwrap());
     assert_eq!(store.find_proof_for_peer(OFFENDER), Some(*proof));
 }
 
 #[test]
 fn oversized_proof_of_an_earlier_release_is_served_in_compact_form() {
     let cluster = Cluster::start(1, 4, 1);
-    let (store, committee) =
-        (cluster.get_process(mirror(0)).evidence, &cluster.chain.ledger.committee);
-    let file = create_own_proof(&cluster, 6_000_000, 1).encode_file(committee.ledger_id());
-    store.save_evidence(&Evidence::verify_file(&file, committee).unwrap()).unwrap();
+    let (store, eras) = (cluster.get_process(mirror(0)).evidence, &cluster.chain.ledger.eras);
+    let file = create_own_proof(&cluster, 6_000_000, 1).encode_file(eras.ledger_id());
+    store.save_evidence(&Evidence::verify_file(&file, eras).unwrap()).unwrap();
     let served = store.find_proof_for_peer(OFFENDER).unwrap();
-    assert!(encoded_len(&served) < 2_000 && served.verify(committee).is_ok());
+    assert!(encoded_len(&served) < 2_000 && served.verify(eras).is_ok());
 }

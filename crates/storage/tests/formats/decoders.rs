@@ -62,7 +62,7 @@ pub fn check_frame(input: &[u8]) -> Option<()> {
     assert_eq!(Message::find_payload_offset(input), payload_offset);
     assert_eq!(encode(&message), input);
     if let Message::Sync(SyncMessage::Window(window)) = message {
-        let window = window.verify(&SAMPLE.ledger.committee).ok()?;
+        let window = window.verify(&SAMPLE.ledger.eras).ok()?;
         assert!(SAMPLE.window.manifests().ends_with(window.manifests()));
     }
     Some(())
@@ -102,13 +102,13 @@ pub fn check_chunk(input: &[u8]) -> Option<()> {
 fn create_evidence() -> Vec<Vec<u8>> {
     SAMPLE
         .create_evidence()
-        .map(|evidence| evidence.encode_file(SAMPLE.ledger.committee.ledger_id()))
+        .map(|evidence| evidence.encode_file(SAMPLE.ledger.eras.ledger_id()))
         .into()
 }
 
 /// No proof verifies against an honest node, although the seeds hold honest signatures.
 pub fn check_evidence(input: &[u8]) -> Option<()> {
-    let evidence = Evidence::verify_file(input, &SAMPLE.ledger.committee).ok()?;
+    let evidence = Evidence::verify_file(input, &SAMPLE.ledger.eras).ok()?;
     assert!([MirrorId(7).into(), AuthorityIndex(3).into()].contains(&evidence.offender()));
     Some(())
 }
@@ -119,14 +119,14 @@ fn create_proofs() -> Vec<Vec<u8>> {
 
 /// A proof that verifies states only what is in the ledger.
 pub fn check_proof(input: &[u8]) -> Option<()> {
-    let (committee, store) = (&SAMPLE.ledger.committee, &SAMPLE.store);
+    let (eras, store) = (&SAMPLE.ledger.eras, &SAMPLE.store);
     if let Ok(proof) = decode::<BalanceProof>(input) {
-        let (header, balances) = proof.verify(committee, &ACCOUNTS).ok()?;
+        let (header, balances) = proof.verify(eras, &ACCOUNTS).ok()?;
         let expected = store.read_balances_as_of(header.number, &ACCOUNTS).unwrap();
         assert_eq!((header, balances), (expected.header, expected.balances));
         return Some(());
     }
-    let (header, updates) = decode::<InclusionProof>(input).ok()?.verify(committee).ok()?;
+    let (header, updates) = decode::<InclusionProof>(input).ok()?.verify(eras).ok()?;
     for ProvenUpdate { update, outcome } in updates {
         let saved = store.find_updates(&[update.id()]).unwrap().updates.remove(0).unwrap();
         assert_eq!(

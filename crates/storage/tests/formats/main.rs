@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 #[test]
 fn encodings_match_the_published_test_vectors() {
     let (ledger, update) = (&SAMPLE.ledger, &SAMPLE.updates[0]);
-    let (ledger_id, header) = (ledger.committee.ledger_id(), SAMPLE.window.certificate().header);
+    let (ledger_id, header) = (ledger.eras.ledger_id(), SAMPLE.window.certificate().header);
     let evidence = SAMPLE
         .create_evidence()
         .map(|proof| (proof.kind(), hex::encode(proof.encode_file(ledger_id))));
@@ -90,5 +90,5 @@ fn mutate_input(input: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
 fn an_inclusion_proof_cannot_list_an_update_twice() {
     let mut proof = SAMPLE.prove_inclusion();
     proof.chunks.extend_from_within(..);
-    assert!(proof.verify(&SAMPLE.ledger.committee).is_err());
+    assert!(proof.verify(&SAMPLE.ledger.eras).is_err());
 }

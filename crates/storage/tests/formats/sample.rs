@@ -27,7 +27,7 @@ pub fn open_sample_store(
     ledger: &TestLedger,
     disk: &MemoryFileSystem,
 ) -> Result<(DataDirectory, StoreWriter, StoreReader), StorageError> {
-    let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.committee.ledger_id())?;
+    let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.eras.ledger_id())?;
     let balances = vec![INITIAL_BALANCE; ledger.genesis.account_count as usize];
     let options = StoreOptions { run_byte_count: 64 << 10, ..StoreOptions::default() };
     let (writer, reader) =

@@ -213,7 +213,7 @@ fn the_index_is_rebuilt_although_the_genesis_balances_are_unreadable() {
     let (history, disk) = (History::generate(5, SHAPE), MemoryFileSystem::new(5));
     open_node(&disk, &history).sync_all().unwrap();
     disk.corrupt_file(&list_runs(&disk)[1], Corruption::Delete).unwrap();
-    let directory = open_directory(&disk, history.ledger.committee.ledger_id()).unwrap();
+    let directory = open_directory(&disk, history.ledger.eras.ledger_id()).unwrap();
     let load_balances = || Err(std::io::ErrorKind::NotFound.into());
     let (writer, reader) =
         open_store(&directory, &history.ledger.genesis, load_balances, Default::default()).unwrap();

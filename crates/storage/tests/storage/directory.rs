@@ -61,10 +61,7 @@ fn another_ledgers_directory_is_refused_with_both_ids_and_left_usable() {
         }
         let message = Node::open(&disk, &other).err().unwrap().to_string();
         for history in [&own, &other] {
-            assert!(
-                message.contains(&history.ledger.committee.ledger_id().to_string()),
-                "{message}"
-            );
+            assert!(message.contains(&history.ledger.eras.ledger_id().to_string()), "{message}");
         }
         assert_eq!(
             Node::open(&disk, &own).unwrap().reader.get_stored_through(),

@@ -7,11 +7,8 @@ use quorumsync_types::{
 use crate::{ALL_CORRUPTIONS, open_directory};
 
 fn open_after_restart(disk: &MemoryFileSystem, ledger: &TestLedger) -> EvidenceStore {
-    EvidenceStore::open(
-        &open_directory(disk, ledger.committee.ledger_id()).unwrap(),
-        &ledger.committee,
-    )
-    .unwrap()
+    EvidenceStore::open(&open_directory(disk, ledger.eras.ledger_id()).unwrap(), &ledger.eras)
+        .unwrap()
 }
 
 fn create_evidence(ledger: &TestLedger, offender: u16, number: u64) -> VerifiedEvidence {
@@ -20,7 +17,7 @@ fn create_evidence(ledger: &TestLedger, offender: u16, number: u64) -> VerifiedE
         digest: CheckpointDigest([byte; 32]),
     });
     let signed_votes = votes.map(|vote| ledger.sign_as_authority(AuthorityIndex(offender), vote));
-    Evidence::ConflictingHeaders(signed_votes).verify(&ledger.committee).unwrap()
+    Evidence::ConflictingHeaders(signed_votes).verify(&ledger.eras).unwrap()
 }
 
 #[test]
@@ -94,8 +91,8 @@ fn unreadable_proofs_and_incidents_can_be_saved_again() {
 #[test]
 fn the_scrub_writes_damaged_proofs_again_once_there_is_space() {
     let (disk, ledger) = (MemoryFileSystem::new(0), TestLedger::new(1, 4, 1));
-    let directory = open_directory(&disk, ledger.committee.ledger_id()).unwrap();
-    let store = EvidenceStore::open(&directory, &ledger.committee).unwrap();
+    let directory = open_directory(&disk, ledger.eras.ledger_id()).unwrap();
+    let store = EvidenceStore::open(&directory, &ledger.eras).unwrap();
     for number in 0..12 {
         store.save_evidence(&create_evidence(&ledger, number as u16 % 4, number)).unwrap();
     }

@@ -13,7 +13,7 @@ use crate::open_directory;
 fn no_proof_or_snapshot_rests_on_a_legacy_root() {
     let ledger = TestLedger::new(1, 4, 2_048);
     let disk = MemoryFileSystem::new(1);
-    let directory = open_directory(&disk, ledger.committee.ledger_id()).unwrap();
+    let directory = open_directory(&disk, ledger.eras.ledger_id()).unwrap();
     let balances = ledger.create_accounts().balances;
     let options = StoreOptions { run_byte_count: 64 << 10, ..StoreOptions::default() };
     let (mut writer, reader) =
@@ -45,7 +45,7 @@ fn no_proof_or_snapshot_rests_on_a_legacy_root() {
 
     open_accounts(5);
     let proof = reader.prove_balances(&accounts).unwrap().1;
-    let proven = proof.verify(&ledger.committee, &accounts).unwrap().1;
+    let proven = proof.verify(&ledger.eras, &accounts).unwrap().1;
     assert_eq!(proven, [Some(INITIAL_BALANCE), Some(0)]);
     assert!(reader.read_snapshot_offer().unwrap().is_some());
 }
@@ -55,7 +55,7 @@ fn pruning_store_syncs_legacy_roots_beyond_the_size_of_its_volume() {
     let (ledger, disk) = (TestLedger::new(1, 4, 2_048), MemoryFileSystem::new(1));
     disk.set_capacity(2 << 20);
     let open_pruning_store = |disk: &MemoryFileSystem| {
-        let directory = open_directory(disk, ledger.committee.ledger_id()).unwrap();
+        let directory = open_directory(disk, ledger.eras.ledger_id()).unwrap();
         let balances = ledger.create_accounts().balances;
         let options =
             StoreOptions { run_byte_count: 64 << 10, retention_ms: Some(16), ..Default::default() };
@@ -103,6 +103,6 @@ fn pruning_store_syncs_legacy_roots_beyond_the_size_of_its_volume() {
     store_checkpoint(&mut writer, 5);
     assert!(writer.is_history_complete());
     let proof = reader.prove_balances(&[AccountId(0)]).unwrap().1;
-    let proven = proof.verify(&ledger.committee, &[AccountId(0)]).unwrap().1;
+    let proven = proof.verify(&ledger.eras, &[AccountId(0)]).unwrap().1;
     assert_eq!(proven, [Some(INITIAL_BALANCE)]);
 }

@@ -20,7 +20,7 @@ pub struct Node<'a> {
 
 impl<'a> Node<'a> {
     pub fn open(disk: &MemoryFileSystem, history: &'a History) -> Result<Self> {
-        Self::open_in(&open_directory(disk, history.ledger.committee.ledger_id())?, history)
+        Self::open_in(&open_directory(disk, history.ledger.eras.ledger_id())?, history)
     }
 
     /// Sizes runs so that the whole history has three of them, and a rest in memory. Pruning
@@ -36,7 +36,7 @@ impl<'a> Node<'a> {
         run_percent: u64,
     ) -> Result<Self> {
         Self::open_store(
-            &open_directory(disk, history.ledger.committee.ledger_id())?,
+            &open_directory(disk, history.ledger.eras.ledger_id())?,
             history,
             run_percent,
         )

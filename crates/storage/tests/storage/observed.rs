@@ -21,7 +21,7 @@ pub fn open_observed_directory(
     observe_open: impl Fn(&str, OpenMode) + Send + Sync + 'static,
 ) -> DataDirectory {
     let disk = ObservedFileSystem { inner: disk.clone(), observe_open };
-    DataDirectory::open(Arc::new(disk), history.ledger.committee.ledger_id()).unwrap()
+    DataDirectory::open(Arc::new(disk), history.ledger.eras.ledger_id()).unwrap()
 }
 
 impl<F> fmt::Display for ObservedFileSystem<F> {

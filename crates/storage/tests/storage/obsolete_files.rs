@@ -24,7 +24,7 @@ fn create_unpruned_disk() -> (History, MemoryFileSystem) {
 }
 
 fn open_node<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
-    let directory = open_directory(disk, history.ledger.committee.ledger_id()).unwrap();
+    let directory = open_directory(disk, history.ledger.eras.ledger_id()).unwrap();
     Node::open_with_run_bytes(&directory, history, RUN_BYTE_COUNT).unwrap()
 }
 

@@ -35,7 +35,7 @@ const SHAPE: Shape = Shape {
 const RUN_BYTES: u64 = 1 << 15;
 
 fn open_node<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
-    let directory = open_directory(disk, history.ledger.committee.ledger_id()).unwrap();
+    let directory = open_directory(disk, history.ledger.eras.ledger_id()).unwrap();
     Node::open_with_run_bytes(&directory, history, RUN_BYTES).unwrap()
 }
 
@@ -130,7 +130,7 @@ fn old_balances_come_from_every_part_of_a_large_snapshot() {
     let shape =
         Shape { account_count: 33_000, checkpoint_count: 8_400, window_length: 200, ..SHAPE };
     let (history, disk) = (History::generate(1, shape), MemoryFileSystem::new(1));
-    let directory = open_directory(&disk, history.ledger.committee.ledger_id()).unwrap();
+    let directory = open_directory(&disk, history.ledger.eras.ledger_id()).unwrap();
     let mut node = Node::open_with_run_bytes(&directory, &history, 50 * RUN_BYTES).unwrap();
     node.sync_all().unwrap();
     let last_run = disk.list_files().into_iter().rfind(|path| path.ends_with(".run")).unwrap();

@@ -79,8 +79,8 @@ impl Oracle<'_> {
         }
         if self.through > self.base {
             let proof = self.reader.prove_balances(accounts);
-            let proven = proof
-                .map(|(_, proof)| proof.verify(&history.ledger.committee, accounts).unwrap().1);
+            let proven =
+                proof.map(|(_, proof)| proof.verify(&history.ledger.eras, accounts).unwrap().1);
             self.compare(proven, get_expected(self.through.0));
         }
     }
@@ -144,12 +144,10 @@ impl Oracle<'_> {
     }
 
     fn check_checkpoint(&mut self, number: CheckpointNumber) {
-        let (history, committee) = (self.history, &self.history.ledger.committee);
+        let (history, eras) = (self.history, &self.history.ledger.eras);
         let manifest = &history.get_checkpoint(number).manifest;
-        let window = self
-            .reader
-            .read_window(number)
-            .map(|window| window.unwrap().verify(committee).unwrap());
+        let window =
+            self.reader.read_window(number).map(|window| window.unwrap().verify(eras).unwrap());
         self.compare(window.map(|window| window.manifests()[0].clone()), manifest.clone());
         for (position, _) in manifest.positions() {
             let chunk = history.get_chunk(position);
@@ -163,10 +161,8 @@ impl Oracle<'_> {
                 (saved.index, ProvenUpdate { update: saved.update.clone(), outcome: saved.outcome })
             })
             .unzip();
-        let proven = self
-            .reader
-            .prove_inclusion(number, &indexes)
-            .map(|proof| proof.verify(committee).unwrap());
+        let proven =
+            self.reader.prove_inclusion(number, &indexes).map(|proof| proof.verify(eras).unwrap());
         self.compare(proven, (manifest.header, expected));
     }
 }

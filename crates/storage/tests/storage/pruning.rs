@@ -29,7 +29,7 @@ fn open_pruned<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
 pub fn download_snapshot(source: &Node<'_>) -> Snapshot {
     let ledger = &source.history.ledger;
     let verify_offer =
-        |offer| SnapshotAssembler::new(offer, &ledger.committee, ledger.genesis.account_count);
+        |offer| SnapshotAssembler::new(offer, &ledger.eras, ledger.genesis.account_count);
     let mut offer = source.reader.read_snapshot_offer().unwrap().unwrap();
     let mut assembler = verify_offer(offer.clone()).unwrap();
     offer.digests.balance_parts[0][0] ^= 1;

@@ -121,7 +121,7 @@ fn one_replay_rebuilds_all_runs_that_a_pass_of_the_scrub_finds_damaged() {
             Ok(history.balances[0].clone())
         }
     };
-    let directory = open_directory(&disk, history.ledger.committee.ledger_id()).unwrap();
+    let directory = open_directory(&disk, history.ledger.eras.ledger_id()).unwrap();
     let options = StoreOptions { run_byte_count: 8 << 20, ..StoreOptions::default() };
     let (writer, reader) =
         open_store(&directory, &history.ledger.genesis, load_balances, options).unwrap();

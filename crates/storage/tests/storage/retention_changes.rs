@@ -86,7 +86,7 @@ fn a_drop_in_load_prunes_only_through_snapshots() {
     let (ledger, disk) = (TestLedger::new(1, 1, 2_000), MemoryFileSystem::new(1));
     let options =
         StoreOptions { run_byte_count: 32 << 10, retention_ms: Some(8_000), ..Default::default() };
-    let directory = crate::open_directory(&disk, ledger.committee.ledger_id()).unwrap();
+    let directory = crate::open_directory(&disk, ledger.eras.ledger_id()).unwrap();
     let balances = ledger.create_accounts().balances;
     let (mut writer, reader) =
         open_store(&directory, &ledger.genesis, move || Ok(balances.clone()), options).unwrap();
@@ -108,7 +108,7 @@ fn a_drop_in_load_prunes_only_through_snapshots() {
 fn an_audit_that_races_with_pruning_reports_no_damage() {
     let (history, root) = (generate_pruned_history(3, Shape::SMALL), tempfile::tempdir().unwrap());
     let disk = Arc::new(DiskFileSystem::new(&root).unwrap());
-    let directory = DataDirectory::open(disk, history.ledger.committee.ledger_id()).unwrap();
+    let directory = DataDirectory::open(disk, history.ledger.eras.ledger_id()).unwrap();
     let mut node = Node::open_in(&directory, &history).unwrap();
     let read_only = Arc::new(ReadOnlyFileSystem::open(root.path()).unwrap());
     let store = OfflineStore::open(read_only, &history.ledger.genesis, || Ok(Vec::new())).unwrap();

@@ -40,8 +40,7 @@ fn a_reversed_backlog_on_a_real_disk_survives_a_restart() {
     );
     let root = tempfile::tempdir().unwrap();
     let file_system = Arc::new(DiskFileSystem::new(root.path()).unwrap());
-    let directory =
-        DataDirectory::create(file_system, history.ledger.committee.ledger_id()).unwrap();
+    let directory = DataDirectory::create(file_system, history.ledger.eras.ledger_id()).unwrap();
     let mut node = Node::open_in(&directory, &history).unwrap();
     node.append_all_windows();
     for position in history.list_positions().into_iter().rev() {
@@ -133,7 +132,7 @@ fn a_certified_root_that_contradicts_execution_is_fatal_and_never_published() {
             manifests: vec![manifest.clone()],
             certificate: history.ledger.certify(header),
         };
-        let window = window.verify(&history.ledger.committee).unwrap();
+        let window = window.verify(&history.ledger.eras).unwrap();
         let mut node = Node::open(&MemoryFileSystem::new(4), &history).unwrap();
         let error =
             node.writer.append_window(&window).and_then(|()| node.commit_all()).unwrap_err();

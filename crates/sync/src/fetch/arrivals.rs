@@ -92,10 +92,11 @@ impl Arrivals {
             .map(|(&(peer, _), _)| peer)
             .collect();
         let mean_rate = self.received_bytes.get_rate(now);
-        self.capacity = match slow_authorities.len() > state.config.committee.max_faulty() {
-            true => Some(mean_rate),
-            false => self.capacity.map(|capacity| capacity.max(mean_rate)),
-        };
+        self.capacity =
+            match slow_authorities.len() > state.config.eras.get_committee().max_faulty() {
+                true => Some(mean_rate),
+                false => self.capacity.map(|capacity| capacity.max(mean_rate)),
+            };
         // The mean needs seconds to rise after an idle period.
         let rate = mean_rate.max(incomplete.map(|(_, arrival)| arrival.bytes_per_second).sum());
         let active_count = active.count();

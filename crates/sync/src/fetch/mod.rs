@@ -260,7 +260,7 @@ impl Fetcher {
             Item::Window(_) | Item::SnapshotPart(..) => return None,
         };
         events.emit(Event::Received { id: peer, path, byte_count });
-        match expected.verify_reply(reply, &state.config.committee) {
+        match expected.verify_reply(reply, &state.config.eras) {
             Ok(chunk) => {
                 events.counters.audits_passed += u64::from(matches!(path, DeliveryPath::Audit));
                 self.complete_chunk(state, events, peer, position).then_some((chunk, expected))

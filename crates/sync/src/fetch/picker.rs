@@ -307,7 +307,7 @@ impl Picker {
             + if class == Class::Seed { round.boost_bytes } else { 0 };
         let deficit_bytes = || {
             state.progress.measure_deficit()
-                * (state.config.committee.size() as u64 * REQUEST_UNIT_BYTES) as f64
+                * (state.config.eras.get_committee().size() as u64 * REQUEST_UNIT_BYTES) as f64
         };
         requests.has_link_capacity() && used_bytes < share_bytes
             || class == Class::Authority && (used_bytes as f64) < deficit_bytes()

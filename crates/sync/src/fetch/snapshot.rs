@@ -213,7 +213,7 @@ impl SnapshotDownload {
         {
             match SnapshotAssembler::new(
                 offer,
-                &state.config.committee,
+                &state.config.eras,
                 state.config.genesis_account_count,
             ) {
                 Ok(assembler) => {
@@ -311,7 +311,7 @@ impl SnapshotDownload {
     /// Takes a snapshot as soon as an honest authority is among its sources, since others could offer a
     /// newer one and then deliver it slowly. Failing that, prefers the source that has failed least.
     fn choose_snapshot(&mut self, state: &State, has_stalled: bool) {
-        let (committee, now) = (&state.config.committee, state.now());
+        let (eras, now) = (&state.config.eras, state.now());
         let ranks = self.candidates.iter().map(|(&number, Candidate { sources, .. })| {
             let peers = sources.iter().filter_map(|&id| state.peers.get(id));
             let failure_count = peers.map(|peer| peer.count_failures(now)).min();
@@ -319,7 +319,7 @@ impl SnapshotDownload {
         });
         let best = ranks.max();
         let answers = self.has_answered.iter().filter(|&(peer, &done)| peer.is_authority() && done);
-        let has_quorum = answers.count() >= committee.quorum()
+        let has_quorum = answers.count() >= eras.get_committee().quorum()
             && self.active_at + TUNING.short_period / 2 <= now;
         // Faulty peers alone must not keep a young ledger's mirror retrying their snapshots.
         let sources = self.candidates.values().flat_map(|candidate| &candidate.sources);
@@ -359,7 +359,8 @@ impl SnapshotDownload {
 }
 
 fn includes_honest<'a>(state: &State, sources: impl Iterator<Item = &'a NodeId>) -> bool {
-    sources.filter(|peer| peer.is_authority()).count() > state.config.committee.max_faulty()
+    sources.filter(|peer| peer.is_authority()).count()
+        > state.config.eras.get_committee().max_faulty()
 }
 
 impl Candidate {

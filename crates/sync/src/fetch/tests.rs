@@ -22,8 +22,7 @@ pub(super) fn create_state(parts: &[SnapshotPart]) -> State {
     let (ledger, now) = (TestLedger::new(1, 4, 2), Duration::ZERO);
     let config = SyncConfig {
         update_padding: Default::default(),
-        committee: ledger.committee.clone(),
-        parameters: ledger.genesis.parameters.clone(),
+        eras: ledger.eras.clone(),
         genesis_account_count: ledger.genesis.account_count,
         identity: Arc::new(ledger.derive_identity(MirrorId(0))),
         contact: Contact { address: String::new(), zone: String::new() },
@@ -33,7 +32,9 @@ pub(super) fn create_state(parts: &[SnapshotPart]) -> State {
     };
     let mut peers = PeerTable::default();
     let mirrors = (1..6).map(|id| NodeId::from(MirrorId(id)));
-    for (id, index) in mirrors.chain(ledger.committee.indexes().map(NodeId::from)).zip(0..) {
+    for (id, index) in
+        mirrors.chain(ledger.eras.get_committee().indexes().map(NodeId::from)).zip(0..)
+    {
         peers.add_peer(id, false, index, now);
         let new_chunks = parts.iter().map(|&part| locate_snapshot_part(NUMBER, part)).collect();
         let peer = peers.get_mut(id).unwrap();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumsync_iblt::{CellCount, Difference};
 use quorumsync_types::{
-    Committee, DataRequest, InvalidData, MAX_CHUNK_BYTES, Manifest, NodeId, SyncMessage,
+    DataRequest, EraTable, InvalidData, MAX_CHUNK_BYTES, Manifest, NodeId, SyncMessage,
     UpdateDigest, UpdatesReply, VerifiedChunk,
 };
 
@@ -198,12 +198,8 @@ impl Attempt {
     }
 
     /// Adds the reply to one of the pulls, which the server may answer in any order.
-    pub fn add_updates(
-        &mut self,
-        reply: UpdatesReply,
-        committee: &Committee,
-    ) -> Result<(), WrongData> {
-        let (index, updates) = verify_updates_reply(reply, &self.pulls, committee)?;
+    pub fn add_updates(&mut self, reply: UpdatesReply, eras: &EraTable) -> Result<(), WrongData> {
+        let (index, updates) = verify_updates_reply(reply, &self.pulls, eras)?;
         self.recovered.extend(self.pulls.swap_remove(index).into_iter().zip(updates));
         Ok(())
     }

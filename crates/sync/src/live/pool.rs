@@ -19,7 +19,8 @@ struct PooledBatch {
 
 /// Returns the bytes that the pool holds: two of the largest cuts, within limits.
 pub(super) fn compute_pool_capacity(config: &SyncConfig) -> usize {
-    let cut_bytes = config.parameters.stream_byte_rate * config.committee.size() as u64;
+    let cut_bytes = config.eras.get_current().parameters.stream_byte_rate
+        * config.eras.get_committee().size() as u64;
     (2 * cut_bytes).clamp(*TUNING.pool_bytes.start(), *TUNING.pool_bytes.end()) as usize
 }
 

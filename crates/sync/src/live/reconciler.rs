@@ -235,7 +235,7 @@ impl Reconciler {
         let Some(mut attempt) = self.take_attempt(peer, checkpoint) else { return false };
         let byte_count = reply.bodies.iter().map(|body| body.len()).sum();
         events.emit(Event::Received { id: peer, path: DeliveryPath::Digest, byte_count });
-        match attempt.add_updates(reply, &state.config.committee) {
+        match attempt.add_updates(reply, &state.config.eras) {
             Ok(()) => self.continue_attempt(state, events, peer, attempt),
             Err(fault) => {
                 let subject = format_args!("updates of checkpoint {checkpoint}");

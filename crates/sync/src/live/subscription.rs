@@ -214,7 +214,7 @@ impl Subscription {
             encoded_len(frame) + state.config.update_padding.sum_over_frame(&frame.body);
         // The signature check of a small frame costs as much as this many bytes.
         parent.surplus_bytes += byte_count.max(TUNING.min_cost_bytes as usize / 8);
-        let update_digests = verify_frame(frame, &state.config.committee)
+        let update_digests = verify_frame(frame, &state.config.eras)
             .map_err(|fault| events.reject_data(parent.id, fault, "feed frame"));
         if update_digests.is_err() || parent.surplus_bytes > compute_pool_capacity(&state.config) {
             self.replace_parent(state, events);
@@ -241,7 +241,7 @@ impl Subscription {
         if self.previous_parent == Some(peer)
             && self.parent() != Some(peer)
             && !state.peers.is_banned(frame.signer.into())
-            && let Err(fault) = verify_frame(frame, &state.config.committee)
+            && let Err(fault) = verify_frame(frame, &state.config.eras)
         {
             events.reject_data(peer, fault, "feed frame");
         }

@@ -240,7 +240,11 @@ impl SyncMachine {
         let now = self.state.now();
         let Some(peer) = self.state.peers.get_mut(id) else { return };
         peer.is_in_zone = reply.zone == self.state.config.contact.zone;
-        self.state.peers.record_poll_reply(id, self.state.config.committee.max_faulty(), now);
+        self.state.peers.record_poll_reply(
+            id,
+            self.state.config.eras.get_committee().max_faulty(),
+            now,
+        );
         self.handle_holdings(id, reply.holdings);
         let (state, events) = (&self.state, &mut self.events);
         Poller::handle_reply(state, events, id);
@@ -321,7 +325,7 @@ impl SyncMachine {
         }
         let (state, events) = (&self.state, &mut self.events);
         // A reply that is no longer needed is verified too, since it affects the next requests.
-        let window = match window.verify(&state.config.committee) {
+        let window = match window.verify(&state.config.eras) {
             Ok(window) => window,
             Err(error) => {
                 self.fetcher.cancel_request(key, peer);

@@ -98,7 +98,7 @@ impl SyncMachine {
             events: Events::default(),
             timers: Timers::default(),
             rng: fork_rng(),
-            freshness: Freshness::new(config.committee.size(), fork_rng()),
+            freshness: Freshness::new(config.eras.get_committee().size(), fork_rng()),
             directory: Directory::new(fork_rng()),
             discovery: Discovery::new(fork_rng()),
             poller: Poller::new(fork_rng()),
@@ -264,7 +264,7 @@ impl SyncMachine {
             self.apply_event(Event::AddPeer { id: id.into(), address, is_inbound: false });
         }
         let (own_id, now) = (self.state.node_id(), self.state.now());
-        let authorities = self.state.config.committee.indexes().map(NodeId::from);
+        let authorities = self.state.config.eras.get_committee().indexes().map(NodeId::from);
         for id in Vec::from_iter(authorities.filter(|&id| id != own_id)) {
             self.state.peers.add_peer(id, false, self.rng.next_u32(), now);
             register_with(&self.state, &mut self.events, id);

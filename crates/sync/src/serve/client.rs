@@ -19,7 +19,7 @@ pub(super) struct Client {
 
 impl Client {
     pub fn new(state: &State) -> Self {
-        let excess_rate = state.config.parameters.stream_byte_rate;
+        let excess_rate = state.config.eras.get_current().parameters.stream_byte_rate;
         Self {
             history: RequestHistory::new(),
             corrections: Corrections::default(),

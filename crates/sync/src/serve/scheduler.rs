@@ -298,7 +298,7 @@ impl UploadScheduler {
     /// Returns the bytes per second that are served at any delay. An authority is the source of last
     /// resort, so no peer can lower that below half the ledger's rate.
     fn compute_min_rate(&self, state: &State) -> f64 {
-        let stream_rate = state.config.parameters.stream_byte_rate as f64;
+        let stream_rate = state.config.eras.get_current().parameters.stream_byte_rate as f64;
         let rate = (stream_rate.min(self.stream_rate_limit))
             .max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
         if state.is_authority() { rate } else { rate / 2.0 }

@@ -15,7 +15,7 @@ async fn wrong_ledger_error_names_both_ids() {
     let server = TestNode::start(&ledgers[0], SERVER);
     let reason = dial_until_rejected(&TestNode::start_client(&ledgers[1], MIRROR, &server)).await;
     for ledger in ledgers {
-        assert!(reason.contains(&ledger.committee.ledger_id().to_string()), "{reason}");
+        assert!(reason.contains(&ledger.eras.ledger_id().to_string()), "{reason}");
     }
     assert!(server.events.is_empty());
 }
@@ -24,7 +24,7 @@ async fn wrong_ledger_error_names_both_ids() {
 async fn peer_of_protocol_version_1_is_rejected_with_both_versions() {
     let ledger = create_ledger();
     let identity = ledger.derive_identity(SERVER);
-    let mut server = Authenticator::new(&identity, ledger.committee.clone()).unwrap();
+    let mut server = Authenticator::new(&identity, ledger.eras.clone()).unwrap();
     server.protocol_version = 1;
     let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let client = TestNode::start(&ledger, MIRROR);
@@ -47,7 +47,7 @@ async fn address_of_another_node_is_rejected() {
 async fn credential_of_another_key_is_rejected() {
     let ledger = create_ledger();
     let create_authenticator =
-        |node| Authenticator::new(&ledger.derive_identity(node), ledger.committee.clone()).unwrap();
+        |node| Authenticator::new(&ledger.derive_identity(node), ledger.eras.clone()).unwrap();
     let (server, mut client) = (create_authenticator(SERVER), create_authenticator(MIRROR));
     client.credential = ledger.derive_identity(AUTHORITY).credential();
     let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();

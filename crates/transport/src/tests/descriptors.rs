@@ -61,8 +61,7 @@ async fn idle_sockets_from_many_addresses_evict_no_handshake_of_an_authority() {
     for evicted in &mut idle_streams[..20] {
         evicted.read_u8().await.unwrap_err();
     }
-    let authority =
-        Authenticator::new(&ledger.derive_identity(AUTHORITY), ledger.committee).unwrap();
+    let authority = Authenticator::new(&ledger.derive_identity(AUTHORITY), ledger.eras).unwrap();
     for (lane, stream) in authority_streams {
         authority.connect(stream, SERVER, lane).await.unwrap();
     }

@@ -15,7 +15,7 @@ use crate::{
 async fn bad_frame_closes_its_connection_and_delivers_nothing() {
     let ledger = create_ledger();
     let mut server = TestNode::start(&ledger, SERVER);
-    let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.committee).unwrap();
+    let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.eras).unwrap();
     let probe = Message::Probe { nonce: 1 };
     let bad_frames = [
         ("oversized", u32::MAX.to_le_bytes().to_vec()),

@@ -125,7 +125,7 @@ fn create_config(
 ) -> TransportConfig {
     TransportConfig {
         identity: Arc::new(ledger.derive_identity(node)),
-        committee: ledger.committee.clone(),
+        eras: ledger.eras.clone(),
         listen_address: SocketAddr::from((Ipv4Addr::LOCALHOST, 0)),
         source_address: None,
         shared_descriptor_count,

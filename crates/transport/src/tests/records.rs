@@ -13,7 +13,7 @@ use crate::{
 async fn connect_client() -> (TestNode, Stream) {
     let ledger = create_ledger();
     let mut server = TestNode::start(&ledger, SERVER);
-    let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.committee).unwrap();
+    let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.eras).unwrap();
     let stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();
     let (stream, _) = client.connect(stream, SERVER, Lane::Live).await.unwrap();
     assert!(matches!(server.receive_event().await, NetworkEvent::Connected { .. }));

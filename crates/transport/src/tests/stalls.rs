@@ -213,7 +213,7 @@ fn assert_connection_was_kept(nodes: [TestNode; 2], proxy: &TestProxy) {
 async fn heartbeats_are_read_at_a_limited_rate() {
     let ledger = create_ledger();
     let mut server = TestNode::start(&ledger, SERVER);
-    let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.committee).unwrap();
+    let client = Authenticator::new(&ledger.derive_identity(MIRROR), ledger.eras).unwrap();
     let stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();
     let (mut stream, _) = client.connect(stream, SERVER, Lane::Control).await.unwrap();
     let [heartbeat, probe] =

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, CheckpointHeader, CheckpointProof, Committee, Digest, Domain, InvalidData,
+    AccountId, CheckpointHeader, CheckpointProof, Digest, Domain, EraTable, InvalidData,
     SliceProof, compute_state_root, require_match,
 };
 
@@ -20,10 +20,10 @@ impl BalanceProof {
     /// Returns the proven header and the balance of each account; `None` if it does not exist.
     pub fn verify(
         &self,
-        committee: &Committee,
+        eras: &EraTable,
         accounts: &[AccountId],
     ) -> Result<(CheckpointHeader, Vec<Option<u64>>), InvalidData> {
-        let header = self.checkpoint.verify(committee)?;
+        let header = self.checkpoint.verify(eras)?;
         require_match(
             compute_state_root(self.balances_root, self.keys_digest) == header.state_root,
             "state root",

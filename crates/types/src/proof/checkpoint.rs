@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Certificate, CheckpointHeader, CheckpointNumber, Committee, InvalidData, MAX_WINDOW_MANIFESTS,
+    Certificate, CheckpointHeader, CheckpointNumber, EraTable, InvalidData, MAX_WINDOW_MANIFESTS,
     Manifest,
 };
 
@@ -32,14 +32,14 @@ impl CheckpointProof {
     }
 
     /// Returns the proven header.
-    pub fn verify(&self, committee: &Committee) -> Result<CheckpointHeader, InvalidData> {
+    pub fn verify(&self, eras: &EraTable) -> Result<CheckpointHeader, InvalidData> {
         if self.ancestors.len() >= MAX_WINDOW_MANIFESTS {
             return Err(InvalidData::malformed(
                 "checkpoint proof",
                 format!("{} ancestors exceed one window", self.ancestors.len()),
             ));
         }
-        self.certificate.clone().verify(committee)?.verify_ancestors(self.ancestors.iter())?;
+        self.certificate.clone().verify(eras)?.verify_ancestors(self.ancestors.iter())?;
         Ok(*self.get_header())
     }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointHeader, CheckpointProof, ChunkDescriptor, Committee, Domain, InvalidData,
+    CheckpointHeader, CheckpointProof, ChunkDescriptor, Domain, EraTable, InvalidData,
     MAX_WINDOW_BYTES, Outcome, SliceProof, Update, VerifiedChunk, deserialize_bounded_vec,
     get_element_range,
 };
@@ -99,9 +99,9 @@ impl InclusionProof {
     /// Returns the proven header and the revealed updates.
     pub fn verify(
         &self,
-        committee: &Committee,
+        eras: &EraTable,
     ) -> Result<(CheckpointHeader, Vec<ProvenUpdate>), InvalidData> {
-        let header = self.checkpoint.verify(committee)?;
+        let header = self.checkpoint.verify(eras)?;
         let chunk_list = self.chunk_list.verify(Domain::CHUNK_LIST, &header.chunk_list_root.0)?;
         let outcomes = self.outcomes.verify(Domain::OUTCOMES, &header.outcomes_root.0)?;
         // A repeated chunk would yield its updates twice, which a client might credit twice.

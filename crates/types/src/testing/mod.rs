@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 pub use self::model::LedgerModel;
 pub use crate::signature_cache::SignatureCache;
 use crate::{
-    AccountId, AuthorityIndex, Certificate, CheckpointHeader, Commitment, Committee, Credential,
-    Domain, FeedBatch, Genesis, GenesisAccounts, Identity, InvalidData, Manifest, ManifestWindow,
+    AccountId, AuthorityIndex, Certificate, CheckpointHeader, Commitment, Credential, Domain,
+    EraTable, FeedBatch, Genesis, GenesisAccounts, Identity, InvalidData, Manifest, ManifestWindow,
     MirrorCertificate, NodeId, Operation, Parameters, SecretKey, Signable, Signed, Update,
     UpdateId, VerifiedWindow,
 };
@@ -24,7 +24,7 @@ pub const ACCOUNT_KEY_COUNT: u64 = 1021;
 #[derive(Clone, Debug)]
 pub struct TestLedger {
     pub genesis: Arc<Genesis>,
-    pub committee: Arc<Committee>,
+    pub eras: Arc<EraTable>,
     keys: Arc<Keys>,
 }
 
@@ -83,7 +83,7 @@ impl TestLedger {
             &keys.create_accounts(account_count),
         )?;
         Ok(Self {
-            committee: Arc::new(genesis.to_committee()),
+            eras: Arc::new(genesis.to_era_table()),
             genesis: Arc::new(genesis),
             keys: Arc::new(keys),
         })
@@ -91,11 +91,7 @@ impl TestLedger {
 
     /// Recovers the keys of a `genesis` that was created from `seed`, without hashing its accounts.
     pub fn from_genesis(seed: u64, genesis: Arc<Genesis>) -> Self {
-        Self {
-            committee: Arc::new(genesis.to_committee()),
-            genesis,
-            keys: Arc::new(Keys::new(seed)),
-        }
+        Self { eras: Arc::new(genesis.to_era_table()), genesis, keys: Arc::new(Keys::new(seed)) }
     }
 
     pub fn create_accounts(&self) -> GenesisAccounts {
@@ -123,12 +119,12 @@ impl TestLedger {
                     id,
                     key.public_key(),
                     &operator_key,
-                    self.committee.ledger_id(),
+                    self.eras.ledger_id(),
                 );
                 (key, Credential::Mirror(certificate))
             }
         };
-        Identity::new(key, credential, &self.committee).expect("the node belongs to this ledger")
+        Identity::new(key, credential, &self.eras).expect("the node belongs to this ledger")
     }
 
     pub fn sign_as_authority<T: Signable>(&self, signer: AuthorityIndex, body: T) -> Signed<T> {
@@ -136,25 +132,19 @@ impl TestLedger {
             body,
             signer,
             &self.keys.derive_key("authority", signer.0.into()),
-            self.committee.ledger_id(),
+            self.eras.ledger_id(),
         )
     }
 
     /// Signs with the payer's key. Panics if `memo` is too long.
     pub fn sign_update(&self, id: UpdateId, operation: Operation, memo: &[u8]) -> Update {
-        Update::sign(
-            id,
-            operation,
-            memo,
-            self.get_account_key(id.payer),
-            self.committee.ledger_id(),
-        )
-        .expect("the memo fits in an update")
+        Update::sign(id, operation, memo, self.get_account_key(id.payer), self.eras.ledger_id())
+            .expect("the memo fits in an update")
     }
 
     /// Signs `header` with the first quorum of authorities.
     pub fn certify(&self, header: CheckpointHeader) -> Certificate {
-        let signers = self.committee.indexes().take(self.committee.quorum());
+        let signers = self.eras.get_committee().indexes().take(self.eras.get_committee().quorum());
         let signatures = signers
             .map(|signer| (signer, self.sign_as_authority(signer, header.to_vote()).signature))
             .collect();
@@ -165,7 +155,7 @@ impl TestLedger {
     pub fn certify_window(&self, manifests: Vec<Manifest>) -> VerifiedWindow {
         let certificate = self.certify(manifests.last().expect("a window is not empty").header);
         let window = ManifestWindow { manifests, certificate };
-        window.verify(&self.committee).expect("the manifests form a valid window")
+        window.verify(&self.eras).expect("the manifests form a valid window")
     }
 }
 

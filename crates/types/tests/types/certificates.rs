@@ -10,7 +10,7 @@ fn certificate_needs_27_distinct_valid_signatures_of_40() {
     let verify_altered = |alter: fn(&mut Certificate)| {
         let mut certificate = valid.clone();
         alter(&mut certificate);
-        certificate.verify(&ledger.committee).map(drop)
+        certificate.verify(&ledger.eras).map(drop)
     };
     assert_eq!(verify_altered(|_| {}), Ok(()));
     assert_eq!(
@@ -32,9 +32,9 @@ fn certificate_needs_27_distinct_valid_signatures_of_40() {
 #[test]
 fn signatures_of_the_same_keys_do_not_carry_over_to_another_ledger() {
     let (ledger, other) = (TestLedger::new(1, 4, 4), TestLedger::new(1, 4, 5));
-    assert_eq!(ledger.committee.keys(), other.committee.keys());
+    assert_eq!(ledger.genesis.authority_keys, other.genesis.authority_keys);
     let certificate = other.certify(ledger.genesis.to_header());
-    assert_eq!(certificate.verify(&ledger.committee), Err(InvalidData::Signature));
+    assert_eq!(certificate.verify(&ledger.eras), Err(InvalidData::Signature));
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn one_certificate_covers_every_part_of_a_window() {
         let mut window =
             ManifestWindow { manifests: manifests.clone(), certificate: ledger.certify(parent) };
         alter(&mut window.manifests);
-        window.verify(&ledger.committee).is_ok()
+        window.verify(&ledger.eras).is_ok()
     };
     assert!(is_valid_after(|_| {}));
     assert!(is_valid_after(|manifests| drop(manifests.remove(0))));
@@ -68,12 +68,12 @@ fn mirror_certificate_binds_id_and_key() {
     let ledger = TestLedger::new(1, 4, 4);
     let identity = ledger.derive_identity(MirrorId(7));
     let Credential::Mirror(certificate) = identity.credential() else { panic!("not a mirror") };
-    assert_eq!(identity.credential().verify(&ledger.committee), Ok(identity.key().public_key()));
+    assert_eq!(identity.credential().verify(&ledger.eras), Ok(identity.key().public_key()));
     for forged in [
         MirrorCertificate { id: MirrorId(8), ..certificate },
-        MirrorCertificate { key: ledger.committee.keys()[0], ..certificate },
+        MirrorCertificate { key: ledger.genesis.authority_keys[0], ..certificate },
     ] {
-        assert!(Credential::Mirror(forged).verify(&ledger.committee).is_err());
+        assert!(Credential::Mirror(forged).verify(&ledger.eras).is_err());
     }
 }
 
@@ -81,7 +81,7 @@ fn mirror_certificate_binds_id_and_key() {
 fn batch_verification_finds_exactly_the_invalid_signatures() {
     let ledger = TestLedger::new(1, 4, 4);
     let create_check = |nonce| {
-        create_transfer(&ledger, nonce, b"").view().to_signature_check(ledger.committee.ledger_id())
+        create_transfer(&ledger, nonce, b"").view().to_signature_check(ledger.eras.ledger_id())
     };
     let mut checks: Vec<_> = (0..10).map(create_check).collect();
     assert_eq!(find_invalid_signatures(&checks), [0; 0]);

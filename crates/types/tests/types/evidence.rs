@@ -37,7 +37,7 @@ fn only_a_false_chunk_claim_is_evidence() {
     let is_evidence = |claim, descriptors: &[ChunkDescriptor]| {
         let checkpoint = Box::new(checkpoint.proof.clone());
         Evidence::WrongChunk { claim, checkpoint, descriptors: descriptors.to_vec() }
-            .verify(&ledger.committee)
+            .verify(&ledger.eras)
             .is_ok()
     };
     let (descriptors, false_claim) =
@@ -64,8 +64,8 @@ fn only_bodies_that_contradict_their_digests_are_evidence() {
             DataClaim::for_received_updates(&digests, bodies),
             &ledger.derive_identity(AuthorityIndex(2)),
         );
-        let file = Evidence::WrongUpdates { claim }.encode_file(ledger.committee.ledger_id());
-        Evidence::verify_file(&file, &ledger.committee).ok().map(|evidence| evidence.offender())
+        let file = Evidence::WrongUpdates { claim }.encode_file(ledger.eras.ledger_id());
+        Evidence::verify_file(&file, &ledger.eras).ok().map(|evidence| evidence.offender())
     };
     assert_eq!(verify(&["a", "b"]), None);
     assert_eq!(verify(&["a", "c"]), Some(AuthorityIndex(2).into()));
@@ -82,7 +82,7 @@ fn only_a_committed_invalid_update_is_evidence() {
             commitment: commit_to_body(&ledger, 0, 0, committed),
             body: body.clone(),
         }
-        .verify(&ledger.committee)
+        .verify(&ledger.eras)
         .is_ok()
     };
     assert!(is_evidence(&foreign, &foreign));
@@ -99,7 +99,7 @@ fn equivocation_needs_one_signer_one_position_and_two_messages() {
             commit_to_body(&ledger, 0, 0, b"a"),
             commit_to_body(&ledger, owner, incarnation, body),
         ])
-        .verify(&ledger.committee)
+        .verify(&ledger.eras)
         .is_ok()
     };
     assert_eq!(
@@ -121,9 +121,8 @@ fn equivocation_needs_one_signer_one_position_and_two_messages() {
             },
         )
     };
-    let conflicts = |second| {
-        Evidence::ConflictingHeaders([vote(0, 1, 0), second]).verify(&ledger.committee).is_ok()
-    };
+    let conflicts =
+        |second| Evidence::ConflictingHeaders([vote(0, 1, 0), second]).verify(&ledger.eras).is_ok();
     assert_eq!(
         [vote(0, 1, 1), vote(0, 1, 0), vote(0, 2, 1), vote(1, 1, 1)].map(conflicts),
         [true, false, false, false]
@@ -137,10 +136,10 @@ fn proof_of_an_oversized_update_is_small_and_cannot_be_forged() {
     for byte_count in [MAX_UPDATE_BYTES + 1, 6_000_000] {
         let body = Bytes::from(vec![0; byte_count]);
         let commitment = commit_to_body(&ledger, 0, 0, &body);
-        let proof = Evidence::InvalidUpdate { commitment, body }.verify(&ledger.committee).unwrap();
+        let proof = Evidence::InvalidUpdate { commitment, body }.verify(&ledger.eras).unwrap();
         assert!(encoded_len(&*proof) < 2_000);
-        let file = proof.encode_file(ledger.committee.ledger_id());
-        assert_eq!(Evidence::verify_file(&file, &ledger.committee), Ok(proof));
+        let file = proof.encode_file(ledger.eras.ledger_id());
+        assert_eq!(Evidence::verify_file(&file, &ledger.eras), Ok(proof));
     }
 
     let (largest, oversized) = ([0; MAX_UPDATE_BYTES], [0; MAX_UPDATE_BYTES + 1]);
@@ -151,7 +150,7 @@ fn proof_of_an_oversized_update_is_small_and_cannot_be_forged() {
             digest: UpdateDigest::compute(named),
             excess: SliceProof::build(Domain::UPDATE, revealed, &ranges),
         };
-        evidence.verify(&ledger.committee).is_ok()
+        evidence.verify(&ledger.eras).is_ok()
     };
     assert!(is_evidence(&oversized, &oversized, &oversized));
     assert!(!is_evidence(&largest, &oversized, &oversized));

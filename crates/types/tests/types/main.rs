@@ -5,3 +5,4 @@ mod fixture;
 mod list_limits;
 mod proofs;
 mod scheduling;
+mod versions;

@@ -48,10 +48,7 @@ fn inclusion_proof_reveals_updates_and_outcomes_without_whole_chunks() {
         [0, checkpoint.manifest.chunks[2].first_update_index as usize + 255].map(|index| {
             ProvenUpdate { update: updates[index].clone(), outcome: checkpoint.outcomes[index] }
         });
-    assert_eq!(
-        proof.verify(&ledger.committee),
-        Ok((checkpoint.manifest.header, expected.to_vec()))
-    );
+    assert_eq!(proof.verify(&ledger.eras), Ok((checkpoint.manifest.header, expected.to_vec())));
     assert!(encoded_len(&proof) < 16 * 1024);
 }
 
@@ -75,7 +72,7 @@ fn update_inside_a_memo_cannot_be_proven() {
     let bytes = SliceProof::build(Domain::CHUNK, chunk, &[884..892, 892..1033]);
     proof.chunks.push(ChunkSlice { chunk_index: 0, update_indexes: vec![221], bytes });
     assert_eq!(
-        proof.verify(&ledger.committee),
+        proof.verify(&ledger.eras),
         Err(InvalidData::Mismatch { field: "update index", number: CheckpointNumber(1) })
     );
 }
@@ -94,10 +91,9 @@ fn balance_proof_covers_revealed_and_missing_accounts_only() {
             &[get_element_range::<u64>(5)],
         ),
     };
-    let (_, balances) =
-        proof.verify(&ledger.committee, &[AccountId(5), AccountId(u64::MAX)]).unwrap();
+    let (_, balances) = proof.verify(&ledger.eras, &[AccountId(5), AccountId(u64::MAX)]).unwrap();
     assert_eq!(balances, [Some(INITIAL_BALANCE), None]);
-    assert!(proof.verify(&ledger.committee, &[AccountId(900)]).is_err());
+    assert!(proof.verify(&ledger.eras, &[AccountId(900)]).is_err());
     proof.keys_digest.0[0] ^= 1;
-    assert!(proof.verify(&ledger.committee, &[AccountId(5)]).is_err());
+    assert!(proof.verify(&ledger.eras, &[AccountId(5)]).is_err());
 }

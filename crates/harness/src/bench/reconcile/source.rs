@@ -38,10 +38,10 @@ pub(super) struct Source {
 impl Source {
     pub fn start(layout: &Layout, method: Method) -> Result<Self> {
         let ledger = layout.ledger();
-        let (genesis, committee) = (ledger.genesis.clone(), ledger.committee.clone());
+        let (genesis, eras) = (ledger.genesis.clone(), ledger.eras.clone());
         let identity = Arc::new(ledger.derive_identity(SOURCE));
         let disk = Arc::new(DiskFileSystem::new(layout.get_data_directory(SOURCE))?);
-        let directory = DataDirectory::create(disk, committee.ledger_id())?;
+        let directory = DataDirectory::create(disk, eras.ledger_id())?;
         let balances = ledger.create_accounts().balances;
         let (writer, store) = open_store(
             &directory,
@@ -49,7 +49,7 @@ impl Source {
             move || Ok(balances.clone()),
             StoreOptions::default(),
         )?;
-        let evidence = EvidenceStore::open(&directory, &committee)?;
+        let evidence = EvidenceStore::open(&directory, &eras)?;
 
         let (event_sender, events) = create_event_queues();
         let filter = Arc::new(Filter {
@@ -62,7 +62,7 @@ impl Source {
         });
         let config = TransportConfig {
             identity: identity.clone(),
-            committee: committee.clone(),
+            eras: eras.clone(),
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             source_address: Some(SOURCE_ADDRESS),
             shared_descriptor_count: 4096,
@@ -73,16 +73,8 @@ impl Source {
         let mut settings = Settings::default();
         settings.sync.serve_mbit_s = Some(NonZeroU32::MAX);
         let outbound = filter.clone();
-        let context = NodeContext {
-            settings,
-            genesis,
-            committee,
-            identity,
-            directory,
-            store,
-            evidence,
-            outbound,
-        };
+        let context =
+            NodeContext { settings, genesis, eras, identity, directory, store, evidence, outbound };
         let (handle, future) = sync::start(&context, writer, events);
         let address = transport.get_local_address();
         Ok(Self {

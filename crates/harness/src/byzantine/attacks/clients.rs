@@ -26,7 +26,7 @@ pub fn accept_and_drop_updates(
 ) -> FalseReply {
     context.count_actions(ActionKind::DroppedUpdates, updates.len());
     let reply = SubmitReply {
-        ledger_id: context.ledger.committee.ledger_id(),
+        ledger_id: context.ledger.eras.ledger_id(),
         results: updates.iter().map(|update| SubmitResult::Accepted { id: update.id() }).collect(),
         proofs: Vec::new(),
     };

@@ -46,13 +46,14 @@ pub fn create_commitment(
 }
 
 pub fn create_vote(context: &Context, body: VoteBody) -> Option<Message> {
-    sign_vote(&context.ledger.committee, context.identity.key(), body).map(Message::Consensus)
+    sign_vote(context.ledger.eras.get_committee(), context.identity.key(), body)
+        .map(Message::Consensus)
 }
 
 /// The colluders' signatures on `header`: alone, repeated up to the quorum, or padded to it with
 /// signatures that are attributed to honest authorities.
 pub fn forge_certificate(context: &mut Context, header: CheckpointHeader) -> Certificate {
-    let (ledger, quorum) = (&context.ledger, context.ledger.committee.quorum());
+    let (ledger, quorum) = (&context.ledger, context.ledger.eras.get_committee().quorum());
     let mut signatures: Vec<_> = (context.list_byzantine_authorities())
         .map(|signer| (signer, ledger.sign_as_authority(signer, header.to_vote()).signature))
         .collect();

@@ -38,8 +38,11 @@ impl Attack for InvalidCertificates {
         if self.last_period_index.replace(period_index) != Some(period_index)
             && let Some(&victim) =
                 context.honest_authorities.get(period_index as usize % victim_count)
-            && let Some(certificate) =
-                create_invalid_certificate(&context.ledger.committee, context.identity.key(), round)
+            && let Some(certificate) = create_invalid_certificate(
+                context.ledger.eras.get_committee(),
+                context.identity.key(),
+                round,
+            )
         {
             for _ in 0..BURST_CERTIFICATE_COUNT {
                 context.inject_message(vec![victim], Message::Consensus(certificate.clone()));

@@ -105,8 +105,9 @@ impl Attack for RequestFlood {
         let Some(&victim) = context.honest_authorities.iter().cycle().nth(victim_index) else {
             return;
         };
-        self.due_count +=
-            budget_s * REQUEST_RATE_PER_AUTHORITY * context.ledger.committee.size() as f64;
+        self.due_count += budget_s
+            * REQUEST_RATE_PER_AUTHORITY
+            * context.ledger.eras.get_committee().size() as f64;
         while self.due_count >= 1.0 {
             self.due_count -= 1.0;
             let target =

@@ -59,7 +59,7 @@ impl StreamFiller {
         budget_s: f64,
         mut draw_update: impl FnMut(&mut Context) -> Bytes,
     ) {
-        let limits = Limits::new(&context.ledger.genesis);
+        let limits = Limits::new(context.ledger.eras.get_current());
         let (mut bodies, mut byte_count) = (Vec::new(), 0);
         self.budget_s += budget_s;
         while self.budget_s > 0.0 {
@@ -80,7 +80,7 @@ impl StreamFiller {
     fn send_commitment(&self, context: &mut Context, bodies: Vec<Bytes>) {
         let (position, update_count) = (context.rng.random(), bodies.len());
         if let Some(message) = create_commitment(context, position, bodies) {
-            let authorities = context.ledger.committee.indexes().map(NodeId::from);
+            let authorities = context.ledger.eras.get_committee().indexes().map(NodeId::from);
             let recipients =
                 authorities.filter(|node| *node != context.node && !self.victims.contains(node));
             context.inject_message(recipients.collect(), message);
@@ -152,14 +152,16 @@ pub struct WithheldBursts {
 impl Attack for WithheldBursts {
     fn observe_message(&mut self, context: &mut Context, _sender: NodeId, message: &Message) {
         if let Message::Authority(AuthorityMessage::Cut(cut)) = message {
-            let committee = &context.ledger.committee;
-            let mut leaders = compute_leader_schedule(committee, cut.epoch, &cut.penalties);
+            let eras = &context.ledger.eras;
+            let mut leaders =
+                compute_leader_schedule(eras.get_committee(), cut.epoch, &cut.penalties);
             let current_index = cut.view as usize % leaders.len();
             leaders.rotate_left(current_index + 1);
             let honest =
                 leaders.into_iter().map(NodeId::from).filter(|&node| context.is_honest(node));
             // The node itself never acknowledges an injected commitment.
-            self.filler.victims = honest.take(committee.max_faulty().saturating_sub(1)).collect();
+            self.filler.victims =
+                honest.take(eras.get_committee().max_faulty().saturating_sub(1)).collect();
         }
     }
 
