@@ -1,57 +1,90 @@
-//! The upper levels of the balance column's BLAKE3 tree, cached so that a root costs only the
-//! pages that changed.
+//! The balance column's BLAKE3 tree, cached so that a root costs only the leaves that changed.
 
 use std::ops::Range;
 
-use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root};
-use quorumsync_types::{Digest, Domain, compute_balances_root, hash_subtree};
+use blake3::{
+    CHUNK_LEN,
+    hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root},
+};
+use fixedbitset::FixedBitSet;
+use quorumsync_batch_hash::{hash_chunks, hash_parents};
+use quorumsync_types::{Digest, Domain, compute_balances_root};
 
-/// The smallest subtree that fills all 16 lanes of BLAKE3's widest SIMD implementation.
-const PAGE_BYTES: usize = 16 * blake3::CHUNK_LEN;
-pub(crate) const ACCOUNTS_PER_PAGE: usize = PAGE_BYTES / size_of::<u64>();
-pub(crate) const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
+pub(crate) const ACCOUNTS_PER_LEAF: usize = CHUNK_LEN / size_of::<u64>();
+/// A legacy root omits the first subtree of this level, which is called a page.
+const PAGE_LEVEL: usize = 4;
+pub(crate) const ACCOUNTS_PER_PAGE: usize = ACCOUNTS_PER_LEAF << PAGE_LEVEL;
+const KEY: &[u8; 32] = Domain::BALANCES.key();
+pub(crate) const MODE: Mode<'static> = Mode::KeyedHash(KEY);
 
 #[derive(Clone)]
 pub(crate) struct BalanceTree {
-    /// Level 0 has one hash per page. Each further level pairs the previous one and carries over
-    /// an unpaired last hash, which is the shape of BLAKE3's tree. The last has the root's children.
+    /// Level 0 has one hash per leaf. Each further level pairs the previous one and carries over an
+    /// unpaired last hash, which is the shape of BLAKE3's tree. The last has the root's children, so
+    /// a sole leaf has no level.
     levels: Vec<Vec<ChainingValue>>,
-    is_page_dirty: Vec<bool>,
+    /// Has one bit per leaf.
+    dirty_leaves: FixedBitSet,
     root: Digest,
 }
 
 impl BalanceTree {
     pub(crate) fn new(account_count: usize) -> Self {
-        let is_page_dirty = vec![true; account_count.div_ceil(ACCOUNTS_PER_PAGE)];
-        Self { levels: vec![Vec::new()], is_page_dirty, root: compute_balances_root(&[]) }
+        let (levels, dirty_leaves) = Default::default();
+        let mut tree = Self { levels, dirty_leaves, root: compute_balances_root(&[]) };
+        tree.mark_appended(0..account_count);
+        tree
     }
 
     #[inline]
     pub(crate) fn mark_changed(&mut self, account_index: usize) {
-        self.is_page_dirty[account_index / ACCOUNTS_PER_PAGE] = true;
+        self.dirty_leaves.insert(account_index / ACCOUNTS_PER_LEAF);
     }
 
-    pub(crate) fn mark_appended(&mut self, account_index: usize) {
-        // A sole page is hashed as the root, so `levels` lacks its hash as a subtree.
-        if account_index == ACCOUNTS_PER_PAGE {
-            self.mark_changed(0);
-        }
-        self.is_page_dirty.resize(account_index / ACCOUNTS_PER_PAGE + 1, true);
-        self.mark_changed(account_index);
-    }
-
-    /// Rehashes the changed pages of `balances` and all levels above them.
-    pub(crate) fn update_root(&mut self, balances: &[u64]) {
-        if !self.is_page_dirty.contains(&true) {
+    pub(crate) fn mark_appended(&mut self, account_indexes: Range<usize>) {
+        if account_indexes.is_empty() {
             return;
         }
-        self.root = if self.is_page_dirty.len() == 1 {
-            compute_balances_root(balances)
-        } else {
-            self.hash_dirty_pages(bytemuck::cast_slice(balances));
-            self.merge_levels()
+        let leaf_count = account_indexes.end.div_ceil(ACCOUNTS_PER_LEAF);
+        self.dirty_leaves.grow(leaf_count);
+        self.dirty_leaves.insert_range(account_indexes.start / ACCOUNTS_PER_LEAF..);
+        // The former root becomes the first node of a new level, as an ancestor of the first leaf.
+        self.dirty_leaves.insert(0);
+        let node_counts = (0..).map(|level| leaf_count.div_ceil(1 << level));
+        for (level, node_count) in node_counts.take_while(|&count| count > 1).enumerate() {
+            self.levels.resize_with(self.levels.len().max(level + 1), Vec::new);
+            self.levels[level].resize(node_count, ChainingValue::default());
+        }
+    }
+
+    /// Rehashes the changed leaves of `balances` and their ancestors.
+    pub(crate) fn update_root(&mut self, balances: &[u64]) {
+        if self.dirty_leaves.is_clear() {
+            return;
+        }
+        self.rewrite_dirty_nodes(|lower_levels, indexes| match lower_levels.last() {
+            None => hash_chunks(KEY, bytemuck::cast_slice(balances), indexes),
+            Some(children) => {
+                let (pairs, unpaired) = children.as_chunks();
+                let paired_count = indexes.partition_point(|&index| index < pairs.len());
+                let mut hashes = hash_parents(KEY, pairs, &indexes[..paired_count]);
+                hashes.extend(&unpaired[..indexes.len() - paired_count]);
+                hashes
+            }
+        });
+        self.root = match self.levels.last() {
+            Some(top) => Digest(merge_subtrees_root(&top[0], &top[1], MODE).into()),
+            None => compute_balances_root(balances),
         };
-        self.is_page_dirty.fill(false);
+    }
+
+    /// Makes this tree equal to `newer`. Every difference between their columns must be marked here.
+    pub(crate) fn copy_changes(&mut self, newer: &Self) {
+        self.rewrite_dirty_nodes(|lower_levels, indexes| {
+            indexes.iter().map(|&index| newer.levels[lower_levels.len()][index]).collect()
+        });
+        self.dirty_leaves.clone_from(&newer.dirty_leaves);
+        self.root = newer.root;
     }
 
     /// Returns the root as of the last [`Self::update_root`].
@@ -61,44 +94,35 @@ impl BalanceTree {
 
     /// Like [`Self::get_root`], with zeros as the hash of page 0. Requires at least two pages.
     pub(crate) fn compute_legacy_root(&self) -> Digest {
-        let (top, lower_levels) = self.levels.split_last().expect("level 0 always exists");
+        let (top, lower_levels) =
+            self.levels[PAGE_LEVEL..].split_last().expect("two pages form a level");
         let left = lower_levels.iter().fold(ChainingValue::default(), |left, level| {
             merge_subtrees_non_root(&left, &level[1], MODE)
         });
         Digest(merge_subtrees_root(&left, &top[1], MODE).into())
     }
 
-    /// Returns the hash of the non-root subtree that spans `range` of the unchanged `column`.
-    pub(crate) fn get_subtree_hash(&self, column: &[u8], range: Range<usize>) -> ChainingValue {
-        if range.len() < PAGE_BYTES {
-            return hash_subtree(Domain::BALANCES, column, range);
-        }
-        let level = range.len().div_ceil(PAGE_BYTES).next_power_of_two().ilog2();
-        self.levels[level as usize][(range.start / PAGE_BYTES) >> level]
+    /// Returns the hash of the non-root subtree that spans the bytes `range` of the unchanged column.
+    pub(crate) fn get_subtree_hash(&self, range: Range<usize>) -> ChainingValue {
+        let level = range.len().div_ceil(CHUNK_LEN).next_power_of_two().ilog2();
+        self.levels[level as usize][(range.start / CHUNK_LEN) >> level]
     }
 
-    fn hash_dirty_pages(&mut self, column: &[u8]) {
-        let hashes = &mut self.levels[0];
-        hashes.resize(self.is_page_dirty.len(), ChainingValue::default());
-        for page in (0..hashes.len()).filter(|&page| self.is_page_dirty[page]) {
-            let start = page * PAGE_BYTES;
-            hashes[page] =
-                hash_subtree(Domain::BALANCES, column, start..column.len().min(start + PAGE_BYTES));
-        }
-    }
-
-    /// Requires at least two pages.
-    fn merge_levels(&mut self) -> Digest {
-        self.levels.truncate(1);
-        loop {
-            let children = &self.levels[self.levels.len() - 1];
-            if let [left, right] = &children[..] {
-                return Digest(merge_subtrees_root(left, right, MODE).into());
+    /// Replaces the dirty leaves and their ancestors, level by level. `get_hashes` takes the finished
+    /// lower levels and the ascending indexes of one level's dirty nodes.
+    fn rewrite_dirty_nodes(
+        &mut self,
+        get_hashes: impl Fn(&[Vec<ChainingValue>], &[usize]) -> Vec<ChainingValue>,
+    ) {
+        let mut indexes = Vec::from_iter(self.dirty_leaves.ones());
+        self.dirty_leaves.clear();
+        for level in 0..self.levels.len() {
+            let hashes = get_hashes(&self.levels[..level], &indexes);
+            for (index, hash) in indexes.iter_mut().zip(hashes) {
+                self.levels[level][*index] = hash;
+                *index /= 2;
             }
-            let (pairs, unpaired) = children.as_chunks();
-            let parents =
-                pairs.iter().map(|[left, right]| merge_subtrees_non_root(left, right, MODE));
-            self.levels.push(parents.chain(unpaired.iter().copied()).collect());
+            indexes.dedup();
         }
     }
 }

@@ -13,10 +13,12 @@ use quorumsync_types::{
 };
 use rayon::prelude::*;
 
-use crate::{Effects, LedgerState, balance_tree::MODE};
+use crate::{
+    Effects, LedgerState,
+    balance_tree::{ACCOUNTS_PER_LEAF, MODE},
+};
 
 const BALANCE_BYTES: usize = size_of::<u64>();
-const ACCOUNTS_PER_LEAF: usize = blake3::CHUNK_LEN / BALANCE_BYTES;
 /// Each check also hashes the unchanged balances, so a batch is large: 32 MiB of changes.
 const MAX_CHANGE_COUNT: usize = 1 << 20;
 const MAX_CHECKPOINT_COUNT: usize = 1 << 14;

@@ -101,7 +101,7 @@ impl LedgerState {
         self.has_legacy_root
     }
 
-    /// Fails unless this is the state at `header`. The cost is that of hashing each 16 KiB page
+    /// Fails unless this is the state at `header`. The cost is that of hashing each 1 KiB leaf
     /// of balances that changed since the previous root.
     pub fn check_state_root(&mut self, header: &CheckpointHeader) -> Result<(), LedgerError> {
         if self.has_legacy_root {
@@ -141,7 +141,7 @@ impl LedgerState {
             balances_root: self.tree.get_root(),
             keys_digest: self.keys_digest,
             balances: SliceProof::build_with(column, &ranges, |range| {
-                self.tree.get_subtree_hash(column, range)
+                self.tree.get_subtree_hash(range)
             }),
         }
     }
@@ -152,25 +152,28 @@ impl LedgerState {
         newer: &Self,
         effects: impl IntoIterator<Item = &'a Effects>,
     ) {
+        self.tree.mark_appended(self.balances.len()..newer.balances.len());
         self.balances.extend_from_slice(&newer.balances[self.balances.len()..]);
         self.opened_keys.extend_from_slice(&newer.opened_keys[self.opened_keys.len()..]);
         for posting in effects.into_iter().flat_map(|effects| &effects.postings) {
             let index = posting.account.0 as usize;
             self.balances[index] = newer.balances[index];
+            self.tree.mark_changed(index);
         }
         self.keys_digest = newer.keys_digest;
         self.has_legacy_root = newer.has_legacy_root;
-        self.tree = newer.tree.clone();
+        self.tree.copy_changes(&newer.tree);
     }
 
     /// Like [`Self::copy_changes`], but copies every balance, sequentially.
     pub fn copy_all(&mut self, newer: &Self) {
         self.balances.clone_from(&newer.balances);
+        self.tree = newer.tree.clone();
         self.copy_changes(newer, []);
     }
 
     pub(crate) fn append_account(&mut self, key: PublicKey) {
-        self.tree.mark_appended(self.balances.len());
+        self.tree.mark_appended(self.balances.len()..self.balances.len() + 1);
         self.balances.push(0);
         self.opened_keys.push(key);
         self.keys_digest = extend_keys_digest(self.keys_digest, &[key]);

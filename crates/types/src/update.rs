@@ -59,6 +59,15 @@ impl UpdateDigest {
     pub fn compute(bytes: &[u8]) -> Self {
         Self(Domain::UPDATE.hash_bytes(bytes))
     }
+
+    /// Like [`Self::compute`] for each of `updates`, and several times faster from about 16 updates.
+    pub fn compute_all<'a, T: AsRef<[u8]> + ?Sized + 'a>(
+        updates: impl IntoIterator<Item = &'a T>,
+    ) -> Vec<Self> {
+        let messages = Vec::from_iter(updates.into_iter().map(T::as_ref));
+        let hashes = quorumsync_batch_hash::hash_messages(Domain::UPDATE.key(), &messages);
+        hashes.into_iter().map(Self).collect()
+    }
 }
 
 /// The fields of an encoded update, parsed without allocation. The signature is not verified.

@@ -115,12 +115,25 @@ fn compute_legacy_root(ledger: &Ledger, state: &LedgerState) -> Digest {
     )
 }
 
+/// Compares proofs that together contain nodes of every level, on both edges of the tree.
+fn assert_same_proofs(header: CheckpointHeader, states: [&LedgerState; 2]) {
+    let certificate = Certificate { header, signatures: Vec::new() };
+    let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate };
+    let count = header.account_count;
+    for account in [0, 128, count / 2, count.saturating_sub(129), count - 1].map(AccountId) {
+        let [actual, expected] =
+            states.map(|state| state.open_balances(&[account]).into_proof(checkpoint.clone()));
+        assert_eq!(actual, expected, "account {account}");
+    }
+}
+
 /// The first `legacy_count` of `steps` have legacy cuts.
 fn check_history(account_count: u64, steps: &[Step], legacy_count: usize) {
     let ledger = Ledger::new(account_count);
     let mut model = LedgerModel::new(&ledger.genesis);
     let [mut leader, mut follower, mut auditor] = [(); 3].map(|()| ledger.create_builder());
     let [mut batched, mut published] = [(); 2].map(|()| leader.get_state().clone());
+    let (mut incremental_copy, mut uncopied_effects) = (published.clone(), Vec::new());
     let (mut roots, mut has_legacy_root) = (RootBatch::default(), false);
     for (index, step) in steps.iter().enumerate() {
         let parent = *leader.get_header();
@@ -151,12 +164,14 @@ fn check_history(account_count: u64, steps: &[Step], legacy_count: usize) {
         let decoded = list_decoded(&built.chunks).unwrap();
         auditor.rebuild_checkpoint(&built.manifest, &decoded, &mut roots);
         assert_eq!(*auditor.get_header(), header);
-        batched.execute_checkpoint(&parent, &header, &built.chunks).unwrap();
+        uncopied_effects.push(batched.execute_checkpoint(&parent, &header, &built.chunks).unwrap());
         if step.ends_batch {
             assert_eq!(roots.find_wrong_root(auditor.get_state()), None);
             batched.check_state_root(&header).unwrap();
             published.copy_all(&batched);
             assert_eq!(published.has_legacy_root(), has_legacy_root);
+            incremental_copy.copy_changes(&batched, &std::mem::take(&mut uncopied_effects));
+            assert_same_proofs(header, [&incremental_copy, &published]);
         }
         let restored = if step.ends_batch { Some(published.clone()) } else { snapshot.ok() };
         if let Some(state) = restored.filter(|_| step.restarts_builder) {
