@@ -121,3 +121,17 @@ The cost: a starting authority sends the same challenges as an active one, and t
 A further tester (a model) let a wiped authority of seven reach one peer only during its fence. One connection could never give f replies, so no later one was confirmed, and the probes on
 each new mirror connection waited 10 s. A challenge now needs all tracked connections if they are fewer than f. If those are all faulty, an image would not have noticed their loss either.
 Repeating the start check once a quorum is connected (not built) would stop the votes of a ready authority. `authority_that_became_active_with_fewer_than_f_*` failed before.
+
+## A mirror's image ignored its own clocks
+
+An independent tester (a model) resumed a mirror's image 12 s later in a partition. It reported its old watermark for the whole 25 s of the test, although
+both clocks showed the gap. The section above had rejected a rule on pauses because it costs reads after every ordinary pause. That weighed it wrongly: a refused read is allowed,
+and a falling watermark is not.
+
+A gap of over 1 s between two inputs of the machine, on either clock, now voids all earlier probes and sends a new one. The machine ticks every 250 ms.
+That rule alone leaves a race: after the resume, an HTTP thread can read the published watermark before the sync task has run. So each published value carries the machine's
+clock reading, and readers apply the same rule to it. `bounded` answers name a checkpoint too, so they end as well, whatever their bound.
+That reverses one assertion of `bounded_read_needs_a_new_probe_*`, which expected an answer within a bound of 25 hours after a step of 24.
+
+**Cost.** One round trip after a pause on a current mirror. A lagging one, or one without a quorum, refuses `at_least` and `as_of` until a probe is satisfied. A forward step
+of the wall clock counts as a pause. **What remains:** an image that is restored within 1 s of being taken, and pauses that both clocks miss.

@@ -1,19 +1,31 @@
 //! Tells when a mirror may have resumed from an old memory image, and so may have reported a higher
 //! watermark than its store has.
 //!
-//! An image cannot continue its connections to honest peers. So it loses those to more than f
-//! authorities, and hears of later checkpoints only over new ones. A connection is *old* if it was
+//! Its clocks usually show the time for which it did not run; see [`is_pause`]. They can both miss it.
+//!
+//! But an image cannot continue its connections to honest peers. So it loses those to more than
+//! f authorities, and hears of later checkpoints only over new ones. A connection is *old* if it was
 //! opened before a probe that is satisfied, or that f + 1 authorities answered over old connections.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, CheckpointNumber, Lane, NodeId};
+use quorumsync_types::{AuthorityIndex, CheckpointNumber, Lane, NodeId, Now};
 
 use crate::state::State;
 
 /// For this long after the start of an outage, a certificate on an old connection counts as one that was
 /// in flight. Without a limit, a faulty peer that continues its connection could keep updating an image.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The longest interval between two inputs of a running machine, whose tick is a quarter of this.
+const MAX_INPUT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Tells whether either clock shows that a machine, whose last input came at `previous`, has not been
+/// running. A copy of the process may then have reported a higher watermark in the meantime.
+pub fn is_pause(previous: Now, now: Now) -> bool {
+    let wall_interval = Duration::from_millis(now.unix_ms.saturating_sub(previous.unix_ms));
+    now.monotonic.saturating_sub(previous.monotonic).max(wall_interval) > MAX_INPUT_INTERVAL
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct AuthorityRecord {

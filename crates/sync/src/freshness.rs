@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Action,
-    continuity::{ContinuityMonitor, select_highest},
+    continuity::{ContinuityMonitor, is_pause, select_highest},
     events::{Event, Events},
     state::State,
     tuning::TUNING,
@@ -93,6 +93,8 @@ pub(crate) struct Freshness {
     confirmed_probe: Option<Probe>,
     /// The newest satisfied probe.
     fresh_probe: Option<Probe>,
+    /// The last clock reading before the newest pause. Only later probes count.
+    paused_at: Option<Duration>,
     /// Whether `answered_at` and `fresh_probe` took longer than a read waits.
     is_answer_late: bool,
     is_satisfaction_late: bool,
@@ -117,6 +119,7 @@ impl Freshness {
             answered_at: None,
             confirmed_probe: None,
             fresh_probe: None,
+            paused_at: None,
             is_answer_late: false,
             is_satisfaction_late: false,
             has_new_replies: false,
@@ -127,14 +130,23 @@ impl Freshness {
         }
     }
 
-    /// The send time of the newest satisfied probe.
+    /// Takes each pair of consecutive clock readings.
+    pub fn record_interval(&mut self, previous: Now, now: Now) {
+        if is_pause(previous, now) {
+            self.paused_at = Some(previous.monotonic);
+            self.request_probe(now.monotonic, previous.monotonic);
+        }
+    }
+
+    /// The send time of the newest satisfied probe, unless the process was paused after it.
     pub fn fresh_at(&self) -> Option<Duration> {
-        self.fresh_probe.map(|probe| probe.sent_at)
+        self.get_fresh_reading().map(|reading| reading.monotonic)
     }
 
     /// Like [`Self::fresh_at`], on both clocks.
     pub fn get_fresh_reading(&self) -> Option<Now> {
         self.fresh_probe
+            .filter(|probe| Some(probe.sent_at) > self.paused_at)
             .map(|probe| Now { monotonic: probe.sent_at, unix_ms: probe.sent_at_unix_ms })
     }
 
@@ -204,10 +216,7 @@ impl Freshness {
             .map(|probe| probe.sent_at)
             .rfind(|&sent_at| sent_at + TUNING.probe_timeout <= now);
         let is_timely = |probe: Option<Duration>| probe.is_some() && probe >= overdue_probe;
-        // A paused mirror sent no probe that could be overdue.
-        let is_recent = |sent_at| now < sent_at + IDLE_PROBE_INTERVAL + TUNING.probe_timeout;
-        let is_fresh = is_timely(self.fresh_at()) && self.fresh_at().is_some_and(is_recent);
-        if is_fresh && !self.is_satisfaction_late {
+        if is_timely(self.fresh_at()) && !self.is_satisfaction_late {
             None
         } else if !is_timely(self.answered_at) || self.is_answer_late {
             Some(BehindCause::NoQuorum)
@@ -313,7 +322,12 @@ mod tests {
         let probe = Probe { sent_at, sent_at_unix_ms: 0, nonce: 0, certified_through };
         freshness.probes.push_back(probe);
         (freshness.answered_at, freshness.fresh_probe) = (Some(sent_at), Some(probe));
-        let find_cause = |time_ms| freshness.find_behind_cause(Duration::from_millis(time_ms));
-        assert_eq!([2_999, 3_000].map(find_cause), [None, Some(BehindCause::CatchingUp)]);
+        let find_cause = |time_ms| {
+            let now = Now { monotonic: Duration::from_millis(time_ms), unix_ms: time_ms };
+            freshness.record_interval(Now::default(), now);
+            freshness.find_behind_cause(now.monotonic)
+        };
+        let behind = Some(BehindCause::CatchingUp);
+        assert_eq!([1_000, 1_001, 3_000].map(find_cause), [None, behind, behind]);
     }
 }

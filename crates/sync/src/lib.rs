@@ -46,6 +46,7 @@ mod tuning;
 mod verification;
 
 pub use config::{SyncConfig, UpdatePadding};
+pub use continuity::is_pause;
 pub use interface::*;
 pub use live::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
 pub use machine::SyncMachine;

@@ -38,7 +38,8 @@ async fn bounded_read_needs_a_new_probe_after_a_pause_that_only_the_wall_clock_s
     read_balance(1).await.unwrap();
     fs::write(trigger_path, "").unwrap();
     assert_eq!(read_balance(1).await.unwrap_err().code(), Some(ErrorCode::Behind));
-    read_balance(25).await.unwrap();
+    // The mirror may be a memory image, whose checkpoint is below one that it has reported.
+    assert_eq!(read_balance(25).await.unwrap_err().code(), Some(ErrorCode::Behind));
 
     let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
     retry_while_behind(|| read_balance(1)).await;

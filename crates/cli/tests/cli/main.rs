@@ -18,6 +18,7 @@ mod hung_reads;
 mod incomplete_copy;
 mod legacy_root;
 mod partition;
+mod paused_mirror;
 mod peer_connections;
 mod processes;
 mod proxied_committee;

@@ -17,6 +17,7 @@ use quorumsync_types::{
 };
 use tokio::sync::{Notify, Semaphore, mpsc::UnboundedSender, watch};
 
+use super::expiring_watch::ExpiringWatch;
 use crate::{
     clock::{measure_clock_divergence, read_clock},
     health::TaskMonitors,
@@ -39,8 +40,8 @@ struct Shared {
     queue_budget: Arc<Semaphore>,
     stored_through: watch::Sender<CheckpointNumber>,
     forked_at: watch::Sender<Option<CheckpointNumber>>,
-    watermark: watch::Sender<Option<CheckpointNumber>>,
-    fresh_time: watch::Sender<Option<Now>>,
+    watermark: ExpiringWatch<CheckpointNumber>,
+    fresh_time: ExpiringWatch<Now>,
     received_certificate: watch::Sender<Option<VerifiedCertificate>>,
     status: Mutex<SyncStatus>,
     monitors: TaskMonitors,
@@ -62,8 +63,8 @@ impl SyncHandle {
             queue_budget: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             stored_through: watch::Sender::new(machine.get_stored_through()),
             forked_at: watch::Sender::new(machine.get_forked_at()),
-            watermark: watch::Sender::new(machine.get_watermark()),
-            fresh_time: watch::Sender::new(machine.get_fresh_reading()),
+            watermark: ExpiringWatch::default(),
+            fresh_time: ExpiringWatch::default(),
             received_certificate: watch::Sender::new(None),
             status: Mutex::new(machine.get_status()),
             monitors: TaskMonitors::default(),
@@ -88,18 +89,18 @@ impl SyncHandle {
             now.monotonic.saturating_sub(max_age.saturating_sub(divergence))
         };
         // Probing at half the allowed age spares a steady reader from ever waiting.
-        let fresh_time = self.0.fresh_time.borrow().unwrap_or_default();
+        let fresh_time = self.0.fresh_time.get_value().unwrap_or_default();
         let refresh_after = compute_cutoff(fresh_time, max_staleness / 2);
         if fresh_time.monotonic <= refresh_after {
             self.0.probe_needed_after.fetch_max(refresh_after.as_nanos() as u64, Ordering::SeqCst);
             self.0.probe_requested.notify_one();
         }
         let is_within_bound = |time: Now| time.monotonic > compute_cutoff(time, max_staleness);
-        wait_for_value(&self.0.fresh_time, |time| time.is_some_and(is_within_bound)).await;
+        self.0.fresh_time.wait_for_value(is_within_bound).await;
     }
 
     pub async fn wait_for_watermark(&self, number: CheckpointNumber) {
-        wait_for_value(&self.0.watermark, |watermark| *watermark >= Some(number)).await;
+        self.0.watermark.wait_for_value(|watermark| watermark >= number).await;
     }
 
     pub async fn wait_until_stored(&self, number: CheckpointNumber) {
@@ -133,7 +134,7 @@ impl SyncHandle {
         let status = self.0.status.lock().clone();
         // Reads answer from the store, which runs ahead of the machine. A status must not show a
         // lower watermark than an earlier read did.
-        let has_watermark = self.0.watermark.borrow().is_some();
+        let has_watermark = self.0.watermark.get_value().is_some();
         let stored_through = self.0.store.get_stored_through();
         SyncStatus {
             watermark: has_watermark.then_some(stored_through),
@@ -197,8 +198,8 @@ impl SyncHandle {
         publish_value(&self.0.forked_at, machine.get_forked_at());
         publish_value(&self.0.stored_through, machine.get_stored_through());
         publish_value(&self.0.received_certificate, machine.get_received_certificate().cloned());
-        publish_value(&self.0.watermark, machine.get_watermark());
-        publish_value(&self.0.fresh_time, machine.get_fresh_reading());
+        self.0.watermark.publish_value(machine.get_watermark(), machine.get_input_time());
+        self.0.fresh_time.publish_value(machine.get_fresh_reading(), machine.get_input_time());
     }
 
     pub(super) fn publish_status(&self, status: SyncStatus) {

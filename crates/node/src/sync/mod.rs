@@ -5,6 +5,7 @@ mod claims;
 mod conflicts;
 mod driver;
 mod executor;
+mod expiring_watch;
 mod handle;
 mod responder;
 mod settings;

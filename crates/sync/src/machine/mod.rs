@@ -251,6 +251,7 @@ impl SyncMachine {
     }
 
     fn set_time(&mut self, now: Now) {
+        self.freshness.record_interval(self.state.clock.reading, now);
         self.state.clock.set_reading(now, self.timers.get_next_deadline());
     }
 

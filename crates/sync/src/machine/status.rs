@@ -14,6 +14,12 @@ impl SyncMachine {
         self.state.progress.stored.number
     }
 
+    /// Returns the time of the last input. After an [`crate::is_pause`] from it, the watermark and the
+    /// fresh time are void, also before the machine has run again.
+    pub fn get_input_time(&self) -> Now {
+        self.state.clock.reading
+    }
+
     /// Returns a monotonic time before which no checkpoint beyond the stored one was certified: the
     /// send time of the newest satisfied probe. Authorities send no probes.
     pub fn get_fresh_time(&self) -> Option<Duration> {
@@ -55,8 +61,8 @@ impl SyncMachine {
     /// A mirror has no watermark until a probe is satisfied, because its disk may be older than a
     /// watermark that it reported before this start. For that reason an authority never has one.
     ///
-    /// A process that resumes from an old memory image loses its connections. After that, any later
-    /// checkpoint that it hears of may be one that it has reported.
+    /// A process that resumes from an old memory image needs a new probe if its clocks show the pause.
+    /// It also loses its connections, and any later checkpoint that it then hears of may be one that it has reported.
     pub fn get_watermark(&self) -> Option<CheckpointNumber> {
         let stored_through = self.get_stored_through();
         let may_be_old = (self.freshness.continuity)
