@@ -23,6 +23,10 @@ impl Timeline {
         self.created_s + self.created.elapsed().as_secs_f64()
     }
 
+    pub fn convert_unix_ms(&self, unix_ms: u64) -> f64 {
+        (unix_ms as f64 - self.start_unix_ms as f64) / 1000.0
+    }
+
     pub async fn sleep_until(&self, time_s: f64) {
         let remaining_s = time_s - self.read_time_s();
         if remaining_s > 0.0 {

@@ -82,6 +82,7 @@ impl<'a> HostMonitor<'a> {
         {
             self.record_restart(&telemetry, last_seen_s, time_s);
         }
+        let time_s = self.recorder.timeline.convert_unix_ms(telemetry.sampled_unix_ms);
         // Host 0 also runs the clients and the checker.
         let path = if self.host_index == 0 { "client_host" } else { "hosts" };
         self.recorder.counter_rates.lock().record_counters(
@@ -93,6 +94,7 @@ impl<'a> HostMonitor<'a> {
         let mut record = self.recorder.record.lock();
         for sample in telemetry.nodes {
             let node = sample.node;
+            record.host_indexes.insert(node, self.host_index);
             record.resources.push(ResourceSample { node, time_s, usage: sample.usage });
             record.crashes.extend(sample.crashes.into_iter().map(|detail| Crash { node, detail }));
             record.action_counts.extend(sample.action_counts.map(|counts| (node, counts)));
@@ -102,9 +104,8 @@ impl<'a> HostMonitor<'a> {
 
     /// Records a restart of the host, between two replies, as faults of its running nodes.
     fn record_restart(&self, telemetry: &HostTelemetry, last_seen_s: f64, now_s: f64) {
-        let started_ms =
-            telemetry.started_unix_ms.saturating_sub(self.recorder.timeline.start_unix_ms);
-        let restart_s = (started_ms as f64 / 1000.0).clamp(last_seen_s, now_s);
+        let started_s = self.recorder.timeline.convert_unix_ms(telemetry.started_unix_ms);
+        let restart_s = started_s.clamp(last_seen_s, now_s);
         let state = ClusterState::compute_at(&self.recorder.scenario.schedule, restart_s);
         let nodes: Vec<_> = telemetry
             .nodes

@@ -159,6 +159,7 @@ impl Recorder {
             watermark,
             stored_through,
             received,
+            bottleneck: status.sync.bottleneck,
             largest_sketches_failed: counters.largest_sketches_failed,
             unordered_bytes: status.authority.as_ref().map_or(0, |status| status.unordered_bytes),
         };

@@ -95,18 +95,25 @@ impl ChildProcess {
         })
     }
 
+    pub fn list_thread_ids(&self) -> Vec<u64> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.0.id())).into_iter().flatten();
+        threads.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).collect()
+    }
+
+    /// Leaves out the fields that need the host's counters, or a list of sockets or threads.
     pub fn read_resource_usage(&self) -> ResourceUsage {
-        let status =
-            fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap_or_default();
-        let read_mib = |field: &str| {
-            let kib = status.split_whitespace().skip_while(|&word| word != field).nth(1);
-            kib.and_then(|kib| kib.parse().ok()).unwrap_or(0.0) / 1024.0
+        let read_file = |name| fs::read_to_string(format!("/proc/{}/{name}", self.0.id()));
+        let text: String = ["status", "io"].into_iter().flat_map(read_file).collect();
+        let read_field = |field: &str| -> Option<u64> {
+            text.split_whitespace().skip_while(|&word| word != field).nth(1)?.parse().ok()
         };
+        let read_mib = |field| read_field(field).unwrap_or(0) as f64 / 1024.0;
         ResourceUsage {
             rss_mib: read_mib("VmRSS:"),
             peak_rss_mib: read_mib("VmHWM:"),
             cpu_s: self.read_cpu_time().unwrap_or_default().as_secs_f64(),
-            egress_bytes: None,
+            disk_write_bytes: read_field("write_bytes:").unwrap_or(0),
+            ..ResourceUsage::default()
         }
     }
 }

@@ -1,17 +1,20 @@
 //! The nodes of one machine: their files, their processes, their proxy and their faults.
 
 pub mod child;
+mod counter_sum;
 pub mod counters;
-mod egress;
+mod detail_schedule;
 mod node_files;
+mod sockets;
 mod supervisor;
 pub mod telemetry;
+mod threads;
 pub(crate) mod topology;
 mod work_directory;
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
@@ -23,8 +26,9 @@ use rayon::prelude::*;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
-use self::egress::SocketTable;
+use self::detail_schedule::DetailSchedule;
 use self::node_files::NodeFiles;
+use self::sockets::SocketTable;
 use self::supervisor::Supervisor;
 use self::telemetry::HostTelemetry;
 pub use self::topology::Topology;
@@ -34,10 +38,6 @@ use crate::proxy::Proxy;
 use crate::scenario::{ClusterState, Metric, ProcessState, Scenario};
 use crate::timeline::Timeline;
 
-/// Listing a large cluster's sockets is slow. Unless an expectation needs the egress within a
-/// window, it is part of one sample in this many.
-const SPARSE_EGRESS_PERIOD: u64 = 8;
-
 pub struct Host {
     scenario: Arc<Scenario>,
     supervisors: Vec<Supervisor>,
@@ -45,7 +45,10 @@ pub struct Host {
     /// Faults up to this time belong to an earlier harness process of the same run.
     resumed_at_s: f64,
     started_unix_ms: u64,
-    sample_count: AtomicU64,
+    /// A file on the disk that holds the nodes' data.
+    genesis_path: PathBuf,
+    core_count: usize,
+    detail_schedule: Mutex<DetailSchedule>,
     tasks: Mutex<JoinSet<()>>,
     error: OnceLock<String>,
 }
@@ -64,7 +67,9 @@ impl Host {
                 .map(|network| Proxy::new(network, topology.list_proxy_endpoints(&scenario))),
             resumed_at_s: resumed_at_s.unwrap_or(f64::NEG_INFINITY),
             started_unix_ms: read_unix_ms(),
-            sample_count: AtomicU64::new(0),
+            genesis_path: layout.get_genesis_path(),
+            core_count: std::thread::available_parallelism()?.get(),
+            detail_schedule: Mutex::default(),
             tasks: Mutex::default(),
             error: OnceLock::new(),
             scenario,
@@ -141,19 +146,26 @@ impl Host {
     }
 
     pub fn collect_telemetry(&self) -> HostTelemetry {
-        let sample_index = self.sample_count.fetch_add(1, Ordering::Relaxed);
-        let is_expected = (self.scenario.expectations.iter())
+        let sampled_unix_ms = read_unix_ms();
+        let counters = counters::read_host_counters(&self.genesis_path);
+        let machine = counters::summarize_machine(&counters, self.core_count);
+        let is_egress_expected = (self.scenario.expectations.iter())
             .any(|expectation| expectation.metric == Metric::AuthorityEgressMaxMbitS);
-        let is_due = is_expected || sample_index.is_multiple_of(SPARSE_EGRESS_PERIOD);
-        // On a kernel without socket diagnostics, the egress metric has no samples.
-        let sockets = is_due.then(SocketTable::read).and_then(Result::ok);
-        let nodes = (self.supervisors.iter())
-            .map(|supervisor| supervisor.collect_telemetry(sockets.as_ref()))
-            .collect();
+        let nodes = self.detail_schedule.lock().run_sample(|is_detailed| {
+            // On a kernel without socket diagnostics, the traffic has no samples.
+            let sockets =
+                (is_detailed || is_egress_expected).then(SocketTable::read).and_then(Result::ok);
+            (self.supervisors.iter())
+                .map(|supervisor| {
+                    supervisor.collect_telemetry(machine, sockets.as_ref(), is_detailed)
+                })
+                .collect()
+        });
         HostTelemetry {
             started_unix_ms: self.started_unix_ms,
+            sampled_unix_ms,
             nodes,
-            counters: counters::read_host_counters(),
+            counters,
             error: self.error.get().cloned(),
         }
     }

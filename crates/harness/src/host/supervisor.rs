@@ -9,10 +9,12 @@ use rustix::process::Signal;
 use tokio::task::spawn_blocking;
 
 use super::child::ChildProcess;
-use super::egress::{EgressCounter, SocketTable};
 use super::node_files::NodeFiles;
+use super::sockets::{SocketTable, TrafficCounter};
 use super::telemetry::NodeTelemetry;
+use super::threads::ThreadSampler;
 use crate::byzantine::ByzantinePlan;
+use crate::record::MachineUsage;
 use crate::scenario::{Action, FaultEvent};
 
 const QUIESCENCE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -28,7 +30,8 @@ struct State {
     process: Option<ChildProcess>,
     is_paused: bool,
     crashes: Vec<String>,
-    egress: EgressCounter,
+    traffic: TrafficCounter,
+    threads: ThreadSampler,
 }
 
 impl Supervisor {
@@ -96,22 +99,28 @@ impl Supervisor {
         self.set_paused(was_paused)
     }
 
-    /// Includes the node's egress if `sockets` is given.
-    pub fn collect_telemetry(&self, sockets: Option<&SocketTable>) -> NodeTelemetry {
+    /// Includes the node's traffic if `sockets` is given, and a mirror's threads if `is_detailed`.
+    pub fn collect_telemetry(
+        &self,
+        machine: MachineUsage,
+        sockets: Option<&SocketTable>,
+        is_detailed: bool,
+    ) -> NodeTelemetry {
+        let node = self.files.node;
         let action_counts =
             self.files.byzantine_plan.as_ref().map(ByzantinePlan::read_action_counts);
         let mut state = self.state.lock();
         self.detect_crash(&mut state);
-        let State { process, egress, crashes, .. } = &mut *state;
-        let mut usage = process.as_ref().map(ChildProcess::read_resource_usage).unwrap_or_default();
-        usage.egress_bytes = sockets.map(|sockets| {
-            egress.add_sample(
-                sockets,
-                process.iter().flat_map(ChildProcess::list_socket_inodes),
-                self.http_port,
-            )
+        let State { process, traffic, threads, crashes, .. } = &mut *state;
+        let thread_usage = (is_detailed && !node.is_authority()).then(|| {
+            threads.sample_threads(process.iter().flat_map(ChildProcess::list_thread_ids).collect())
         });
-        NodeTelemetry { node: self.files.node, usage, crashes: crashes.clone(), action_counts }
+        let mut usage = process.as_ref().map(ChildProcess::read_resource_usage).unwrap_or_default();
+        let inodes = process.iter().flat_map(ChildProcess::list_socket_inodes);
+        (usage.egress_bytes, usage.ingress_bytes) =
+            sockets.map(|sockets| traffic.add_sample(sockets, inodes, self.http_port)).unzip();
+        (usage.machine, usage.threads) = (machine, thread_usage);
+        NodeTelemetry { node, usage, crashes: crashes.clone(), action_counts }
     }
 
     fn detect_crash(&self, state: &mut State) {

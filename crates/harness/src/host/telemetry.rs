@@ -26,6 +26,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct HostTelemetry {
     /// Changes when the host's harness is started again.
     pub started_unix_ms: u64,
+    /// A reply on a saturated link arrives too late for its arrival to date the sample.
+    pub sampled_unix_ms: u64,
     pub nodes: Vec<NodeTelemetry>,
     pub counters: HostCounters,
     /// The first failure of the harness itself on this host.

@@ -2,7 +2,7 @@
 
 use quorumsync_types::{CheckpointNumber, NodeId};
 
-use super::{Metrics, Scope, compute_quantile};
+use super::{HistorySize, Limit, Metrics, Scope, compute_quantile};
 use crate::record::Query;
 use crate::scenario::{Action, BYTES_PER_MBIT};
 
@@ -18,7 +18,7 @@ impl Metrics<'_> {
         let compute_excess_s = |&mirror: &NodeId| {
             let time_s = self.compute_time_to_current(mirror, scope)?;
             let Some(multiple) = scope.floor_multiple else { return Some(time_s) };
-            let floor_s = self.compute_floor_s(mirror, scope, time_s)?;
+            let floor_s = self.compute_limit(mirror, scope, time_s).floor_s?;
             Some(if floor_s.is_finite() { time_s - multiple * floor_s } else { f64::INFINITY })
         };
         compute_quantile(scope.mirrors.iter().filter_map(compute_excess_s), quantile)
@@ -26,7 +26,7 @@ impl Metrics<'_> {
 
     pub(super) fn compute_floor_ratio(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
         let time_s = self.compute_time_to_current(mirror, scope)?;
-        match self.compute_floor_s(mirror, scope, time_s)? {
+        match self.compute_limit(mirror, scope, time_s).floor_s? {
             0.0 => None,
             f64::INFINITY => Some(f64::INFINITY),
             floor_s => Some((time_s - START_UP_ALLOWANCE_S).max(0.0) / floor_s),
@@ -49,7 +49,7 @@ impl Metrics<'_> {
 
     /// Ends at the first `current` answer after the last failure of the window. Failures that a
     /// later outage of `mirror` causes do not count, unless they cut the stable period short.
-    fn compute_time_to_current(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
+    pub(super) fn compute_time_to_current(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
         let start_s = self.find_catch_up_start(mirror, scope);
         let outage_s = self.find_next_outage(mirror, start_s);
         let answer_times_s = self.list_current_answer_times(mirror, start_s)?;
@@ -70,32 +70,39 @@ impl Metrics<'_> {
         Some(if is_within_load { current_s - start_s } else { f64::INFINITY })
     }
 
-    /// Infinite if the mirror's link is no faster than the live rate.
-    fn compute_floor_s(
+    pub(super) fn find_link_mbit_s(&self, mirror: NodeId) -> Option<f64> {
+        self.checker.scenario.find_link_mbit_s(mirror).or(self.link_mbit_s)
+    }
+
+    pub(super) fn compute_limit(
         &self,
         mirror: NodeId,
         scope: &Scope,
         time_to_current_s: f64,
-    ) -> Option<f64> {
-        let link_rate =
-            self.checker.scenario.find_link_mbit_s(mirror).or(self.link_mbit_s)? * BYTES_PER_MBIT;
+    ) -> Limit {
         let start_s = self.find_catch_up_start(mirror, scope);
         // Checkpoints are too coarse to give the live rate over a shorter period.
         let end_s = (start_s + time_to_current_s.max(STABLE_PERIOD_S))
             .min(self.checker.scenario.duration_s);
         let [start, end] =
             [start_s, end_s].map(|time_s| self.checker.frontier.get_checkpoint_before(time_s));
-        let live_rate = self.count_update_bytes(start, end) / (end_s - start_s);
-        let missing_bytes = self.count_update_bytes(self.find_disk_height(mirror, start_s), start);
-        Some(if link_rate > live_rate {
-            missing_bytes / (link_rate - live_rate)
-        } else {
-            f64::INFINITY
-        })
+        let live_rate = self.measure_history(start, end).byte_count / (end_s - start_s);
+        let disk_height = self.find_disk_height(mirror, start_s);
+        let missing_bytes = self.measure_history(disk_height, start).byte_count;
+        let link_mbit_s = self.find_link_mbit_s(mirror);
+        let floor_s = link_mbit_s.map(|link_mbit_s| {
+            let spare_rate = link_mbit_s * BYTES_PER_MBIT - live_rate;
+            if spare_rate > 0.0 { missing_bytes / spare_rate } else { f64::INFINITY }
+        });
+        Limit { missing_bytes, live_mbit_s: live_rate / BYTES_PER_MBIT, link_mbit_s, floor_s }
     }
 
     /// The times from `start_s` of the right answers to `current` balance reads, in ascending order.
-    fn list_current_answer_times(&self, mirror: NodeId, start_s: f64) -> Option<Vec<f64>> {
+    pub(super) fn list_current_answer_times(
+        &self,
+        mirror: NodeId,
+        start_s: f64,
+    ) -> Option<Vec<f64>> {
         let mut times_s: Vec<_> = (self.queries.get(&mirror)?.iter())
             .filter(|checked| checked.is_right && checked.query.is_current_balance())
             .map(|checked| checked.query.replied_s)
@@ -120,7 +127,7 @@ impl Metrics<'_> {
             .map_or(scope.from_s, |event| event.at_s.max(scope.from_s))
     }
 
-    fn find_next_outage(&self, mirror: NodeId, time_s: f64) -> f64 {
+    pub(super) fn find_next_outage(&self, mirror: NodeId, time_s: f64) -> f64 {
         (self.checker.record.faults.iter())
             .find(|event| {
                 event.at_s > time_s && event.action.starts_outage() && event.affects(mirror)
@@ -143,7 +150,7 @@ impl Metrics<'_> {
     }
 
     /// The highest checkpoint that the disk of `mirror` is known to hold at `time_s`.
-    fn find_disk_height(&self, mirror: NodeId, time_s: f64) -> CheckpointNumber {
+    pub(super) fn find_disk_height(&self, mirror: NodeId, time_s: f64) -> CheckpointNumber {
         let replacement =
             self.find_last_fault(mirror, &[Action::WipeDisk, Action::RestoreDisk], time_s);
         let restored_height = (replacement.filter(|&(_, action)| action == Action::RestoreDisk))
@@ -152,22 +159,29 @@ impl Metrics<'_> {
         let since_s = replacement.map_or(f64::NEG_INFINITY, |(at_s, _)| at_s);
         let statuses = (self.statuses.get(&mirror).into_iter().flatten())
             .map(|status| (status.sent_s, status.replied_s, status.stored_through));
-        let answers = (self.queries[&mirror].iter().map(|checked| checked.query))
-            .filter_map(|query| Some((query.sent_s, query.replied_s, query.answer?.checkpoint)));
+        let answers =
+            (self.queries.get(&mirror).into_iter().flatten().map(|checked| checked.query))
+                .filter_map(|query| {
+                    Some((query.sent_s, query.replied_s, query.answer?.checkpoint))
+                });
         (statuses.chain(answers))
             .filter(|&(sent_s, replied_s, _)| sent_s > since_s && replied_s < time_s)
             .map(|(_, _, checkpoint)| checkpoint)
             .fold(restored_height.unwrap_or_default(), CheckpointNumber::max)
     }
 
-    /// The size of the updates in the checkpoints after `after` up to and including `through`.
-    pub(super) fn count_update_bytes(
+    /// The size of the checkpoints after `after` up to and including `through`.
+    pub(super) fn measure_history(
         &self,
         after: CheckpointNumber,
         through: CheckpointNumber,
-    ) -> f64 {
-        (self.checker.record.history.iter().take(through.0 as usize).skip(after.0 as usize))
-            .map(|checkpoint| checkpoint.update_byte_count as f64)
-            .sum()
+    ) -> HistorySize {
+        let sizes = &self.history_sizes;
+        let [start, end] = [after, through.max(after)]
+            .map(|number| sizes[(number.0 as usize).min(sizes.len() - 1)]);
+        HistorySize {
+            update_count: end.update_count - start.update_count,
+            byte_count: end.byte_count - start.byte_count,
+        }
     }
 }

@@ -1,17 +1,23 @@
 //! Computes the metrics of a checked record. A value of `None` means that there are no samples;
 //! an infinite value means that a request or a mirror never succeeded.
 
+mod activity;
 mod catch_up;
+mod curve;
+mod phases;
 mod resources;
 mod scope;
 mod statistics;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Add;
+use std::ops::{Add, Range};
 
 use quorumsync_types::{CheckpointNumber, NodeId};
 use rayon::prelude::*;
 
+use self::activity::Activity;
+pub use self::activity::Gauge;
+pub use self::phases::{CatchUp, Limit, Phase};
 use self::resources::{get_cpu_s, get_egress_mbit, list_rates};
 pub use self::resources::{list_received_increments, list_rss_peaks};
 pub use self::scope::{Scope, list_visibility_groups};
@@ -19,7 +25,7 @@ pub(crate) use self::statistics::{
     compute_mean, compute_quantile, compute_ratio, compute_share, find_max,
 };
 use crate::checker::Checker;
-use crate::record::{Query, StatusSample, Submission, SubmissionKind};
+use crate::record::{Query, Record, StatusSample, Submission, SubmissionKind};
 use crate::scenario::{Expectation, Metric};
 
 /// A ledger certifies about four checkpoints a second, also when idle. After this long without one, its
@@ -40,12 +46,22 @@ impl CheckedQuery<'_> {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+struct HistorySize {
+    update_count: f64,
+    byte_count: f64,
+}
+
 pub struct Metrics<'a> {
     checker: &'a Checker<'a>,
     /// By mirror, in order of scheduled time.
     queries: BTreeMap<NodeId, Vec<CheckedQuery<'a>>>,
     /// By node, in time order.
     statuses: BTreeMap<NodeId, Vec<&'a StatusSample>>,
+    /// By mirror.
+    activities: BTreeMap<NodeId, Activity<'a>>,
+    /// By checkpoint number, the size of the history through it.
+    history_sizes: Vec<HistorySize>,
     link_mbit_s: Option<f64>,
 }
 
@@ -72,7 +88,17 @@ impl<'a> Metrics<'a> {
             list.sort_by(|left, right| left.query.scheduled_s.total_cmp(&right.query.scheduled_s));
         }
         let link_mbit_s = measured_link_mbit_s.or(checker.scenario.network.node_mbit_s);
-        Self { checker, queries, statuses, link_mbit_s }
+        let mut resources: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        for sample in checker.record.resources.iter().filter(|sample| !sample.node.is_authority()) {
+            resources.entry(sample.node).or_default().push(sample);
+        }
+        let create_activity = |(mirror, samples)| {
+            let statuses = statuses.get(&mirror).map_or(&[][..], Vec::as_slice);
+            (mirror, Activity::new(checker.record, mirror, samples, statuses))
+        };
+        let activities = resources.into_par_iter().map(create_activity).collect();
+        let history_sizes = accumulate_history_sizes(checker.record);
+        Self { checker, queries, statuses, activities, history_sizes, link_mbit_s }
     }
 
     /// The value to which the bounds of `expectation` apply.
@@ -99,6 +125,7 @@ impl<'a> Metrics<'a> {
         match metric {
             Metric::TimeToCurrentMinS => self.compute_time_quantile(scope, 0.0),
             Metric::TimeToCurrentMedianS => self.compute_time_quantile(scope, 0.5),
+            Metric::TimeToCurrentP90S => self.compute_time_quantile(scope, 0.9),
             Metric::TimeToCurrentMaxS => self.compute_time_quantile(scope, 1.0),
             Metric::RelapseCount => {
                 mirrors.filter_map(|mirror| self.count_relapses(mirror, scope)).reduce(f64::add)
@@ -176,6 +203,23 @@ impl<'a> Metrics<'a> {
             }
             Metric::AuthorityCpuMeanCores => {
                 compute_mean(list_rates(record, scope, &scope.authorities, get_cpu_s))
+            }
+            Metric::MirrorCpuUsPerUpdate => {
+                let period = scope.get_period();
+                let costs_us =
+                    mirrors.filter_map(|mirror| self.compute_cpu_us_per_update(mirror, &period));
+                compute_quantile(costs_us, 0.5)
+            }
+            Metric::CatchUpCpuUsPerUpdate => {
+                let catch_ups =
+                    mirrors.filter_map(|mirror| self.list_catch_ups(mirror, scope).pop());
+                let costs_us = catch_ups.filter_map(|catch_up| {
+                    self.compute_cpu_us_per_update(catch_up.mirror, &catch_up.get_period())
+                });
+                compute_quantile(costs_us, 0.5)
+            }
+            Metric::LinkByteShare => {
+                self.compute_link_byte_share(mirrors.map(|mirror| (mirror, scope.get_period())))
             }
             Metric::ProgressGapMaxMs => {
                 find_max(self.group_statuses(scope, &scope.mirrors).filter_map(|statuses| {
@@ -293,12 +337,15 @@ impl<'a> Metrics<'a> {
         scope: &Scope,
         nodes: &BTreeSet<NodeId>,
     ) -> impl Iterator<Item = &[&'a StatusSample]> {
-        nodes.iter().filter_map(|node| {
-            let statuses = self.statuses.get(node)?;
-            let [start, end] = [scope.from_s, scope.until_s]
-                .map(|time_s| statuses.partition_point(|status| status.replied_s < time_s));
-            (start < end).then(|| &statuses[start..end])
-        })
+        (nodes.iter().map(|&node| self.list_statuses(node, &scope.get_period())))
+            .filter(|statuses| !statuses.is_empty())
+    }
+
+    pub fn list_statuses(&self, node: NodeId, period: &Range<f64>) -> &[&'a StatusSample] {
+        let statuses = self.statuses.get(&node).map_or(&[][..], Vec::as_slice);
+        let [start, end] = [period.start, period.end]
+            .map(|time_s| statuses.partition_point(|status| status.replied_s < time_s));
+        &statuses[start..end.max(start)]
     }
 
     /// Honest nodes that the scope names restrict the holders; Byzantine ones, the offenders.
@@ -315,6 +362,15 @@ impl<'a> Metrics<'a> {
             .collect();
         proven_peers.len()
     }
+}
+
+fn accumulate_history_sizes(record: &Record) -> Vec<HistorySize> {
+    let sizes = record.history.iter().scan(HistorySize::default(), |size, checkpoint| {
+        size.update_count += checkpoint.updates.len() as f64;
+        size.byte_count += checkpoint.update_byte_count as f64;
+        Some(*size)
+    });
+    [HistorySize::default()].into_iter().chain(sizes).collect()
 }
 
 /// The window's edges count as events, so a stall that crosses one is not missed.

@@ -21,7 +21,14 @@ fn pair_samples<'a, T: 'a>(
 pub fn list_received_increments(
     record: &Record,
 ) -> impl Iterator<Item = (&StatusSample, ReceivedBytes)> {
-    pair_samples(record.statuses.iter(), |status| status.node).map(|(previous, status)| {
+    list_increments(record, record.statuses.iter())
+}
+
+pub(super) fn list_increments<'a>(
+    record: &Record,
+    statuses: impl Iterator<Item = &'a StatusSample>,
+) -> impl Iterator<Item = (&'a StatusSample, ReceivedBytes)> {
+    pair_samples(statuses, |status| status.node).map(|(previous, status)| {
         let is_same_process = |previous: &&StatusSample| {
             let has_restarted = record.faults.iter().any(|event| {
                 event.action == Action::Restart
@@ -64,8 +71,8 @@ impl Metrics<'_> {
             let previous_height = heights.insert(status.node, status.stored_through);
             if scope.mirrors.contains(&status.node) && scope.contains_time(status.replied_s) {
                 let (stored, received) = totals.entry(status.node).or_default();
-                *stored += self
-                    .count_update_bytes(previous_height.unwrap_or_default(), status.stored_through);
+                let after = previous_height.unwrap_or_default();
+                *stored += self.measure_history(after, status.stored_through).byte_count;
                 *received += increment.total.saturating_sub(increment.by_audit) as f64;
             }
         }
@@ -77,6 +84,10 @@ impl Metrics<'_> {
 
 pub(super) fn get_egress_mbit(usage: &ResourceUsage) -> Option<f64> {
     Some(usage.egress_bytes? as f64 / BYTES_PER_MBIT)
+}
+
+pub(super) fn get_ingress_mbit(usage: &ResourceUsage) -> Option<f64> {
+    Some(usage.ingress_bytes? as f64 / BYTES_PER_MBIT)
 }
 
 pub(super) fn get_cpu_s(usage: &ResourceUsage) -> Option<f64> {

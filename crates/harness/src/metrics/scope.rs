@@ -1,6 +1,7 @@
 //! The nodes and times that a metric covers.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use quorumsync_types::NodeId;
 
@@ -32,6 +33,17 @@ impl Scope {
         }
     }
 
+    pub fn for_mirrors(mirrors: BTreeSet<NodeId>, period: &Range<f64>) -> Self {
+        Self {
+            authorities: BTreeSet::new(),
+            named_nodes: mirrors.iter().copied().collect(),
+            mirrors,
+            from_s: period.start,
+            until_s: period.end,
+            floor_multiple: None,
+        }
+    }
+
     fn select_nodes(
         scenario: &Scenario,
         authorities: &Option<Selection>,
@@ -56,6 +68,10 @@ impl Scope {
 
     pub(super) fn contains_node(&self, node: NodeId) -> bool {
         self.authorities.contains(&node) || self.mirrors.contains(&node)
+    }
+
+    pub(super) fn get_period(&self) -> Range<f64> {
+        self.from_s..self.until_s
     }
 
     pub(super) fn contains_time(&self, time_s: f64) -> bool {

@@ -13,8 +13,8 @@ use std::path::PathBuf;
 
 pub use quorumsync_client::api::Consistency;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation, Outcome, UpdateDigest,
-    UpdateId,
+    Bottleneck, CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation, Outcome,
+    UpdateDigest, UpdateId,
 };
 use segvec::SegVec;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,7 @@ pub struct Record {
     pub statuses: SegVec<StatusSample>,
     pub status_summaries: Vec<StatusSummary>,
     pub resources: SegVec<ResourceSample>,
+    pub host_indexes: BTreeMap<NodeId, usize>,
     /// Checkpoints 1, 2 and so on, each fetched soon after its certification.
     pub history: Vec<CertifiedCheckpoint>,
     /// The newest header of each node that answered after the load.
@@ -124,6 +125,7 @@ pub struct StatusSample {
     pub stored_through: CheckpointNumber,
     /// Counted from the start of the node's process.
     pub received: ReceivedBytes,
+    pub bottleneck: Option<Bottleneck>,
     pub largest_sketches_failed: u64,
     /// Zero on a mirror.
     pub unordered_bytes: u64,
@@ -149,6 +151,7 @@ pub struct ReceivedBytes {
 #[derive(Clone, Copy, Debug)]
 pub struct ResourceSample {
     pub node: NodeId,
+    /// On the clock of the node's host.
     pub time_s: f64,
     pub usage: ResourceUsage,
 }
@@ -161,8 +164,44 @@ pub struct ResourceUsage {
     pub peak_rss_mib: f64,
     /// User and system time since the start of the process.
     pub cpu_s: f64,
+    /// Bytes written to block devices since the start of the process.
+    pub disk_write_bytes: u64,
     /// Bytes sent to peers since the host's start. Only some samples have it.
     pub egress_bytes: Option<u64>,
+    /// The same for bytes received.
+    pub ingress_bytes: Option<u64>,
+    /// Only some samples of mirrors have it.
+    pub threads: Option<ThreadUsage>,
+    pub machine: MachineUsage,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct ThreadUsage {
+    /// The sum over the node's threads of the time spent waiting for a core, since the host's start.
+    pub run_queue_s: f64,
+    /// Whether, at the instant of the sample, any thread runs or waits for a core.
+    pub is_runnable: bool,
+    /// Whether any thread is then in uninterruptible sleep.
+    pub awaits_disk: bool,
+}
+
+impl ThreadUsage {
+    pub fn is_idle(self) -> bool {
+        !self.is_runnable && !self.awaits_disk
+    }
+}
+
+/// The node's machine, with everything that runs on it. Times are totals since its boot.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct MachineUsage {
+    /// The cores that the node may use.
+    pub core_count: usize,
+    pub cpu_s: f64,
+    pub stolen_s: f64,
+    /// The time in which some task waited for a core. Absent without pressure stall information.
+    pub core_wait_s: Option<f64>,
+    /// The time in which the disk had a request in flight. Absent without a block device.
+    pub disk_busy_s: Option<f64>,
 }
 
 #[derive(Clone, Debug)]

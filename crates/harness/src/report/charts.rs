@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
+use super::activity::Herd;
+use super::activity_text::select_median_and_last;
 use crate::checker::Checker;
 use crate::metrics::{
-    Metrics, Scope, compute_mean, find_max, list_received_increments, list_rss_peaks,
+    Gauge, Metrics, Scope, compute_mean, find_max, list_received_increments, list_rss_peaks,
 };
 use crate::record::ReceivedBytes;
 use crate::scenario::{BYTES_PER_MBIT, is_mirror};
@@ -38,6 +40,31 @@ pub fn create_charts(checker: &Checker, metrics: &Metrics) -> Vec<Chart> {
     charts.extend(factory.create_byte_charts(checker));
     charts.push(factory.create_memory_chart(checker));
     charts
+}
+
+/// The series of the herd's median mirror and of its last ones.
+pub(super) fn create_herd_charts(herd: &Herd) -> [Chart; 6] {
+    let create_chart = |(title, gauge)| {
+        let mut chart = Chart { title, series: Vec::new(), interval_s: 1.0 };
+        for mirror in select_median_and_last(&herd.mirrors).map(|member| &member.activity) {
+            let Some(series) = &mirror.series else { continue };
+            let points = (0..).zip(&series.gauges[&gauge]).filter_map(|(index, &value)| {
+                Some((mirror.from_s + (f64::from(index) + 0.5) * series.interval_s, value?))
+            });
+            chart.series.push((mirror.mirror.to_string(), points.collect()));
+            chart.interval_s = series.interval_s;
+        }
+        chart
+    };
+    [
+        ("Received (Mbit/s)", Gauge::ReceivedMbitS),
+        ("Sent (Mbit/s)", Gauge::SentMbitS),
+        ("CPU (cores)", Gauge::CpuCores),
+        ("Threads that wait for a core", Gauge::RunQueueThreads),
+        ("Stolen CPU (cores)", Gauge::StolenCores),
+        ("Disk busy (share)", Gauge::DiskBusyShare),
+    ]
+    .map(create_chart)
 }
 
 impl ChartFactory {

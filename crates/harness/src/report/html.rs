@@ -1,13 +1,16 @@
 //! The report as one HTML page with inline SVG charts and no scripts or external resources.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use html_escape::encode_text;
 use plotters::coord::types::RangedCoordf64;
 use plotters::prelude::*;
 
 use super::Summary;
-use super::charts::Chart;
+use super::activity::Herd;
+use super::activity_text::MirrorTable;
+use super::charts::{Chart, create_herd_charts};
 use crate::scenario::FaultEvent;
 
 const CHART_SIZE: (u32, u32) = (1100, 280);
@@ -24,12 +27,18 @@ pub fn render_html(summary: &Summary, charts: &[Chart], duration_s: f64) -> anyh
     let mut page = format!(
         "<!DOCTYPE html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>{name}</title>\n\
          <style>body {{ font-family: sans-serif; max-width: 1100px; margin: 2em auto }} \
-         h2 {{ font-size: 1.1em }} pre {{ white-space: pre-wrap }} td {{ padding-right: 1em }}</style>\n\
+         h2 {{ font-size: 1.1em }} pre {{ overflow-x: auto }} td {{ padding-right: 1em }}</style>\n\
          <h1>{name}</h1>\n<pre>{}</pre>\n",
         encode_text(&summary.to_string())
     );
+    for herd in summary.report.list_main_herds() {
+        write_herd(&mut page, herd)?;
+    }
+    writeln!(page, "<h1>The whole run</h1>")?;
+    write_table(&mut page, "Every mirror", &MirrorTable::for_group(&summary.report.activity))?;
     for chart in charts {
-        writeln!(page, "<h2>{}</h2>\n{}", chart.title, render_chart(chart, faults, duration_s)?)?;
+        let svg = render_chart(chart, faults, 0.0..duration_s)?;
+        writeln!(page, "<h2>{}</h2>\n{svg}", chart.title)?;
     }
     writeln!(page, "<h2>Faults (the vertical lines)</h2>\n<table>")?;
     for FaultEvent { at_s, action, nodes, .. } in faults {
@@ -39,7 +48,29 @@ pub fn render_html(summary: &Summary, charts: &[Chart], duration_s: f64) -> anyh
     Ok(page + "</table></html>\n")
 }
 
-fn render_chart(chart: &Chart, faults: &[FaultEvent], duration_s: f64) -> anyhow::Result<String> {
+fn write_herd(page: &mut String, herd: &Herd) -> anyhow::Result<()> {
+    writeln!(page, "<h1>Return at {:.1} s: the median mirror and the last ones</h1>", herd.from_s)?;
+    write_table(page, "Every returning mirror", &MirrorTable::for_herd(herd))?;
+    write_table(page, "Every survivor", &MirrorTable::for_group(&herd.survivors))?;
+    let end_times_s = herd.mirrors.iter().map(|member| member.activity.until_s);
+    let until_s = end_times_s.fold(herd.from_s, f64::max) + 1.0;
+    for chart in create_herd_charts(herd) {
+        let svg = render_chart(&chart, &[], herd.from_s..until_s)?;
+        writeln!(page, "<h2>{}</h2>\n{svg}", chart.title)?;
+    }
+    Ok(())
+}
+
+fn write_table(page: &mut String, title: &str, table: &MirrorTable) -> std::fmt::Result {
+    let text = table.to_string();
+    writeln!(page, "<details><summary>{title}</summary><pre>{}</pre></details>", encode_text(&text))
+}
+
+fn render_chart(
+    chart: &Chart,
+    faults: &[FaultEvent],
+    period: Range<f64>,
+) -> anyhow::Result<String> {
     let values = chart.series.iter().flat_map(|(_, points)| points).map(|&(_, value)| value);
     let max_value = values.filter(|&value| value > 0.0).reduce(f64::max).unwrap_or(1.0) * 1.15;
     let mut svg = String::new();
@@ -49,7 +80,7 @@ fn render_chart(chart: &Chart, faults: &[FaultEvent], duration_s: f64) -> anyhow
             .margin(12)
             .x_label_area_size(36)
             .y_label_area_size(56)
-            .build_cartesian_2d(0.0..duration_s, 0.0..max_value)?;
+            .build_cartesian_2d(period, 0.0..max_value)?;
         plot.configure_mesh()
             .disable_x_mesh()
             .max_light_lines(0)

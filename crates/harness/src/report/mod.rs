@@ -1,5 +1,7 @@
 //! The result of a run, as JSON, as an HTML page and as a summary for the terminal.
 
+pub mod activity;
+mod activity_text;
 mod charts;
 mod html;
 mod summary;
@@ -10,6 +12,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use strum::VariantArray;
 
+use self::activity::{ActivityReporter, Group, Herd};
 pub use self::charts::create_charts;
 pub use self::html::render_html;
 pub use self::summary::Summary;
@@ -21,6 +24,8 @@ use crate::scenario::{Behavior, Expectation, FaultEvent, Metric};
 
 /// The number of intervals in [`Report::memory`].
 const MEMORY_INTERVAL_COUNT: usize = 30;
+
+const MAX_SHOWN_HERD_COUNT: usize = 3;
 
 /// The process's exit status.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -52,6 +57,10 @@ pub struct Report {
     /// The first proof against each offender.
     pub evidence: Vec<SavedEvidence>,
     pub faults: Vec<FaultEvent>,
+    /// The honest mirrors during the whole load.
+    pub activity: Group,
+    /// In time order.
+    pub herds: Vec<Herd>,
     pub memory: Vec<MemoryInterval>,
     pub statuses: Vec<StatusSummary>,
     /// Byzantine nodes are part of the harness, so their crashes are failures of the set-up.
@@ -107,6 +116,7 @@ impl Report {
         let mut evidence = record.evidence.clone();
         evidence.sort_by_key(|evidence| evidence.offender);
         evidence.dedup_by_key(|evidence| evidence.offender);
+        let reporter = ActivityReporter::new(checker, metrics);
         Self {
             name: scenario.name.clone(),
             violations: checker.find_violations(),
@@ -129,6 +139,8 @@ impl Report {
             attacks: count_attack_actions(checker),
             evidence,
             faults: record.faults.clone(),
+            activity: reporter.describe_run(),
+            herds: reporter.describe_herds(),
             memory: list_memory_intervals(checker),
             statuses: record.status_summaries.clone(),
             byzantine_crashes: record
@@ -138,6 +150,16 @@ impl Report {
                 .cloned()
                 .collect(),
         }
+    }
+
+    /// The herds that the text and the page show: those that lacked the most bytes, in time order.
+    fn list_main_herds(&self) -> Vec<&Herd> {
+        let get_bytes = |herd: &Herd| herd.limit.missing_bytes * herd.mirrors.len() as f64;
+        let mut herds = Vec::from_iter(&self.herds);
+        herds.sort_by(|left, right| get_bytes(right).total_cmp(&get_bytes(left)));
+        herds.truncate(MAX_SHOWN_HERD_COUNT);
+        herds.sort_by(|left, right| left.from_s.total_cmp(&right.from_s));
+        herds
     }
 
     pub fn get_verdict(&self) -> Verdict {

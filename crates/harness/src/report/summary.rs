@@ -20,6 +20,7 @@ impl Display for Summary<'_> {
         let report = self.report;
         writeln!(output, "Scenario {:?}, seed {}\n", report.name, report.seed)?;
         self.write_metrics(output)?;
+        self.write_activity(output)?;
         self.write_expectations(output)?;
         self.write_totals(output)?;
         self.write_evidence(output)?;
@@ -60,6 +61,14 @@ impl Summary<'_> {
             writeln!(output, "  {metric:<28} {}", format_value(value))?;
         }
         writeln!(output)
+    }
+
+    fn write_activity(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let Report { activity, herds, .. } = self.report;
+        if herds.is_empty() && !activity.mirrors.is_empty() {
+            writeln!(output, "During the load: {activity}")?;
+        }
+        self.report.list_main_herds().iter().try_for_each(|herd| writeln!(output, "{herd}"))
     }
 
     fn write_expectations(&self, output: &mut Formatter<'_>) -> fmt::Result {

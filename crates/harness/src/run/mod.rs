@@ -140,10 +140,10 @@ impl<'a> Run<'a> {
         write_report_file(self.get_report_path(), "")?;
         let http = create_http_builder().no_proxy().build()?;
         let nodes = self.create_node_clients(&http)?;
-        let hosts: Vec<_> = (self.topology.list_telemetry_urls()?.into_iter())
-            .map(|url| TelemetrySource::Remote(http.clone(), url))
-            .chain([TelemetrySource::Local(self.host.clone())])
-            .collect();
+        let remote_hosts = (self.topology.list_telemetry_urls()?.into_iter())
+            .map(|url| TelemetrySource::Remote(http.clone(), url));
+        let hosts: Vec<_> =
+            [TelemetrySource::Local(self.host.clone())].into_iter().chain(remote_hosts).collect();
 
         let deadline_unix_ms = self
             .fixed_timeline
@@ -201,7 +201,7 @@ impl<'a> Run<'a> {
             render_html(&summary, &create_charts(&checker, &metrics), self.scenario.duration_s)?;
         let html_path = write_report_file(self.get_report_path().with_extension("html"), &page)?;
         let json_path =
-            write_report_file(self.get_report_path(), &serde_json::to_string_pretty(&report)?)?;
+            write_report_file(self.get_report_path(), &serde_json::to_string(&report)?)?;
         println!("Reports: {} and {}", json_path.display(), html_path.display());
         Ok(report.get_verdict())
     }

@@ -12,6 +12,8 @@ use super::Selection;
 pub enum Metric {
     TimeToCurrentMinS,
     TimeToCurrentMedianS,
+    #[strum(serialize = "time_to_current_p90_s")]
+    TimeToCurrentP90S,
     TimeToCurrentMaxS,
     RelapseCount,
     CatchUpFloorRatio,
@@ -42,13 +44,19 @@ pub enum Metric {
     DuplicateByteShare,
     HonestPeerIncidentCount,
     LoadDelayMaxS,
+    MirrorCpuUsPerUpdate,
+    CatchUpCpuUsPerUpdate,
+    LinkByteShare,
 }
 
 impl Metric {
     pub fn is_time_to_current(self) -> bool {
         matches!(
             self,
-            Self::TimeToCurrentMinS | Self::TimeToCurrentMedianS | Self::TimeToCurrentMaxS
+            Self::TimeToCurrentMinS
+                | Self::TimeToCurrentMedianS
+                | Self::TimeToCurrentP90S
+                | Self::TimeToCurrentMaxS
         )
     }
 

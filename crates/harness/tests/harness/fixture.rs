@@ -80,6 +80,7 @@ impl Fixture {
             watermark,
             stored_through: watermark.unwrap_or_default(),
             received: ReceivedBytes::default(),
+            bottleneck: None,
             largest_sketches_failed: 0,
             unordered_bytes: 0,
         });

@@ -1,5 +1,6 @@
 //! Tests of the harness, and scenarios that test the product with it.
 
+mod activity;
 mod adaptive;
 mod adversary;
 mod attacks;

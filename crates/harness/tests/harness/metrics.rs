@@ -8,13 +8,13 @@ use quorumsync_harness::scenario::Behavior;
 
 use crate::fixture::*;
 
-fn create_report(fixture: &Fixture) -> Report {
+pub fn create_report(fixture: &Fixture) -> Report {
     let checker = fixture.create_checker();
     Report::new(&checker, &Metrics::new(&checker, None))
 }
 
 /// `scope` holds further keys of the expectation.
-fn compute_metric(fixture: &mut Fixture, metric: &str, scope: &str) -> Option<f64> {
+pub fn compute_metric(fixture: &mut Fixture, metric: &str, scope: &str) -> Option<f64> {
     let lines = format!("[[expect]]\nmetric = '{metric}'\nmax = 1e9\n{scope}");
     fixture.scenario.expectations = parse_scenario(&lines).unwrap().expectations;
     create_report(fixture).expectations[0].value
@@ -22,7 +22,7 @@ fn compute_metric(fixture: &mut Fixture, metric: &str, scope: &str) -> Option<f6
 
 /// Mirror 0 holds checkpoint 4 when it is killed, restarts at checkpoint 14, and answers again
 /// 5.5 s later. Its link has 5 Mbit/s more than the live rate.
-fn create_outage(extra_faults: &str) -> Fixture {
+pub fn create_outage(extra_faults: &str) -> Fixture {
     let mut fixture = Fixture::new(&format!(
         "network = {{node_mbit_s = 6}}
         fault = [{{at_s = 5, action = 'kill', mirrors = '0'}},
@@ -244,6 +244,7 @@ fn resource_metrics_cover_only_their_window() {
             peak_rss_mib,
             cpu_s: time_s / 4.0,
             egress_bytes: Some(egress_mbit * 125_000),
+            ..ResourceUsage::default()
         };
         fixture.record.resources.push(ResourceSample { node: AUTHORITY_0, time_s, usage });
     }

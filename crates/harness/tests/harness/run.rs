@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quorumsync_client::create_http_builder;
 use quorumsync_node::Settings;
 use quorumsync_types::read_unix_ms;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::sandbox::Sandbox;
 use crate::scenario::SCENARIO_DIRECTORY;
@@ -120,6 +120,13 @@ fn hosts_run_one_scenario_together() {
         if is_set_up {
             for host in other_hosts {
                 sandbox.wait_for_harness(host, 0);
+            }
+            let report = fs::read(sandbox.get_path(&format!("{start_s}/host-0/report.json")));
+            let report: Value = serde_json::from_slice(&report.unwrap()).unwrap();
+            let mirror = &report["activity"]["mirrors"][0];
+            assert_eq!(mirror["host_index"], 1);
+            for gauge in ["received_mbit_s", "machine_cpu_cores"] {
+                assert!(mirror["gauges"][gauge].as_f64() > Some(0.0), "{gauge}: {mirror}");
             }
             return;
         }

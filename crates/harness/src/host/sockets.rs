@@ -1,9 +1,11 @@
-//! The bytes that a process has sent to its peers, from the kernel's TCP counters (`sock_diag(7)`).
+//! A process's traffic with its peers, from the kernel's TCP counters (`sock_diag(7)`).
 
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
 
 use socket2::{Domain, Protocol, Socket, Type};
+
+use super::counter_sum::CounterSum;
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const INET_DIAG_INFO: u16 = 2;
@@ -14,13 +16,20 @@ const HEADER_SIZE: usize = 16;
 const REQUEST_SIZE: usize = 56;
 const DESCRIPTION_SIZE: usize = 72;
 
-/// The offsets of two fields of `inet_diag_msg`, and of `tcpi_bytes_acked` in its attribute.
+/// The offsets of two fields of `inet_diag_msg`, and of two of `tcp_info` in its attribute.
 const LOCAL_PORT_OFFSET: usize = 4;
 const INODE_OFFSET: usize = 68;
 const ACKNOWLEDGED_BYTES_OFFSET: usize = 124;
+const RECEIVED_BYTES_OFFSET: usize = 132;
 
-/// The local port and the acknowledged bytes of each IPv4 TCP socket, by inode.
-pub struct SocketTable(HashMap<u64, (u16, u64)>);
+struct SocketCounters {
+    local_port: u16,
+    acknowledged_bytes: u64,
+    received_bytes: u64,
+}
+
+/// Each established IPv4 TCP socket, by inode.
+pub struct SocketTable(HashMap<u64, SocketCounters>);
 
 impl SocketTable {
     pub fn read() -> io::Result<Self> {
@@ -60,45 +69,45 @@ fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-fn parse_socket(message: &[u8]) -> Option<(u64, (u16, u64))> {
+fn parse_socket(message: &[u8]) -> Option<(u64, SocketCounters)> {
     let (description, attributes) =
         message.get(HEADER_SIZE..)?.split_at_checked(DESCRIPTION_SIZE)?;
     let tcp_info = split_records(attributes)
         .find(|attribute| read_field(attribute, 2) == Some(INET_DIAG_INFO.to_ne_bytes()))?;
     let inode = u32::from_ne_bytes(read_field(description, INODE_OFFSET)?);
     let local_port = u16::from_be_bytes(read_field(description, LOCAL_PORT_OFFSET)?);
-    let byte_count = u64::from_ne_bytes(read_field(tcp_info, ACKNOWLEDGED_BYTES_OFFSET)?);
-    Some((inode.into(), (local_port, byte_count)))
+    let acknowledged_bytes = u64::from_ne_bytes(read_field(tcp_info, ACKNOWLEDGED_BYTES_OFFSET)?);
+    let received_bytes = u64::from_ne_bytes(read_field(tcp_info, RECEIVED_BYTES_OFFSET)?);
+    Some((inode.into(), SocketCounters { local_port, acknowledged_bytes, received_bytes }))
 }
 
 fn read_field<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {
     bytes.get(offset..)?.first_chunk().copied()
 }
 
-/// One node's total, across its restarts. What a socket sends after its last sample is missed.
+/// One node's totals, across its restarts. What a socket carries after its last sample is missed.
 #[derive(Default)]
-pub struct EgressCounter {
-    total: u64,
-    by_inode: HashMap<u64, u64>,
+pub struct TrafficCounter {
+    egress: CounterSum,
+    ingress: CounterSum,
 }
 
-impl EgressCounter {
-    /// Samples the sockets among `inodes`, except those of `http_port`, and returns the new total.
+impl TrafficCounter {
+    /// Samples the sockets among `inodes`, except those of `http_port`. Returns the new totals of
+    /// the bytes sent and received.
     pub fn add_sample(
         &mut self,
         table: &SocketTable,
         inodes: impl Iterator<Item = u64>,
         http_port: u16,
-    ) -> u64 {
-        let previous = std::mem::take(&mut self.by_inode);
-        for inode in inodes {
-            if let Some(&(local_port, byte_count)) = table.0.get(&inode)
-                && local_port != http_port
-                && self.by_inode.insert(inode, byte_count).is_none()
-            {
-                self.total += byte_count.saturating_sub(previous.get(&inode).copied().unwrap_or(0));
-            }
-        }
-        self.total
+    ) -> (u64, u64) {
+        let (sent, received) = inodes
+            .filter_map(|inode| Some((inode, table.0.get(&inode)?)))
+            .filter(|(_, socket)| socket.local_port != http_port)
+            .map(|(inode, socket)| {
+                ((inode, socket.acknowledged_bytes), (inode, socket.received_bytes))
+            })
+            .unzip();
+        (self.egress.add_sample(sent), self.ingress.add_sample(received))
     }
 }
