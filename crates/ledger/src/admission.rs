@@ -14,15 +14,21 @@ const BUCKET_MS: u64 = 1024;
 pub(crate) struct Admission {
     max_ttl_ms: u64,
     timestamp_ms: u64,
-    keys: Vec<PublicKey>,
+    genesis_keys: Arc<Vec<PublicKey>>,
+    opened_keys: Vec<PublicKey>,
     /// The admitted IDs that have not expired, by expiry bucket. An expired ID needs no entry,
     /// because timestamps only rise.
     admitted_ids: BTreeMap<u64, HashSet<UpdateId>>,
 }
 
 impl Admission {
-    pub(crate) fn new(max_ttl_ms: u64, timestamp_ms: u64, keys: Vec<PublicKey>) -> Self {
-        Self { max_ttl_ms, timestamp_ms, keys, admitted_ids: BTreeMap::new() }
+    pub(crate) fn new(
+        max_ttl_ms: u64,
+        timestamp_ms: u64,
+        genesis_keys: Arc<Vec<PublicKey>>,
+    ) -> Self {
+        let (opened_keys, admitted_ids) = Default::default();
+        Self { max_ttl_ms, timestamp_ms, genesis_keys, opened_keys, admitted_ids }
     }
 
     /// Returns the `candidates` that the next checkpoint admits at `timestamp_ms`, in execution
@@ -57,7 +63,7 @@ impl Admission {
     }
 
     pub(crate) fn prefetch_keys(&self, ids: &[UpdateId]) {
-        ids.iter().for_each(|id| prefetch_index(&self.keys, id.payer.0 as usize));
+        ids.iter().for_each(|id| prefetch_index(&*self.genesis_keys, id.payer.0 as usize));
     }
 
     /// Records `ids` as admitted, and discards the buckets that have expired at `timestamp_ms`.
@@ -71,12 +77,16 @@ impl Admission {
 
     /// Appends the last of `opened_keys`, so that there are `account_count` keys.
     pub(crate) fn record_keys(&mut self, account_count: u64, opened_keys: &[PublicKey]) {
-        let new_key_count = account_count as usize - self.keys.len();
-        self.keys.extend_from_slice(&opened_keys[opened_keys.len() - new_key_count..]);
+        let new_key_count =
+            account_count as usize - self.genesis_keys.len() - self.opened_keys.len();
+        self.opened_keys.extend_from_slice(&opened_keys[opened_keys.len() - new_key_count..]);
     }
 
     fn get_key(&self, account: AccountId) -> Option<&PublicKey> {
-        self.keys.get(usize::try_from(account.0).ok()?)
+        let index = usize::try_from(account.0).ok()?;
+        self.genesis_keys
+            .get(index)
+            .or_else(|| self.opened_keys.get(index - self.genesis_keys.len()))
     }
 
     fn is_admitted(&self, id: &UpdateId) -> bool {

@@ -42,12 +42,12 @@ impl CheckpointBuilder {
     /// chunk of the last `max_ttl_ms` of checkpoints to [`Self::restore_admitted_ids`].
     pub fn from_state(
         genesis: &Genesis,
-        genesis_keys: Vec<PublicKey>,
+        genesis_keys: impl Into<Arc<Vec<PublicKey>>>,
         header: CheckpointHeader,
         state: LedgerState,
     ) -> Self {
         let mut admission =
-            Admission::new(genesis.parameters.max_ttl_ms, header.timestamp_ms, genesis_keys);
+            Admission::new(genesis.parameters.max_ttl_ms, header.timestamp_ms, genesis_keys.into());
         admission.record_keys(header.account_count, state.get_opened_keys());
         let authority_count = genesis.authority_keys.len();
         Self { header, state, admission: Arc::new(RwLock::new(admission)), authority_count }

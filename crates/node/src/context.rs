@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quorumsync_storage::{DataDirectory, EvidenceStore, StoreReader};
 use quorumsync_transport::Outbound;
 use quorumsync_types::{EraTable, Genesis, Identity};
+use quorumsync_wire::Codec;
 
 use crate::Settings;
 
@@ -14,6 +15,7 @@ pub struct NodeContext {
     pub genesis: Arc<Genesis>,
     pub eras: Arc<EraTable>,
     pub identity: Arc<Identity>,
+    pub codec: Codec,
     pub directory: DataDirectory,
     pub store: StoreReader,
     pub evidence: EvidenceStore,

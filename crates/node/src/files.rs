@@ -3,12 +3,12 @@
 use std::{
     error::Error,
     fs::{self, File},
-    io::Write,
+    io::{Seek, SeekFrom, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
-use quorumsync_types::{Genesis, GenesisAccounts, SecretKey};
+use quorumsync_types::{Genesis, GenesisAccounts, PublicKey, SecretKey};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::NodeError;
@@ -43,6 +43,14 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, NodeError> {
 
 pub fn read_accounts(path: &Path, genesis: &Genesis) -> Result<GenesisAccounts, NodeError> {
     access_file(path, || Ok(GenesisAccounts::read(genesis, File::open(path)?)?))
+}
+
+pub fn read_genesis_keys(path: &Path, genesis: &Genesis) -> Result<Vec<PublicKey>, NodeError> {
+    access_file(path, || {
+        let mut file = File::open(path)?;
+        file.seek(SeekFrom::Start(GenesisAccounts::locate_keys(genesis)))?;
+        Ok(GenesisAccounts::read_keys(genesis, file)?)
+    })
 }
 
 /// Returns a function that reads the balances of the genesis accounts file at `path`.

@@ -11,6 +11,7 @@ mod descriptor_budget;
 mod error;
 mod event_queues;
 pub mod files;
+mod genesis_keys;
 mod health;
 mod http;
 pub mod log_queue;

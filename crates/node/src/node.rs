@@ -14,6 +14,7 @@ use quorumsync_storage::{
 };
 use quorumsync_transport::{Transport, TransportConfig};
 use quorumsync_types::{Credential, EraTable, Genesis, Identity, InvalidData};
+use quorumsync_wire::Codec;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -25,7 +26,7 @@ use crate::{
     authority,
     descriptor_budget::DescriptorBudget,
     event_queues::create_event_queues,
-    files,
+    files, genesis_keys,
     http::{self, HttpServer},
     preflight, process_limits,
     routing::EventRouter,
@@ -42,6 +43,8 @@ pub struct Node {
     pub genesis: Arc<Genesis>,
     pub eras: Arc<EraTable>,
     pub identity: Arc<Identity>,
+    /// Gets the genesis keys while the node runs.
+    pub codec: Codec,
 }
 
 impl Node {
@@ -60,7 +63,13 @@ impl Node {
             });
         }
         let identity = load_identity(&settings, &eras)?;
-        Ok(Self { settings, genesis: genesis.into(), eras: eras.into(), identity: identity.into() })
+        Ok(Self {
+            settings,
+            genesis: genesis.into(),
+            eras: eras.into(),
+            identity: identity.into(),
+            codec: Codec::default(),
+        })
     }
 
     /// Creates the data directory of a node that has never run.
@@ -88,7 +97,7 @@ impl Node {
 
     /// See [`authority::unfence`]. Panics on a mirror.
     pub fn unfence(&self, options: authority::UnfenceOptions) -> Result<(), NodeError> {
-        let Self { settings, genesis, eras, identity } = self;
+        let Self { settings, genesis, eras, identity, .. } = self;
         let index = identity.node_id().as_authority().expect("identity must be an authority's");
         let directory = self.open_monitored_directory(DiskMonitor::default())?;
         let load_balances = files::create_balance_loader(&settings.accounts, genesis);
@@ -125,7 +134,7 @@ impl Node {
         let disk = DiskMonitor::default();
         let directory = self.open_monitored_directory(disk.clone())?;
         preflight::check_resources(&self)?;
-        let Self { settings, genesis, eras, identity } = self;
+        let Self { settings, genesis, eras, identity, codec } = self;
         let mut options = settings.storage.to_options();
         if identity.node_id().is_authority() {
             // The receipts of one request need most chunks of a checkpoint.
@@ -174,6 +183,7 @@ impl Node {
             listen_address: settings.peer_address,
             source_address: settings.source_address,
             shared_descriptor_count: descriptors.shared_peer_descriptor_count,
+            codec: codec.clone(),
         };
         let transport = Transport::start(config, inbound)?;
         access_policy.borrow().apply_revocations(&transport);
@@ -187,6 +197,7 @@ impl Node {
             genesis,
             eras,
             identity,
+            codec,
             directory,
             store,
             evidence,
@@ -198,6 +209,7 @@ impl Node {
             (Some(handle), task.left_future())
         } else {
             drop(authority_events);
+            genesis_keys::start_loading(&context);
             (None, pending().right_future())
         };
         let reload_task = {

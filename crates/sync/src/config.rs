@@ -3,6 +3,7 @@
 use std::{num::NonZeroU64, sync::Arc};
 
 use quorumsync_types::{Chunk, Contact, EraTable, FeedBatch, FeedFrame, Identity, MirrorId};
+use quorumsync_wire::Codec;
 
 /// The fixed inputs of a [`crate::SyncMachine`].
 #[derive(Clone, Debug)]
@@ -19,6 +20,8 @@ pub struct SyncConfig {
     /// Must differ at each start, because probe nonces derive from it.
     pub seed: [u8; 32],
     pub update_padding: UpdatePadding,
+    /// Encodes and decodes the payloads of chunk replies.
+    pub codec: Codec,
 }
 
 /// The bytes that each update takes on links, on disks and in memory beyond its encoding. Only a

@@ -5,6 +5,7 @@ use quorumsync_types::{
     Evidence, FeedFrame, Manifest, Signed, SignedClaim, Update, UpdateDigest, UpdatesReply,
     VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
+use quorumsync_wire::Codec;
 
 /// A reply's content is wrong, which is its sender's fault.
 #[derive(Debug)]
@@ -91,9 +92,12 @@ impl ExpectedChunk {
     pub(crate) fn verify_reply(
         &self,
         reply: ChunkReply,
+        codec: &Codec,
         eras: &EraTable,
     ) -> Result<VerifiedChunk, WrongData> {
-        let verified = Chunk::parse_with_checksum(reply.bytes, reply.checksum)
+        let verified = codec
+            .decode_chunk(&reply.bytes, self.descriptor().byte_count)
+            .and_then(|bytes| Chunk::parse_with_checksum(bytes, reply.checksum))
             .and_then(|chunk| VerifiedChunk::new(self.position(), self.descriptor(), chunk));
         verified.map_err(|_| {
             let (window, manifest) = (&self.checkpoint.window, self.checkpoint.manifest());

@@ -42,6 +42,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             source_address: None,
             shared_descriptor_count: 64,
+            codec: Default::default(),
         };
         Transport::start(config, window.clone())
     };

@@ -3,11 +3,12 @@
 use std::{
     convert::Infallible,
     io::{self, IoSlice},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use quorumsync_types::{Envelope, Lane, Lease, Message, NetworkEvent};
+use quorumsync_wire::PackedHeader;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::OwnedSemaphorePermit,
@@ -15,14 +16,15 @@ use tokio::{
 };
 
 use crate::{
-    ConnectionError, Inbound,
+    ConnectionError,
     arrival::ArrivalReporter,
     error::catch_panic,
-    frame::{Frame, read_body, read_length},
+    frame::{Frame, GENESIS_KEYS_TAG, append_bytes, check_length, read_body, read_length},
     handshake::Stream,
     link::{ConnectionHandle, Direction, Link, QueuedFrame},
     liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, STALL_TIMEOUT},
     overhead::OverheadLimit,
+    packing::MessagePacker,
     processes::PeerProcess,
     transport::Endpoint,
 };
@@ -54,7 +56,7 @@ pub(crate) async fn run_connection(
         biased;
         () = connection.closed.cancelled() => None,
         () = permit.process.replaced.cancelled() => None,
-        Err(error) = catch_panic(exchange_frames(link, &connection, stream, inbound)) => Some(error),
+        Err(error) = catch_panic(exchange_frames(endpoint, link, &connection, stream)) => Some(error),
     };
     link.remove_connection(&connection, inbound);
     let Some(error) = error else { return };
@@ -72,19 +74,19 @@ pub(crate) async fn run_connection(
 }
 
 async fn exchange_frames(
+    endpoint: &Endpoint,
     link: &Link,
     connection: &Arc<ConnectionHandle>,
     mut stream: Stream,
-    inbound: &dyn Inbound,
 ) -> Result<Infallible, ConnectionError> {
     stream.get_mut().0.configure_for_lane(link.lane)?;
     let socket_bytes = stream.get_ref().0.read_counter.clone();
-    let reporter = ArrivalReporter::new(link, inbound, socket_bytes.clone());
+    let reporter = ArrivalReporter::new(link, &*endpoint.inbound, socket_bytes.clone());
     let (reader, writer) = tokio::io::split(&mut stream);
     let reader = OverheadLimit::new(reader, socket_bytes);
     let Err(error) = tokio::select! {
-        result = receive_messages(link, reader, inbound, reporter) => result,
-        result = send_frames(link, connection, writer) => Ok(result?),
+        result = receive_messages(endpoint, link, connection, reader, reporter) => result,
+        result = send_frames(&endpoint.packer, link, connection, writer) => Ok(result?),
     };
     let ConnectionError::Io(io_error) = &error else { return Err(error) };
     if io_error.kind() == io::ErrorKind::TimedOut {
@@ -104,51 +106,77 @@ async fn has_received_close_notify(stream: &mut Stream) -> bool {
 }
 
 async fn receive_messages(
+    endpoint: &Endpoint,
     link: &Link,
+    connection: &ConnectionHandle,
     mut reader: impl AsyncRead + Unpin,
-    inbound: &dyn Inbound,
     mut reporter: ArrivalReporter<'_>,
 ) -> Result<Infallible, ConnectionError> {
     let (limits, mut handoff) = (link.receive_limits, Handoff::default());
     let mut heartbeat_limit = HeartbeatLimit::new();
     loop {
         reporter.start_frame();
-        let byte_count =
+        let length =
             reporter.observe_read(read_length(&mut reader, limits.max_message_bytes)).await?;
-        if byte_count == 0 {
+        let prefix = &mut [0; PackedHeader::SIZE][..length.min(PackedHeader::SIZE)];
+        reporter.observe_read(reader.read_exact(prefix)).await?;
+        if let [] | [GENESIS_KEYS_TAG] = prefix {
+            connection.peer_has_genesis_keys.fetch_or(length > 0, Ordering::Relaxed);
             heartbeat_limit.charge_heartbeat().await;
             continue;
         }
-        let cost = limits.compute_receive_cost(byte_count) as u32;
-        let lease = Lease::new(link.receive_budget.clone().acquire_many_owned(cost).await);
-        let tag = reader.read_u8().await?;
+        let header = PackedHeader::parse(prefix);
+        let (tag, byte_count) =
+            header.map_or((prefix[0], length), |header| (header.tag, header.byte_count));
         if Message::is_committee_tag(tag) && !link.is_permanent {
             return Err(ConnectionError::WrongRole { tag });
         }
-        let message =
-            reporter.observe_read(read_body(&mut [tag].chain(&mut reader), byte_count)).await?;
+        check_length(byte_count, limits.max_message_bytes)?;
+        let cost = limits.compute_receive_cost(byte_count.max(length)) as u32;
+        let lease = Lease::new(link.receive_budget.clone().acquire_many_owned(cost).await);
+        let mut body = (&*prefix).chain(&mut reader);
+        let message = if header.is_some() {
+            let mut packed = Vec::with_capacity(length);
+            reporter.observe_read(append_bytes(&mut body, &mut packed, length)).await?;
+            endpoint.packer.unpack_message(packed.into(), byte_count)?
+        } else {
+            reporter.observe_read(read_body(&mut body, length)).await?
+        };
         if message.lane() != link.lane {
             return Err(ConnectionError::WrongLane { expected: link.lane, actual: message.lane() });
         }
         let envelope = Envelope { sender: link.peer, message, byte_count, lease };
-        inbound.deliver(NetworkEvent::Received(envelope));
+        endpoint.inbound.deliver(NetworkEvent::Received(envelope));
         handoff.record_bytes(byte_count);
     }
 }
 
 async fn send_frames(
+    packer: &MessagePacker,
     link: &Link,
     connection: &Arc<ConnectionHandle>,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<Infallible> {
-    let mut handoff = Handoff::default();
+    let (mut handoff, mut has_announced_keys) = (Handoff::default(), false);
     loop {
         let mut frames = link.take_frames(connection, WRITE_BATCH_BYTES);
+        if !has_announced_keys && packer.codec.has_genesis_keys() {
+            has_announced_keys = true;
+            let frame = Frame::encode(&GENESIS_KEYS_TAG);
+            frames.insert(0, QueuedFrame { frame, lease: Lease::default() });
+        }
         if frames.is_empty() {
             if timeout(HEARTBEAT_INTERVAL, connection.frames_queued.notified()).await.is_ok() {
                 continue;
             }
             frames.push(QueuedFrame { frame: Frame::create_heartbeat(), lease: Lease::default() });
+        }
+        for QueuedFrame { frame, .. } in &mut frames {
+            if let Some(message) = frame.source.take()
+                && !connection.peer_has_genesis_keys.load(Ordering::Relaxed)
+            {
+                *frame = packer.create_self_contained_frame(&message);
+            }
         }
         let byte_count = write_frames(&mut writer, frames).await?;
         handoff.record_bytes(byte_count);

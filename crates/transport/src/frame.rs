@@ -1,56 +1,62 @@
-//! A frame is a little-endian `u32` length followed by that many bytes of one borsh value.
-//! A frame of length zero is a heartbeat.
+//! A frame is a little-endian `u32` length followed by a body of that many bytes: one borsh value, a
+//! packed message, or [`GENESIS_KEYS_TAG`]. A frame of length zero is a heartbeat.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
 use bytes::{BufMut, Bytes};
-use quorumsync_types::{BLOCK_SIZE, Message, decode, encoded_len, get_block_padding};
+use quorumsync_types::{BLOCK_SIZE, Message, decode, encode, encoded_len, get_block_padding};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::ConnectionError;
 
 pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
+/// Announces that the sender holds the genesis keys. No message has this tag.
+pub(crate) const GENESIS_KEYS_TAG: u8 = 0x7f;
 /// More than any message has before its payload.
 const MAX_HEAD_BYTES: usize = 256;
 
 /// An encoded frame. Clones share the bytes.
 #[derive(Clone)]
 pub(crate) struct Frame {
-    head: Bytes,
-    payload: Bytes,
+    pub length: [u8; LENGTH_BYTES],
+    pub head: Bytes,
+    pub payload: Bytes,
+    /// The size of the body before it was packed, to which the limits apply.
+    pub byte_count: usize,
+    /// The message, if the body omits genesis keys.
+    pub source: Option<Arc<Message>>,
 }
 
 impl Frame {
     pub fn encode(value: &impl BorshSerialize) -> Self {
-        Self::encode_with_payload(value, Bytes::new())
+        let body = encode(value);
+        let byte_count = body.len();
+        Self::from_body(body.into(), byte_count)
     }
 
     pub fn create_heartbeat() -> Self {
-        Self { head: Bytes::from_static(&[0; LENGTH_BYTES]), payload: Bytes::new() }
+        Self::encode(&())
     }
 
-    /// Shares the payload of `message` instead of copying it.
-    pub fn encode_message(message: &Message) -> Self {
-        Self::encode_with_payload(message, message.get_payload().cloned().unwrap_or_default())
+    pub fn from_body(body: Bytes, byte_count: usize) -> Self {
+        let length = (body.len() as u32).to_le_bytes();
+        Self { length, head: body, payload: Bytes::new(), byte_count, source: None }
     }
 
-    /// `payload` is a suffix of the encoding of `value`.
-    fn encode_with_payload(value: &impl BorshSerialize, payload: Bytes) -> Self {
+    /// Shares `payload`, which is a suffix of the encoding of `value`, instead of copying it.
+    pub fn encode_with_payload(value: &impl BorshSerialize, payload: Bytes) -> Self {
         let byte_count = encoded_len(value);
-        let mut head = vec![0; LENGTH_BYTES + byte_count - payload.len()];
+        let mut head = vec![0; byte_count - payload.len()];
         // Serialization stops where `head` is full, which is where the payload begins.
-        let is_complete = (byte_count as u32, value).serialize(&mut &mut head[..]).is_ok();
+        let is_complete = value.serialize(&mut &mut head[..]).is_ok();
         assert_eq!(is_complete, payload.is_empty());
-        Self { head: head.into(), payload }
+        let length = (byte_count as u32).to_le_bytes();
+        Self { length, head: head.into(), payload, byte_count, source: None }
     }
 
-    pub fn as_slices(&self) -> [&[u8]; 2] {
-        [&self.head, &self.payload]
-    }
-
-    pub fn get_body_length(&self) -> usize {
-        self.head.len() + self.payload.len() - LENGTH_BYTES
+    pub fn as_slices(&self) -> [&[u8]; 3] {
+        [&self.length, &self.head, &self.payload]
     }
 }
 
@@ -59,14 +65,17 @@ pub(crate) async fn read_length(
     reader: &mut (impl AsyncRead + Unpin),
     limit: usize,
 ) -> Result<usize, ConnectionError> {
-    let byte_count = reader.read_u32_le().await? as usize;
+    check_length(reader.read_u32_le().await? as usize, limit)
+}
+
+pub(crate) fn check_length(byte_count: usize, limit: usize) -> Result<usize, ConnectionError> {
     if byte_count > limit {
         return Err(ConnectionError::FrameTooLarge { byte_count, limit });
     }
     Ok(byte_count)
 }
 
-/// Reads and decodes a body. Its payload is aligned, so that a direct write needs no copy of it.
+/// Reads and decodes a plain body. Its payload is aligned, so that a direct write needs no copy of it.
 pub(crate) async fn read_body(
     reader: &mut (impl AsyncRead + Unpin),
     byte_count: usize,
@@ -78,15 +87,24 @@ pub(crate) async fn read_body(
     let start = payload_offset.map_or(0, |offset| get_block_padding(&buffer, offset));
     buffer.resize(start, 0);
     buffer.extend_from_slice(head);
-    // Unlike `read_exact`, this needs no zeroed buffer.
-    let mut rest = (&mut buffer).limit(byte_count - head.len());
-    while rest.has_remaining_mut() {
-        if reader.read_buf(&mut rest).await? == 0 {
-            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
-        }
-    }
+    append_bytes(reader, &mut buffer, byte_count - head.len()).await?;
     Ok(match payload_offset {
         Some(_) => Message::decode_shared(&Bytes::from(buffer).slice(start..))?,
         None => decode(&buffer)?,
     })
+}
+
+/// Unlike `read_exact`, this needs no zeroed buffer.
+pub(crate) async fn append_bytes(
+    reader: &mut (impl AsyncRead + Unpin),
+    buffer: &mut Vec<u8>,
+    byte_count: usize,
+) -> io::Result<()> {
+    let mut rest = buffer.limit(byte_count);
+    while rest.has_remaining_mut() {
+        if reader.read_buf(&mut rest).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
 }

@@ -27,7 +27,7 @@ use crate::{
 
 /// The version of frames and messages, which is independent of the format of signed and stored data.
 /// Increment it in each release that changes either. Only nodes of one version connect.
-const PROTOCOL_VERSION: u16 = 6;
+const PROTOCOL_VERSION: u16 = 7;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(7);
 const MAX_FRAME_BYTES: usize = 512;
 

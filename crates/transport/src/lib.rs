@@ -21,6 +21,7 @@ mod link;
 mod listener;
 mod liveness;
 mod overhead;
+mod packing;
 mod peer_table;
 mod processes;
 #[cfg(target_os = "linux")]

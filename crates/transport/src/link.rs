@@ -1,6 +1,11 @@
 //! The state of one lane to one peer, which outlives its connections.
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    mem,
+    sync::{Arc, atomic::AtomicBool},
+    time::Instant,
+};
 
 use parking_lot::Mutex;
 use quorumsync_types::{Lane, Lease, NetworkEvent, NodeId, TokenBucket};
@@ -24,6 +29,8 @@ pub(crate) struct ConnectionHandle {
     direction: Direction,
     pub frames_queued: Notify,
     pub closed: CancellationToken,
+    /// Whether the peer has announced them on this connection.
+    pub peer_has_genesis_keys: AtomicBool,
 }
 
 pub(crate) struct QueuedFrame {
@@ -131,7 +138,7 @@ impl Link {
 
     /// Queues `frame`, or drops it if it is too large, the queue is full or the peer unreachable.
     pub fn enqueue_frame(&self, frame: Frame, lease: Lease) {
-        let (byte_count, limit) = (frame.get_body_length(), self.send_limits.max_message_bytes);
+        let (byte_count, limit) = (frame.byte_count, self.send_limits.max_message_bytes);
         if byte_count > limit {
             tracing::error!(lane = ?self.lane, byte_count, limit, "dropped an oversized message");
             return;
@@ -161,7 +168,7 @@ impl Link {
             && state.is_newest(connection)
             && let Some(queued) = state.queue.pop_front()
         {
-            cost += LaneLimits::compute_send_cost(queued.frame.get_body_length());
+            cost += LaneLimits::compute_send_cost(queued.frame.byte_count);
             frames.push(queued);
         }
         state.queued_cost -= cost;
@@ -214,6 +221,7 @@ impl Link {
             direction,
             frames_queued: Notify::new(),
             closed: CancellationToken::new(),
+            peer_has_genesis_keys: AtomicBool::new(false),
         });
         state.connections.push(connection.clone());
         drop(state);

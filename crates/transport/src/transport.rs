@@ -8,13 +8,14 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumsync_types::{EraTable, Identity, Lane, Lease, Message, MirrorId, NodeId};
+use quorumsync_wire::Codec;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Inbound, Outbound, PeerFailure, TransportError, bind_listener, descriptors::DescriptorPools,
     dialer::run_dialer, frame::Frame, handshake::Authenticator, listener::run_listener,
-    peer_table::PeerTable, processes::ProcessTable,
+    packing::MessagePacker, peer_table::PeerTable, processes::ProcessTable,
 };
 
 pub struct TransportConfig {
@@ -26,6 +27,8 @@ pub struct TransportConfig {
     /// The file descriptors for mirrors and unauthenticated connections. The transport also uses
     /// [`DESCRIPTORS_PER_AUTHORITY`](crate::DESCRIPTORS_PER_AUTHORITY), and two for its listener.
     pub shared_descriptor_count: usize,
+    /// Packs the updates of all messages but chunks, whose payload the sender encodes.
+    pub codec: Codec,
 }
 
 /// The TCP implementation of [`Outbound`]. Dropping it closes the listener and all connections.
@@ -53,6 +56,7 @@ impl Transport {
             authority_sources: Mutex::default(),
             authenticator: Authenticator::new(&config.identity, config.eras)?,
             inbound,
+            packer: MessagePacker::new(config.codec),
             source_address: config.source_address,
             peers: PeerTable::new(config.identity.node_id()),
             runtime: tokio::runtime::Handle::current(),
@@ -99,13 +103,18 @@ impl Transport {
 
 impl Outbound for Transport {
     fn send(&self, recipient: NodeId, message: Message, lease: Lease) {
-        self.send_frame(recipient, message.lane(), Frame::encode_message(&message), lease);
+        self.send_frame(
+            recipient,
+            message.lane(),
+            self.endpoint.packer.create_frame(message),
+            lease,
+        );
     }
 
     fn multicast(&self, recipients: &[NodeId], message: Message) {
-        let frame = Frame::encode_message(&message);
+        let (lane, frame) = (message.lane(), self.endpoint.packer.create_frame(message));
         for &recipient in recipients {
-            self.send_frame(recipient, message.lane(), frame.clone(), Lease::default());
+            self.send_frame(recipient, lane, frame.clone(), Lease::default());
         }
     }
 
@@ -135,6 +144,7 @@ impl Drop for Transport {
 pub(crate) struct Endpoint {
     pub authenticator: Authenticator,
     pub inbound: Arc<dyn Inbound>,
+    pub packer: MessagePacker,
     pub source_address: Option<IpAddr>,
     pub peers: PeerTable,
     pub descriptors: DescriptorPools,

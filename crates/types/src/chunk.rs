@@ -16,7 +16,8 @@ use crate::{
 /// The largest chunk, offset table included.
 pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
 
-const OFFSET_BYTES: usize = size_of::<u32>();
+/// The size of one entry of the offset table.
+pub const OFFSET_BYTES: usize = size_of::<u32>();
 
 /// Names one chunk of the ledger. The derived order is the order in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -77,13 +78,7 @@ impl Chunk {
     /// Like [`Self::parse`], but takes a peer's word for `checksum`. A wrong one costs a hash of the
     /// chunk whenever it is served from disk; see journal/catch-up.md.
     pub fn parse_with_checksum(bytes: Bytes, checksum: u32) -> Result<Self, InvalidData> {
-        let is_valid = bytes.len() <= MAX_CHUNK_BYTES
-            && read_offset_table(&bytes).is_some_and(|table| {
-                table.len() >= 2
-                    && table.iter().map(decode_offset).is_sorted()
-                    && table.last().map(decode_offset) == Some(bytes.len())
-            });
-        if !is_valid {
+        if split_chunk(&bytes).is_none() {
             return Err(InvalidData::malformed(
                 "chunk",
                 format!("the offset table does not partition {} bytes", bytes.len()),
@@ -165,6 +160,17 @@ impl fmt::Debug for Chunk {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Chunk({:.12}, {} bytes)", self.digest, self.bytes.len())
     }
+}
+
+/// Iterates over the encoded updates of `bytes`, unless its size or its offset table is invalid.
+#[inline]
+pub fn split_chunk(bytes: &[u8]) -> Option<impl ExactSizeIterator<Item = &[u8]>> {
+    let table = read_offset_table(bytes)?;
+    let is_valid = bytes.len() <= MAX_CHUNK_BYTES
+        && table.len() >= 2
+        && table.iter().map(decode_offset).is_sorted()
+        && table.last().map(decode_offset) == Some(bytes.len());
+    is_valid.then(|| list_bodies(bytes))
 }
 
 #[inline]

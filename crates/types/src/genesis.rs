@@ -128,7 +128,7 @@ impl Genesis {
 /// The first accounts, as two columns of equal length.
 ///
 /// Their file is the ledger ID, the balances, then the keys. Genesis supplies its format version
-/// and its checksums. Mirrors read no further than the balances.
+/// and its checksums.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GenesisAccounts {
     pub balances: Vec<u64>,
@@ -145,10 +145,19 @@ impl GenesisAccounts {
     /// Reads both columns and verifies them against `genesis`.
     pub fn read(genesis: &Genesis, mut reader: impl Read) -> io::Result<Self> {
         let balances = Self::read_balances(genesis, &mut reader)?;
-        let keys = read_column(genesis, reader, "key column", |keys| {
+        Ok(Self { balances, keys: Self::read_keys(genesis, reader)? })
+    }
+
+    /// Returns the offset of the key column in the file.
+    pub fn locate_keys(genesis: &Genesis) -> u64 {
+        size_of::<LedgerId>() as u64 + genesis.account_count * size_of::<u64>() as u64
+    }
+
+    /// Reads the key column, at which `reader` must be, and verifies it against `genesis`.
+    pub fn read_keys(genesis: &Genesis, reader: impl Read) -> io::Result<Vec<PublicKey>> {
+        read_column(genesis, reader, "key column", |keys| {
             extend_keys_digest(Digest::default(), keys) == genesis.keys_digest
-        })?;
-        Ok(Self { balances, keys })
+        })
     }
 
     /// Reads the balance column alone and verifies it against `genesis`.

@@ -87,8 +87,9 @@ impl<'a> UpdateView<'a> {
         Self::parse_fields(bytes).ok_or_else(|| describe_malformed_update(bytes.len()))
     }
 
+    /// Like [`Self::parse`], without the cost of an error message.
     #[inline]
-    pub(crate) fn parse_fields(bytes: &'a [u8]) -> Option<Self> {
+    pub fn parse_fields(bytes: &'a [u8]) -> Option<Self> {
         let input = &mut { bytes };
         let id = UpdateId {
             expires_at_ms: take_u64(input)?,
@@ -116,6 +117,11 @@ impl<'a> UpdateView<'a> {
 
     pub fn as_bytes(&self) -> &'a [u8] {
         self.bytes
+    }
+
+    #[inline]
+    pub fn get_signature(&self) -> &'a [u8; 64] {
+        self.bytes.last_chunk().expect("parse found the signature")
     }
 
     pub fn compute_digest(&self) -> UpdateDigest {

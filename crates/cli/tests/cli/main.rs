@@ -11,6 +11,7 @@ mod fixture;
 mod foreign_data;
 mod fork;
 mod genesis;
+mod genesis_keys;
 mod health;
 mod history;
 mod http_framing;

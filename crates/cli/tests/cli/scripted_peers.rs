@@ -25,6 +25,7 @@ pub async fn send_repeatedly(layout: &Layout, senders: &[NodeId], message: Messa
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             source_address: None,
             shared_descriptor_count: 64,
+            codec: Default::default(),
         };
         let transport = Transport::start(config, Arc::new(IgnoringInbound)).unwrap();
         transport.set_address(AUTHORITY, address.to_string());

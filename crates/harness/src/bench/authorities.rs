@@ -38,6 +38,7 @@ impl MockAuthority {
                 listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
                 source_address: None,
                 shared_descriptor_count: 4096,
+                codec: Default::default(),
             };
             let (sender, mut events) = unbounded_channel();
             let transport = Transport::start(config, Arc::new(EventQueue(sender)))?;

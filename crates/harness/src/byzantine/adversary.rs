@@ -11,6 +11,7 @@ use quorumsync_simulator::{
 };
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{AuthorityMessage, Cut, Lease, Message, NetworkEvent, NodeId, Now, Update};
+use quorumsync_wire::Codec;
 use rand::prelude::*;
 
 use super::ActionCounts;
@@ -38,6 +39,8 @@ pub struct AdversaryConfig {
     pub flood_accounts: Range<u64>,
     /// Must differ at each restart, or floods would sign one position twice.
     pub seed: u64,
+    /// That of the node.
+    pub codec: Codec,
 }
 
 /// The Byzantine behaviors of one node. It changes nothing before [`Self::set_scenario_time`].
@@ -82,8 +85,15 @@ impl Adversary {
     ) -> Self {
         let InterceptorContext { node, ledger, now, seed, .. } = context;
         let (ledger, flood_accounts) = (ledger.clone(), ADVERSARY_ACCOUNTS);
-        let mut adversary =
-            Self::new(AdversaryConfig { node, ledger, windows, colluders, flood_accounts, seed });
+        let mut adversary = Self::new(AdversaryConfig {
+            node,
+            ledger,
+            windows,
+            colluders,
+            flood_accounts,
+            seed,
+            codec: Codec::new_plain(),
+        });
         adversary.set_scenario_time(now, now.monotonic.as_secs_f64());
         adversary
     }

@@ -9,6 +9,7 @@ use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, CheckpointNumber, Holdings, Identity, ManifestWindow,
     Message, NodeId, Now, PollReply, SyncMessage,
 };
+use quorumsync_wire::Codec;
 use rand_chacha::ChaCha8Rng;
 
 use super::attack::Outgoing;
@@ -21,6 +22,7 @@ pub(super) struct Context {
     pub identity: Identity,
     /// Attacks sign only for this node, its colluders and its flood accounts.
     pub ledger: TestLedger,
+    pub codec: Codec,
     pub flood_accounts: Range<u64>,
     pub byzantine_nodes: BTreeSet<NodeId>,
     /// In ascending order.
@@ -49,7 +51,7 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(config: AdversaryConfig) -> Self {
-        let AdversaryConfig { node, ledger, colluders, flood_accounts, seed, .. } = config;
+        let AdversaryConfig { node, ledger, colluders, flood_accounts, seed, codec, .. } = config;
         let byzantine_nodes: BTreeSet<_> = colluders.into_iter().chain([node]).collect();
         let honest_authorities: Vec<_> = (ledger.eras.get_committee().indexes().map(NodeId::from))
             .filter(|authority| !byzantine_nodes.contains(authority))
@@ -58,6 +60,7 @@ impl Context {
             node,
             identity: ledger.derive_identity(node),
             ledger,
+            codec,
             flood_accounts,
             byzantine_nodes,
             honest_peers: honest_authorities.iter().copied().collect(),

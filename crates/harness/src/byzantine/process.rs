@@ -52,6 +52,7 @@ pub fn run_byzantine_node(arguments: &ByzantineNodeArguments) -> Result<()> {
         colluders: plan.colluders.clone(),
         flood_accounts: plan.ledger.get_flood_accounts(plan.node),
         seed: rand::random(),
+        codec: node.codec.clone(),
     });
     let (input_sender, inputs) = mpsc::unbounded_channel();
     let ports =

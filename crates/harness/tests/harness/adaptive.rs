@@ -35,6 +35,7 @@ impl Attacker {
             rate_multiple: 1.0,
         };
         let mut adversary = Adversary::new(AdversaryConfig {
+            codec: Default::default(),
             node: MIRROR_1,
             ledger: ledger.clone(),
             windows: vec![window],

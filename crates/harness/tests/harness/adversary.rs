@@ -41,6 +41,7 @@ impl Attacker {
     ) -> Self {
         let ledger = TestLedger::new(1, authority_count, 16);
         let mut adversary = Adversary::new(AdversaryConfig {
+            codec: Default::default(),
             node,
             ledger: ledger.clone(),
             windows,

@@ -29,7 +29,7 @@ use crate::{
     NodeContext, NodeError,
     clock::{read_clock, sleep_until},
     event_queues::EventReceiver,
-    files::read_accounts,
+    files::read_genesis_keys,
     sync::SyncHandle,
     task::{create_status_timer, propagate_panic},
 };
@@ -95,11 +95,16 @@ fn create_executor_and_machine(
         certificate_timeout: CERTIFICATE_TIMEOUT,
     };
     let (path, genesis) = (context.settings.accounts.clone(), context.genesis.clone());
+    let codec = context.codec.clone();
+    let load_genesis_keys = move || {
+        let keys = read_genesis_keys(&path, &genesis).map_err(io::Error::other)?;
+        Ok(codec.set_genesis_keys(Arc::new(keys)))
+    };
     AuthorityExecutor::create_with_machine(
         config,
         &context.directory,
         context.store.clone(),
-        move || Ok(read_accounts(&path, &genesis).map_err(io::Error::other)?.keys),
+        load_genesis_keys,
         read_clock(),
     )
 }

@@ -79,6 +79,7 @@ fn create_config(context: &NodeContext) -> SyncConfig {
             .collect(),
         served_bytes_per_second: settings.sync.get_served_bytes_per_second(),
         seed: rand::random(),
+        codec: context.codec.clone(),
     }
 }
 

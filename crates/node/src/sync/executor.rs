@@ -37,7 +37,12 @@ impl SyncExecutor {
         now: Now,
     ) -> (Self, SyncMachine) {
         let eras = config.eras.clone();
-        let responder = Responder::new(store.clone(), evidence.clone(), config.identity.clone());
+        let responder = Responder::new(
+            store.clone(),
+            evidence.clone(),
+            config.identity.clone(),
+            config.codec.clone(),
+        );
         let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
         machine.set_write_ahead_limit(writer.get_write_ahead_limit());
         machine.set_history_complete(writer.is_history_complete());

@@ -16,6 +16,7 @@ use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, DataRequest,
     Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
 };
+use quorumsync_wire::Codec;
 
 use super::skip_recoverable;
 
@@ -44,13 +45,19 @@ pub(super) struct Responder {
     store: StoreReader,
     evidence: EvidenceStore,
     identity: Arc<Identity>,
+    codec: Codec,
     /// Holds every checkpoint that may be reconciled, so requests cannot force repeated hashing.
     recent_checkpoints: Mutex<CheckpointCache>,
 }
 
 impl Responder {
-    pub fn new(store: StoreReader, evidence: EvidenceStore, identity: Arc<Identity>) -> Self {
-        Self { store, evidence, identity, recent_checkpoints: Mutex::default() }
+    pub fn new(
+        store: StoreReader,
+        evidence: EvidenceStore,
+        identity: Arc<Identity>,
+        codec: Codec,
+    ) -> Self {
+        Self { store, evidence, identity, codec, recent_checkpoints: Mutex::default() }
     }
 
     pub fn build_reply(&self, request: DataRequest) -> Result<SyncMessage, StorageError> {
@@ -113,6 +120,7 @@ impl Responder {
     fn sign_chunk(&self, position: ChunkPosition, chunk: ServedChunk) -> SyncMessage {
         let ServedChunk { digest, checksum, bytes } = chunk;
         let claim = SignedClaim::new(DataClaim::Chunk { position, digest }, &self.identity);
+        let bytes = self.codec.encode_chunk(&bytes);
         SyncMessage::Chunk(Box::new(ChunkReply { position, claim, checksum, bytes }))
     }
 

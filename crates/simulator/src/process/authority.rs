@@ -61,7 +61,7 @@ impl AuthorityTask {
             generate_seed: Box::new(move || seed_rng.random()),
             certificate_timeout: if skips_wait { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
         };
-        let keys = ledger.create_accounts().keys;
+        let keys = Arc::new(ledger.create_accounts().keys);
         let load_keys = move || Ok(keys.clone());
         let (executor, machine) = AuthorityExecutor::create_with_machine(
             config,

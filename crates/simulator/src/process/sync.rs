@@ -8,6 +8,7 @@ use quorumsync_sync::{Action, Command, Completion, Job, Payload, SyncConfig, Syn
 use quorumsync_types::{
     CheckpointHeader, Contact, Identity, Message, NetworkEvent, SyncMessage, testing::TestLedger,
 };
+use quorumsync_wire::Codec;
 use rand::RngExt;
 
 use super::{
@@ -323,5 +324,7 @@ fn create_config(
         served_bytes_per_second: host.served_bytes_per_second,
         seed: environment.scheduler.rng.random(),
         update_padding: Default::default(),
+        // Simulated updates have constant memos, whose compression would take the load off the links.
+        codec: Codec::new_plain(),
     }
 }

@@ -1,5 +1,7 @@
 //! Brings an authority's checkpoint builder up to the certified ledger.
 
+use std::sync::Arc;
+
 use quorumsync_ledger::CheckpointBuilder;
 use quorumsync_types::{CheckpointHeader, PublicKey, UpdateId};
 
@@ -12,7 +14,7 @@ impl StoreReader {
     /// checkpoint whose update IDs `find_cached_ids` returns.
     pub fn restore_builder(
         &self,
-        genesis_keys: Vec<PublicKey>,
+        genesis_keys: impl Into<Arc<Vec<PublicKey>>>,
         find_cached_ids: impl Fn(&CheckpointHeader) -> Option<Vec<UpdateId>>,
     ) -> Result<CheckpointBuilder> {
         let (header, state) = {

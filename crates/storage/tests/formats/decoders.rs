@@ -1,6 +1,6 @@
 //! What must hold for any input to each decoder. The seeded tests and the fuzzer both run these.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use quorumsync_iblt::{CellCount, Sketch};
 use quorumsync_storage::{
@@ -8,6 +8,7 @@ use quorumsync_storage::{
     Wal, file_system::OpenMode,
 };
 use quorumsync_types::*;
+use quorumsync_wire::{Codec, PackedHeader, chunk_needs_genesis_keys};
 
 use crate::sample::{ACCOUNTS, SAMPLE, WAL_PAYLOADS, open_sample_store};
 
@@ -19,10 +20,12 @@ pub struct Decoder {
     pub check_input: fn(&[u8]) -> Option<()>,
 }
 
-pub const DECODERS: [Decoder; 6] = [
+pub const DECODERS: [Decoder; 8] = [
     Decoder { name: "frames", create_seeds: create_frames, check_input: check_frame },
     Decoder { name: "sketches", create_seeds: create_sketches, check_input: check_sketch },
     Decoder { name: "chunks", create_seeds: create_chunks, check_input: check_chunk },
+    Decoder { name: "chunk_payloads", create_seeds: create_payloads, check_input: check_payload },
+    Decoder { name: "packed_messages", create_seeds: create_packed, check_input: check_packed },
     Decoder { name: "log_files", create_seeds: create_edits, check_input: check_log_files },
     Decoder { name: "evidence", create_seeds: create_evidence, check_input: check_evidence },
     Decoder { name: "proofs", create_seeds: create_proofs, check_input: check_proof },
@@ -96,6 +99,66 @@ pub fn check_chunk(input: &[u8]) -> Option<()> {
         assert_eq!(encode(&(update.id, update.signer, update.operation, update.memo)), message);
     }
     assert_eq!(pack_chunks(&chunk.bodies().collect::<Vec<_>>()), [chunk]);
+    Some(())
+}
+
+/// With and without the genesis keys.
+static CODECS: LazyLock<[Codec; 2]> = LazyLock::new(|| {
+    let codec = Codec::default();
+    codec.set_genesis_keys(SAMPLE.ledger.create_accounts().keys.into());
+    [codec, Codec::default()]
+});
+
+fn create_payloads() -> Vec<Vec<u8>> {
+    let operation = Operation::OpenAccount { key: PublicKey([7; 32]) };
+    let opening =
+        SAMPLE.ledger.sign_update(SAMPLE.updates[0].id(), operation, &b"memo ".repeat(99));
+    let chunk = pack_chunks(&[&SAMPLE.updates[..], &[opening]].concat()).remove(0);
+    let chunks = [SAMPLE.chunks[0].bytes(), chunk.bytes()];
+    CODECS.iter().flat_map(|codec| chunks.map(|chunk| codec.encode_chunk(chunk).to_vec())).collect()
+}
+
+/// A decoded chunk is within its limit, and survives every encoding. Keys only decide whether a
+/// payload can be decoded, and only if it says so.
+pub fn check_payload(input: &[u8]) -> Option<()> {
+    let [result, keyless_result] =
+        CODECS.each_ref().map(|codec| codec.decode_unsized_chunk(&input.to_vec().into()).ok());
+    assert!(
+        keyless_result == result || keyless_result.is_none() && chunk_needs_genesis_keys(input)
+    );
+    let chunk = result?;
+    assert!(input.len().max(chunk.len()) <= MAX_CHUNK_BYTES);
+    for codec in CODECS.iter().filter(|_| split_chunk(&chunk).is_some()) {
+        let payload = codec.encode_chunk(&chunk);
+        assert_eq!(codec.decode_chunk(&payload, chunk.len() as u32).as_ref(), Ok(&chunk));
+    }
+    Some(())
+}
+
+fn create_packed() -> Vec<Vec<u8>> {
+    let batches =
+        SAMPLE.updates.chunks(4).map(|updates| testing::create_feed_batch(0, updates.into()));
+    let frame = FeedFrame { batches: batches.collect() };
+    let frame = SAMPLE.ledger.sign_as_authority(AuthorityIndex(0), frame);
+    let message = Message::Sync(SyncMessage::Feed(Arc::new(frame)));
+    CODECS.iter().map(|codec| codec.encode_message(&message)).collect()
+}
+
+/// A message unpacks to the size and tag that its header states, and survives being packed again.
+pub fn check_packed(input: &[u8]) -> Option<()> {
+    const MAX_BYTES: usize = 1 << 20;
+    let plain = CODECS[0].unpack_message(input, MAX_BYTES).ok()?;
+    let header = PackedHeader::parse(input).unwrap();
+    assert_eq!((plain[0], plain.len()), (header.tag, header.byte_count));
+    assert!(input.len() <= plain.len() && plain.len() <= MAX_BYTES);
+    if !header.needs_genesis_keys {
+        assert_eq!(CODECS[1].unpack_message(input, MAX_BYTES).as_ref(), Ok(&plain));
+    }
+    let message: Message = decode(&plain).ok()?;
+    for codec in &*CODECS {
+        let encoded = codec.encode_message(&message);
+        assert_eq!(codec.unpack_message(&encoded, MAX_BYTES).unwrap_or(encoded), plain);
+    }
     Some(())
 }
 

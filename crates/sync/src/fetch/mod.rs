@@ -250,7 +250,7 @@ impl Fetcher {
         peer: NodeId,
         reply: ChunkReply,
     ) -> Option<(VerifiedChunk, ExpectedChunk)> {
-        let (position, byte_count) = (reply.position, reply.bytes.len());
+        let (position, wire_byte_count) = (reply.position, reply.bytes.len());
         let requested =
             self.requests.get((Key::Chunk(position), peer)).map(|request| &request.item);
         let item = requested.or_else(|| Some(&self.missing.get(position)?.item))?;
@@ -259,8 +259,11 @@ impl Fetcher {
             Item::Audit(expected) => (expected.clone(), DeliveryPath::Audit),
             Item::Window(_) | Item::SnapshotPart(..) => return None,
         };
+        let result = expected.verify_reply(reply, &state.config.codec, &state.config.eras);
+        let byte_count = result.as_ref().map_or(wire_byte_count, |chunk| chunk.bytes().len());
         events.emit(Event::Received { id: peer, path, byte_count });
-        match expected.verify_reply(reply, &state.config.eras) {
+        events.counters.chunk_wire_bytes += wire_byte_count as u64;
+        match result {
             Ok(chunk) => {
                 events.counters.audits_passed += u64::from(matches!(path, DeliveryPath::Audit));
                 self.complete_chunk(state, events, peer, position).then_some((chunk, expected))

@@ -29,6 +29,7 @@ pub(super) fn create_state(parts: &[SnapshotPart]) -> State {
         static_peers: Vec::new(),
         served_bytes_per_second: None,
         seed: [0; 32],
+        codec: Default::default(),
     };
     let mut peers = PeerTable::default();
     let mirrors = (1..6).map(|id| NodeId::from(MirrorId(id)));

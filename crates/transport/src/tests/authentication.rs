@@ -31,8 +31,8 @@ async fn peer_of_protocol_version_1_is_rejected_with_both_versions() {
     client.transport.set_address(SERVER, listener.local_addr().unwrap().to_string());
     let accept = async { server.accept(listener.accept().await.unwrap().0, |_| Ok(())).await };
     let (result, reason) = tokio::join!(accept, dial_until_rejected(&client));
-    assert!(matches!(result, Err(ConnectionError::WrongVersion { local: 1, remote: 6 })));
-    assert_eq!(reason, "the peer uses peer protocol version 1, but this node uses version 6");
+    assert!(matches!(result, Err(ConnectionError::WrongVersion { local: 1, remote: 7 })));
+    assert_eq!(reason, "the peer uses peer protocol version 1, but this node uses version 7");
 }
 
 #[tokio::test]

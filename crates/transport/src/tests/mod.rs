@@ -8,6 +8,7 @@ mod duplicates;
 mod failures;
 mod frames;
 mod lifecycle;
+mod packing;
 mod panics;
 mod proxy;
 mod records;
@@ -23,6 +24,7 @@ use std::{
 use quorumsync_types::{
     AuthorityIndex, Envelope, Lease, Message, MirrorId, NetworkEvent, NodeId, testing::TestLedger,
 };
+use quorumsync_wire::Codec;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::{FailureKind, Inbound, Outbound, Transport, TransportConfig};
@@ -129,6 +131,7 @@ fn create_config(
         listen_address: SocketAddr::from((Ipv4Addr::LOCALHOST, 0)),
         source_address: None,
         shared_descriptor_count,
+        codec: Codec::default(),
     }
 }
 

@@ -27,10 +27,6 @@ async fn start_proxied_pair(node: NodeId, first_modes: Modes) -> (TestNode, Test
     (server, client, proxy)
 }
 
-fn create_message(lane: Lane) -> Message {
-    Message::Sync(SyncMessage::AckRequest { lane, nonce: 0 })
-}
-
 fn create_large_message(byte_count: usize) -> Message {
     Message::Sync(SyncMessage::Sketch {
         checkpoint: CheckpointNumber(1),
@@ -40,13 +36,22 @@ fn create_large_message(byte_count: usize) -> Message {
 
 /// Repeats a message until `server` receives it, and then sends it back once.
 async fn exchange_message(client: &mut TestNode, server: &mut TestNode, lane: Lane) {
+    // After a slow handshake, a repetition from the previous exchange may still be queued.
+    let expected = Message::Sync(SyncMessage::AckRequest { lane, nonce: rand::random() });
     let mut timer = tokio::time::interval(Duration::from_millis(300));
     let Envelope { sender, message, .. } = {
-        let mut receive = std::pin::pin!(server.receive_envelope());
+        let mut receive = std::pin::pin!(async {
+            loop {
+                let envelope = server.receive_envelope().await;
+                if envelope.message == expected {
+                    break envelope;
+                }
+            }
+        });
         loop {
             tokio::select! {
                 envelope = &mut receive => break envelope,
-                _ = timer.tick() => client.transport.send(SERVER, create_message(lane), Lease::default()),
+                _ = timer.tick() => client.transport.send(SERVER, expected.clone(), Lease::default()),
             }
         }
     };

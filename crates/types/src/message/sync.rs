@@ -271,8 +271,9 @@ impl DataRequest {
 pub struct ChunkReply {
     pub position: ChunkPosition,
     pub claim: SignedClaim,
-    /// The CRC-32 of `bytes`, unverified; see [`crate::Chunk::parse_with_checksum`].
+    /// The CRC-32 of the chunk, unverified; see [`crate::Chunk::parse_with_checksum`].
     pub checksum: u32,
+    /// The chunk in any wire encoding, of which the chunk itself is one. `claim` covers the decoded bytes.
     pub bytes: Bytes,
 }
 

@@ -112,7 +112,7 @@ impl fmt::Display for Bottleneck {
 /// Totals since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SyncCounters {
-    /// Update bytes received: the sum of the four `update_bytes_by_*` counters.
+    /// Update bytes received, after decoding: the sum of the four `update_bytes_by_*` counters.
     pub update_bytes: u64,
     pub update_bytes_from_authorities: u64,
     pub update_bytes_from_other_zones: u64,
@@ -120,7 +120,10 @@ pub struct SyncCounters {
     pub update_bytes_by_digest: u64,
     pub update_bytes_by_range: u64,
     pub update_bytes_by_audit: u64,
-    /// Bytes of replies to data requests.
+    /// The bytes in which those of `update_bytes_by_range` and `update_bytes_by_audit` arrived.
+    #[serde(default)]
+    pub chunk_wire_bytes: u64,
+    /// Bytes of replies to data requests, with chunks in their wire encoding.
     pub bytes_served: u64,
 
     /// Non-empty checkpoints that equalled the guess from the feed.

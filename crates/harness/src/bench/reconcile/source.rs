@@ -66,6 +66,7 @@ impl Source {
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             source_address: Some(SOURCE_ADDRESS),
             shared_descriptor_count: 4096,
+            codec: Default::default(),
         };
         let transport = Transport::start(config, filter.clone())?;
         filter.transport.get_or_init(|| Arc::downgrade(&transport));
@@ -73,8 +74,17 @@ impl Source {
         let mut settings = Settings::default();
         settings.sync.serve_mbit_s = Some(NonZeroU32::MAX);
         let outbound = filter.clone();
-        let context =
-            NodeContext { settings, genesis, eras, identity, directory, store, evidence, outbound };
+        let context = NodeContext {
+            settings,
+            genesis,
+            eras,
+            identity,
+            codec: Default::default(),
+            directory,
+            store,
+            evidence,
+            outbound,
+        };
         let (handle, future) = sync::start(&context, writer, events);
         let address = transport.get_local_address();
         Ok(Self {

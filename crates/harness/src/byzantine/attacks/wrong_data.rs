@@ -79,11 +79,12 @@ impl WrongData {
     }
 
     fn alter_chunk(&self, context: &mut Context, reply: &mut ChunkReply) -> Option<ActionKind> {
-        let chunk = Chunk::parse(reply.bytes.clone()).ok()?;
+        let chunk = Chunk::parse(context.codec.decode_unsized_chunk(&reply.bytes).ok()?).ok()?;
         let mut bodies = chunk.bodies().map(|body| chunk.bytes().slice_ref(body)).collect();
         self.alter_bodies(context, &mut bodies)?;
-        reply.bytes = pack_chunks(&bodies).first().map(Chunk::bytes).cloned().unwrap_or_default();
-        let (position, digest) = (reply.position, ChunkDigest::compute(&reply.bytes));
+        let bytes = pack_chunks(&bodies).first().map(Chunk::bytes).cloned().unwrap_or_default();
+        reply.bytes = context.codec.encode_chunk(&bytes);
+        let (position, digest) = (reply.position, ChunkDigest::compute(&bytes));
         self.replace_claim(context, &mut reply.claim, DataClaim::Chunk { position, digest });
         Some(ActionKind::AlteredChunks)
     }

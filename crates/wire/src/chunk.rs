@@ -1,0 +1,70 @@
+//! The payload of a chunk reply: the chunk itself, or the columns of its updates.
+
+use bytes::Bytes;
+use quorumsync_types::{
+    InvalidData, MAX_CHUNK_BYTES, OFFSET_BYTES, UpdateView, align_end, split_chunk,
+};
+
+use crate::{
+    Codec,
+    input::{check_limit, check_size},
+    updates::{UpdateColumns, is_column_encoded, needs_genesis_keys, write_updates},
+};
+
+/// Tells whether only a codec with the genesis keys can decode `payload`.
+pub fn chunk_needs_genesis_keys(payload: &[u8]) -> bool {
+    needs_genesis_keys(payload)
+}
+
+impl Codec {
+    /// Returns the payload for `chunk`, which is `chunk` itself unless the encoding is smaller.
+    pub fn encode_chunk(&self, chunk: &Bytes) -> Bytes {
+        let Some(updates) = parse_updates(chunk).filter(|_| !self.is_plain) else {
+            return chunk.clone();
+        };
+        let mut payload = Vec::new();
+        write_updates(&mut payload, &updates, self.get_genesis_keys());
+        if payload.len() < chunk.len() { payload.into() } else { chunk.clone() }
+    }
+
+    /// Returns the chunk that `payload` encodes, and fails unless it has the certified `byte_count`.
+    /// The caller must compare its digest. It is aligned for a direct write, unless `payload` is plain.
+    pub fn decode_chunk(&self, payload: &Bytes, byte_count: u32) -> Result<Bytes, InvalidData> {
+        let chunk = self.decode_chunk_within(payload, byte_count as usize)?;
+        check_size("chunk", chunk.len(), byte_count as usize)?;
+        Ok(chunk)
+    }
+
+    /// Like [`Self::decode_chunk`], for a caller that does not know the size.
+    pub fn decode_unsized_chunk(&self, payload: &Bytes) -> Result<Bytes, InvalidData> {
+        self.decode_chunk_within(payload, MAX_CHUNK_BYTES)
+    }
+
+    fn decode_chunk_within(&self, payload: &Bytes, limit: usize) -> Result<Bytes, InvalidData> {
+        // Relays forward the payload, so it must not be larger than the chunk.
+        check_limit("size of the chunk payload", payload.len() as u64, limit)?;
+        if !is_column_encoded(payload) {
+            return Ok(payload.clone());
+        }
+        let updates = UpdateColumns::read(payload, self.get_genesis_keys(), limit)?;
+        let mut offset = (updates.sizes.len() + 1) * OFFSET_BYTES;
+        let byte_count = check_limit("chunk size", (offset + updates.byte_count) as u64, limit)?;
+        let mut buffer = Vec::new();
+        let start = align_end(&mut buffer, byte_count);
+        for &size in [0].iter().chain(&updates.sizes) {
+            offset += size as usize;
+            buffer.extend_from_slice(&(offset as u32).to_le_bytes());
+        }
+        updates.write_rows(&mut buffer, |_, _| {});
+        Ok(Bytes::from(buffer).slice(start..))
+    }
+}
+
+fn parse_updates(chunk: &[u8]) -> Option<Vec<UpdateView<'_>>> {
+    let bodies = split_chunk(chunk)?;
+    let mut updates = Vec::with_capacity(bodies.len());
+    for body in bodies {
+        updates.push(UpdateView::parse_fields(body)?);
+    }
+    Some(updates)
+}

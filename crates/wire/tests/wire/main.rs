@@ -1,0 +1,23 @@
+//! Round trips, sizes and limits. crates/storage/tests/formats feeds the decoders mutated input.
+
+mod limits;
+mod round_trips;
+mod sizes;
+mod workload;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumsync_types::{PublicKey, pack_chunks};
+use quorumsync_wire::Codec;
+
+fn create_codec(genesis_keys: &Arc<Vec<PublicKey>>) -> Codec {
+    let codec = Codec::default();
+    codec.set_genesis_keys(genesis_keys.clone());
+    codec
+}
+
+/// Returns the first chunk of `updates`.
+fn create_chunk(updates: &[Vec<u8>]) -> Bytes {
+    pack_chunks(updates)[0].bytes().clone()
+}

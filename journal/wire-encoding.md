@@ -1,0 +1,69 @@
+# Fewer bytes per update
+
+In a herd the link limits the typical mirror, so its bulk time falls only with the bytes. A transfer of 512 bytes with a
+random memo has about 450 bytes of entropy: 371 of memo, 63.5 of signature, 8 of nonce, and 8 for payer, payee, amount and
+expiry. The aim was 89% with all framing, at a decode cost well under 0.2 us.
+
+## The options
+
+`crates/wire/examples/encodings.rs` keeps plain zstd as a variant beside the product's encoding. It encodes 200,000 transfers
+in real chunks, between 10 million accounts with distinct keys, and no pass finds its input in the cache. Times are thread
+CPU time in ns per update, the median of five passes, on an AMD EPYC virtual machine at a load of 85 on 32 cores. Sizes are
+shares of the updates' bytes; a plain chunk is 100.8%, because of its offset table.
+
+| memos | encoding | size | encode | decode |
+|---|---|---|---|---|
+| random | **columns** | **87.98%** | 141 | 84 |
+| | columns without genesis keys | 93.12% | 186 | 78 |
+| | zstd level 1 | 95.16% | 1,342 | 145 |
+| | zstd level 3 | 94.94% | 1,718 | 152 |
+| text | **columns** | **40.44%** | 1,584 | 466 |
+| | columns without genesis keys | 45.56% | 1,644 | 444 |
+| | zstd level 1 | 52.94% | 1,730 | 566 |
+| | zstd level 3 | 51.47% | 3,008 | 638 |
+| none | **columns** | **56.31%** | 84 | 59 |
+| | columns without genesis keys | 73.48% | 133 | 55 |
+| | zstd level 1 | 80.26% | 527 | 81 |
+
+The text is model-written: a JSON remittance record with three random references and Zipf-distributed invented words.
+
+Plain zstd is ten lines, but misses the aim by six points and costs ten times as much to encode. The columns take about 600 lines,
+and the keys take memory. By itself, packing the fixed fields gains 7.7 points, and omitting keys 5.1 more. The four unused
+bits of a signature are 0.1 of those. A few huge amounts would widen their column from 14 to 62 bits, hence the exceptions.
+
+The first version decoded in 184 ns, without huge pages, and gathered all keys in a loop of its own on the guess that the
+misses would overlap. Huge pages, which the product uses, and a prefetch 16 rows ahead together brought that to 84.
+
+## Does the harness flatter it?
+
+- The harness's accounts share 1,021 keys, so a chunk of 508 updates repeats keys that real accounts would not. That flatters
+  plain zstd, and the columns without genesis keys. With the keys no signer is sent, so the headline is unaffected, and each
+  mirror still holds and looks up all 10 million entries.
+- Its nonces are 64 random bits, the worst case. Counters would save up to 1.5 points more.
+- Its expiry is the send time plus one TTL, so sorted expiries differ by 0 or 1 ms and take one bit. Clients with TTLs
+  spread over two minutes would need about a byte: 0.2 points.
+- Its amounts have 14 bits. Amounts of 32 bits would cost 0.45 points, and 100 million accounts 0.15.
+- It opens no accounts. A payer outside genesis costs its key once per chunk, so a ledger of only such accounts gets the 93.1%.
+
+## Where it happens
+
+**Chunks** carry an opaque payload, which the sync machine decodes with the certified size at hand and caches as it came.
+A plain chunk starts with a multiple of 4, so an odd first byte marks the encoding and plain needs no header or copy.
+
+**Everything else** is packed in the transport. The packer watches the borsh encoding for writes that parse as updates, so it
+knows no message type, and no state machine changed. This costs one more copy than typed columns would. A field for the
+received bytes in each feed frame would have nearly doubled the replay buffers, so the transport remembers the last 8 MiB by the
+frame's address instead.
+
+**Who has the keys** is a property of a connection. A flag in each request would have missed the feed, and holding
+replies until the keys are loaded would have tied the start to a 305 MiB read and stopped a mirror with a damaged file.
+The keys are on the heap. A memory map would be shared and evictable, but a file that changes after its check would
+make honest peers look wrong, a truncated one would kill the process, and a hung disk would block the sync task.
+
+## What an attacker gains
+
+- A relay forwards any encoding that decodes to the right bytes. Thousands of tiny zstd blocks, each with its own tables,
+  would be valid and slow on every mirror that they reach, so the decoder counts blocks first.
+- It can send a chunk plain, which then stays plain in the caches downstream: 12% more bytes for the chunks that it seeds.
+- Updates of 4 KiB of zeros expand 60-fold. Budgets count the decoded size. The work per received byte is, by estimate, below
+  that of a flood of tiny frames, which was already possible.
