@@ -31,10 +31,13 @@ async fn catch_up_with_accounts_file(
     let receipts = client.submit(&updates).await;
     let last = receipts.into_iter().map(|receipt| receipt.unwrap().checkpoint).max().unwrap();
 
-    let path = Settings::load(&processes.layout.get_settings_path(MIRROR)).unwrap().accounts;
-    let mut content = fs::read(&path).unwrap();
+    let settings_path = processes.layout.get_settings_path(MIRROR);
+    let mut settings = Settings::load(&settings_path).unwrap();
+    let mut content = fs::read(&settings.accounts).unwrap();
     edit_file(&mut content);
-    fs::write(&path, content).unwrap();
+    settings.accounts = settings_path.with_file_name("accounts.bin");
+    fs::write(&settings.accounts, content).unwrap();
+    fs::write(settings_path, toml::to_string(&settings).unwrap()).unwrap();
     processes.kill_nodes(&[AUTHORITY]).await;
     processes.start_nodes(&[MIRROR]);
     let has_tried =
