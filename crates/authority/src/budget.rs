@@ -1,6 +1,9 @@
 //! Token buckets on messages, digests and bytes at once.
 
-use std::{ops::Add, time::Duration};
+use std::{
+    ops::{Add, Sub},
+    time::Duration,
+};
 
 use quorumsync_types::{CutEntry, TokenBucket};
 
@@ -65,6 +68,18 @@ impl Add for Cost {
             message_count: self.message_count + other.message_count,
             digest_count: self.digest_count + other.digest_count,
             byte_count: self.byte_count + other.byte_count,
+        }
+    }
+}
+
+impl Sub for Cost {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            message_count: self.message_count - other.message_count,
+            digest_count: self.digest_count - other.digest_count,
+            byte_count: self.byte_count - other.byte_count,
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    iter,
     time::Duration,
 };
 
@@ -24,6 +23,7 @@ pub struct SubmissionId(pub u64);
 /// Identifies one update of one submission.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ResultSlot {
+    pub client: ClientId,
     submission: SubmissionId,
     index: usize,
 }
@@ -84,7 +84,7 @@ impl Intake {
         let (mut results, mut unresolved_count) = (vec![Ok(()); bodies.len()], 0);
         for (index, body) in bodies.into_iter().enumerate().filter(|(_, body)| !is_pending(body)) {
             results[index] =
-                self.enqueue_update(now, client, ResultSlot { submission, index }, body);
+                self.enqueue_update(now, ResultSlot { client, submission, index }, body);
             unresolved_count += usize::from(results[index].is_ok());
         }
         if unresolved_count == 0 {
@@ -97,11 +97,10 @@ impl Intake {
     fn enqueue_update(
         &mut self,
         now: Duration,
-        client: ClientId,
         slot: ResultSlot,
         body: Bytes,
     ) -> Result<(), Rejection> {
-        let byte_count = body.len();
+        let (client, byte_count) = (slot.client, body.len());
         let update = Update::parse(body).map_err(Rejection::Malformed)?;
         // Sustained floods so settle at half of the bound, which leaves capacity for new clients.
         let share = MAX_QUEUED_BYTES / 2 / self.queue.count_senders().max(1);
@@ -125,12 +124,16 @@ impl Intake {
         Ok(())
     }
 
-    /// Dequeues by fair queueing over the clients. The caller must resolve the slot.
-    pub fn pop_update(&mut self) -> Option<(ResultSlot, Update)> {
-        let QueuedUpdate { slot, update, .. } =
-            iter::from_fn(|| self.queue.pop()).find_map(|(_, queued)| queued)?;
-        self.queued_byte_count -= update.bytes().len();
-        Some((slot, update))
+    /// Dequeues by fair queueing over the eligible clients. The caller must resolve each slot.
+    pub fn drain_updates(
+        &mut self,
+        is_eligible: impl Fn(&ClientId) -> bool,
+    ) -> impl Iterator<Item = (ResultSlot, Update)> {
+        let items = self.queue.drain_if(move |client, _| is_eligible(client));
+        items.filter_map(|(_, queued)| queued).map(|QueuedUpdate { slot, update, .. }| {
+            self.queued_byte_count -= update.bytes().len();
+            (slot, update)
+        })
     }
 
     /// Rate limits the updates that have been queued for longer than [`QUEUE_TIMEOUT`].
@@ -156,7 +159,7 @@ impl Intake {
     }
 
     pub fn reject_all(&mut self, rejection: &Rejection) {
-        while let Some((slot, _)) = self.pop_update() {
+        for (slot, _) in Vec::from_iter(self.drain_updates(|_| true)) {
             self.resolve_slot(slot, Err(rejection.clone()));
         }
     }

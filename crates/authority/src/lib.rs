@@ -15,6 +15,7 @@ mod certificate_wait;
 mod certifier;
 mod chain;
 mod check;
+mod check_slots;
 mod client;
 mod clock;
 mod continuity;

@@ -1,10 +1,11 @@
 //! The updates that recently became available for ordering, in any stream.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    collections::{VecDeque, hash_map::Entry},
     time::Duration,
 };
 
+use foldhash::HashMap;
 use quorumsync_types::{CommitmentDigest, UpdateDigest};
 
 /// Longer than ordering normally takes. After that, the ledger's duplicate filter has the update.

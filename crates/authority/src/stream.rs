@@ -1,8 +1,9 @@
 //! This authority's own commitment stream.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use quorumsync_types::{Commitment, CommitmentBatch, Domain};
 
 use crate::{
@@ -22,8 +23,9 @@ pub(crate) struct OwnStream {
     open_time: Duration,
     next_close_time: Duration,
     /// The updates of this incarnation that are not yet in a stored checkpoint's cut or expired.
-    /// They are compared as bytes, so that a resend is recognized before it costs a hash.
-    pending_bodies: BTreeSet<Bytes>,
+    /// They are compared as bytes, so that a resend is recognized before it costs a digest.
+    /// Never iterated, so its random seed does not affect the machine's output.
+    pending_bodies: HashSet<Bytes>,
 }
 
 impl OwnStream {
@@ -35,7 +37,7 @@ impl OwnStream {
             open_updates: Vec::new(),
             open_time: Duration::ZERO,
             next_close_time: Duration::ZERO,
-            pending_bodies: BTreeSet::new(),
+            pending_bodies: HashSet::default(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! What an authority concludes from its disk at start-up.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use quorumsync_authority::{
     Action, Authority, AuthorityConfig, FenceState, Job, LogRecord, SigningState, WriteBatch,
@@ -93,6 +93,7 @@ impl Fixture {
             verifier: Arc::new(SimplexVerifier::new(eras.get_committee().clone())),
             generate_seed: Box::new(|| [1; 32]),
             certificate_timeout: Duration::ZERO,
+            core_count: NonZeroUsize::MIN,
         };
         let load_keys = move || Ok(accounts.keys.clone().into());
         AuthorityExecutor::create_with_machine(config, directory, store, load_keys, Now::default())

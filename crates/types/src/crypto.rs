@@ -1,10 +1,10 @@
-//! Ed25519 under the ZIP 215 rules, so that single and batch verification agree.
+//! Ed25519 keys and signatures.
 
 use std::{fmt, sync::Arc};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::BorshSerialize;
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use quorumsync_ed25519::SignedMessage;
 
 use crate::{
     Domain, InvalidData, LedgerId, encode, ids::define_byte_string, signature_cache::SignatureCache,
@@ -26,6 +26,14 @@ pub struct SigningDigest([u8; 32]);
 impl SigningDigest {
     pub fn new(domain: Domain, ledger_id: LedgerId, message: &[u8]) -> Self {
         Self(domain.create_hasher().update(&ledger_id.0).update(message).finalize().into())
+    }
+
+    /// Like [`Self::new`] for each of `messages`, and several times faster from about 16 messages.
+    pub fn compute_all(domain: Domain, ledger_id: LedgerId, messages: &[&[u8]]) -> Vec<Self> {
+        let prefixed =
+            Vec::from_iter(messages.iter().map(|&message| [&ledger_id.0, message].concat()));
+        let inputs = Vec::from_iter(prefixed.iter().map(Vec::as_slice));
+        quorumsync_batch_hash::hash_messages(domain.key(), &inputs).into_iter().map(Self).collect()
     }
 }
 
@@ -81,12 +89,7 @@ impl fmt::Debug for SecretKey {
 
 impl PublicKey {
     pub fn verify(&self, digest: SigningDigest, signature: &Signature) -> Result<(), InvalidData> {
-        if SignatureCache::contains(&SignatureCheck { key: *self, digest, signature: *signature }) {
-            return Ok(());
-        }
-        VerificationKey::try_from(self.0)
-            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
-            .map_err(|_| InvalidData::Signature)
+        SignatureCheck { key: *self, digest, signature: *signature }.verify()
     }
 }
 
@@ -100,30 +103,34 @@ pub struct SignatureCheck {
 
 impl SignatureCheck {
     pub fn verify(&self) -> Result<(), InvalidData> {
-        self.key.verify(self.digest, &self.signature)
+        let is_valid = SignatureCache::contains(self) || self.to_signed_message().is_valid();
+        if is_valid { Ok(()) } else { Err(InvalidData::Signature) }
+    }
+
+    fn to_signed_message(self) -> SignedMessage {
+        SignedMessage { key: self.key.0, message: self.digest.0, signature: self.signature.0 }
     }
 }
 
-/// Succeeds if every check does, at about half the cost of verifying each alone.
+/// Returns `None` if verifying each check alone is faster.
+fn create_batch(checks: &[SignatureCheck]) -> Option<Vec<SignedMessage>> {
+    (checks.len() >= 2 && !SignatureCache::contains(&checks[0]))
+        .then(|| checks.iter().map(|check| check.to_signed_message()).collect())
+}
+
+/// Succeeds if every check does, at a fraction of the cost of verifying each alone.
 pub fn verify_batch(checks: &[SignatureCheck]) -> Result<(), InvalidData> {
-    if checks.len() < 2 || SignatureCache::contains(&checks[0]) {
-        return checks.iter().try_for_each(SignatureCheck::verify);
+    match create_batch(checks) {
+        Some(batch) if quorumsync_ed25519::is_batch_valid(&batch) => Ok(()),
+        Some(_) => Err(InvalidData::Signature),
+        None => checks.iter().try_for_each(SignatureCheck::verify),
     }
-    let mut verifier = batch::Verifier::new();
-    for check in checks {
-        verifier.queue((
-            VerificationKeyBytes::from(check.key.0),
-            check.signature.0.into(),
-            &check.digest.0,
-        ));
-    }
-    verifier.verify(rand::rng()).map_err(|_| InvalidData::Signature)
 }
 
 /// Returns the indexes of the checks that fail, in ascending order.
 pub fn find_invalid_signatures(checks: &[SignatureCheck]) -> Vec<usize> {
-    if verify_batch(checks).is_ok() {
-        return Vec::new();
+    match create_batch(checks) {
+        Some(batch) => quorumsync_ed25519::find_invalid(&batch),
+        None => (0..checks.len()).filter(|&index| checks[index].verify().is_err()).collect(),
     }
-    (0..checks.len()).filter(|&index| checks[index].verify().is_err()).collect()
 }

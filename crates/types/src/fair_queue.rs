@@ -3,7 +3,10 @@
 //! A sender's oldest item is due at the virtual time at which it became the oldest, plus its cost. The
 //! virtual time is the due time of the last dequeued item, so an idle sender needs no state.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter,
+};
 
 /// The limits of each sender's queue in a [`FairQueue`].
 #[derive(Clone, Copy, Debug)]
@@ -87,16 +90,31 @@ impl<K: Ord + Clone, T> FairQueue<K, T> {
 
     /// Dequeues the next item, skipping each sender whose oldest item is not eligible. A skipped
     /// sender keeps its position, but accumulates no credit for later items.
-    pub fn pop_if(&mut self, mut is_eligible: impl FnMut(&K, &T) -> bool) -> Option<(K, T)> {
-        let mut senders = self.schedule.values();
-        let sender =
-            senders.find(|sender| is_eligible(sender, &self.queues[sender].items[0].1))?.clone();
-        let queue = self.queues.get_mut(&sender)?;
-        let (cost, item) = queue.items.pop_front()?;
-        queue.total_cost -= cost;
-        self.virtual_time = self.virtual_time.max(queue.tag.0);
-        self.reschedule_sender(sender.clone(), self.virtual_time);
-        Some((sender, item))
+    pub fn pop_if(&mut self, is_eligible: impl FnMut(&K, &T) -> bool) -> Option<(K, T)> {
+        self.drain_if(is_eligible).next()
+    }
+
+    /// Repeats [`Self::pop_if`] for as long as the iterator is advanced, but visits each skipped
+    /// sender only once.
+    pub fn drain_if(
+        &mut self,
+        mut is_eligible: impl FnMut(&K, &T) -> bool,
+    ) -> impl Iterator<Item = (K, T)> {
+        // Every new tag is above the dequeued one.
+        let mut first_tag = FinishTag::default();
+        iter::from_fn(move || {
+            let mut senders = self.schedule.range(first_tag..).map(|(_, sender)| sender);
+            let sender = senders
+                .find(|sender| is_eligible(sender, &self.queues[sender].items[0].1))?
+                .clone();
+            let queue = self.queues.get_mut(&sender)?;
+            let (cost, item) = queue.items.pop_front()?;
+            queue.total_cost -= cost;
+            first_tag = queue.tag;
+            self.virtual_time = self.virtual_time.max(queue.tag.0);
+            self.reschedule_sender(sender.clone(), self.virtual_time);
+            Some((sender, item))
+        })
     }
 
     /// Drops the items of `sender` for which `keep` returns false. The next item inherits the waiting

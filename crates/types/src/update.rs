@@ -133,13 +133,27 @@ impl<'a> UpdateView<'a> {
     }
 
     pub fn to_signature_check(&self, ledger_id: LedgerId) -> SignatureCheck {
+        let (message, signature) = self.split_signature();
+        let digest = SigningDigest::new(SIGNATURE_DOMAIN, ledger_id, message);
+        SignatureCheck { key: *self.signer, digest, signature }
+    }
+
+    /// Like [`Self::to_signature_check`] for each of `views`, and faster.
+    pub fn create_signature_checks(views: &[Self], ledger_id: LedgerId) -> Vec<SignatureCheck> {
+        let messages = Vec::from_iter(views.iter().map(|view| view.split_signature().0));
+        let digests = SigningDigest::compute_all(SIGNATURE_DOMAIN, ledger_id, &messages);
+        let create_check = |(view, digest): (&Self, _)| SignatureCheck {
+            key: *view.signer,
+            digest,
+            signature: view.split_signature().1,
+        };
+        views.iter().zip(digests).map(create_check).collect()
+    }
+
+    fn split_signature(&self) -> (&'a [u8], Signature) {
         let (message, signature) =
             self.bytes.split_last_chunk().expect("parse found the signature");
-        SignatureCheck {
-            key: *self.signer,
-            digest: SigningDigest::new(SIGNATURE_DOMAIN, ledger_id, message),
-            signature: Signature(*signature),
-        }
+        (message, Signature(*signature))
     }
 }
 

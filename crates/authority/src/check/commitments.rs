@@ -111,9 +111,8 @@ fn parse_commitment(
     check_totals(&received.entry, &updates).map_err(to_invalid_message)?;
     checks.push(commitment.to_signature_check(eras.get_committee()).map_err(to_invalid_message)?);
     if !received.is_attested {
-        checks.extend(
-            updates.iter().map(|update| update.view().to_signature_check(eras.ledger_id())),
-        );
+        let views = Vec::from_iter(updates.iter().map(Update::view));
+        checks.extend(UpdateView::create_signature_checks(&views, eras.ledger_id()));
     }
     let digests = commitment.body.update_digests.iter();
     Ok(digests.zip(updates).map(|(&digest, update)| CheckedUpdate { digest, update }).collect())
@@ -121,8 +120,7 @@ fn parse_commitment(
 
 fn check_bodies_match(received: &ReceivedCommitment, eras: &EraTable) -> Result<(), Fault> {
     let CommitmentBatch { commitment, bodies } = &*received.batch;
-    let actual_digests = bodies.iter().map(|body| UpdateDigest::compute(body));
-    if actual_digests.eq(commitment.body.update_digests.iter().copied()) {
+    if UpdateDigest::compute_all(bodies) == commitment.body.update_digests {
         return Ok(());
     }
     let evidence = received

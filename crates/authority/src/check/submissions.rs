@@ -1,44 +1,48 @@
 //! The check of updates from clients.
 
 use quorumsync_ledger::AdmissionView;
-use quorumsync_types::{EraTable, Update, find_invalid_signatures};
+use quorumsync_types::{EraTable, Update, UpdateDigest, UpdateView, find_invalid_signatures};
 
 use super::{CheckedUpdate, check_admission};
-use crate::{Completion, Rejection, intake::ResultSlot};
-
-/// Small, because any client can make a batch fail.
-const SIGNATURE_BATCH_SIZE: usize = 64;
+use crate::{Completion, Rejection, check_slots::Reservation, intake::ResultSlot};
 
 /// Updates from clients whose signatures and keys need checking.
 #[derive(Debug)]
-pub struct SubmissionCheck(pub(crate) Vec<(ResultSlot, Update)>);
+pub struct SubmissionCheck {
+    pub(crate) reservation: Reservation,
+    /// Whether the check began before a restart had rebuilt the signed checkpoints. It may then
+    /// lack an account for which a client has a receipt.
+    pub(crate) is_stale: bool,
+    pub(crate) updates: Vec<(ResultSlot, Update)>,
+}
 
-/// The verdicts of a [`SubmissionCheck`]. `Ok(None)` is a valid update whose ID is already admitted.
+/// The result of a [`SubmissionCheck`].
 #[derive(Debug)]
-pub struct CheckedSubmissions(
-    pub(crate) Vec<(ResultSlot, Result<Option<CheckedUpdate>, Rejection>)>,
-);
+pub struct CheckedSubmissions {
+    pub(crate) reservation: Reservation,
+    /// `Ok(None)` is a valid update whose ID is already admitted.
+    pub(crate) verdicts: Vec<(ResultSlot, Result<Option<CheckedUpdate>, Rejection>)>,
+}
 
 impl SubmissionCheck {
     pub fn run(self, eras: &EraTable, admission: &AdmissionView) -> Completion {
-        let mut verdicts = Vec::with_capacity(self.0.len());
-        for batch in self.0.chunks(SIGNATURE_BATCH_SIZE) {
-            let checks: Vec<_> = batch
-                .iter()
-                .map(|(_, update)| update.view().to_signature_check(eras.ledger_id()))
-                .collect();
-            let invalid_indexes = find_invalid_signatures(&checks);
-            for (index, (slot, update)) in batch.iter().enumerate() {
-                let is_new = if invalid_indexes.contains(&index) {
-                    Err(Rejection::InvalidSignature)
-                } else {
-                    check_admission(update, admission)
-                };
-                let to_checked =
-                    || CheckedUpdate { digest: update.compute_digest(), update: update.clone() };
-                verdicts.push((*slot, is_new.map(|is_new| is_new.then(to_checked))));
-            }
-        }
-        Completion::SubmissionsChecked(CheckedSubmissions(verdicts))
+        let Self { reservation, is_stale, updates } = self;
+        let views = Vec::from_iter(updates.iter().map(|(_, update)| update.view()));
+        let checks = UpdateView::create_signature_checks(&views, eras.ledger_id());
+        let digests = UpdateDigest::compute_all(updates.iter().map(|(_, update)| update));
+        let invalid_indexes = find_invalid_signatures(&checks);
+        let verdicts = updates.into_iter().enumerate().map(|(index, (slot, update))| {
+            let is_new = match check_admission(&update, admission) {
+                _ if invalid_indexes.contains(&index) => Err(Rejection::InvalidSignature),
+                Err(Rejection::UnknownPayer { .. }) if is_stale => Err(Rejection::Unavailable),
+                is_new => is_new,
+            };
+            let to_checked = || CheckedUpdate { digest: digests[index], update };
+            (slot, is_new.map(|is_new| is_new.then(to_checked)))
+        });
+        Completion::SubmissionsChecked(CheckedSubmissions {
+            reservation,
+            verdicts: verdicts.collect(),
+        })
     }
 }

@@ -17,6 +17,7 @@ mod sending;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    num::NonZeroUsize,
     sync::Arc,
     time::Duration,
 };
@@ -38,6 +39,7 @@ use crate::{
     Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
     certifier::Certifier,
     chain::{CutChain, HashedCut},
+    check_slots::CheckSlots,
     clock::ClockReadings,
     durable::WriteQueue,
     ingress::Ingress,
@@ -69,6 +71,8 @@ pub struct AuthorityConfig {
     pub generate_seed: SeedGenerator,
     /// [`crate::CERTIFICATE_TIMEOUT`], unless a test knows that no peer holds a newer certificate.
     pub certificate_timeout: Duration,
+    /// How many checks of clients' updates may run at once.
+    pub core_count: NonZeroUsize,
 }
 
 /// One authority's part of the protocol. See the [crate documentation](crate) for how to drive it.
@@ -99,6 +103,7 @@ pub struct Authority {
     peers: BTreeMap<AuthorityIndex, Peer>,
 
     intake: Intake,
+    check_slots: CheckSlots,
     intake_schedule: IntakeSchedule,
     stream: OwnStream,
     window: CongestionWindow,
@@ -147,6 +152,7 @@ impl Authority {
             verifier,
             mut generate_seed,
             certificate_timeout,
+            core_count,
         } = config;
         let index = identity.node_id().as_authority().expect("identity must be an authority's");
         let era = eras.get_current();
@@ -172,6 +178,7 @@ impl Authority {
             ingress: Ingress::new(limits, size),
             peers: others.map(|other| (other, Peer::new(&limits, size))).collect(),
             intake: Intake::new(&limits),
+            check_slots: CheckSlots::new(core_count),
             intake_schedule: IntakeSchedule::default(),
             stream: OwnStream::new(limits, rng.random()),
             window: CongestionWindow::default(),
@@ -293,6 +300,7 @@ impl Authority {
         self.pacing.update_slowdown(self.now.monotonic);
         self.retry_recovery();
         self.retry_challenge();
+        self.check_slots.remove_expired(self.now.monotonic);
         self.recent_updates.remove_expired(self.now.monotonic);
         self.retry_checkpoints();
         if self.heights.is_ledger_current() {
@@ -323,7 +331,7 @@ impl Authority {
 
     /// Ends every input, so that all writes that it caused share one fsync.
     fn start_jobs(&mut self) {
-        self.start_submission_check();
+        self.start_submission_checks();
         self.start_commitment_checks();
         if self.writes.is_compaction_due() && self.heights.is_builder_loaded() {
             self.writes.prepare_compaction(self.collect_needed_records());

@@ -10,12 +10,12 @@ use quorumsync_types::{
 use super::Authority;
 use crate::{
     Action, CheckedSubmissions, ClientId, Job, Rejection, SubmissionCheck, SubmissionId,
-    budget::Cost, check::CheckedUpdate, limits::OWNER_BACKLOG_SECONDS, pool::Retention,
-    timings::Milestone,
+    budget::Cost, check::CheckedUpdate, check_slots::Reservation, limits::OWNER_BACKLOG_SECONDS,
+    pool::Retention, timings::Milestone,
 };
 
 const MAX_UPDATES_PER_CHECK: usize = 256;
-/// The wait after a check that was not full, so that signatures are verified in batches.
+/// The wait for further checks, unless a full one completes, so that signatures are verified in batches.
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// How often overdue updates are rejected while the stream is full.
 const REJECTION_INTERVAL: Duration = Duration::from_millis(25);
@@ -36,11 +36,6 @@ const MAX_STREAM_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct IntakeSchedule {
-    /// One check runs at a time, so the stream's budget needs no reservations.
-    is_check_running: bool,
-    /// Whether the running check began before a restart had rebuilt the signed checkpoints. It may
-    /// then lack an account for which a client has a receipt.
-    is_check_stale: bool,
     next_check_time: Duration,
     next_rejection_time: Duration,
     deliveries: BTreeMap<AuthorityIndex, Delivery>,
@@ -92,12 +87,11 @@ impl Authority {
     }
 
     pub(super) fn get_intake_deadline(&self) -> Option<Duration> {
-        let is_waiting = !self.intake.is_empty() && !self.intake_schedule.is_check_running;
-        is_waiting.then_some(self.intake_schedule.next_check_time)
+        (!self.intake.is_empty()).then_some(self.intake_schedule.next_check_time)
     }
 
-    /// Checks as many queued updates as the stream could take.
-    pub(super) fn start_submission_check(&mut self) {
+    /// Checks as many queued updates as the stream could take, as far as slots are free.
+    pub(super) fn start_submission_checks(&mut self) {
         let now = self.now.monotonic;
         if self.get_intake_deadline().is_none_or(|deadline| now < deadline) {
             return;
@@ -105,32 +99,53 @@ impl Authority {
         if !self.is_intake_available() {
             return self.intake.reject_all(&Rejection::Unavailable);
         }
-        let has_backlog_capacity = self.has_backlog_capacity();
-        let free_count = self.window.compute_free_count(self.count_updates_in_flight());
+        let reserved_cost = self.check_slots.get_reserved_cost();
+        let mut free_count = match self.has_backlog_capacity() {
+            true => self
+                .window
+                .compute_free_count(self.count_updates_in_flight() + reserved_cost.digest_count),
+            false => 0,
+        };
         let mut budget = self.stream.get_budget().clone();
-        let mut updates = Vec::new();
-        while has_backlog_capacity
-            && budget.is_ready(now)
-            && updates.len() < MAX_UPDATES_PER_CHECK
-            && (updates.len() as u64) < free_count
-            && let Some((slot, update)) = self.intake.pop_update()
-        {
-            budget.charge(now, Cost::from_update(update.bytes()));
-            updates.push((slot, update));
-        }
-        let schedule = &mut self.intake_schedule;
-        if updates.len() < MAX_UPDATES_PER_CHECK {
-            schedule.next_check_time = now + CHECK_INTERVAL;
-            if schedule.next_rejection_time <= now {
-                schedule.next_rejection_time = now + REJECTION_INTERVAL;
-                self.intake.reject_overdue(now);
+        budget.charge(now, reserved_cost);
+        let is_stale = self.heights.built_through < self.heights.signed_through;
+        let mut has_full_check = true;
+        while has_full_check {
+            let mut checks = [false, true].map(|is_isolated| SubmissionCheck {
+                reservation: Reservation { is_isolated, cost: Cost::default() },
+                is_stale,
+                updates: Vec::new(),
+            });
+            has_full_check = false;
+            let slots = &self.check_slots;
+            let mut queued = self
+                .intake
+                .drain_updates(|client| slots.has_free_slot(slots.is_isolated(now, client)));
+            while !has_full_check
+                && free_count > 0
+                && budget.is_ready(now)
+                && let Some((slot, update)) = queued.next()
+            {
+                let cost = Cost::from_update(update.bytes());
+                budget.charge(now, cost);
+                free_count -= 1;
+                let check = &mut checks[usize::from(slots.is_isolated(now, &slot.client))];
+                check.reservation.cost = check.reservation.cost + cost;
+                check.updates.push((slot, update));
+                has_full_check = check.updates.len() == MAX_UPDATES_PER_CHECK;
+            }
+            drop(queued);
+            for check in checks.into_iter().filter(|check| !check.updates.is_empty()) {
+                self.check_slots.reserve_slot(check.reservation);
+                self.actions.push_back(Action::Execute(Job::CheckSubmissions(check)));
             }
         }
-        if !updates.is_empty() {
-            schedule.is_check_running = true;
-            schedule.is_check_stale = self.heights.built_through < self.heights.signed_through;
-            self.actions
-                .push_back(Action::Execute(Job::CheckSubmissions(SubmissionCheck(updates))));
+        let schedule = &mut self.intake_schedule;
+        schedule.next_check_time = now + CHECK_INTERVAL;
+        let is_stream_full = free_count == 0 || !budget.is_ready(now);
+        if is_stream_full && schedule.next_rejection_time <= now {
+            schedule.next_rejection_time = now + REJECTION_INTERVAL;
+            self.intake.reject_overdue(now);
         }
     }
 
@@ -170,22 +185,24 @@ impl Authority {
 
     pub(super) fn handle_checked_submissions(
         &mut self,
-        CheckedSubmissions(verdicts): CheckedSubmissions,
+        CheckedSubmissions { reservation, verdicts }: CheckedSubmissions,
     ) {
-        self.intake_schedule.is_check_running = false;
+        let now = self.now.monotonic;
+        self.check_slots.release_slot(reservation);
+        if verdicts.len() == MAX_UPDATES_PER_CHECK {
+            self.intake_schedule.next_check_time = now;
+        }
         for (slot, verdict) in verdicts {
-            let result = match verdict {
-                Err(Rejection::UnknownPayer { .. }) if self.intake_schedule.is_check_stale => {
-                    Err(Rejection::Unavailable)
-                }
-                verdict => verdict.and_then(|checked| self.commit_update(checked)),
-            };
-            self.intake.resolve_slot(slot, result);
+            let is_committed = verdict.and_then(|checked| self.commit_update(checked));
+            if is_committed != Ok(true) {
+                self.check_slots.penalize_client(now, slot.client, is_committed.as_ref().err());
+            }
+            self.intake.resolve_slot(slot, is_committed.map(drop));
         }
     }
 
-    /// Only an update that enters the stream is charged to it.
-    fn commit_update(&mut self, checked: Option<CheckedUpdate>) -> Result<(), Rejection> {
+    /// Returns `false` for a duplicate. Only an update that enters the stream is charged to it.
+    fn commit_update(&mut self, checked: Option<CheckedUpdate>) -> Result<bool, Rejection> {
         let now = self.now.monotonic;
         let is_pending = |checked: &CheckedUpdate| {
             self.stream.contains_update(checked.update.bytes())
@@ -193,7 +210,7 @@ impl Authority {
         };
         let Some(checked) = checked.filter(|checked| !is_pending(checked)) else {
             self.counters.updates_duplicate += 1;
-            return Ok(());
+            return Ok(false);
         };
         self.check_expiry(checked.update.id().expires_at_ms)?;
         if !self.stream.has_capacity(checked.update.bytes().len()) {
@@ -201,7 +218,7 @@ impl Authority {
         }
         self.stream.append_update(now, checked);
         self.counters.updates_committed += 1;
-        Ok(())
+        Ok(true)
     }
 
     /// Whether another commitment to the update `digest` is ordered, or is about to be. A Byzantine

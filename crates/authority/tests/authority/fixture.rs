@@ -10,6 +10,7 @@ use crate::peers::{FakeVerifier, Peers, START_MS};
 
 /// The index of the authority under test.
 pub const OWN: AuthorityIndex = AuthorityIndex(0);
+pub const CORE_COUNT: usize = 4;
 
 /// Collects `$value` from each authority message that `$node` has sent and `$pattern` matches.
 macro_rules! collect_sent {
@@ -64,6 +65,8 @@ pub struct Node {
     pub disk: Disk,
     /// Every action but the jobs, oldest first.
     pub actions: Vec<Action>,
+    /// While this is set, checks of submissions wait here for [`Self::complete_check`].
+    pub held_checks: Option<Vec<SubmissionCheck>>,
     builder: CheckpointBuilder,
     disk_mode: DiskMode,
     stalled_write: Option<Arc<WriteBatch>>,
@@ -102,12 +105,14 @@ impl Node {
                 Domain::new("test-seed").hash_value(&(now.monotonic.as_nanos(), seed_count))
             }),
             certificate_timeout: disk.certificate_timeout,
+            core_count: CORE_COUNT.try_into().unwrap(),
         };
         let mut node = Self {
             machine: Authority::new(config, disk.state.clone(), now),
             builder: CheckpointBuilder::from_genesis(genesis, peers.ledger.create_accounts())
                 .unwrap(),
             actions: Vec::new(),
+            held_checks: None,
             disk_mode: DiskMode::Working,
             stalled_write: None,
             next_submission_id: 0,
@@ -161,6 +166,12 @@ impl Node {
             self.execute_job(Job::Write(batch));
             self.perform_actions();
         }
+    }
+
+    pub fn complete_check(&mut self, index: usize) {
+        let check = self.held_checks.as_mut().unwrap().remove(index);
+        self.execute_job(Job::CheckSubmissions(check));
+        self.perform_actions();
     }
 
     pub fn receive_message(&mut self, sender: impl Into<NodeId>, message: Message) {
@@ -311,6 +322,11 @@ impl Node {
     fn perform_actions(&mut self) {
         while let Some(action) = self.machine.poll_action() {
             match action {
+                Action::Execute(Job::CheckSubmissions(check))
+                    if let Some(held) = &mut self.held_checks =>
+                {
+                    held.push(check)
+                }
                 Action::Execute(job) => self.execute_job(job),
                 Action::StoreCheckpoints(window, chunks) => {
                     let mut chunks = chunks.into_iter().map(VerifiedChunk::into_chunk);

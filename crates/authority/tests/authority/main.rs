@@ -12,6 +12,7 @@ mod inclusion;
 mod intake;
 mod late_streams;
 mod leadership;
+mod parallel_checks;
 mod peers;
 mod pulls;
 mod rate_limits;

@@ -1,6 +1,9 @@
 //! Runs the authority machine on tokio. It makes no decisions.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap, io, num::NonZeroUsize, sync::Arc, thread::available_parallelism,
+    time::Duration,
+};
 
 use quorumsync_authority::{
     Action, Authority, AuthorityConfig, CERTIFICATE_TIMEOUT, Completion, SubmissionId,
@@ -93,6 +96,7 @@ fn create_executor_and_machine(
         verifier: Arc::new(SimplexVerifier::new(context.eras.get_committee().clone())),
         generate_seed: Box::new(|| UnwrapErr(SysRng).random()),
         certificate_timeout: CERTIFICATE_TIMEOUT,
+        core_count: available_parallelism().unwrap_or(NonZeroUsize::MIN),
     };
     let (path, genesis) = (context.settings.accounts.clone(), context.genesis.clone());
     let codec = context.codec.clone();

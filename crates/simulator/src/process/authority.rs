@@ -1,6 +1,6 @@
 //! The simulated driver of the authority task and of its consensus thread.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use quorumsync_authority::{
@@ -60,6 +60,7 @@ impl AuthorityTask {
             verifier: Arc::new(SimplexVerifier::new(eras.get_committee().clone())),
             generate_seed: Box::new(move || seed_rng.random()),
             certificate_timeout: if skips_wait { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
+            core_count: NonZeroUsize::new(4).expect("4 is not zero"),
         };
         let keys = Arc::new(ledger.create_accounts().keys);
         let load_keys = move || Ok(keys.clone());

@@ -89,3 +89,16 @@ fn batch_verification_finds_exactly_the_invalid_signatures() {
     checks[8].digest = checks[0].digest;
     assert_eq!(find_invalid_signatures(&checks), [3, 8]);
 }
+
+#[test]
+fn signature_checks_of_many_updates_equal_those_of_each() {
+    let ledger = TestLedger::new(1, 4, 4);
+    let ledger_id = ledger.eras.ledger_id();
+    // The signed input of 915 memo bytes fills one BLAKE3 chunk exactly.
+    let memo_lengths = (0..40).chain(900..930).chain([MAX_UPDATE_BYTES - MIN_UPDATE_BYTES]);
+    let updates =
+        Vec::from_iter(memo_lengths.map(|length| create_transfer(&ledger, 0, &vec![7; length])));
+    let views = Vec::from_iter(updates.iter().map(Update::view));
+    let expected = Vec::from_iter(views.iter().map(|view| view.to_signature_check(ledger_id)));
+    assert_eq!(UpdateView::create_signature_checks(&views, ledger_id), expected);
+}

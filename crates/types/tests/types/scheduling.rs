@@ -58,3 +58,19 @@ fn full_or_ineligible_sender_does_not_block_another() {
     assert_eq!(queue.pop_if(|&sender, _| sender != 'a'), None);
     assert_eq!(queue.pop(), Some(('a', 1)));
 }
+
+#[test]
+fn draining_visits_a_skipped_sender_once_and_keeps_its_position() {
+    let mut queue = FairQueue::new(FairQueueLimits { max_items: 100, max_cost: 100 });
+    for sender in 0..3 {
+        while queue.push(sender, 1, ()).is_ok() {}
+    }
+    let mut skip_count = 0;
+    let drained = queue.drain_if(|&sender, ()| {
+        skip_count += usize::from(sender == 0);
+        sender != 0
+    });
+    assert_eq!(Vec::from_iter(drained.take(100).map(|(sender, ())| sender)), [1, 2].repeat(50));
+    assert_eq!(skip_count, 1);
+    assert_eq!(queue.pop(), Some((0, ())));
+}

@@ -1,0 +1,88 @@
+use quorumsync_authority::*;
+
+use crate::{fixture::*, peers::*};
+
+fn create_node(stream_rate: u64) -> Node {
+    let mut node = Node::with_peers(Peers::with_stream_rate(4, stream_rate));
+    node.held_checks = Some(Vec::new());
+    node
+}
+
+fn count_running_checks(node: &Node) -> usize {
+    node.held_checks.as_ref().unwrap().len()
+}
+
+/// Completes the newest check first.
+fn complete_all_checks(node: &mut Node) {
+    while let Some(index) = count_running_checks(node).checked_sub(1) {
+        node.complete_check(index);
+    }
+}
+
+#[test]
+fn updates_of_one_client_are_checked_on_all_cores() {
+    let mut node = create_node(100_000);
+    let updates = node.peers.create_updates(2_000);
+    let id = node.submit_updates(1, &updates);
+    node.advance_ms(150);
+    assert_eq!(count_running_checks(&node), CORE_COUNT);
+    complete_all_checks(&mut node);
+    assert_eq!(node.wait_for_results(id), vec![Ok(()); 2_000]);
+    assert_eq!(node.get_status().counters.updates_committed, 2_000);
+}
+
+#[test]
+fn running_checks_together_stay_within_the_stream_rate() {
+    let mut node = create_node(500);
+    let updates = node.peers.create_updates(2_000);
+    node.submit_updates(1, &updates);
+    node.advance_ms(20);
+    assert!(count_running_checks(&node) > 1);
+    complete_all_checks(&mut node);
+    // The burst of one second, and what 20 ms add.
+    let committed_count = node.get_status().counters.updates_committed;
+    assert!((500..=511).contains(&committed_count), "{committed_count}");
+}
+
+#[test]
+fn clients_that_waste_checks_share_one_core_and_delay_no_other_client() {
+    for has_valid_signature in [false, true] {
+        let mut node = create_node(100_000);
+        let junk = match has_valid_signature {
+            true => node.peers.create_update(99, EXPIRY_MS),
+            false => node.peers.create_forged_update(),
+        };
+        let flood = vec![junk; 2_000];
+        for client in 1..=3 {
+            node.submit_updates(client, &flood[..256]);
+            node.advance_ms(5);
+            complete_all_checks(&mut node);
+        }
+        for client in 1..=3 {
+            node.submit_updates(client, &flood);
+        }
+        node.advance_ms(5);
+        assert_eq!(count_running_checks(&node), 1);
+
+        let updates = node.peers.create_updates(10);
+        let id = node.submit_updates(4, &updates);
+        node.advance_ms(5);
+        node.complete_check(1);
+        let answers =
+            collect_actions!(node, Action::AnswerSubmission(id, results) => (*id, results.clone()));
+        assert_eq!(answers.last(), Some(&(id, vec![Ok(()); 10])));
+    }
+}
+
+#[test]
+fn isolation_after_one_invalid_signature_ends_within_a_second() {
+    let mut node = create_node(100_000);
+    let (forged, updates) = (node.peers.create_forged_update(), node.peers.create_updates(2_000));
+    node.submit_updates(1, &[forged]);
+    complete_all_checks(&mut node);
+    node.submit_updates(1, &updates);
+    node.advance_ms(10);
+    assert_eq!(count_running_checks(&node), 1);
+    node.advance_ms(200);
+    assert_eq!(count_running_checks(&node), 1 + CORE_COUNT);
+}

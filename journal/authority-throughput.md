@@ -1,0 +1,62 @@
+# An authority's cost per update
+
+**Problem.** At 50,000 updates/s an authority used 44 us of CPU per update, 23 of them for clients' signatures. Intake ran one
+check at a time, so one authority accepted 33,000 updates/s. With 2% invalid signatures, four authorities fell from 50,000/s to
+between 24,000 and 32,000. The aim was 25 us, with every signature still checked.
+
+## Signatures
+
+Microseconds per signature, with 256 distinct keys. Each figure is the least of 150 interleaved rounds on one core of a heavily
+loaded AMD EPYC, so compare within a column.
+
+| method | curve25519-dalek with AVX2 | with its AVX-512 back end |
+|---|---|---|
+| `ed25519-zebra`, singly | 43.1 | 31.4 |
+| its batch of 64, as intake used | 20.8 | 19.5 |
+| its batch of 256, as commitments used | 17.6 | 16.6 |
+| **eight lanes** (`crates/ed25519`) | **6.5** | **7.6** |
+
+The second run was slower throughout: against the lanes, the batch of 256 costs 2.7 times as much with AVX2 and 2.2 times with AVX-512.
+
+- **The AVX-512 back end** was the plan. It speeds up only the point additions. The two square roots per signature stay scalar, and were
+  already 19% of an authority's profile. It also needs `--cfg` in `RUSTFLAGS`, which an exported variable silently replaces.
+- **`ed25519-simd`** does what we need, but refuses to compile unless the whole program requires AVX-512.
+- **Eight lanes** won. One signature takes each 64-bit lane through decompression and a radix-16 double multiplication. It needs no
+  build option, and each signature gets its own verdict, so an invalid one spoils no batch. Other CPUs keep the batch of `ed25519-zebra`.
+
+The price is 450 lines of curve arithmetic of our own, on which validity depends. What limits the risk:
+
+- It handles only public data, and never signs.
+- `ed25519-zebra` confirms each rejection, so the lanes alone can refuse nothing.
+- A false acceptance needs a wrong result to be exactly the identity, with z not zero. Every field operation restores one bound on its
+  limbs, so no caller has to track them. A test compares each with big integers on extreme limbs.
+- Tests compare its unconfirmed verdicts with the reference on every flipped bit, all mixed orders, all 14 x 14 encodings of small
+  order with their neighbors, and the largest scalars. They cover the lanes only on a CPU that has them.
+- The intrinsics are safe functions. The one `unsafe` call follows the detection of the CPU's features.
+
+The first version took 12.3 us beside a batch of 24.5. `array::map` did not inline closures that have target features, and plain loops
+gave 9.5. LLVM then turned the shifts that multiply by 19 into pairs of 32-bit multiplications, so they are now one `vpmullq`.
+
+**Not built.** Doublings are 45% of the lanes' time. A random linear combination would share them and halve the additions, which should save
+about half. It would bring back batches that fail as a whole.
+
+## Intake
+
+Checks now run on all cores. Each reserves its part of the stream's rate and window until it completes.
+
+Parallel checks alone would make junk worse: only accepted updates are charged to the stream, so one client could have taken every core
+instead of one. Hence isolation (docs/protocol.md). It counts duplicates and wrong keys too, because their signatures are valid and cost as much.
+Rejected: refusing such a client with 429, which punishes an exchange for one bad user; and a batch per client, which loses batching when clients
+are many. Skipping isolated clients with `FairQueue::pop_if` would visit each of them for every dequeued update, so `drain_if` keeps a cursor.
+
+## The rest
+
+| change | share of the profile before |
+|---|---|
+| Update digests and signing digests are hashed 16 at a time | 4.9% |
+| The stream's pending updates are in a hash set, not a B-tree of bodies | 0.6% |
+| The table of recent updates hashes with `foldhash`, not SipHash | 0.3% |
+
+**The state root is still computed twice.** The builder needs it before the certificate exists, and the store needs its own tree for balance
+proofs and snapshots. Since only changed leaves are hashed, the second costs about 0.5 us per update. Sharing the tree would save that, but would tie the
+store to uncertified state, and lose the one check of the store's balances against the certified root.
