@@ -57,7 +57,7 @@ impl ClientError {
 /// Why [`crate::Client::submit`] has no receipt for an update.
 ///
 /// Only `Conflict` proves that the update will never be saved. After the others, issue the payment
-/// again only once a mirror reports its ID as `expired`.
+/// again only once [`crate::NodeClient::get_verified_update`] reports its ID as `expired`.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum SubmitError {
     #[error("a different update with ID {} is saved in checkpoint {}", .0.id, .0.checkpoint)]

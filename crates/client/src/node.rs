@@ -13,9 +13,9 @@ use serde::de::DeserializeOwned;
 use crate::{
     ClientError,
     api::{
-        ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64, CheckpointReply,
-        EvidenceReply, HistoryQuery, HistoryReply, ReadQuery, StatusReply, StreamQuery,
-        SubmitQuery, SubmitReply, SubmitRequest, UpdateReply,
+        AbsenceQuery, AbsenceReply, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
+        CheckpointReply, EvidenceReply, HistoryQuery, HistoryReply, ReadQuery, StatusReply,
+        StreamQuery, SubmitQuery, SubmitReply, SubmitRequest, UpdateReply,
     },
     reply::ReplyLimits,
 };
@@ -124,6 +124,15 @@ impl NodeClient {
     ) -> Result<UpdateReply, ClientError> {
         let request = self.build_request(Method::GET, &format!("v1/updates/{id}"));
         fetch_json(request.query(&query.into()), ReplyLimits::for_updates(1)).await
+    }
+
+    pub async fn get_absence(
+        &self,
+        id: UpdateId,
+        through: CheckpointNumber,
+    ) -> Result<AbsenceReply, ClientError> {
+        let request = self.build_request(Method::GET, &format!("v1/updates/{id}/absence"));
+        fetch_json(request.query(&AbsenceQuery { through: through.0 }), ReplyLimits::PAGE).await
     }
 
     pub async fn get_history(

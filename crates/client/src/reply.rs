@@ -26,7 +26,7 @@ impl ReplyLimits {
     pub const ERROR: Self = Self::from_max_bytes(16 << 10);
     /// Holds a problem for every authority of the largest committee.
     pub const STATUS: Self = Self::from_max_bytes(512 << 10);
-    /// Holds the largest manifest or history page.
+    /// Holds the largest manifest, history page or page of an absence proof.
     pub const PAGE: Self = Self::from_max_bytes(8 << 20);
     /// Chunks are downloaded in parallel, so they share their link.
     pub const CHUNK: Self =

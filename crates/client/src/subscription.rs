@@ -45,7 +45,8 @@ struct Connection {
 }
 
 impl Subscription {
-    /// With `query.proof`, each checkpoint's updates are verified before they are yielded.
+    /// With `query.proof`, each checkpoint is verified before it is yielded. That it lists every
+    /// update is verified only without `query.accounts`.
     pub fn new(mirror: NodeClient, eras: Arc<EraTable>, query: StreamQuery) -> Self {
         let reader = CheckpointReader { mirror, eras, query, connection: None };
         let checkpoints = futures::stream::unfold(reader, |mut reader| async move {
@@ -139,7 +140,9 @@ impl CheckpointReader {
             check_accounts(&checkpoint, accounts)?;
         }
         if self.query.proof {
-            checkpoint.verify(&self.eras)?;
+            let header = checkpoint.verify(&self.eras)?;
+            let is_whole = checkpoint.updates.len() == header.update_count as usize;
+            require_match(is_whole || self.query.accounts.is_some(), "the update count", number)?;
         }
         Ok(checkpoint)
     }

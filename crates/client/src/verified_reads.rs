@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quorumsync_types::{
-    AccountId, CheckpointNumber, EraTable, InvalidData, Manifest, UpdateId, read_unix_ms,
-    require_match,
+    AbsenceProof, AccountId, CheckpointNumber, EraTable, InvalidData, Manifest, UpdateId,
+    read_unix_ms, require_match,
 };
 
 use crate::{
@@ -40,23 +40,43 @@ impl NodeClient {
         Ok(reply)
     }
 
-    /// Like [`Self::get_update`], but verifies the proof of a saved update, and that certified time
-    /// has reached the expiry of an expired one. No proof shows that an update is not saved.
+    /// Like [`Self::get_update`], but verifies the reply's checkpoint and status: a saved update
+    /// with its outcome, and the absence of any other from every checkpoint that could admit it.
+    /// That takes a few KiB for each checkpoint of the ledger's `max_ttl_ms`.
+    ///
+    /// No proof covers freshness. `saved` and `expired` are final, and `not_found` has the limit on
+    /// its age that a balance has.
     pub async fn get_verified_update(
         &self,
         id: UpdateId,
         consistency: Consistency,
         eras: &EraTable,
     ) -> Result<UpdateReply, ClientError> {
+        let sent_at_ms = read_unix_ms();
         let reply = self.get_update(id, consistency.with_proof()).await?;
-        // A mirror of another ledger truthfully reports a saved update of this one as expired.
-        eras.check_ledger_id(reply.context.ledger_id)?;
-        check_consistency(&reply.context, consistency)?;
+        let context = &reply.context;
+        eras.check_ledger_id(context.ledger_id)?;
+        check_consistency(context, consistency)?;
         if reply.status == UpdateStatus::Saved || reply.update.is_some() || reply.proof.is_some() {
-            require_match(reply.verify(eras)?.id == id, "the request", reply.context.checkpoint)?;
-        } else if reply.status == UpdateStatus::Expired {
-            self.verify_expiry(id, &reply.context, eras).await?;
+            let update = reply.verify(eras)?;
+            require_match(update.id == id, "the request", context.checkpoint)?;
+            if update.checkpoint != context.checkpoint {
+                self.verify_context(context, eras).await?;
+            }
+            return Ok(reply);
         }
+        if id.expires_at_ms <= eras.genesis_header().timestamp_ms {
+            let detail = format!("update {id} expired before this ledger began");
+            return Err(InvalidData::malformed("status", detail).into());
+        }
+        let has_expired = id.expires_at_ms <= context.timestamp_ms;
+        let is_status_right = has_expired == (reply.status == UpdateStatus::Expired);
+        require_match(is_status_right, "the reply's status", context.checkpoint)?;
+        self.verify_context(context, eras).await?;
+        if !has_expired {
+            check_age(context, consistency, sent_at_ms)?;
+        }
+        self.verify_absence(id, context.checkpoint, eras).await?;
         Ok(reply)
     }
 
@@ -71,22 +91,37 @@ impl NodeClient {
         Ok(manifest)
     }
 
-    async fn verify_expiry(
+    async fn verify_context(
         &self,
-        id: UpdateId,
         context: &ReadContext,
         eras: &EraTable,
     ) -> Result<(), ClientError> {
-        // A mirror has no certificate of genesis, or of the checkpoint before its oldest.
-        let oldest = context.oldest_checkpoint.unwrap_or(CheckpointNumber::GENESIS.next());
-        let header = self.get_verified_manifest(context.checkpoint.max(oldest), eras).await?.header;
-        if header.number == context.checkpoint {
-            context.check_header(&header)?;
-        }
-        let timestamp_ms = header.timestamp_ms.min(context.timestamp_ms);
-        if timestamp_ms < id.expires_at_ms {
-            let detail = format!("update {id} has not expired at certified time {timestamp_ms}");
-            return Err(InvalidData::malformed("status", detail).into());
+        let header = match context.checkpoint {
+            CheckpointNumber::GENESIS => *eras.genesis_header(),
+            number => self.get_verified_manifest(number, eras).await?.header,
+        };
+        Ok(context.check_header(&header)?)
+    }
+
+    /// Verifies that no checkpoint up to and including `through` holds `id`.
+    async fn verify_absence(
+        &self,
+        id: UpdateId,
+        through: CheckpointNumber,
+        eras: &EraTable,
+    ) -> Result<(), ClientError> {
+        let mut next = Some(through).filter(|&number| number != CheckpointNumber::GENESIS);
+        while let Some(through) = next {
+            let reply =
+                self.get_absence(id, through).await.map_err(|error| match error.code() {
+                    Some(ErrorCode::NotFound) => {
+                        let detail =
+                            format!("the mirror does not prove that {id} is absent: {error}");
+                        InvalidData::malformed("status", detail).into()
+                    }
+                    _ => error,
+                })?;
+            next = reply.proof.decode_value::<AbsenceProof>()?.verify(eras, id, through)?;
         }
         Ok(())
     }

@@ -10,10 +10,13 @@ use axum::{
 };
 use quorumsync_client::{ClientError, Subscription, api::*};
 use quorumsync_types::{testing::TestLedger, *};
-use support::{create_checkpoint_reply, create_transfer, prove_updates, start_mirror};
+use support::{
+    create_absence_reply, create_checkpoint_reply, create_transfer, encode_empty_line,
+    prove_updates, start_mirror,
+};
 
-const NUMBER: CheckpointNumber = CheckpointNumber(9);
-const TIMESTAMP_MS: u64 = 1_000;
+const NUMBER: CheckpointNumber = CheckpointNumber(1);
+const TIMESTAMP_MS: u64 = testing::GENESIS_TIMESTAMP_MS + 1_000;
 
 fn create_ledger() -> TestLedger {
     TestLedger::new(1, 4, 2)
@@ -38,6 +41,7 @@ async fn read_update(
     alter_reply(&mut reply);
     let router = Router::new()
         .route("/v1/updates/{id}", get(Json(reply)))
+        .route("/v1/updates/{id}/absence", get(Json(create_absence_reply(&checkpoint))))
         .route("/v1/checkpoints/{number}", get(Json(checkpoint)));
     let mirror = start_mirror(router).await;
     Ok(mirror.get_verified_update(id, consistency, &ledger.eras).await?.status)
@@ -62,7 +66,7 @@ async fn expired_needs_a_certified_timestamp_at_or_after_the_expiry() {
         |reply| reply.context.timestamp_ms = u64::MAX,
         |reply| {
             reply.context.timestamp_ms = u64::MAX;
-            reply.context.checkpoint = CheckpointNumber(8);
+            reply.context.checkpoint = NUMBER.previous();
             reply.context.oldest_checkpoint = Some(NUMBER);
         },
     ];
@@ -72,13 +76,26 @@ async fn expired_needs_a_certified_timestamp_at_or_after_the_expiry() {
 }
 
 #[tokio::test]
-async fn expired_at_a_pruned_checkpoint_rests_on_the_next_certificate() {
-    let pruned_through = CheckpointNumber(8);
-    let status = read_update(create_id(1), Consistency::AsOf(pruned_through), |reply| {
-        reply.context.checkpoint = pruned_through;
-        reply.context.oldest_checkpoint = Some(NUMBER);
-    });
-    assert_eq!(status.await.unwrap(), UpdateStatus::Expired);
+async fn id_of_an_earlier_ledger_is_not_verified_as_expired() {
+    let id = create_id(testing::GENESIS_TIMESTAMP_MS);
+    assert_rejected(read_update(id, Consistency::Current, |_| {}).await);
+}
+
+#[tokio::test]
+async fn not_found_needs_a_certified_checkpoint_that_is_recent_and_precedes_the_expiry() {
+    let read_pending = async |expires_at_ms, consistency, timestamp_ms| {
+        read_update(create_id(expires_at_ms), consistency, |reply| {
+            (reply.status, reply.context.timestamp_ms) = (UpdateStatus::NotFound, timestamp_ms);
+        })
+        .await
+    };
+    let (at_least, expires_at_ms) = (Consistency::AtLeast(NUMBER), TIMESTAMP_MS + 1);
+    let status = read_pending(expires_at_ms, at_least, TIMESTAMP_MS).await.unwrap();
+    assert_eq!(status, UpdateStatus::NotFound);
+    assert_rejected(read_pending(TIMESTAMP_MS, at_least, TIMESTAMP_MS).await);
+    assert_rejected(read_pending(TIMESTAMP_MS, at_least, TIMESTAMP_MS - 1).await);
+    let error = read_pending(expires_at_ms, Consistency::Current, TIMESTAMP_MS).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::Behind));
 }
 
 #[tokio::test]
@@ -86,10 +103,12 @@ async fn only_the_status_saved_may_have_an_update_or_a_proof() {
     let ledger = create_ledger();
     let update = create_transfer(&ledger, 0, 1);
     let record = UpdateRecord::new(update.view(), CheckpointNumber(7), Outcome::Applied);
-    let proof = Base64::from_value(&prove_updates(&ledger, &[update]));
+    let proof = prove_updates(&ledger, &[update]);
+    let context = ReadContext::new(proof.checkpoint.get_header(), ConsistencyLabel::Current);
+    let proof = Base64::from_value(&proof);
     let read_reply = async |status, has_update: bool| {
         read_update(record.id, Consistency::Current, |reply| {
-            (reply.status, reply.proof) = (status, Some(proof.clone()));
+            (reply.context, reply.status, reply.proof) = (context, status, Some(proof.clone()));
             reply.update = has_update.then(|| record.clone());
         })
         .await
@@ -99,11 +118,17 @@ async fn only_the_status_saved_may_have_an_update_or_a_proof() {
         assert_rejected(read_reply(status, true).await);
         assert_rejected(read_reply(status, false).await);
     }
+    let claim_later_checkpoint = |reply: &mut UpdateReply| {
+        reply.context.checkpoint = CheckpointNumber(u64::MAX);
+        (reply.status, reply.update) = (UpdateStatus::Saved, Some(record.clone()));
+        reply.proof = Some(proof.clone());
+    };
+    assert_rejected(read_update(record.id, Consistency::Current, claim_later_checkpoint).await);
 }
 
 #[tokio::test]
 async fn an_absence_must_have_the_requested_consistency() {
-    let id = create_id(1);
+    let id = create_id(TIMESTAMP_MS);
     for consistency in [Consistency::AtLeast(NUMBER.next()), Consistency::AsOf(NUMBER.next())] {
         assert_rejected(read_update(id, consistency, |_| {}).await);
     }
@@ -173,4 +198,27 @@ async fn a_stream_line_must_list_its_proven_updates_and_only_those_of_its_accoun
     read_line(1, vec![record.clone()]).await.unwrap();
     assert_rejected(read_line(2, vec![record]).await);
     assert_rejected(read_line(1, Vec::new()).await);
+}
+
+#[tokio::test]
+async fn a_stream_line_must_prove_its_checkpoint_and_without_a_filter_list_all_its_updates() {
+    let ledger = create_ledger();
+    let read_line = async |line: String| {
+        let mirror = start_mirror(Router::new().route("/v1/checkpoints/stream", get(line))).await;
+        let query = StreamQuery { from: 7, accounts: None, proof: true };
+        Subscription::new(mirror, ledger.eras.clone(), query).receive_checkpoint().await
+    };
+    let encode_line = |line| serde_json::to_string(&StreamEvent::Checkpoint(line)).unwrap() + "\n";
+    let empty = read_line(encode_empty_line(&ledger, 7)).await.unwrap();
+    assert_rejected(read_line(encode_line(CheckpointUpdates { proof: None, ..empty })).await);
+
+    let mut proof = prove_updates(&ledger, &[create_transfer(&ledger, 0, 1)]);
+    proof.chunks.clear();
+    let line = CheckpointUpdates {
+        context: ReadContext::new(proof.checkpoint.get_header(), ConsistencyLabel::AsOf),
+        updates: Vec::new(),
+        proof: Some(Base64::from_value(&proof)),
+    };
+    line.verify(&ledger.eras).unwrap();
+    assert_rejected(read_line(encode_line(line)).await);
 }

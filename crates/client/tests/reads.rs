@@ -10,24 +10,15 @@ use axum::{
 };
 use quorumsync_client::{ClientError, Subscription, api::*};
 use quorumsync_types::{testing::TestLedger, *};
-use support::{create_checkpoint_reply, start_mirror};
+use support::{create_absence_reply, create_checkpoint_reply, encode_empty_line, start_mirror};
 use tokio::time::{Instant, timeout};
 
 fn create_committee(seed: u64) -> Arc<EraTable> {
     TestLedger::new(seed, 1, 2).eras
 }
 
-/// Returns a context of the ledger with seed 1.
-fn create_context(number: u64) -> ReadContext {
-    let genesis = TestLedger::new(1, 1, 2).genesis.to_header();
-    let header = CheckpointHeader { number: CheckpointNumber(number), ..genesis };
-    ReadContext::new(&header, ConsistencyLabel::AsOf)
-}
-
 fn encode_line(number: u64) -> String {
-    let checkpoint =
-        CheckpointUpdates { context: create_context(number), updates: Vec::new(), proof: None };
-    serde_json::to_string(&StreamEvent::Checkpoint(checkpoint)).unwrap() + "\n"
+    encode_empty_line(&TestLedger::new(1, 1, 2), number)
 }
 
 /// Subscribes to a mirror whose whole reply to the parameter `from` is `create_body(from)`.
@@ -66,19 +57,21 @@ async fn subscription_rejects_a_gap_a_repeat_and_a_malformed_line() {
 
 #[tokio::test]
 async fn expiry_from_a_mirror_of_another_ledger_is_rejected() {
-    let status = UpdateStatus::Expired;
+    let (status, expires_at_ms) = (UpdateStatus::Expired, testing::GENESIS_TIMESTAMP_MS + 1);
     let ledger = TestLedger::new(1, 1, 2);
     let header = CheckpointHeader {
         number: CheckpointNumber(1),
-        timestamp_ms: 1,
+        timestamp_ms: expires_at_ms,
         ..ledger.genesis.to_header()
     };
     let checkpoint = create_checkpoint_reply(&ledger, header, Vec::new());
     let context = ReadContext::new(&checkpoint.header, ConsistencyLabel::Current);
     let reply = UpdateReply { context, status, update: None, proof: None };
-    let router = Router::new().route("/v1/updates/{id}", get(Json(reply)));
+    let router = Router::new()
+        .route("/v1/updates/{id}", get(Json(reply)))
+        .route("/v1/updates/{id}/absence", get(Json(create_absence_reply(&checkpoint))));
     let mirror = start_mirror(router.route("/v1/checkpoints/1", get(Json(checkpoint)))).await;
-    let id = UpdateId { expires_at_ms: 1, payer: AccountId(0), nonce: 0 };
+    let id = UpdateId { expires_at_ms, payer: AccountId(0), nonce: 0 };
     let get_update = async |seed| {
         mirror.get_verified_update(id, Consistency::Current, &create_committee(seed)).await
     };

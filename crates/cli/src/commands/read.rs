@@ -3,16 +3,18 @@
 use std::{
     io::{Write, stdout},
     path::PathBuf,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
 use quorumsync_client::{
     NodeClient, Url,
-    api::{Consistency, OperationRecord, ReadContext, UpdateStatus},
+    api::{Consistency, ConsistencyLabel, OperationRecord, ReadContext, UpdateStatus},
 };
 use quorumsync_node::files::read_genesis;
-use quorumsync_types::{AccountId, CheckpointNumber, EraTable, Outcome, UpdateId};
+use quorumsync_types::{AccountId, CheckpointNumber, EraTable, Outcome, UpdateId, read_unix_ms};
+use serde::Serialize;
+use serde_json::Value;
 
 use super::print_json;
 use crate::{node_url::NodeUrlParser, opened_account::find_opened_account};
@@ -42,7 +44,8 @@ pub struct Options {
     /// Read at exactly this checkpoint
     #[arg(long, group = "consistency", value_name = "CHECKPOINT")]
     as_of: Option<CheckpointNumber>,
-    /// Verify the answer against genesis instead of trusting the mirror
+    /// Verify against genesis that the answer holds at its checkpoint; that this is the latest one
+    /// stays the mirror's word
     #[arg(long, requires = "genesis")]
     verify: bool,
     /// The ledger's genesis file
@@ -61,9 +64,9 @@ impl Options {
             None => mirror.get_balances(accounts, consistency).await?,
         };
         if self.json {
-            return print_json(&reply);
+            return print_json(&self.convert_to_json(&reply, &reply.context)?);
         }
-        print_context(&reply.context, self.verify)?;
+        self.print_context(&reply.context)?;
         for entry in reply.balances {
             let balance = entry.balance.with_context(|| {
                 format!(
@@ -95,28 +98,25 @@ impl Options {
             find_opened_account(&mirror, eras, update.checkpoint, id).await.map(Some)
         };
         if self.json {
-            if self.verify && reply.update.is_none() {
-                eprintln!("note: the update's absence is not verified, since it has no proof");
+            let mut output = self.convert_to_json(&reply, &reply.context)?;
+            if let Some(account) = find_account.await? {
+                output["opened_account"] = account.0.into();
             }
-            let Some(account) = find_account.await? else { return print_json(&reply) };
-            let mut output = serde_json::to_value(&reply)?;
-            output["opened_account"] = account.0.into();
             return print_json(&output);
         }
-        // The proof covers a saved update, but neither an absence nor the reply's checkpoint.
-        print_context(&reply.context, false)?;
-        let Some(update) = &reply.update else {
-            let suffix =
-                if self.verify { " (not verified, since absence has no proof)" } else { "" };
-            match reply.status {
-                UpdateStatus::Expired => {
-                    writeln!(stdout(), "expired{suffix}: it will never be saved")?
-                }
-                _ => writeln!(stdout(), "not found{suffix}: it may still be saved")?,
-            }
-            return Ok(());
-        };
+        self.print_context(&reply.context)?;
         let suffix = if self.verify { " (verified)" } else { "" };
+        let Some(update) = &reply.update else {
+            let line = match (reply.status, self.verify) {
+                (UpdateStatus::Expired, true) => "expired (verified): it will never be saved",
+                (UpdateStatus::Expired, false) => {
+                    "expired, says the mirror: repeat with --verify before you pay again"
+                }
+                (_, true) => "not found (verified): a later checkpoint may save it",
+                (_, false) => "not found: it may still be saved",
+            };
+            return Ok(writeln!(stdout(), "{line}")?);
+        };
         writeln!(
             stdout(),
             "saved in checkpoint {}{suffix}: {}",
@@ -141,10 +141,41 @@ impl Options {
         let path = self.genesis.as_deref().filter(|_| self.verify);
         Ok(path.map(read_genesis).transpose()?.map(|genesis| genesis.to_era_table()))
     }
+
+    fn print_context(&self, context: &ReadContext) -> Result<()> {
+        let ReadContext { checkpoint, consistency, timestamp_ms, .. } = *context;
+        if !self.verify {
+            return Ok(writeln!(stdout(), "checkpoint {checkpoint} ({consistency})")?);
+        }
+        let time = UNIX_EPOCH + Duration::from_millis(timestamp_ms);
+        let time = humantime::format_rfc3339_millis(time);
+        writeln!(stdout(), "verified at checkpoint {checkpoint}, of certified time {time}")?;
+        if claims_freshness(context) {
+            let age_s = read_unix_ms().wrapping_sub(timestamp_ms).cast_signed() as f64 / 1e3;
+            writeln!(
+                stdout(),
+                "not verified: the mirror calls it {consistency}; \
+                 it is {age_s:.1} s old by the local clock"
+            )?;
+        }
+        Ok(())
+    }
+
+    /// With `--verify`, adds the list of the fields that no proof covers.
+    fn convert_to_json(&self, reply: &impl Serialize, context: &ReadContext) -> Result<Value> {
+        let mut output = serde_json::to_value(reply)?;
+        if self.verify {
+            let fields = [
+                claims_freshness(context).then_some("consistency"),
+                context.oldest_checkpoint.map(|_| "oldest_checkpoint"),
+            ];
+            output["unverified_fields"] = fields.into_iter().flatten().collect();
+        }
+        Ok(output)
+    }
 }
 
-fn print_context(context: &ReadContext, is_verified: bool) -> Result<()> {
-    let suffix = if is_verified { ", verified" } else { "" };
-    writeln!(stdout(), "checkpoint {} ({}{suffix})", context.checkpoint, context.consistency)?;
-    Ok(())
+/// The other labels follow from the checkpoint's number.
+fn claims_freshness(context: &ReadContext) -> bool {
+    matches!(context.consistency, ConsistencyLabel::Current | ConsistencyLabel::Bounded)
 }

@@ -11,10 +11,13 @@ fn commands_work_against_a_testnet_that_stops_on_interrupt() {
         cluster.run_command("submit --key account-0.key --from 0 --to 1 --amount 25").unwrap();
     assert!(output.ends_with("(receipt verified): applied\n"), "{output}");
     let output = cluster.run_read("balance 0 1 --verify");
-    assert!(
-        output.ends_with("(current, verified)\naccount 0: 999999975\naccount 1: 1000000025\n"),
-        "{output}"
-    );
+    let lines = Vec::from_iter(output.lines());
+    assert!(lines[0].starts_with("verified at checkpoint "), "{output}");
+    assert!(lines[1].starts_with("not verified: the mirror calls it current;"), "{output}");
+    assert_eq!(lines[2..], ["account 0: 999999975", "account 1: 1000000025"]);
+    let output = cluster.run_read("balance 0 --verify --json");
+    let reply: serde_json::Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(reply["unverified_fields"], serde_json::json!(["consistency"]));
     assert_eq!(
         cluster.run_read("balance 1 --as-of 0"),
         "checkpoint 0 (as_of)\naccount 1: 1000000000\n"
@@ -86,7 +89,7 @@ async fn opened_accounts_are_reported_with_their_numbers() {
     let output = cluster.run_read(&format!("update {} --verify --json", receipts[0].id));
     assert!(output.contains(r#""opened_account": 100"#), "{output}");
     assert!(read_update(ids[3]).ends_with("(verified): not_registrar\n"));
-    assert!(read_update(UpdateId { nonce: 9, ..first_id }).contains("(not verified"));
+    assert!(read_update(UpdateId { nonce: 9, ..first_id }).contains("not found (verified)"));
     let output =
         cluster.run_command(&format!("submit --key account-0.key --from 0 --open-account {key}"));
     assert!(output.unwrap().ends_with("applied\nopened account 103\n"));

@@ -1,3 +1,4 @@
+mod absence;
 mod audit;
 mod bad_input;
 mod blocked_log;

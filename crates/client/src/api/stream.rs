@@ -1,6 +1,6 @@
 //! The checkpoint stream.
 
-use quorumsync_types::{AccountId, EraTable, InvalidData};
+use quorumsync_types::{AccountId, CheckpointHeader, EraTable, InvalidData};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -66,18 +66,17 @@ pub struct CheckpointUpdates {
     #[serde(flatten)]
     pub context: ReadContext,
     pub updates: Vec<UpdateRecord>,
-    /// An encoded `InclusionProof`. Absent when there are no updates.
+    /// An encoded `InclusionProof`. One without updates still proves the header.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,
 }
 
 impl CheckpointUpdates {
-    /// Verifies that each listed update is saved in this checkpoint, and is listed once. No proof
-    /// shows that the mirror omitted none; a proven balance does.
-    pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
-        if self.updates.is_empty() && self.proof.is_none() {
-            return Ok(());
-        }
-        self.context.check_header(&verify_records(&self.updates, self.proof.as_ref(), eras)?)
+    /// Verifies the checkpoint, and that each listed update is saved in it and is listed once.
+    /// Returns its header, whose `update_count` shows whether the list is the whole checkpoint. No
+    /// proof shows that a filtered list is complete; a proven balance does.
+    pub fn verify(&self, eras: &EraTable) -> Result<CheckpointHeader, InvalidData> {
+        let header = verify_records(&self.updates, self.proof.as_ref(), eras)?;
+        self.context.check_header(&header).map(|()| header)
     }
 }

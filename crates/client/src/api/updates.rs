@@ -6,7 +6,7 @@ use quorumsync_types::{
     Operation, Outcome, PublicKey, UpdateDigest, UpdateId, UpdateView, require_match,
 };
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{Amount, Base64, ReadContext, decode_proof};
 
@@ -69,7 +69,7 @@ pub struct UpdateReply {
     /// Present when `status` is `saved`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub update: Option<UpdateRecord>,
-    /// An encoded `InclusionProof`. Only a saved update has one.
+    /// An encoded `InclusionProof`. Only a saved update has one; see [`AbsenceReply`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,
 }
@@ -88,6 +88,24 @@ impl UpdateReply {
         }
         Ok(claimed)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AbsenceQuery {
+    /// The `checkpoint` of a `not_found` or `expired` reply, or the `next` of the previous page.
+    #[param(minimum = 1)]
+    pub through: u64,
+}
+
+/// One page of the proof that an update is not saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AbsenceReply {
+    /// An encoded `AbsenceProof`.
+    pub proof: Base64,
+    /// The `through` of the next page; null on the last. A verifier derives it from the proof.
+    pub next: Option<CheckpointNumber>,
 }
 
 /// Returns the proven header if `proof` reveals exactly the updates in `claimed`.

@@ -23,6 +23,7 @@ pub fn prove_updates(ledger: &TestLedger, updates: &[Update]) -> InclusionProof 
     let (descriptors, outcomes) = (describe_chunks(&chunks), vec![Outcome::Applied; updates.len()]);
     let header = CheckpointHeader {
         number: CheckpointNumber(7),
+        update_count: updates.len() as u32,
         chunk_list_root: compute_chunk_list_root(&descriptors),
         outcomes_root: compute_outcomes_root(&outcomes),
         ..ledger.genesis.to_header()
@@ -54,4 +55,28 @@ pub fn create_checkpoint_reply(
         cut: Base64::from_value(&cut),
         proof: Base64::from_value(&proof),
     }
+}
+
+/// Returns the stream line of an empty checkpoint, with its proof.
+pub fn encode_empty_line(ledger: &TestLedger, number: u64) -> String {
+    let header = CheckpointHeader {
+        number: CheckpointNumber(number),
+        chunk_list_root: compute_chunk_list_root(&[]),
+        outcomes_root: compute_outcomes_root(&[]),
+        ..ledger.genesis.to_header()
+    };
+    let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) };
+    let event = StreamEvent::Checkpoint(CheckpointUpdates {
+        context: ReadContext::new(&header, ConsistencyLabel::AsOf),
+        updates: Vec::new(),
+        proof: Some(Base64::from_value(&InclusionProof::build(checkpoint, &[], &[], Vec::new()))),
+    });
+    serde_json::to_string(&event).unwrap() + "\n"
+}
+
+/// Returns the absence proof of an ID that `checkpoint`, the first of its ledger, does not hold.
+pub fn create_absence_reply(checkpoint: &CheckpointReply) -> AbsenceReply {
+    let checkpoint = checkpoint.proof.decode_value().unwrap();
+    let proof = AbsenceProof { checkpoint, ancestors: Vec::new(), gaps: Vec::new() };
+    AbsenceReply { proof: Base64::from_value(&proof), next: None }
 }

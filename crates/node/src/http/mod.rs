@@ -1,5 +1,6 @@
 //! The HTTP API.
 
+mod absence;
 mod authentication;
 mod balances;
 mod caller;
@@ -20,6 +21,7 @@ mod state;
 mod status;
 mod stream;
 mod submission;
+mod timestamps;
 mod updates;
 mod waiting;
 
@@ -81,6 +83,7 @@ pub(crate) fn create_router(
             .with_state(AuthorityState { api: state.clone(), authority }),
         None => OpenApiRouter::new()
             .routes(routes!(balances::get_balances).layer(body_limit))
+            .routes(routes!(absence::get_absence))
             .routes(routes!(history::get_history))
             .routes(routes!(stream::stream_checkpoints))
             .routes(routes!(updates::get_update)),

@@ -155,8 +155,7 @@ impl EventSource {
     ) -> Result<StreamEvent, StorageError> {
         let updates = store.read_updates(number, self.accounts.as_ref())?;
         let indexes: Vec<_> = updates.iter().map(|saved| saved.index).collect();
-        let proof = (self.with_proof && !indexes.is_empty())
-            .then(|| store.prove_inclusion(number, &indexes));
+        let proof = self.with_proof.then(|| store.prove_inclusion(number, &indexes));
         Ok(StreamEvent::Checkpoint(CheckpointUpdates {
             context: ReadContext::new(&store.read_header(number)?, ConsistencyLabel::AsOf)
                 .with_pruned_through(store.get_pruned_through()),

@@ -18,7 +18,7 @@ pub struct InclusionProof {
     pub checkpoint: CheckpointProof,
     pub chunk_list: SliceProof,
     pub outcomes: SliceProof,
-    #[borsh(deserialize_with = "deserialize_bounded_vec::<MAX_CHUNKS, _>")]
+    #[borsh(deserialize_with = "deserialize_chunk_slices")]
     pub chunks: Vec<ChunkSlice>,
 }
 
@@ -102,37 +102,51 @@ impl InclusionProof {
         eras: &EraTable,
     ) -> Result<(CheckpointHeader, Vec<ProvenUpdate>), InvalidData> {
         let header = self.checkpoint.verify(eras)?;
-        let chunk_list = self.chunk_list.verify(Domain::CHUNK_LIST, &header.chunk_list_root.0)?;
         let outcomes = self.outcomes.verify(Domain::OUTCOMES, &header.outcomes_root.0)?;
-        // A repeated chunk would yield its updates twice, which a client might credit twice.
-        if !self.chunks.is_sorted_by(|left, right| left.chunk_index < right.chunk_index) {
-            return Err(InvalidData::malformed("chunk_index", "not strictly ascending"));
-        }
-        let mut updates = Vec::new();
-        for slice in &self.chunks {
-            if !slice.update_indexes.is_sorted_by(|left, right| left < right) {
-                return Err(InvalidData::malformed("update_indexes", "not strictly ascending"));
-            }
-            let descriptor: ChunkDescriptor = chunk_list.get_element(slice.chunk_index as usize)?;
-            let chunk = slice.bytes.verify(Domain::CHUNK, &descriptor.digest.0)?;
-            for index in slice.update_indexes.iter().map(|&index| index as usize) {
-                let (start, end): (u32, u32) =
-                    (chunk.get_element(index)?, chunk.get_element(index + 1)?);
-                // Beyond the offset table, a memo could pose as offsets that frame a forged update.
-                crate::require_match(
-                    index < descriptor.update_count as usize,
-                    "update index",
-                    header.number,
-                )?;
-                updates.push(ProvenUpdate {
-                    update: Update::parse(Bytes::copy_from_slice(
-                        chunk.get_bytes(start as usize..end as usize)?,
-                    ))?,
-                    outcome: outcomes
-                        .get_element(descriptor.first_update_index as usize + index)?,
-                });
-            }
-        }
-        Ok((header, updates))
+        let add_outcome = |(index, update)| {
+            outcomes.get_element(index).map(|outcome| ProvenUpdate { update, outcome })
+        };
+        let updates = reveal_updates(&header, &self.chunk_list, &self.chunks)?;
+        Ok((header, updates.into_iter().map(add_outcome).collect::<Result<_, _>>()?))
     }
+}
+
+pub(super) fn deserialize_chunk_slices(
+    reader: &mut impl std::io::Read,
+) -> std::io::Result<Vec<ChunkSlice>> {
+    deserialize_bounded_vec::<MAX_CHUNKS, _>(reader)
+}
+
+/// Returns the updates that `chunks` reveal, in order, with their indexes in the checkpoint.
+pub(super) fn reveal_updates(
+    header: &CheckpointHeader,
+    chunk_list: &SliceProof,
+    chunks: &[ChunkSlice],
+) -> Result<Vec<(usize, Update)>, InvalidData> {
+    let chunk_list = chunk_list.verify(Domain::CHUNK_LIST, &header.chunk_list_root.0)?;
+    // A repeated chunk would yield its updates twice, which a client might credit twice.
+    if !chunks.is_sorted_by(|left, right| left.chunk_index < right.chunk_index) {
+        return Err(InvalidData::malformed("chunk_index", "not strictly ascending"));
+    }
+    let mut updates = Vec::new();
+    for slice in chunks {
+        if !slice.update_indexes.is_sorted_by(|left, right| left < right) {
+            return Err(InvalidData::malformed("update_indexes", "not strictly ascending"));
+        }
+        let descriptor: ChunkDescriptor = chunk_list.get_element(slice.chunk_index as usize)?;
+        let chunk = slice.bytes.verify(Domain::CHUNK, &descriptor.digest.0)?;
+        for index in slice.update_indexes.iter().map(|&index| index as usize) {
+            let (start, end): (u32, u32) =
+                (chunk.get_element(index)?, chunk.get_element(index + 1)?);
+            // Beyond the offset table, a memo could pose as offsets that frame a forged update.
+            crate::require_match(
+                index < descriptor.update_count as usize,
+                "update index",
+                header.number,
+            )?;
+            let bytes = Bytes::copy_from_slice(chunk.get_bytes(start as usize..end as usize)?);
+            updates.push((descriptor.first_update_index as usize + index, Update::parse(bytes)?));
+        }
+    }
+    Ok(updates)
 }

@@ -1,3 +1,4 @@
+mod absence;
 mod certificates;
 mod encodings;
 mod evidence;

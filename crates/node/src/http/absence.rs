@@ -1,0 +1,108 @@
+//! The route that proves an update's absence.
+
+use axum::Json;
+use quorumsync_client::api::{
+    AbsenceQuery, AbsenceReply, ApiError, Base64, Consistency, ErrorCode,
+};
+use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_types::{
+    ABSENCE_PAGE_LENGTH, AbsenceProof, AdmissionPhase, CheckpointHeader, CheckpointNumber,
+    ChunkPosition, GapProof, UpdateId,
+};
+
+use super::{
+    caller::Caller,
+    error::{HttpError, HttpResult},
+    extract::{Path, Query},
+    timestamps::find_first_checkpoint_from,
+};
+
+/// Each gap costs a few chunks, so this bounds the time for which a read occupies a worker.
+const MAX_GAPS_PER_READ: usize = 8;
+
+/// Read one page of the proof that an update is not saved.
+#[utoipa::path(
+    get,
+    path = "/v1/updates/{id}/absence",
+    params(
+        (
+            "id" = String,
+            Path,
+            pattern = "^[0-9]{1,19}-[0-9]{1,19}-[0-9]{1,20}$",
+            description = "`<expires_at_ms>-<payer>-<nonce>`",
+        ),
+        AbsenceQuery,
+    ),
+    responses((status = 200, body = AbsenceReply), (status = "default", body = ApiError)),
+)]
+pub(super) async fn get_absence(
+    caller: Caller,
+    Path(id): Path<UpdateId>,
+    Query(query): Query<AbsenceQuery>,
+) -> HttpResult<Json<AbsenceReply>> {
+    let through = CheckpointNumber(query.through);
+    if through == CheckpointNumber::GENESIS {
+        let detail = "0 is genesis; the first checkpoint is 1";
+        return Err(ApiError::invalid_field("through", detail).into());
+    }
+    caller.wait_for_consistency(Consistency::AtLeast(through)).await?;
+    let max_ttl_ms = caller.context.genesis.parameters.max_ttl_ms;
+    let get_phase =
+        move |header: &CheckpointHeader| AdmissionPhase::new(id, header.timestamp_ms, max_ttl_ms);
+    let is_last = move |header: &CheckpointHeader| {
+        header.number == CheckpointNumber::GENESIS.next()
+            || get_phase(header) == AdmissionPhase::Early
+    };
+    let read_headers = move |store: &StoreReader| {
+        let newest = find_first_checkpoint_from(store, id.expires_at_ms, through)?;
+        let mut headers = vec![store.require_manifest(newest)?.header];
+        while headers.len() < ABSENCE_PAGE_LENGTH
+            && let Some(oldest) = headers.last().filter(|header| !is_last(header))
+        {
+            let parent = store.read_header(oldest.number.previous())?;
+            // Only a pruned parent, which the search does not cover, can have expired.
+            if get_phase(&parent) == AdmissionPhase::Expired {
+                return Err(StorageError::Pruned { through: parent.number });
+            }
+            headers.push(parent);
+        }
+        Ok((store.prove_checkpoint(newest)?, headers))
+    };
+    let (checkpoint, headers) = caller.read_store(read_headers).await?;
+    let open_headers = headers
+        .iter()
+        .filter(|header| header.update_count > 0 && get_phase(header) == AdmissionPhase::Open);
+    let numbers = Vec::from_iter(open_headers.map(|header| header.number));
+    let mut gaps = Vec::new();
+    for group in numbers.chunks(MAX_GAPS_PER_READ) {
+        let owned_group = group.to_vec();
+        let prove_gaps = move |store: &StoreReader| -> Result<Vec<_>, _> {
+            owned_group.iter().map(|&number| prove_gap(store, number, id)).collect()
+        };
+        for (gap, number) in caller.read_store(prove_gaps).await?.into_iter().zip(group) {
+            gaps.push(gap.ok_or_else(|| {
+                let message = format!("update {id} is saved in checkpoint {number}");
+                HttpError::new(ErrorCode::NotFound, message)
+            })?);
+        }
+    }
+    let next = headers.last().filter(|header| !is_last(header));
+    let proof = AbsenceProof { checkpoint, ancestors: headers[1..].to_vec(), gaps };
+    Ok(Json(AbsenceReply {
+        proof: Base64::from_value(&proof),
+        next: next.map(|header| header.number.previous()),
+    }))
+}
+
+/// Returns `None` if checkpoint `number`, which has updates, holds `id`.
+fn prove_gap(
+    store: &StoreReader,
+    number: CheckpointNumber,
+    id: UpdateId,
+) -> Result<Option<GapProof>, StorageError> {
+    let manifest = store.require_manifest(number)?;
+    GapProof::build(&manifest.chunks, id, |index| {
+        let chunk = store.read_chunk(ChunkPosition { checkpoint: number, index })?;
+        chunk.ok_or(StorageError::NotStored { part: "chunk", number })
+    })
+}
