@@ -1,13 +1,17 @@
 //! HTTP API types, and a client that retries and verifies proofs.
 //!
 //! [`Client`] submits updates to the committee and returns only receipts that it verified.
-//! [`NodeClient`] calls the routes of one node; each reply that carries a proof has a `verify`
-//! method that needs only the ledger's genesis. [`Subscription`] follows a mirror's checkpoints.
+//! [`MirrorClient`] reads from several mirrors and fails over between them, and [`Subscription`]
+//! follows their checkpoints. [`NodeClient`] calls the routes of one node; each reply that carries a
+//! proof has a `verify` method that needs only the ledger's genesis.
 
 pub mod api;
+mod checkpoint_reader;
 mod error;
+mod mirrors;
 mod node;
 mod node_text;
+mod opened_account;
 mod receipt;
 mod reply;
 mod submit;
@@ -15,6 +19,7 @@ mod subscription;
 mod verified_reads;
 
 pub use error::*;
+pub use mirrors::*;
 pub use node::*;
 pub use node_text::*;
 pub use receipt::*;

@@ -1,62 +1,59 @@
-//! A checkpoint stream that outlives its connections.
+//! A checkpoint stream that outlives its connections and its mirrors.
 
-use std::{collections::HashSet, fmt, sync::Arc, time::Duration};
+use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
 
-use bytes::{Bytes, BytesMut};
-use futures::{StreamExt, stream::BoxStream};
+use futures::{
+    StreamExt,
+    future::select_all,
+    stream::{self, BoxStream},
+};
 use parking_lot::Mutex;
-use quorumsync_types::{CheckpointNumber, EraTable, InvalidData, require_match};
-use reqwest::Response;
-use tokio::time::Instant;
-use tokio_util::codec::{AnyDelimiterCodec, Decoder};
+use quorumsync_types::{EraTable, read_unix_ms};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    ClientError, NodeClient,
-    api::{
-        AccountList, CheckpointUpdates, OperationRecord, StreamEvent, StreamQuery, UpdateRecord,
-    },
-    reply::ReplyLimits,
+    ClientError, MirrorClient, NodeClient,
+    api::{CheckpointUpdates, StreamQuery},
+    checkpoint_reader::CheckpointReader,
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// The lag at which a second mirror's stream opens: two checkpoint intervals.
+const MAX_LAG: Duration = Duration::from_millis(500);
+/// The further lag at which each additional stream opens.
+const LAG_PER_MIRROR: Duration = Duration::from_millis(100);
+/// A checkpoint that is younger than this by the local clock shows that its mirror is live.
+const MAX_LIVE_AGE_MS: u64 = 2_000;
+/// While checkpoints are older, a mirror does not lag if it sends them in this fraction of the
+/// certified time between them.
+const CATCH_UP_TIME_FRACTION: f64 = 0.8;
+/// For how long several streams may compete without a live checkpoint. They share the client's link.
+const MAX_RACE_DURATION: Duration = Duration::from_secs(1);
 
-/// Yields every checkpoint from a given one on, once and in order, across restarts of the mirror.
+type CheckpointStream = BoxStream<'static, Result<CheckpointUpdates, ClientError>>;
+
+/// Yields every checkpoint from a given one on, once and in order, across failures of its mirrors.
+///
+/// It follows one mirror. When that one fails, lies, or neither is live nor catches up, the streams
+/// of others open beside it, and the fastest stays.
 pub struct Subscription {
     /// Owns the read in progress, so that it outlives a caller's future. The mutex only makes it `Sync`.
-    checkpoints: Mutex<BoxStream<'static, Result<CheckpointUpdates, ClientError>>>,
-}
-
-struct CheckpointReader {
-    mirror: NodeClient,
-    eras: Arc<EraTable>,
-    /// `from` is the next checkpoint to yield.
-    query: StreamQuery,
-    connection: Option<Connection>,
-}
-
-struct Connection {
-    response: Response,
-    buffer: BytesMut,
-    codec: AnyDelimiterCodec,
-    /// The next line, once it is complete.
-    line: Option<Bytes>,
-    /// What that line's checkpoint needs, if the line exceeds [`ReplyLimits::PAGE`].
-    certified_limits: Option<ReplyLimits>,
+    checkpoints: Mutex<CheckpointStream>,
 }
 
 impl Subscription {
     /// With `query.proof`, each checkpoint is verified before it is yielded. That it lists every
     /// update is verified only without `query.accounts`.
-    pub fn new(mirror: NodeClient, eras: Arc<EraTable>, query: StreamQuery) -> Self {
-        let reader = CheckpointReader { mirror, eras, query, connection: None };
-        let checkpoints = futures::stream::unfold(reader, |mut reader| async move {
-            Some((reader.retry_checkpoint().await, reader))
+    pub fn new(mirrors: impl Into<MirrorClient>, eras: Arc<EraTable>, query: StreamQuery) -> Self {
+        let merger = StreamMerger::new(mirrors.into(), eras, query);
+        let checkpoints = stream::unfold(merger, |mut merger| async move {
+            Some((merger.receive_checkpoint().await, merger))
         });
         Self { checkpoints: Mutex::new(checkpoints.boxed()) }
     }
 
-    /// Waits for the next checkpoint, and reconnects for as long as the mirror is unreachable or
-    /// behind. Dropping the future loses nothing, so the caller can add a timeout.
+    /// Waits for the next checkpoint, and reconnects for as long as any mirror is merely unreachable
+    /// or behind. Dropping the future loses nothing, so the caller can add a timeout.
     pub async fn receive_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
         self.checkpoints.get_mut().next().await.expect("the stream has no end")
     }
@@ -68,95 +65,127 @@ impl fmt::Debug for Subscription {
     }
 }
 
-impl CheckpointReader {
-    async fn retry_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
+/// Takes each checkpoint from the first stream that has it.
+struct StreamMerger {
+    client: MirrorClient,
+    eras: Arc<EraTable>,
+    /// `from` is the next checkpoint to yield.
+    query: StreamQuery,
+    open_streams: Vec<(NodeClient, CheckpointStream)>,
+    /// The other mirrors, each with the earliest time to connect to it.
+    idle_mirrors: VecDeque<(NodeClient, Instant)>,
+    /// The time spent waiting, less what the checkpoints since the last live one made up for.
+    lag: Duration,
+    last_timestamp_ms: Option<u64>,
+    last_opened_at: Instant,
+}
+
+impl StreamMerger {
+    fn new(client: MirrorClient, eras: Arc<EraTable>, query: StreamQuery) -> Self {
+        let now = Instant::now();
+        Self {
+            idle_mirrors: client.list_mirrors().into_iter().map(|mirror| (mirror, now)).collect(),
+            client,
+            eras,
+            query,
+            open_streams: Vec::new(),
+            lag: Duration::ZERO,
+            last_timestamp_ms: None,
+            last_opened_at: now,
+        }
+    }
+
+    async fn receive_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
+        // A mirror with a lasting error gets no second attempt at the same checkpoint.
+        let mut failed_mirrors = Vec::new();
+        let result = self.race_streams(&mut failed_mirrors).await;
+        self.idle_mirrors.extend(failed_mirrors.into_iter().map(|mirror| (mirror, Instant::now())));
+        result
+    }
+
+    async fn race_streams(
+        &mut self,
+        failed_mirrors: &mut Vec<NodeClient>,
+    ) -> Result<CheckpointUpdates, ClientError> {
+        let started_at = Instant::now();
         loop {
-            match self.read_checkpoint().await {
+            let open_at = self.find_open_time(started_at);
+            let reads = Vec::from_iter(self.open_streams.iter_mut().map(|open| open.1.next()));
+            let has_reads = !reads.is_empty();
+            let (result, index) = tokio::select! {
+                biased;
+                () = wait_until(open_at.unwrap_or(started_at)), if open_at.is_some() => {
+                    self.open_stream();
+                    continue;
+                }
+                (result, index, _) = async { select_all(reads).await }, if has_reads => {
+                    (result.expect("the stream has no end"), index)
+                }
+            };
+            match result {
+                Ok(checkpoint) if checkpoint.context.checkpoint.0 < self.query.from => {}
                 Ok(checkpoint) => {
-                    self.query.from += 1;
+                    self.record_checkpoint(&checkpoint, index, started_at.elapsed());
                     return Ok(checkpoint);
                 }
                 Err(error) => {
-                    self.connection = None;
-                    if !error.is_transient() {
+                    let (mirror, _) = self.open_streams.remove(index);
+                    self.client.log_failure(&mirror, &error);
+                    if error.is_transient() {
+                        self.idle_mirrors.push_back((mirror, Instant::now() + RECONNECT_DELAY));
+                        continue;
+                    }
+                    failed_mirrors.push(mirror);
+                    if self.open_streams.is_empty() && self.idle_mirrors.is_empty() {
                         return Err(error);
                     }
-                    tracing::debug!(url = %self.mirror.url(), ?error, "reconnecting the stream");
-                    tokio::time::sleep(RECONNECT_DELAY).await;
                 }
             }
         }
     }
 
-    /// A line that the end of the connection truncates is discarded.
-    async fn read_event(&mut self) -> Result<StreamEvent, ClientError> {
-        let Connection { response, buffer, codec, line, certified_limits } =
-            match &mut self.connection {
-                Some(connection) => connection,
-                none => none.insert(Connection {
-                    response: self.mirror.open_stream(&self.query).await?,
-                    buffer: BytesMut::new(),
-                    codec: AnyDelimiterCodec::new(b"\n".into(), Vec::new()),
-                    line: None,
-                    certified_limits: None,
-                }),
-            };
-        let started_at = Instant::now();
-        loop {
-            if line.is_none() {
-                *line =
-                    codec.decode(buffer).map_err(|error| InvalidData::malformed("reply", error))?;
-            }
-            let limits = certified_limits.unwrap_or(ReplyLimits::PAGE);
-            let size_check = match line {
-                Some(line) => limits.check_json(line),
-                None => limits.check_length(buffer.len()),
-            };
-            if size_check.is_err() && certified_limits.is_none() {
-                let number = CheckpointNumber(self.query.from);
-                let manifest = self.mirror.get_verified_manifest(number, &self.eras).await?;
-                *certified_limits = Some(ReplyLimits::for_stream_line(&manifest));
-                continue;
-            }
-            size_check?;
-            if let Some(line) = line.take() {
-                *certified_limits = None;
-                return Ok(limits.decode_json(&line)?);
-            }
-            let bytes = limits.receive_bytes(response, started_at, buffer.len()).await?;
-            buffer.extend_from_slice(&bytes.ok_or(ClientError::StreamClosed)?);
-        }
+    /// Returns when to open another stream if no checkpoint arrives after `started_at`.
+    fn find_open_time(&self, started_at: Instant) -> Option<Instant> {
+        let &(_, earliest) = self.idle_mirrors.front()?;
+        let max_lag = match self.open_streams.len() as u32 {
+            0 => Duration::ZERO,
+            count => MAX_LAG + LAG_PER_MIRROR * (count - 1),
+        };
+        Some(earliest.max(started_at + max_lag.saturating_sub(self.lag)))
     }
 
-    async fn read_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
-        let checkpoint = match self.read_event().await? {
-            StreamEvent::Checkpoint(checkpoint) => checkpoint,
-            StreamEvent::Error(error) => return Err(error.into()),
-        };
-        let number = checkpoint.context.checkpoint;
-        self.eras.check_ledger_id(checkpoint.context.ledger_id)?;
-        require_match(number.0 == self.query.from, "the stream's position", number)?;
-        if let Some(accounts) = &self.query.accounts {
-            check_accounts(&checkpoint, accounts)?;
+    fn open_stream(&mut self) {
+        let (mirror, _) = self.idle_mirrors.pop_front().expect("a mirror is idle");
+        let reader = CheckpointReader::new(mirror.clone(), self.eras.clone(), self.query.clone());
+        let checkpoints = stream::unfold(reader, |mut reader| async move {
+            Some((reader.read_checkpoint().await, reader))
+        });
+        self.open_streams.push((mirror, checkpoints.boxed()));
+        self.last_opened_at = Instant::now();
+    }
+
+    fn record_checkpoint(&mut self, checkpoint: &CheckpointUpdates, index: usize, wait: Duration) {
+        let timestamp_ms = checkpoint.context.timestamp_ms;
+        self.client.raise_watermark(checkpoint.context.checkpoint, self.query.proof);
+        self.query.from += 1;
+        let previous_ms = self.last_timestamp_ms.replace(timestamp_ms).unwrap_or(0);
+        let progress = Duration::from_millis(timestamp_ms.saturating_sub(previous_ms));
+        self.lag = (self.lag + wait).saturating_sub(progress.mul_f64(CATCH_UP_TIME_FRACTION));
+        let is_live = read_unix_ms().saturating_sub(timestamp_ms) < MAX_LIVE_AGE_MS;
+        let has_race_ended =
+            self.open_streams.len() > 1 && self.last_opened_at.elapsed() > MAX_RACE_DURATION;
+        if is_live || has_race_ended {
+            self.lag = Duration::ZERO;
+            self.open_streams.swap(0, index);
+            let losers = self.open_streams.drain(1..);
+            self.idle_mirrors.extend(losers.map(|(mirror, _)| (mirror, Instant::now())));
         }
-        if self.query.proof {
-            let header = checkpoint.verify(&self.eras)?;
-            let is_whole = checkpoint.updates.len() == header.update_count as usize;
-            require_match(is_whole || self.query.accounts.is_some(), "the update count", number)?;
-        }
-        Ok(checkpoint)
     }
 }
 
-fn check_accounts(
-    checkpoint: &CheckpointUpdates,
-    accounts: &AccountList,
-) -> Result<(), InvalidData> {
-    let accounts: HashSet<_> = accounts.0.iter().collect();
-    let is_selected = |update: &UpdateRecord| {
-        accounts.contains(&update.payer)
-            || matches!(update.operation, OperationRecord::Transfer { payee, .. } if accounts.contains(&payee))
-    };
-    let number = checkpoint.context.checkpoint;
-    require_match(checkpoint.updates.iter().all(is_selected), "the account filter", number)
+/// Unlike `sleep_until`, it is ready at once for a past `time`, and not at the timer's next tick.
+async fn wait_until(time: Instant) {
+    if time > Instant::now() {
+        sleep_until(time).await;
+    }
 }

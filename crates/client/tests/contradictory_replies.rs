@@ -11,8 +11,8 @@ use axum::{
 use quorumsync_client::{ClientError, Subscription, api::*};
 use quorumsync_types::{testing::TestLedger, *};
 use support::{
-    create_absence_reply, create_checkpoint_reply, create_transfer, encode_empty_line,
-    prove_updates, start_mirror,
+    create_absence_reply, create_balances_reply, create_checkpoint_reply, create_transfer,
+    encode_empty_line, prove_updates, start_mirror,
 };
 
 const NUMBER: CheckpointNumber = CheckpointNumber(1);
@@ -139,24 +139,7 @@ async fn an_absence_must_have_the_requested_consistency() {
 
 async fn read_balance(age_ms: u64, consistency: Consistency) -> Result<(), Option<ErrorCode>> {
     let ledger = create_ledger();
-    let (balances_root, keys_digest) = (compute_balances_root(&[5]), Digest([0; 32]));
-    let header = CheckpointHeader {
-        number: NUMBER,
-        timestamp_ms: read_unix_ms() - age_ms,
-        state_root: compute_state_root(balances_root, keys_digest),
-        ..ledger.genesis.to_header()
-    };
-    let proof = BalanceProof {
-        checkpoint: CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) },
-        balances_root,
-        keys_digest,
-        balances: SliceProof::build(Domain::BALANCES, &5_u64.to_le_bytes(), &[]),
-    };
-    let reply = BalancesReply {
-        context: ReadContext::new(&header, consistency.label()),
-        balances: vec![AccountBalance { account: AccountId(0), balance: Some(Amount(5)) }],
-        proof: Some(Base64::from_value(&proof)),
-    };
+    let reply = create_balances_reply(&ledger, NUMBER, read_unix_ms() - age_ms, consistency);
     let mirror = start_mirror(Router::new().route("/v1/balances", post(Json(reply)))).await;
     let result = mirror.get_verified_balances(&[AccountId(0)], consistency, &ledger.eras).await;
     result.map(drop).map_err(|error| error.code())

@@ -9,6 +9,7 @@ mod node;
 mod read;
 mod source;
 mod status;
+mod stream;
 mod submit;
 mod testnet;
 mod verify;
@@ -42,6 +43,8 @@ pub enum Command {
         #[command(flatten)]
         options: read::Options,
     },
+    /// Follow the checkpoints, with one line of JSON for each
+    Stream(stream::Arguments),
     /// Show the progress of nodes
     Status(status::Arguments),
     /// Work with proofs of misbehavior
@@ -86,6 +89,7 @@ impl Command {
             Self::Submit(arguments) => arguments.run().await,
             Self::Balance { accounts, options } => options.print_balances(&accounts).await,
             Self::Update { id, options } => options.print_update(id).await,
+            Self::Stream(arguments) => arguments.run().await,
             Self::Status(arguments) => arguments.run().await,
             Self::Evidence(command) => command.run().await,
             Self::Verify(arguments) => arguments.run(),

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use quorumsync_client::{
-    NodeClient, Url,
+    MirrorClient, Url,
     api::{Consistency, ConsistencyLabel, OperationRecord, ReadContext, UpdateStatus},
 };
 use quorumsync_node::files::read_genesis;
@@ -17,19 +17,33 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::print_json;
-use crate::{node_url::NodeUrlParser, opened_account::find_opened_account};
+use crate::node_url::NodeUrlParser;
 
 #[derive(clap::Args)]
-pub struct Options {
-    /// The mirror's URL
+pub struct Mirrors {
+    /// The mirrors' URLs, separated by commas; the next answers when one fails, lies or is slow
     #[arg(
-        long,
+        long = "mirror",
         env = "QUORUMSYNC_MIRROR",
         hide_env_values = true,
         value_parser = NodeUrlParser,
-        value_name = "URL"
+        value_name = "URLS",
+        value_delimiter = ',',
+        required = true
     )]
-    mirror: Url,
+    urls: Vec<Url>,
+}
+
+impl Mirrors {
+    pub fn connect(&self) -> Result<MirrorClient> {
+        Ok(MirrorClient::new(self.urls.clone())?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    mirrors: Mirrors,
     /// Accept an answer that was the latest this long ago, such as 500ms
     #[arg(
         long,
@@ -58,10 +72,10 @@ pub struct Options {
 
 impl Options {
     pub async fn print_balances(self, accounts: &[AccountId]) -> Result<()> {
-        let (mirror, consistency) = (NodeClient::new(self.mirror.clone())?, self.get_consistency());
+        let (mirrors, consistency) = (self.mirrors.connect()?, self.get_consistency());
         let reply = match self.load_eras()? {
-            Some(eras) => mirror.get_verified_balances(accounts, consistency, &eras).await?,
-            None => mirror.get_balances(accounts, consistency).await?,
+            Some(eras) => mirrors.get_verified_balances(accounts, consistency, &eras).await?,
+            None => mirrors.get_balances(accounts, consistency).await?,
         };
         if self.json {
             return print_json(&self.convert_to_json(&reply, &reply.context)?);
@@ -80,11 +94,11 @@ impl Options {
     }
 
     pub async fn print_update(self, id: UpdateId) -> Result<()> {
-        let (mirror, consistency) = (NodeClient::new(self.mirror.clone())?, self.get_consistency());
+        let (mirrors, consistency) = (self.mirrors.connect()?, self.get_consistency());
         let eras = self.load_eras()?;
         let reply = match &eras {
-            Some(eras) => mirror.get_verified_update(id, consistency, eras).await?,
-            None => mirror.get_update(id, consistency).await?,
+            Some(eras) => mirrors.get_verified_update(id, consistency, eras).await?,
+            None => mirrors.get_update(id, consistency).await?,
         };
         let find_account = async {
             let (Some(eras), Some(update)) = (&eras, &reply.update) else {
@@ -95,7 +109,8 @@ impl Options {
             else {
                 return Ok(None);
             };
-            find_opened_account(&mirror, eras, update.checkpoint, id).await.map(Some)
+            let number = update.checkpoint;
+            mirrors.read_any(|mirror| mirror.find_opened_account(id, number, eras)).await.map(Some)
         };
         if self.json {
             let mut output = self.convert_to_json(&reply, &reply.context)?;

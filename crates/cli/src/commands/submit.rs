@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use quorumsync_client::{Client, DEFAULT_TTL, NodeClient, Receipt, RetryPolicy, Url};
+use quorumsync_client::{Client, DEFAULT_TTL, MirrorClient, Receipt, RetryPolicy, Url};
 use quorumsync_node::files::{read_genesis, read_key};
 use quorumsync_types::{
     AccountId, CheckpointNumber, EraTable, Operation, Outcome, PublicKey, Update, UpdateId,
@@ -16,9 +16,7 @@ use quorumsync_types::{
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::{
-    node_url::NodeUrlParser, opened_account::find_opened_account, public_key::parse_public_key,
-};
+use crate::{node_url::NodeUrlParser, public_key::parse_public_key};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -119,22 +117,15 @@ impl Arguments {
         Ok(())
     }
 
-    /// Asks one authority after another, since any of them may be down or faulty.
+    /// Any authority may be down or faulty, and each has the routes that this needs.
     async fn find_account(
         &self,
         eras: &EraTable,
         checkpoint: CheckpointNumber,
         id: UpdateId,
     ) -> Result<AccountId> {
-        let mut last_error = anyhow!("--authorities is empty");
-        for url in &self.authorities {
-            let authority = NodeClient::new(url.clone())?;
-            let lookup = find_opened_account(&authority, eras, checkpoint, id);
-            match timeout(LOOKUP_TIMEOUT, lookup).await.map_err(Into::into).flatten() {
-                Ok(account) => return Ok(account),
-                Err(error) => last_error = error,
-            }
-        }
-        Err(last_error)
+        let authorities = MirrorClient::new(self.authorities.clone())?;
+        let lookup = authorities.read_any(|node| node.find_opened_account(id, checkpoint, eras));
+        Ok(timeout(LOOKUP_TIMEOUT, lookup).await??)
     }
 }

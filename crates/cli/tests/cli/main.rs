@@ -8,6 +8,7 @@ mod client_limits;
 mod clock_step;
 mod commands;
 mod failed_fsync;
+mod failover;
 mod fixture;
 mod foreign_data;
 mod fork;

@@ -6,7 +6,7 @@ use quorumsync_types::{AccountId, CheckpointNumber, InvalidData};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Amount, ReadContext, UpdateRecord};
+use super::{Amount, ApiError, Consistency, ReadContext, ReadQuery, UpdateRecord};
 
 /// The most entries in one page.
 pub const MAX_HISTORY_LIMIT: usize = 1_000;
@@ -25,6 +25,13 @@ pub struct HistoryQuery {
     pub max_staleness_ms: Option<u64>,
     /// Accept an answer at this checkpoint or any later one.
     pub at_least: Option<u64>,
+}
+
+impl HistoryQuery {
+    pub fn to_consistency(self) -> Result<Consistency, ApiError> {
+        let Self { max_staleness_ms, at_least, .. } = self;
+        ReadQuery { max_staleness_ms, at_least, ..ReadQuery::default() }.to_consistency()
+    }
 }
 
 /// A position in the ledger's order of updates, `<checkpoint>-<index>`. It is valid on any mirror.

@@ -59,7 +59,12 @@ pub fn create_checkpoint_reply(
 
 /// Returns the stream line of an empty checkpoint, with its proof.
 pub fn encode_empty_line(ledger: &TestLedger, number: u64) -> String {
+    encode_empty_line_at(ledger, number, ledger.genesis.timestamp_ms)
+}
+
+pub fn encode_empty_line_at(ledger: &TestLedger, number: u64, timestamp_ms: u64) -> String {
     let header = CheckpointHeader {
+        timestamp_ms,
         number: CheckpointNumber(number),
         chunk_list_root: compute_chunk_list_root(&[]),
         outcomes_root: compute_outcomes_root(&[]),
@@ -79,4 +84,31 @@ pub fn create_absence_reply(checkpoint: &CheckpointReply) -> AbsenceReply {
     let checkpoint = checkpoint.proof.decode_value().unwrap();
     let proof = AbsenceProof { checkpoint, ancestors: Vec::new(), gaps: Vec::new() };
     AbsenceReply { proof: Base64::from_value(&proof), next: None }
+}
+
+/// Proves that account 0 has the balance 5.
+pub fn create_balances_reply(
+    ledger: &TestLedger,
+    number: CheckpointNumber,
+    timestamp_ms: u64,
+    consistency: Consistency,
+) -> BalancesReply {
+    let (balances_root, keys_digest) = (compute_balances_root(&[5]), Digest([0; 32]));
+    let header = CheckpointHeader {
+        number,
+        timestamp_ms,
+        state_root: compute_state_root(balances_root, keys_digest),
+        ..ledger.genesis.to_header()
+    };
+    let proof = BalanceProof {
+        checkpoint: CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) },
+        balances_root,
+        keys_digest,
+        balances: SliceProof::build(Domain::BALANCES, &5_u64.to_le_bytes(), &[]),
+    };
+    BalancesReply {
+        context: ReadContext::new(&header, consistency.label()),
+        balances: vec![AccountBalance { account: AccountId(0), balance: Some(Amount(5)) }],
+        proof: Some(Base64::from_value(&proof)),
+    }
 }

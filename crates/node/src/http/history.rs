@@ -3,7 +3,7 @@
 use axum::Json;
 use quorumsync_client::api::{
     Amount, ApiError, HistoryCursor, HistoryQuery, HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT,
-    ReadContext, ReadQuery,
+    ReadContext,
 };
 use quorumsync_storage::{HistoryEntry, UpdateLocation};
 use quorumsync_types::AccountId;
@@ -29,7 +29,7 @@ pub(super) async fn get_history(
     Path(account): Path<AccountId>,
     Query(query): Query<HistoryQuery>,
 ) -> HttpResult<Json<HistoryReply>> {
-    let HistoryQuery { cursor, limit, max_staleness_ms, at_least } = query;
+    let HistoryQuery { cursor, limit, .. } = query;
     let (cursor, limit) = (cursor.unwrap_or_default(), limit.unwrap_or(DEFAULT_LIMIT));
     if !(1..=MAX_HISTORY_LIMIT).contains(&limit) {
         return Err(ApiError::invalid_field(
@@ -38,8 +38,7 @@ pub(super) async fn get_history(
         )
         .into());
     }
-    let consistency =
-        ReadQuery { max_staleness_ms, at_least, ..ReadQuery::default() }.to_consistency()?;
+    let consistency = query.to_consistency()?;
     caller.wait_for_consistency(consistency).await?;
 
     let (checkpoint, index) = cursor.0;

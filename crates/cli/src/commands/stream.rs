@@ -1,0 +1,51 @@
+//! `stream`.
+
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+};
+
+use anyhow::Result;
+use quorumsync_client::{
+    Subscription,
+    api::{AccountList, StreamEvent, StreamQuery},
+};
+use quorumsync_node::files::read_genesis;
+use quorumsync_types::{AccountId, CheckpointNumber};
+
+use super::read::Mirrors;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The first checkpoint. To resume, add one to the last that was processed
+    #[arg(long, value_name = "CHECKPOINT")]
+    from: CheckpointNumber,
+    /// The last checkpoint [default: none]
+    #[arg(long, value_name = "CHECKPOINT")]
+    through: Option<CheckpointNumber>,
+    /// Only the updates in the histories of these accounts, separated by commas
+    #[arg(long, value_name = "ACCOUNTS", value_delimiter = ',')]
+    accounts: Option<Vec<AccountId>>,
+    #[command(flatten)]
+    mirrors: Mirrors,
+    /// Verify each line against genesis; that it omits no update of --accounts stays the mirror's word
+    #[arg(long)]
+    verify: bool,
+    /// The ledger's genesis file
+    #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
+    genesis: PathBuf,
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<()> {
+        let eras = read_genesis(&self.genesis)?.to_era_table();
+        let (from, accounts) = (self.from.0, self.accounts.map(AccountList));
+        let query = StreamQuery { from, accounts, proof: self.verify };
+        let mut subscription = Subscription::new(self.mirrors.connect()?, eras.into(), query);
+        for _ in from..=self.through.map_or(u64::MAX, |number| number.0) {
+            let event = StreamEvent::Checkpoint(subscription.receive_checkpoint().await?);
+            writeln!(stdout(), "{}", serde_json::to_string(&event)?)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,40 @@
+use axum::Router;
+use quorumsync_client::api::StreamEvent;
+use tokio::{net::TcpListener, task::block_in_place};
+
+use crate::fixture::{AUTHORITY, Cluster, MIRROR};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_pass_over_nodes_that_hang_lie_or_refuse() {
+    let cluster = Cluster::start();
+    let hung_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let lying_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mirrors = format!(
+        "--mirror http://{},http://{},{},{}",
+        hung_listener.local_addr().unwrap(),
+        lying_listener.local_addr().unwrap(),
+        cluster.get_url(AUTHORITY),
+        cluster.get_url(MIRROR)
+    );
+    tokio::spawn(
+        axum::serve(lying_listener, Router::new().fallback(async || "{}\n")).into_future(),
+    );
+    let run_read = |command: &str| {
+        block_in_place(|| cluster.run_read(&format!("{command} --verify {mirrors}")))
+    };
+
+    let receipt =
+        cluster.run_command("submit --key account-0.key --from 0 --to 1 --amount 5 --json");
+    let receipt: serde_json::Value = serde_json::from_str(&receipt.unwrap()).unwrap();
+    let (id, number) = (receipt["id"].as_str().unwrap(), receipt["checkpoint"].as_u64().unwrap());
+    assert!(run_read("balance 1").ends_with("account 1: 1000000005\n"));
+    assert!(run_read(&format!("update {id}")).ends_with("(verified): applied\n"));
+
+    let output = run_read(&format!("stream --from 1 --through {} --accounts 1,2", number + 1));
+    let count_updates = |line| match serde_json::from_str(line).unwrap() {
+        StreamEvent::Checkpoint(line) => (line.context.checkpoint.0, line.updates.len()),
+        StreamEvent::Error(error) => panic!("{error}"),
+    };
+    let expected = (1..=number + 1).map(|other| (other, usize::from(other == number)));
+    assert!(output.lines().map(count_updates).eq(expected), "{output}");
+}

@@ -1,0 +1,222 @@
+//! Reads that fail over between mirrors.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use quorumsync_types::{AccountId, CheckpointNumber, EraTable, UpdateId};
+use reqwest::Url;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    ClientError, NodeClient,
+    api::{
+        ApiError, BalancesReply, Consistency, ErrorCode, HistoryQuery, HistoryReply, ReadContext,
+        ReadQuery, UpdateReply,
+    },
+};
+
+/// How long a read waits before it also asks the second mirror. Each later one follows after half
+/// the previous delay, so all are asked within twice this time.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
+
+/// A client of several mirrors of one ledger. Clones share their connections and their state.
+///
+/// A read goes to the mirror that answered last, at first the first one. When that fails, lies or
+/// is slow, the read also goes to the next, and the first valid answer wins. It fails only if every
+/// mirror does. Except with `as_of`, no answer is at an earlier checkpoint than one that this client
+/// returned before the read began. For verified reads only verified answers count.
+#[derive(Clone, Debug)]
+pub struct MirrorClient {
+    mirrors: Arc<[NodeClient]>,
+    state: Arc<Mutex<FailoverState>>,
+}
+
+#[derive(Debug, Default)]
+struct FailoverState {
+    /// Indexes of `mirrors`, in the order in which a read asks them.
+    order: Vec<usize>,
+    watermark: CheckpointNumber,
+    /// Separate, since an unverified answer can name a checkpoint that no mirror will ever reach.
+    verified_watermark: CheckpointNumber,
+}
+
+impl From<NodeClient> for MirrorClient {
+    fn from(mirror: NodeClient) -> Self {
+        Self::from_nodes(vec![mirror])
+    }
+}
+
+impl MirrorClient {
+    pub fn new(mirror_urls: Vec<Url>) -> Result<Self, ClientError> {
+        if mirror_urls.is_empty() {
+            return Err(ApiError::invalid_field("mirror_urls", "the list is empty").into());
+        }
+        Ok(Self::from_nodes(NodeClient::from_urls(mirror_urls)?))
+    }
+
+    fn from_nodes(mirrors: Vec<NodeClient>) -> Self {
+        let state = FailoverState { order: (0..mirrors.len()).collect(), ..Default::default() };
+        Self { mirrors: mirrors.into(), state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// See [`NodeClient::get_balances`].
+    pub async fn get_balances(
+        &self,
+        accounts: &[AccountId],
+        consistency: Consistency,
+    ) -> Result<BalancesReply, ClientError> {
+        let read = |mirror, consistency| NodeClient::get_balances(mirror, accounts, consistency);
+        self.read_monotonically(consistency, false, read, |reply| &reply.context).await
+    }
+
+    /// See [`NodeClient::get_verified_balances`].
+    pub async fn get_verified_balances(
+        &self,
+        accounts: &[AccountId],
+        consistency: Consistency,
+        eras: &EraTable,
+    ) -> Result<BalancesReply, ClientError> {
+        let read = |mirror, consistency| {
+            NodeClient::get_verified_balances(mirror, accounts, consistency, eras)
+        };
+        self.read_monotonically(consistency, true, read, |reply| &reply.context).await
+    }
+
+    /// See [`NodeClient::get_update`].
+    pub async fn get_update(
+        &self,
+        id: UpdateId,
+        consistency: Consistency,
+    ) -> Result<UpdateReply, ClientError> {
+        let read = |mirror, consistency| NodeClient::get_update(mirror, id, consistency);
+        self.read_monotonically(consistency, false, read, |reply| &reply.context).await
+    }
+
+    /// See [`NodeClient::get_verified_update`].
+    pub async fn get_verified_update(
+        &self,
+        id: UpdateId,
+        consistency: Consistency,
+        eras: &EraTable,
+    ) -> Result<UpdateReply, ClientError> {
+        let read =
+            |mirror, consistency| NodeClient::get_verified_update(mirror, id, consistency, eras);
+        self.read_monotonically(consistency, true, read, |reply| &reply.context).await
+    }
+
+    /// See [`NodeClient::get_history`].
+    pub async fn get_history(
+        &self,
+        account: AccountId,
+        query: HistoryQuery,
+    ) -> Result<HistoryReply, ClientError> {
+        let read = |mirror, consistency: Consistency| {
+            let ReadQuery { max_staleness_ms, at_least, .. } = consistency.into();
+            let query = HistoryQuery { max_staleness_ms, at_least, ..query };
+            NodeClient::get_history(mirror, account, query)
+        };
+        self.read_monotonically(query.to_consistency()?, false, read, |reply| &reply.context).await
+    }
+
+    /// Returns the first successful result of `read`, which may run on several mirrors at once. If
+    /// all fail, a transient error takes precedence, since the caller may then repeat the read.
+    pub async fn read_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
+        &'a self,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        let order = self.state.lock().order.clone();
+        let (mut reads, mut errors) = (FuturesUnordered::new(), Vec::new());
+        let (mut asked_count, mut hedge_at, mut delay) = (0, Instant::now(), HEDGE_DELAY);
+        while errors.len() < order.len() {
+            if asked_count < order.len() && Instant::now() >= hedge_at {
+                let (rank, result) = (asked_count, read(&self.mirrors[order[asked_count]]));
+                reads.push(async move { (rank, result.await) });
+                (asked_count, hedge_at, delay) = (rank + 1, Instant::now() + delay, delay / 2);
+            }
+            tokio::select! {
+                Some((rank, result)) = reads.next() => match result {
+                    Ok(value) => {
+                        self.demote_mirrors(&order[..rank]);
+                        return Ok(value);
+                    }
+                    Err(error) => {
+                        self.log_failure(&self.mirrors[order[rank]], &error);
+                        errors.push(error);
+                        hedge_at = Instant::now();
+                    }
+                },
+                () = sleep_until(hedge_at), if asked_count < order.len() => {}
+            }
+        }
+        let error = errors.into_iter().min_by_key(|error| !error.is_transient());
+        Err(error.expect("the client has a mirror"))
+    }
+
+    async fn read_monotonically<'a, T, F: Future<Output = Result<T, ClientError>>>(
+        &'a self,
+        consistency: Consistency,
+        is_verified: bool,
+        read: impl Fn(&'a NodeClient, Consistency) -> F,
+        get_context: fn(&T) -> &ReadContext,
+    ) -> Result<T, ClientError> {
+        let watermark = match (consistency, &*self.state.lock()) {
+            (Consistency::AsOf(_), _) => CheckpointNumber::GENESIS,
+            (_, state) if is_verified => state.verified_watermark,
+            (_, state) => state.watermark,
+        };
+        let consistency = match consistency {
+            Consistency::AtLeast(number) => Consistency::AtLeast(number.max(watermark)),
+            other => other,
+        };
+        let read = &read;
+        let read_mirror = |mirror| async move {
+            let mut reply = read(mirror, consistency).await?;
+            // A mirror may be within the bound and still behind another. No `current` answer is.
+            if get_context(&reply).checkpoint < watermark
+                && matches!(consistency, Consistency::Bounded(_))
+            {
+                reply = read(mirror, Consistency::Current).await?;
+            }
+            let number = get_context(&reply).checkpoint;
+            if number < watermark {
+                let message = format!(
+                    "the mirror is behind: it answered at checkpoint {number}, \
+                     and an earlier answer was at {watermark}"
+                );
+                return Err(ApiError::new(ErrorCode::Behind, message).into());
+            }
+            Ok(reply)
+        };
+        let reply = self.read_any(read_mirror).await?;
+        self.raise_watermark(get_context(&reply).checkpoint, is_verified);
+        Ok(reply)
+    }
+
+    pub(crate) fn raise_watermark(&self, number: CheckpointNumber, is_verified: bool) {
+        let mut state = self.state.lock();
+        state.watermark = state.watermark.max(number);
+        if is_verified {
+            state.verified_watermark = state.verified_watermark.max(number);
+        }
+    }
+
+    /// Returns the mirrors in the order in which a read would ask them.
+    pub(crate) fn list_mirrors(&self) -> Vec<NodeClient> {
+        self.state.lock().order.iter().map(|&index| self.mirrors[index].clone()).collect()
+    }
+
+    fn demote_mirrors(&self, indexes: &[usize]) {
+        self.state.lock().order.sort_by_key(|index| indexes.contains(index));
+    }
+
+    /// Another mirror's answer would hide a false one from the caller.
+    pub(crate) fn log_failure(&self, mirror: &NodeClient, error: &ClientError) {
+        match error {
+            ClientError::Verification(cause) if self.mirrors.len() > 1 => {
+                tracing::warn!(url = %mirror.url(), %cause, "a mirror's reply failed verification");
+            }
+            _ => tracing::debug!(url = %mirror.url(), ?error, "a read from a mirror failed"),
+        }
+    }
+}

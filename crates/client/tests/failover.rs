@@ -1,0 +1,222 @@
+//! A client of a faulty mirror and a healthy one notices nothing.
+
+mod support;
+
+use std::{
+    future::pending,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::Query,
+    http::StatusCode,
+    response::IntoResponse,
+    routing::{get, post},
+};
+use futures::{StreamExt, future::join_all, stream};
+use quorumsync_client::{ClientError, MirrorClient, Subscription, Url, api::*};
+use quorumsync_types::{testing::TestLedger, *};
+use support::{create_balances_reply, encode_empty_line_at, start_mirror};
+use tokio::time::{Instant, sleep};
+
+const MAX_LATENCY: Duration = Duration::from_secs(1);
+const ACCOUNTS: [AccountId; 1] = [AccountId(0)];
+const LATEST: CheckpointNumber = CheckpointNumber(9);
+const INTERVAL_MS: u64 = 250;
+
+static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| TestLedger::new(1, 1, 2));
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Behavior {
+    Healthy,
+    /// Closes its stream, and refuses reads.
+    Fails,
+    Hangs,
+    /// Has checkpoints late, and answers `bounded` reads from an earlier one.
+    Lags,
+    /// Sends its stream at two thirds of the ledger's speed.
+    Drips,
+    /// Sends a wrong balance, and skips a line.
+    Lies,
+    /// Answers all reads from an earlier checkpoint, and repeats a line.
+    Replays,
+}
+
+struct Mirror {
+    url: Url,
+    request_count: Arc<AtomicU64>,
+}
+
+/// Starts a mirror that is healthy for `healthy_count` reads, or through that line of its stream.
+/// Checkpoint k has the timestamp `start_ms` + k intervals.
+async fn start_mock(behavior: Behavior, healthy_count: u64, start_ms: u64) -> Mirror {
+    let request_count = Arc::new(AtomicU64::new(0));
+    let (read_count, stream_count) = (request_count.clone(), request_count.clone());
+    let read_balances = async move |Query(query): Query<ReadQuery>| {
+        let consistency = query.to_consistency().unwrap();
+        let is_healthy = read_count.fetch_add(1, SeqCst) < healthy_count;
+        let create_reply =
+            |number| create_balances_reply(&LEDGER, number, read_unix_ms(), consistency);
+        let mut reply = create_reply(LATEST);
+        match (if is_healthy { Behavior::Healthy } else { behavior }, consistency) {
+            (Behavior::Fails, _) => return StatusCode::BAD_GATEWAY.into_response(),
+            (Behavior::Hangs, _) => pending().await,
+            (Behavior::Lags, Consistency::Bounded(_)) | (Behavior::Replays, _) => {
+                reply = create_reply(LATEST.previous());
+            }
+            (Behavior::Lies, _) => {
+                reply.balances[0].balance = Some(Amount(6));
+                reply.context.checkpoint = CheckpointNumber(u64::MAX);
+            }
+            _ => {}
+        }
+        Json(reply).into_response()
+    };
+    let create_line = move |mut number: u64| async move {
+        let mut delay_ms = 0;
+        match if number <= healthy_count { Behavior::Healthy } else { behavior } {
+            Behavior::Healthy => {}
+            Behavior::Fails => return Err("failure"),
+            Behavior::Hangs => pending().await,
+            Behavior::Lags => delay_ms = 5_000,
+            Behavior::Drips => delay_ms = (number - healthy_count) * INTERVAL_MS / 2,
+            Behavior::Lies => number += 1,
+            Behavior::Replays => number -= 1,
+        }
+        let timestamp_ms = start_ms + number * INTERVAL_MS;
+        sleep(Duration::from_millis((timestamp_ms + delay_ms).saturating_sub(read_unix_ms())))
+            .await;
+        Ok(encode_empty_line_at(&LEDGER, number, timestamp_ms))
+    };
+    let stream_lines = async move |Query(query): Query<StreamQuery>| {
+        stream_count.fetch_add(1, SeqCst);
+        let lines = stream::iter(query.from..).then(create_line);
+        Body::from_stream(lines)
+    };
+    let router = Router::new()
+        .route("/v1/balances", post(read_balances))
+        .route("/v1/checkpoints/stream", get(stream_lines));
+    Mirror { url: start_mirror(router).await.url().clone(), request_count }
+}
+
+/// The first mirror is healthy for `healthy_count` reads or lines.
+async fn connect_to_mocks(
+    behaviors: &[Behavior],
+    healthy_count: u64,
+    start_ms: u64,
+) -> (MirrorClient, Vec<Mirror>) {
+    let healthy_counts = std::iter::once(healthy_count).chain(std::iter::repeat(0));
+    let mocks = behaviors.iter().zip(healthy_counts);
+    let mirrors = join_all(mocks.map(|(&behavior, count)| start_mock(behavior, count, start_ms)));
+    let mirrors = mirrors.await;
+    (MirrorClient::new(mirrors.iter().map(|mirror| mirror.url.clone()).collect()).unwrap(), mirrors)
+}
+
+fn list_faulty_setups() -> Vec<Vec<Behavior>> {
+    use Behavior::*;
+    let pairs = [Fails, Hangs, Lags, Drips, Lies, Replays].map(|fault| vec![fault, Healthy]);
+    pairs.into_iter().chain([vec![Hangs, Lies, Hangs, Fails, Healthy]]).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_are_right_fast_and_monotonic_when_mirrors_fail() {
+    let consistencies = [
+        Consistency::Current,
+        Consistency::Bounded(Duration::from_secs(5)),
+        Consistency::AtLeast(CheckpointNumber(1)),
+    ];
+    let check_reads = async |behaviors: Vec<Behavior>, consistency| {
+        let (client, mirrors) = connect_to_mocks(&behaviors, 2, 0).await;
+        for _ in 0..6 {
+            let sent_at = Instant::now();
+            let reply = client.get_verified_balances(&ACCOUNTS, consistency, &LEDGER.eras);
+            let reply = reply.await.unwrap();
+            let answer = (reply.context.checkpoint, reply.balances[0].balance);
+            assert_eq!(answer, (LATEST, Some(Amount(5))), "{behaviors:?} {consistency:?}");
+            assert!(sent_at.elapsed() < MAX_LATENCY, "{behaviors:?} {consistency:?}");
+        }
+        if !matches!(behaviors[0], Behavior::Lags | Behavior::Drips) {
+            assert!(mirrors[0].request_count.load(SeqCst) <= 4, "{behaviors:?} was not demoted");
+        }
+    };
+    for consistency in consistencies {
+        join_all(list_faulty_setups().into_iter().map(|setup| check_reads(setup, consistency)))
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn bounded_read_from_the_only_mirror_that_lags_becomes_current() {
+    let (client, _) = connect_to_mocks(&[Behavior::Lags], 1, 0).await;
+    for label in [ConsistencyLabel::Bounded, ConsistencyLabel::Current] {
+        let reply =
+            client.get_balances(&ACCOUNTS, Consistency::Bounded(MAX_LATENCY)).await.unwrap();
+        assert_eq!((reply.context.checkpoint, reply.context.consistency), (LATEST, label));
+    }
+}
+
+#[tokio::test]
+async fn unverified_answer_cannot_block_verified_reads() {
+    let (client, _) = connect_to_mocks(&[Behavior::Lies, Behavior::Healthy], 0, 0).await;
+    client.get_balances(&ACCOUNTS, Consistency::Current).await.unwrap();
+    client.get_verified_balances(&ACCOUNTS, Consistency::Current, &LEDGER.eras).await.unwrap();
+}
+
+#[tokio::test]
+async fn read_fails_if_every_mirror_does_and_is_transient_if_any_error_is() {
+    for (other, is_transient) in [(Behavior::Lies, false), (Behavior::Fails, true)] {
+        let (client, _) = connect_to_mocks(&[Behavior::Lies, other], 0, 0).await;
+        let read = client.get_verified_balances(&ACCOUNTS, Consistency::Current, &LEDGER.eras);
+        assert_eq!(read.await.unwrap_err().is_transient(), is_transient);
+    }
+}
+
+fn subscribe(client: MirrorClient) -> Subscription {
+    let query = StreamQuery { from: 1, accounts: None, proof: true };
+    Subscription::new(client, LEDGER.eras.clone(), query)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_has_no_gap_repeat_or_pause_when_mirrors_fail() {
+    // A start in the past makes the stream catch up, and meet the fault, before it is live.
+    let check_stream = async |behaviors: Vec<Behavior>, backlog_ms: u64| {
+        let start_ms = read_unix_ms() - backlog_ms;
+        let mut subscription = subscribe(connect_to_mocks(&behaviors, 3, start_ms).await.0);
+        let last = (backlog_ms + 8_000) / INTERVAL_MS;
+        for number in 1..=last {
+            let started_at = Instant::now();
+            let context = subscription.receive_checkpoint().await.unwrap().context;
+            assert_eq!(context.checkpoint.0, number, "{behaviors:?}");
+            assert!(started_at.elapsed() < MAX_LATENCY, "{behaviors:?} at {number}");
+        }
+        let lag_ms = read_unix_ms() - (start_ms + last * INTERVAL_MS);
+        assert!(lag_ms < 1_000, "{behaviors:?} ended {lag_ms} ms behind");
+    };
+    let cases = list_faulty_setups()
+        .into_iter()
+        .flat_map(|setup| [0, 20_000].map(|backlog_ms| check_stream(setup.clone(), backlog_ms)));
+    join_all(cases).await;
+}
+
+#[tokio::test]
+async fn stream_that_catches_up_uses_one_mirror() {
+    let (client, mirrors) = connect_to_mocks(&[Behavior::Healthy; 2], 0, 0).await;
+    let mut subscription = subscribe(client);
+    for _ in 0..200 {
+        subscription.receive_checkpoint().await.unwrap();
+    }
+    assert_eq!(mirrors[1].request_count.load(SeqCst), 0);
+}
+
+#[tokio::test]
+async fn stream_fails_if_every_mirror_lies() {
+    let (client, _) = connect_to_mocks(&[Behavior::Lies; 2], 0, 0).await;
+    let result = subscribe(client).receive_checkpoint().await;
+    assert!(matches!(result, Err(ClientError::Verification(_))), "{result:?}");
+}

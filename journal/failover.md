@@ -1,0 +1,51 @@
+# Failover between mirrors
+
+## Problem
+
+A client had one mirror. When that hung, a read waited for 15 s and a stream for as long. The aim: no failed read, none slower
+than 1 s, no watermark that falls, and no gap or repeat in a stream, whether the mirror dies, hangs, lags or lies.
+
+## Reads
+
+| Option | Why not |
+|---|---|
+| A short timeout, then the next mirror | A slow but healthy read, such as a proof of absence, never completes. |
+| Ask all mirrors every time | Multiplies the load always. |
+| Health checks in the background | A liar passes them, and a command that runs once has no history. |
+| **Ask the next one as well after 250 ms** | Chosen, and the only one built. Nothing is cancelled until an answer is valid. |
+
+The delay halves for each further mirror, so any number of hung ones cost under 500 ms. The cost: a read that takes over 500 ms
+anywhere runs on all mirrors. The winner stays first, and there is no return to the earlier mirror until the winner fails.
+
+A lagging mirror can satisfy `bounded` below what another has answered. The API has no read that is both `bounded` and
+`at_least`, so the client repeats such a read as `current`. Verified reads have a watermark of their own: one unverified answer
+at checkpoint 2^64 - 1 would otherwise fail all later ones.
+
+## Streams
+
+Silence is not enough to detect a bad mirror. One that sends a line every 375 ms, or every 250 ms but 5 s late, is never silent.
+A race for a single line is not enough to replace it, since a new connection can take longer than the next late line. Both were
+rejected on paper. The age of a checkpoint alone would open every mirror's stream during a catch-up, on a link that is already full.
+
+So the client sums its waiting time, less 0.8 of the certified time that it gained, and resets the sum at any checkpoint that is
+under 2 s old. At 500 ms another stream opens. The streams are merged by number until one is live, or for 1 s, and the one that
+delivered last stays. A wrong local clock, or a link below 1.25 times the stream's rate, causes needless races but no wrong line.
+
+## Measurement
+
+Two mirrors of a test network at 16,000 updates/s, on a 32-core machine at a load average of 60 to 90. For 10 s each,
+`balance --verify` ran back to back beside one `stream --verify`, and the first mirror got the signal after 3 s.
+
+| Fault | Reads; failed | Slowest read | Longest pause of the stream |
+|---|---|---|---|
+| none | 202; 0 | 0.20 s | 0.31 s |
+| SIGSTOP | 66; 0 | 0.62 s | 0.63 s |
+| SIGKILL, twice | 74 and 168; 0 | 0.28 and 0.25 s | 0.33 and 0.46 s |
+
+No checkpoint number fell, and each stream had every checkpoint once. Lagging, dripping, lying and replaying mirrors are mocks in
+crates/client/tests/failover.rs.
+
+## What remains
+
+A mirror that freezes its true answers is believed until they are 10 s old, and one that omits updates from a filtered stream is
+not noticed. Both need proofs, not failover. The deposit example in Python still takes one mirror.
