@@ -117,10 +117,10 @@ async fn one_faulty_authority_does_not_prevent_a_receipt() {
     for fault in
         [Behavior::Hang, Behavior::ForgeReceipt, Behavior::Reject(ErrorCode::InvalidSignature)]
     {
-        let eras =
+        let committee =
             MockCommittee::start([fault, Behavior::Save, Behavior::Save, Behavior::Save], policy)
                 .await;
-        assert_eq!(eras.submit(2).await, [Ok(0), Ok(1)]);
+        assert_eq!(committee.submit(2).await, [Ok(0), Ok(1)]);
     }
 }
 
@@ -128,28 +128,28 @@ async fn one_faulty_authority_does_not_prevent_a_receipt() {
 async fn authority_that_fails_just_before_the_resend_is_tried_last() {
     let policy = RetryPolicy { resend_after: Duration::from_secs(1), ..NO_TIMED_RESEND };
     let fault = Behavior::ForgeReceiptAfter(Duration::from_millis(600));
-    let eras =
+    let committee =
         MockCommittee::start([fault, Behavior::Save, Behavior::Save, Behavior::Save], policy).await;
     for _ in 0..2 {
-        assert_eq!(eras.submit(1).await, [Ok(0)]);
+        assert_eq!(committee.submit(1).await, [Ok(0)]);
     }
-    let received = eras.received.lock().unwrap();
+    let received = committee.received.lock().unwrap();
     assert_eq!(received.iter().filter(|&&(index, _)| index == 0).count(), 1);
 }
 
 #[tokio::test]
 async fn refusals_move_the_update_on_and_are_never_final() {
     let refuse = Behavior::Reject(ErrorCode::RateLimited);
-    let eras =
+    let committee =
         MockCommittee::start([refuse, refuse, refuse, Behavior::Save], NO_TIMED_RESEND).await;
-    assert_eq!(eras.submit(1).await, [Ok(0)]);
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
 }
 
 #[tokio::test]
 async fn policy_may_have_the_longest_durations() {
     let policy = RetryPolicy { resend_after: Duration::MAX, timeout: Duration::MAX };
-    let eras = MockCommittee::start([Behavior::Save; 4], policy).await;
-    assert_eq!(eras.submit(1).await, [Ok(0)]);
+    let committee = MockCommittee::start([Behavior::Save; 4], policy).await;
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
 }
 
 #[tokio::test]
@@ -157,11 +157,12 @@ async fn retries_in_an_overload_do_not_grow_with_the_backlog() {
     const SUBMISSION_COUNT: usize = 100;
     let start_time = std::time::Instant::now();
     let policy = RetryPolicy { timeout: Duration::from_secs(2), ..NO_TIMED_RESEND };
-    let eras = MockCommittee::start([Behavior::Reject(ErrorCode::RateLimited); 4], policy).await;
-    futures::future::join_all((0..SUBMISSION_COUNT).map(|_| eras.submit(1))).await;
+    let committee =
+        MockCommittee::start([Behavior::Reject(ErrorCode::RateLimited); 4], policy).await;
+    futures::future::join_all((0..SUBMISSION_COUNT).map(|_| committee.submit(1))).await;
     // Each submission brings three attempts. All share a burst of 51 more, and 5 per second.
     let max_count = 3 * SUBMISSION_COUNT + 51 + start_time.elapsed().as_millis() as usize / 200;
-    let request_count = eras.received.lock().unwrap().len();
+    let request_count = committee.received.lock().unwrap().len();
     assert!(request_count <= max_count, "{request_count} requests, expected at most {max_count}");
 }
 
@@ -169,9 +170,9 @@ async fn retries_in_an_overload_do_not_grow_with_the_backlog() {
 async fn retries_of_a_partly_refused_batch_draw_on_the_budget() {
     let start_time = std::time::Instant::now();
     let policy = RetryPolicy { timeout: Duration::from_secs(3), ..NO_TIMED_RESEND };
-    let eras = MockCommittee::start([Behavior::AcceptAtMost(1); 4], policy).await;
+    let committee = MockCommittee::start([Behavior::AcceptAtMost(1); 4], policy).await;
     // Each request, with its follow-up, saves one update.
-    let request_count = eras.submit(150).await.into_iter().flatten().count();
+    let request_count = committee.submit(150).await.into_iter().flatten().count();
     let max_count = 3 + 51 + start_time.elapsed().as_millis() as usize / 200;
     assert!(
         (1..=max_count).contains(&request_count),
@@ -183,9 +184,9 @@ async fn retries_of_a_partly_refused_batch_draw_on_the_budget() {
 /// number of copies sent.
 async fn count_copies(share_count: usize) -> f64 {
     let policy = RetryPolicy { timeout: Duration::from_secs(20), ..NO_TIMED_RESEND };
-    let eras = MockCommittee::start([Behavior::AcceptAtMost(share_count); 4], policy).await;
-    assert_eq!(eras.submit(800).await.into_iter().flatten().count(), 800);
-    eras.received.lock().unwrap().len() as f64 / 800.0
+    let committee = MockCommittee::start([Behavior::AcceptAtMost(share_count); 4], policy).await;
+    assert_eq!(committee.submit(800).await.into_iter().flatten().count(), 800);
+    committee.received.lock().unwrap().len() as f64 / 800.0
 }
 
 #[tokio::test]
@@ -230,30 +231,30 @@ async fn batch_of_an_unknown_payer_does_not_hold_back_later_batches() {
 #[tokio::test]
 async fn forged_receipts_are_never_returned() {
     let policy = RetryPolicy { timeout: Duration::from_millis(500), ..NO_TIMED_RESEND };
-    let eras = MockCommittee::start([Behavior::ForgeReceipt; 4], policy).await;
-    assert!(matches!(eras.submit(1).await[..], [Err(SubmitError::TimedOut { .. })]));
+    let committee = MockCommittee::start([Behavior::ForgeReceipt; 4], policy).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::TimedOut { .. })]));
 }
 
 #[tokio::test]
 async fn rejection_is_final_after_f_plus_one_authorities() {
-    let eras =
+    let committee =
         MockCommittee::start([Behavior::Reject(ErrorCode::WrongKey); 4], NO_TIMED_RESEND).await;
-    assert!(matches!(eras.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
-    assert_eq!(eras.received.lock().unwrap().len(), 2);
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
+    assert_eq!(committee.received.lock().unwrap().len(), 2);
 }
 
 #[tokio::test]
 async fn proof_of_another_update_with_the_same_id_is_a_conflict() {
-    let eras = MockCommittee::start([Behavior::SaveDifferentUpdate; 4], NO_TIMED_RESEND).await;
-    assert!(matches!(eras.submit(1).await[..], [Err(SubmitError::Conflict(_))]));
+    let committee = MockCommittee::start([Behavior::SaveDifferentUpdate; 4], NO_TIMED_RESEND).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Conflict(_))]));
 }
 
 #[tokio::test]
 async fn only_the_refused_part_of_a_batch_goes_to_another_authority() {
     let behaviors = [Behavior::AcceptAtMost(1), Behavior::Save, Behavior::Save, Behavior::Save];
-    let eras = MockCommittee::start(behaviors, NO_TIMED_RESEND).await;
-    assert_eq!(eras.submit(2).await, [Ok(0), Ok(1)]);
-    let received = eras.received.lock().unwrap();
+    let committee = MockCommittee::start(behaviors, NO_TIMED_RESEND).await;
+    assert_eq!(committee.submit(2).await, [Ok(0), Ok(1)]);
+    let received = committee.received.lock().unwrap();
     let resent_nonces: Vec<_> =
         received.iter().filter(|(authority, _)| *authority != 0).map(|(_, nonce)| *nonce).collect();
     assert_eq!(resent_nonces, [1]);
@@ -262,15 +263,15 @@ async fn only_the_refused_part_of_a_batch_goes_to_another_authority() {
 #[tokio::test]
 async fn an_authority_that_timed_out_is_tried_last() {
     let policy = RetryPolicy { resend_after: Duration::from_secs(2), ..NO_TIMED_RESEND };
-    let eras = MockCommittee::start(
+    let committee = MockCommittee::start(
         [Behavior::Hang, Behavior::Save, Behavior::Save, Behavior::Save],
         policy,
     )
     .await;
-    assert_eq!(eras.submit(1).await, [Ok(0)]);
-    eras.received.lock().unwrap().clear();
-    assert_eq!(eras.submit(1).await, [Ok(0)]);
-    assert_ne!(eras.received.lock().unwrap()[0], (0, 0));
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
+    committee.received.lock().unwrap().clear();
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
+    assert_ne!(committee.received.lock().unwrap()[0], (0, 0));
 }
 
 #[tokio::test]
@@ -291,21 +292,44 @@ async fn a_resend_goes_to_an_authority_that_has_saved_a_later_submission() {
 #[tokio::test]
 async fn unknown_payer_is_final_only_from_a_quorum() {
     let behavior = Behavior::Reject(ErrorCode::UnknownPayer);
-    let eras = MockCommittee::start([behavior; 3], NO_TIMED_RESEND).await;
-    assert!(matches!(eras.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
+    let committee = MockCommittee::start([behavior; 3], NO_TIMED_RESEND).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
 
     let policy = RetryPolicy { timeout: Duration::from_secs(1), ..NO_TIMED_RESEND };
-    let eras = MockCommittee::start([behavior; 2], policy).await;
-    assert!(matches!(eras.submit(1).await[..], [Err(SubmitError::TimedOut { .. })]));
+    let committee = MockCommittee::start([behavior; 2], policy).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::TimedOut { .. })]));
 }
 
 #[tokio::test]
 async fn a_wrong_token_is_final_only_from_every_authority() {
     let refuse = Behavior::Reject(ErrorCode::Unauthorized);
-    let eras = MockCommittee::start([refuse; 4], NO_TIMED_RESEND).await;
-    assert!(matches!(eras.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
+    let committee = MockCommittee::start([refuse; 4], NO_TIMED_RESEND).await;
+    assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
 
-    let eras =
+    let committee =
         MockCommittee::start([refuse, refuse, refuse, Behavior::Save], NO_TIMED_RESEND).await;
-    assert_eq!(eras.submit(1).await, [Ok(0)]);
+    assert_eq!(committee.submit(1).await, [Ok(0)]);
+}
+
+#[tokio::test]
+async fn receipts_arrive_while_other_updates_of_their_request_are_pending() {
+    let behaviors = [Behavior::AcceptAtMost(2), Behavior::Hang];
+    let MockCommittee { ledger, client, .. } =
+        MockCommittee::start(behaviors, NO_TIMED_RESEND).await;
+    let updates = Vec::from_iter((0..5).map(|nonce| create_transfer(&ledger, nonce, 1)));
+    let (sender, mut replies) = tokio::sync::mpsc::unbounded_channel();
+    let results = tokio::select! {
+        () = client.submit_with_callback(Some(0), &updates, |part| sender.send(part).unwrap()) => {
+            panic!("the submission ended although an authority hangs")
+        }
+        results = replies.recv() => results.unwrap(),
+    };
+    let nonces = results.into_iter().map(|(index, result)| (index, result.unwrap().id.nonce));
+    assert_eq!(Vec::from_iter(nonces), [(0, 0), (1, 1)]);
+}
+
+#[tokio::test]
+async fn results_of_several_requests_are_in_the_order_of_their_updates() {
+    let committee = MockCommittee::start([Behavior::Save; 4], NO_TIMED_RESEND).await;
+    assert!(committee.submit(2_500).await.into_iter().eq((0..2_500).map(Ok)));
 }

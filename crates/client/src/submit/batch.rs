@@ -8,7 +8,7 @@ use std::{
 use quorumsync_types::{InvalidData, Update, UpdateId, read_unix_ms};
 use tokio::time::Instant;
 
-use super::{Client, overload::OverloadState};
+use super::{Client, IndexedResult, overload::OverloadState};
 use crate::{
     ClientError, Receipt, SubmitError,
     api::{ApiError, ErrorCode, SubmitReply, SubmitResult},
@@ -36,7 +36,8 @@ pub(super) struct Batch<'a> {
     updates: &'a [Update],
     /// By ID and index.
     pub pending: BTreeMap<(UpdateId, usize), PendingUpdate>,
-    results: Vec<Option<Result<Receipt, SubmitError>>>,
+    /// The results that the caller has not received yet.
+    results: Vec<IndexedResult>,
     pub overload: OverloadState,
     pub last_failure: String,
 }
@@ -52,7 +53,7 @@ impl<'a> Batch<'a> {
             client,
             updates,
             pending,
-            results: vec![None; updates.len()],
+            results: Vec::new(),
             overload: OverloadState::default(),
             last_failure: "no reply".to_owned(),
         }
@@ -145,11 +146,12 @@ impl<'a> Batch<'a> {
                 {
                     let is_same_update = self.updates[index].compute_digest() == receipt.digest;
                     let receipt = receipt.clone();
-                    self.results[index] = Some(if is_same_update {
+                    let result = if is_same_update {
                         Ok(receipt)
                     } else {
                         Err(SubmitError::Conflict(receipt))
-                    });
+                    };
+                    self.results.push((index, result));
                 }
             }
         }
@@ -166,7 +168,7 @@ impl<'a> Batch<'a> {
         rejections.insert(authority, error.code);
         if rejections.values().filter(|&&code| code == error.code).count() >= required_count {
             self.pending.remove(&(id, index));
-            self.results[index] = Some(Err(SubmitError::Rejected(error)));
+            self.results.push((index, Err(SubmitError::Rejected(error))));
         }
     }
 
@@ -194,15 +196,16 @@ impl<'a> Batch<'a> {
         self.last_failure = failure;
     }
 
-    pub fn finish(self) -> Vec<Result<Receipt, SubmitError>> {
-        let time_out = |update: &Update| {
-            Err(SubmitError::TimedOut { id: update.id(), last_failure: self.last_failure.clone() })
+    pub fn take_results(&mut self) -> Vec<IndexedResult> {
+        std::mem::take(&mut self.results)
+    }
+
+    /// Returns a timeout for each pending update.
+    pub fn finish(self) -> Vec<IndexedResult> {
+        let time_out = |(id, index)| {
+            (index, Err(SubmitError::TimedOut { id, last_failure: self.last_failure.clone() }))
         };
-        self.results
-            .into_iter()
-            .zip(self.updates)
-            .map(|(result, update)| result.unwrap_or_else(|| time_out(update)))
-            .collect()
+        self.pending.into_keys().map(time_out).collect()
     }
 }
 

@@ -32,6 +32,9 @@ pub const DEFAULT_TTL: Duration = Duration::from_secs(120);
 /// A year. `Duration::MAX` would overflow an `Instant`.
 const MAX_POLICY_DURATION: Duration = Duration::from_secs(365 * 86_400);
 
+/// The index of an update in its submission, and its verified receipt or the reason why it has none.
+pub type IndexedResult = (usize, Result<Receipt, SubmitError>);
+
 /// The timing of [`Client::submit`].
 #[derive(Clone, Copy, Debug)]
 pub struct RetryPolicy {
@@ -110,7 +113,8 @@ impl Client {
     /// well. Resending is safe, as an update ID is saved at most once.
     ///
     /// Many updates are sent in batches, as fast as replies arrive. Pass them in one call, because
-    /// concurrent calls do not wait for each other.
+    /// concurrent calls do not wait for each other. This returns when the last has its result, and
+    /// [`Self::submit_with_callback`] delivers each at once.
     pub async fn submit(&self, updates: &[Update]) -> Vec<Result<Receipt, SubmitError>> {
         self.submit_starting_at(rand::random_range(0..self.authorities.len()), updates).await
     }
@@ -122,12 +126,39 @@ impl Client {
         first_index: usize,
         updates: &[Update],
     ) -> Vec<Result<Receipt, SubmitError>> {
+        let mut results = Vec::with_capacity(updates.len());
+        self.submit_with_callback(Some(first_index), updates, |part| results.extend(part)).await;
+        results.sort_unstable_by_key(|&(index, _)| index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// Like [`Self::submit`], but passes the results of each reply to `handle_results` as it arrives.
+    /// Every update gets one result. Authorities at their rate limit save a part of each request, so
+    /// most receipts then exist long before the last. For `first_index`, see
+    /// [`Self::submit_starting_at`]; `None` picks one at random.
+    pub async fn submit_with_callback(
+        &self,
+        first_index: Option<usize>,
+        updates: &[Update],
+        handle_results: impl FnMut(Vec<IndexedResult>),
+    ) {
+        let first_index =
+            first_index.unwrap_or_else(|| rand::random_range(0..self.authorities.len()));
         let window = BatchWindow::new(self.policy.resend_after);
         let deadline = Instant::now() + self.policy.timeout;
-        let batches = split_batches(updates).zip(first_index..);
-        let results =
-            batches.map(|(batch, index)| self.submit_batch(index, batch, &window, deadline));
-        join_all(results).await.into_iter().flatten().collect()
+        let (window, handle_results, mut end) = (&window, &Mutex::new(handle_results), 0);
+        let batches = split_batches(updates).zip(first_index..).map(|(batch, index)| {
+            let start = end;
+            end += batch.len();
+            let report_results = move |mut results: Vec<IndexedResult>| {
+                results.iter_mut().for_each(|(index, _)| *index += start);
+                if !results.is_empty() {
+                    handle_results.lock()(results);
+                }
+            };
+            self.submit_batch(index, batch, window, deadline, report_results)
+        });
+        join_all(Vec::from_iter(batches)).await;
     }
 
     async fn submit_batch(
@@ -136,12 +167,13 @@ impl Client {
         updates: &[Update],
         window: &BatchWindow,
         deadline: Instant,
-    ) -> Vec<Result<Receipt, SubmitError>> {
+        report_results: impl Fn(Vec<IndexedResult>),
+    ) {
         let mut batch = Batch::new(self, updates);
         let mut slot = timeout_at(deadline, window.acquire_slot()).await.ok();
         if Instant::now() >= deadline {
             batch.last_failure = "not sent, since earlier updates took all the time".to_owned();
-            return batch.finish();
+            return report_results(batch.finish());
         }
         self.retry_budget.lock().record_new_batch();
         let mut schedule = Schedule::new(
@@ -172,6 +204,7 @@ impl Client {
                     };
                     let latency = Instant::elapsed(&sent_at);
                     let follow_up = batch.handle_reply(&attempt, reply);
+                    report_results(batch.take_results());
                     let is_any_pending = batch.is_any_pending(&attempt);
                     // A request that the authority could not take is uploaded again, so it keeps its slot.
                     if let Some(slot) = slot.take_if(|_| has_reply) {
@@ -208,7 +241,7 @@ impl Client {
                 () = sleep_until(deadline) => break,
             }
         }
-        batch.finish()
+        report_results(batch.finish());
     }
 
     /// Returns `reply`. A timeout counts against `authority` at once.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorumsync_client::IndexedResult;
 use quorumsync_types::{AuthorityIndex, Update, UpdateDigest};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
@@ -173,18 +174,22 @@ impl Dispatcher {
         let recorder = self.recorder.clone();
         self.submissions.spawn(async move {
             record_delay(&recorder, due_s);
-            let results = recorder.client.submit_starting_at(authority_index, &updates).await;
-            let received_s = recorder.timeline.read_time_s();
-            let submissions = &mut recorder.record.lock().submissions;
-            for (index, result) in submission_indexes.into_iter().zip(results) {
-                // The record is empty once the checker has taken it.
-                if let (Some(submission), Ok(receipt)) = (submissions.get_mut(index), result) {
-                    let inclusion =
-                        Inclusion { checkpoint: receipt.checkpoint, outcome: receipt.outcome };
-                    submission.receipt = Some(Receipt { received_s, inclusion });
-                    recorder.observe_checkpoint(receipt.checkpoint);
+            let record_results = |results: Vec<IndexedResult>| {
+                let received_s = recorder.timeline.read_time_s();
+                let submissions = &mut recorder.record.lock().submissions;
+                for (index, result) in results {
+                    // The record is empty once the checker has taken it.
+                    let submission = submissions.get_mut(submission_indexes[index]);
+                    if let (Some(submission), Ok(receipt)) = (submission, result) {
+                        let inclusion =
+                            Inclusion { checkpoint: receipt.checkpoint, outcome: receipt.outcome };
+                        submission.receipt = Some(Receipt { received_s, inclusion });
+                        recorder.observe_checkpoint(receipt.checkpoint);
+                    }
                 }
-            }
+            };
+            let first_index = Some(authority_index);
+            recorder.client.submit_with_callback(first_index, &updates, record_results).await;
         });
     }
 
