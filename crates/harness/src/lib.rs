@@ -20,5 +20,6 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod simulate;
+pub mod slow_disk;
 pub mod sweep;
 pub mod timeline;

@@ -7,6 +7,7 @@ pub(crate) mod distributions;
 mod evidence;
 mod history;
 mod load;
+mod memos;
 mod monitor;
 mod progress;
 mod queries;

@@ -15,9 +15,10 @@ use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
 
 use super::distributions::{AccountDistribution, OMNIBUS_ACCOUNT, ZipfIndex, draw_arrival_times};
+use super::memos::create_memo;
 use crate::random::create_rng;
 use crate::record::{Defect, SubmissionKind};
-use crate::scenario::{Load, Scenario};
+use crate::scenario::{Load, MemoKind, Scenario};
 
 const MAX_DUPLICATE_DELAY_S: f64 = 60.0;
 const MAX_AMOUNT: u64 = 10_000;
@@ -34,14 +35,14 @@ pub struct UpdatePlan {
     pub payee: AccountId,
     pub amount: u64,
     pub size: usize,
+    pub memo_kind: MemoKind,
 }
 
 impl UpdatePlan {
     /// Depends only on the plan's content, so a duplicate has the bytes of its original.
     pub fn sign_update(&self, ledger: &TestLedger) -> Bytes {
         let has_defect = |defect| self.kind == SubmissionKind::Invalid(defect);
-        let mut memo = vec![0; self.size - MIN_UPDATE_BYTES];
-        ChaCha8Rng::seed_from_u64(self.id.nonce).fill_bytes(&mut memo);
+        let memo = create_memo(self.memo_kind, self.id, self.payee, self.size - MIN_UPDATE_BYTES);
         let signer = AccountId(self.id.payer.0 + u64::from(has_defect(Defect::WrongKey)));
         let ledger_id = if has_defect(Defect::WrongLedger) {
             LedgerId::default()
@@ -137,6 +138,7 @@ impl Workload {
             payee,
             amount: if is_overdraft { OVERDRAFT_AMOUNT } else { rng.random_range(1..=MAX_AMOUNT) },
             size: self.load.sizes[self.sizes.sample(rng)].0,
+            memo_kind: self.load.memos,
         }
     }
 

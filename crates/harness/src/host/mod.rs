@@ -1,10 +1,13 @@
 //! The nodes of one machine: their files, their processes, their proxy and their faults.
 
 pub mod child;
+mod contention;
+mod cores;
 mod counter_sum;
 pub mod counters;
 mod detail_schedule;
 mod node_files;
+mod slowdown;
 mod sockets;
 mod supervisor;
 pub mod telemetry;
@@ -26,6 +29,7 @@ use rayon::prelude::*;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
+pub use self::cores::{CoreAssignment, assign_cores};
 use self::detail_schedule::DetailSchedule;
 use self::node_files::NodeFiles;
 use self::sockets::SocketTable;
@@ -59,10 +63,11 @@ impl Host {
         scenario: Arc<Scenario>,
         topology: &Topology,
         layout: &Layout,
+        cores: &CoreAssignment,
         resumed_at_s: Option<f64>,
     ) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            supervisors: prepare_nodes(&scenario, topology, layout, resumed_at_s.is_none())?,
+            supervisors: prepare_nodes(&scenario, topology, layout, cores, resumed_at_s.is_none())?,
             proxy: (topology.proxied_network)
                 .map(|network| Proxy::new(network, topology.list_proxy_endpoints(&scenario))),
             resumed_at_s: resumed_at_s.unwrap_or(f64::NEG_INFINITY),
@@ -108,6 +113,10 @@ impl Host {
                 write_json(&plan.load_start_file, &timeline.start_unix_ms)?;
             }
             self.spawn_task(self.clone().apply_node_faults(index, timeline));
+            let host = self.clone();
+            self.spawn_task(async move {
+                slowdown::apply_slowdowns(&host.scenario, &host.supervisors[index], timeline).await
+            });
         }
         self.spawn_task(self.clone().apply_network_faults(timeline));
         Ok(())
@@ -190,13 +199,15 @@ fn prepare_nodes(
     scenario: &Scenario,
     topology: &Topology,
     layout: &Layout,
+    cores: &CoreAssignment,
     is_new: bool,
 ) -> Result<Vec<Supervisor>> {
     let prepare_node = |node| {
         if is_new {
             layout.write_node(node, topology.create_settings(scenario, node))?;
         }
-        let files = NodeFiles::open(scenario, layout, node, is_new)?;
+        let cores = cores.get(&node).cloned().unwrap_or_default();
+        let files = NodeFiles::open(scenario, layout, node, cores, is_new)?;
         anyhow::Ok(Supervisor::new(files, topology.get_http_port(node)))
     };
     (Vec::from_iter(topology.list_local_nodes()).into_par_iter())

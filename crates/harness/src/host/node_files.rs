@@ -1,7 +1,7 @@
 //! One node's files and command line. Every method blocks.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
@@ -16,12 +16,18 @@ use crate::ledger_spec::LedgerSpec;
 use crate::power_loss::PowerLoss;
 use crate::random::create_rng;
 use crate::scenario::{Action, FaultEvent, Scenario};
+use crate::slow_disk::SlowDisk;
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
 
 pub struct NodeFiles {
     pub node: NodeId,
     pub byzantine_plan: Option<ByzantinePlan>,
+    /// Empty if the node may use every core of the harness.
+    pub cores: Vec<usize>,
+    /// Present only if a slowdown affects the node's disk.
+    pub slow_disk: Option<SlowDisk>,
+    has_cpu_contention: bool,
     seed: u64,
     directory: PathBuf,
     settings_path: PathBuf,
@@ -32,10 +38,19 @@ pub struct NodeFiles {
 
 impl NodeFiles {
     /// Initializes the data directory if `is_new`; otherwise uses it as it is.
-    pub fn open(scenario: &Scenario, layout: &Layout, node: NodeId, is_new: bool) -> Result<Self> {
+    pub fn open(
+        scenario: &Scenario,
+        layout: &Layout,
+        node: NodeId,
+        cores: Vec<usize>,
+        is_new: bool,
+    ) -> Result<Self> {
         let mut files = Self {
             node,
             byzantine_plan: None,
+            cores,
+            slow_disk: None,
+            has_cpu_contention: scenario.has_cpu_contention(node),
             seed: scenario.seed,
             directory: layout.get_node_directory(node),
             settings_path: layout.get_settings_path(node),
@@ -52,6 +67,9 @@ impl NodeFiles {
         }
         if scenario.has_fault(node, Action::PowerLoss) {
             files.power_loss = Some(PowerLoss::create(&files.data_directory, &files.directory)?);
+        }
+        if scenario.list_slowdowns(node).iter().any(|slowdown| slowdown.affects_disk()) {
+            files.slow_disk = Some(SlowDisk::create(&files.directory)?);
         }
         Ok(files)
     }
@@ -84,10 +102,11 @@ impl NodeFiles {
     pub fn create_command(&self) -> Result<Command> {
         let mut command;
         if self.byzantine_plan.is_some() {
-            command = create_child_command("/proc/self/exe".as_ref());
+            command =
+                self.create_confined_command(format!("/proc/{}/exe", std::process::id()).as_ref());
             command.args(["byzantine-node", "--plan"]).arg(self.get_plan_path());
         } else {
-            command = create_child_command(&find_product_binary()?);
+            command = self.create_confined_command(&find_product_binary()?);
             command.arg(if self.node.is_authority() { "authority" } else { "mirror" });
         }
         let log = File::options().append(true).create(true).open(self.get_log_path())?;
@@ -96,7 +115,24 @@ impl NodeFiles {
         if let Some(power_loss) = &self.power_loss {
             power_loss.preload_library(&mut command)?;
         }
+        if let Some(slow_disk) = &self.slow_disk {
+            slow_disk.preload_library(&mut command);
+        }
         Ok(command)
+    }
+
+    fn create_confined_command(&self, program: &Path) -> Command {
+        if self.cores.is_empty() {
+            return create_child_command(program);
+        }
+        let cores: Vec<_> = self.cores.iter().map(ToString::to_string).collect();
+        let mut command = create_child_command("taskset".as_ref());
+        command.args(["--cpu-list", &cores.join(",")]);
+        if self.has_cpu_contention {
+            command.args(["chrt", "--idle", "0"]);
+        }
+        command.arg(program);
+        command
     }
 
     /// Applies the part of `event` that concerns the disk.

@@ -1,6 +1,7 @@
 //! The process of one node, and the faults that hit it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,13 +15,15 @@ use super::sockets::{SocketTable, TrafficCounter};
 use super::telemetry::NodeTelemetry;
 use super::threads::ThreadSampler;
 use crate::byzantine::ByzantinePlan;
-use crate::record::MachineUsage;
+use crate::record::{MachineUsage, ResourceUsage};
 use crate::scenario::{Action, FaultEvent};
 
 const QUIESCENCE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct Supervisor {
     pub files: Arc<NodeFiles>,
+    /// The CPU time that slowdowns have taken from the node's cores.
+    pub stolen_ns: Arc<AtomicU64>,
     http_port: u16,
     state: Mutex<State>,
 }
@@ -36,7 +39,12 @@ struct State {
 
 impl Supervisor {
     pub fn new(files: NodeFiles, http_port: u16) -> Self {
-        Self { files: Arc::new(files), http_port, state: Mutex::default() }
+        Self {
+            files: Arc::new(files),
+            stolen_ns: Arc::default(),
+            http_port,
+            state: Mutex::default(),
+        }
     }
 
     /// Calls must not overlap.
@@ -120,7 +128,28 @@ impl Supervisor {
         (usage.egress_bytes, usage.ingress_bytes) =
             sockets.map(|sockets| traffic.add_sample(sockets, inodes, self.http_port)).unzip();
         (usage.machine, usage.threads) = (machine, thread_usage);
+        self.add_emulated_usage(&mut usage);
         NodeTelemetry { node, usage, crashes: crashes.clone(), action_counts }
+    }
+
+    /// Accounts for the cores and the disk that the scenario gives the node.
+    fn add_emulated_usage(&self, usage: &mut ResourceUsage) {
+        if !self.files.cores.is_empty() {
+            usage.machine.core_count = self.files.cores.len();
+        }
+        usage.machine.stolen_s += self.stolen_ns.load(Ordering::Relaxed) as f64 / 1e9;
+        if let Some(slow_disk) = &self.files.slow_disk {
+            let disk = slow_disk.read_usage().ok();
+            usage.machine.disk_busy_s = disk.as_ref().map(|disk| disk.busy_s);
+            if let Some((threads, disk)) = usage.threads.as_mut().zip(disk) {
+                threads.awaits_disk |= disk.has_waiting_thread && usage.rss_mib > 0.0;
+            }
+        }
+    }
+
+    /// The main thread is first. Empty while the node is stopped.
+    pub fn list_thread_ids(&self) -> Vec<u64> {
+        self.state.lock().process.iter().flat_map(ChildProcess::list_thread_ids).collect()
     }
 
     fn detect_crash(&self, state: &mut State) {

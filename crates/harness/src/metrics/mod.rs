@@ -127,6 +127,11 @@ impl<'a> Metrics<'a> {
             Metric::TimeToCurrentMedianS => self.compute_time_quantile(scope, 0.5),
             Metric::TimeToCurrentP90S => self.compute_time_quantile(scope, 0.9),
             Metric::TimeToCurrentMaxS => self.compute_time_quantile(scope, 1.0),
+            Metric::SlowestToMedianRatio => {
+                let [slowest_s, median_s] =
+                    [1.0, 0.5].map(|quantile| self.compute_time_quantile(scope, quantile));
+                Some(if slowest_s?.is_finite() { slowest_s? / median_s? } else { f64::INFINITY })
+            }
             Metric::RelapseCount => {
                 mirrors.filter_map(|mirror| self.count_relapses(mirror, scope)).reduce(f64::add)
             }

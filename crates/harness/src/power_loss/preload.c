@@ -7,7 +7,6 @@
  * Not covered: writable memory maps, io_uring, raw system calls, and mkdir and rmdir. */
 #define _GNU_SOURCE
 #undef _FORTIFY_SOURCE
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <inttypes.h>
 #include <limits.h>
@@ -21,13 +20,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-/* The C library's definition of a function that this file overrides. */
-#define REAL(name)                                         \
-    ({                                                     \
-        static void *_Atomic address;                      \
-        if (!address) address = dlsym(RTLD_NEXT, #name);   \
-        (__typeof__(&name))address;                        \
-    })
+#include "../preload.h"
 
 enum kind { WRITE = 1, RESIZE, CREATE, UNLINK, RENAME, SYNC };
 
@@ -314,8 +307,6 @@ int rename(const char *source_name, const char *target_name) {
     return renameat(AT_FDCWD, source_name, AT_FDCWD, target_name);
 }
 
-/* off_t has 64 bits on the supported targets, so the large-file variants are the same code. */
-#define DEFINE_ALIAS(name, target) __typeof__(name) name __attribute__((alias(#target)))
 DEFINE_ALIAS(open64, open);
 DEFINE_ALIAS(openat64, openat);
 DEFINE_ALIAS(pwrite64, pwrite);

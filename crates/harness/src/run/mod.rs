@@ -20,7 +20,7 @@ use crate::checker::Checker;
 use crate::clients::{LoadShare, Recorder, record_run, run_load};
 use crate::host::child::find_product_binary;
 use crate::host::telemetry::{TelemetrySource, serve_telemetry};
-use crate::host::{Host, Topology, WorkDirectory};
+use crate::host::{Host, Topology, WorkDirectory, assign_cores};
 use crate::ledger_spec::LedgerSpec;
 use crate::metrics::Metrics;
 use crate::record::Record;
@@ -70,6 +70,8 @@ impl<'a> Run<'a> {
             Scenario::parse(&text).with_context(|| arguments.file.display().to_string())?;
         let scenario = Arc::new(scenario);
         let topology = arguments.create_topology(&scenario)?;
+        // This precedes the first thread pool, which inherits the cores that remain.
+        let cores = assign_cores(&scenario, topology.list_local_nodes())?;
         let ledger = LedgerSpec::new(&scenario).create_ledger()?;
         let fixed_timeline =
             arguments.start_at.map(|seconds| Timeline::new((seconds * 1000.0) as u64));
@@ -85,7 +87,7 @@ impl<'a> Run<'a> {
             Some(_) => Layout::open(&work_directory.get_cluster_directory(), ledger),
             None => Layout::create(&work_directory.get_cluster_directory(), ledger)?,
         };
-        let host = Host::prepare(scenario.clone(), &topology, &layout, resumed_at_s)?;
+        let host = Host::prepare(scenario.clone(), &topology, &layout, &cores, resumed_at_s)?;
         if let (Some(identity), None) = (&run_identity, resumed_at_s) {
             work_directory.commit_set_up(identity)?;
         }

@@ -15,6 +15,7 @@ pub enum Metric {
     #[strum(serialize = "time_to_current_p90_s")]
     TimeToCurrentP90S,
     TimeToCurrentMaxS,
+    SlowestToMedianRatio,
     RelapseCount,
     CatchUpFloorRatio,
     CurrentShare,
@@ -62,7 +63,8 @@ impl Metric {
 
     /// Whether the metric depends on the moment at which a mirror becomes current.
     pub fn is_catch_up_time(self) -> bool {
-        self.is_time_to_current() || self == Self::CatchUpFloorRatio
+        self.is_time_to_current()
+            || matches!(self, Self::CatchUpFloorRatio | Self::SlowestToMedianRatio)
     }
 }
 

@@ -6,6 +6,7 @@
 mod byzantine;
 mod expectation;
 mod fault;
+mod machine;
 mod random_faults;
 mod selection;
 mod state;
@@ -22,10 +23,12 @@ use serde::Deserialize;
 pub use byzantine::{Behavior, BehaviorWindow, ByzantineEntry};
 pub use expectation::{Expectation, Metric};
 pub use fault::{Action, Corruption, CorruptionMode, Fault, FaultEvent};
+use machine::MachineEntry;
+pub use machine::Slowdown;
 pub use random_faults::{RandomFaultKind, RandomFaults};
 pub use selection::{Cluster, Selection, is_authority, is_mirror};
 pub use state::{ClusterState, Partitions, ProcessState};
-pub use traffic::{Load, Queries, QueryKind, QueryMix};
+pub use traffic::{Load, MemoKind, Queries, QueryKind, QueryMix};
 
 /// Why a scenario file was refused. The file is at fault in every case.
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +61,8 @@ pub struct Scenario {
     pub network: Network,
     #[serde(default, rename = "link")]
     links: Vec<LinkEntry>,
+    #[serde(default, rename = "machine")]
+    machines: Vec<MachineEntry>,
     #[serde(default)]
     storage: Vec<StorageEntry>,
     #[serde(default)]
@@ -66,6 +71,8 @@ pub struct Scenario {
     pub queries: Queries,
     #[serde(default, rename = "fault")]
     faults: Vec<Fault>,
+    #[serde(default, rename = "slowdown")]
+    slowdowns: Vec<Slowdown>,
     random_faults: Option<RandomFaults>,
     #[serde(default)]
     byzantine: Vec<ByzantineEntry>,

@@ -16,6 +16,7 @@ pub struct Load {
     pub hot_set_shift_s: Option<f64>,
     /// Pairs of `(encoded bytes, share)`.
     pub sizes: Vec<(usize, f64)>,
+    pub memos: MemoKind,
     pub duplicate_share: f64,
     pub conflict_share: f64,
     pub overdraft_share: f64,
@@ -23,6 +24,15 @@ pub struct Load {
     pub authority_zipf: f64,
     /// On several machines, the hosts that share the sending with host 0.
     pub hosts: Option<Selection>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemoKind {
+    /// Incompressible bytes.
+    Random,
+    /// Remittance information in English.
+    Text,
 }
 
 fn deserialize_rate<'de, D: Deserializer<'de>>(
@@ -49,6 +59,7 @@ impl Default for Load {
             hot_account_share: 0.0,
             hot_set_shift_s: None,
             sizes: vec![(512, 1.0)],
+            memos: MemoKind::Random,
             duplicate_share: 0.0,
             conflict_share: 0.0,
             overdraft_share: 0.0,

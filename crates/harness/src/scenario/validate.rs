@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use super::{
     Action, ByzantineEntry, ClusterState, Expectation, Fault, FaultEvent, LinkEntry, Load,
-    ProcessState, RandomFaults, Scenario, ScenarioError, Selection,
+    MachineEntry, ProcessState, RandomFaults, Scenario, ScenarioError, Selection, Slowdown,
 };
 
 type Validation = Result<(), ScenarioError>;
@@ -28,6 +28,12 @@ pub(super) fn validate_fields(scenario: &Scenario) -> Validation {
     }
     for (index, link) in scenario.links.iter().enumerate() {
         open_table(&format!("link[{index}].")).validate_link(link)?;
+    }
+    for (index, machine) in scenario.machines.iter().enumerate() {
+        open_table(&format!("machine[{index}].")).validate_machine(machine)?;
+    }
+    for (index, slowdown) in scenario.slowdowns.iter().enumerate() {
+        open_table(&format!("slowdown[{index}].")).validate_slowdown(slowdown)?;
     }
     for (index, storage) in scenario.storage.iter().enumerate() {
         open_table(&format!("storage[{index}].")).require_known_nodes(&None, &storage.mirrors)?;
@@ -106,6 +112,35 @@ impl Table<'_> {
         let has_default = self.scenario.network.node_mbit_s.is_some();
         self.require("mbit_s", has_default, "needs network.node_mbit_s for the other nodes")?;
         self.require_range("mbit_s", link.mbit_s, 0.001, MAX_RATE)
+    }
+
+    fn validate_machine(&self, machine: &MachineEntry) -> Validation {
+        self.require_selection(&machine.authorities, &machine.mirrors)?;
+        self.require_known_nodes(&machine.authorities, &machine.mirrors)?;
+        self.require_range("cores", f64::from(machine.cores), 1.0, 1024.0)
+    }
+
+    fn validate_slowdown(&self, slowdown: &Slowdown) -> Validation {
+        let Slowdown { authorities, mirrors, from_s, stolen_share, .. } = slowdown;
+        self.require_selection(authorities, mirrors)?;
+        self.require_known_nodes(authorities, mirrors)?;
+        self.require_window(*from_s, slowdown.until_s)?;
+        let has_effect = stolen_share.is_some() || slowdown.affects_disk();
+        self.require("stolen_share", has_effect, "set it, disk_mb_s or fsync_ms")?;
+        self.require_range("stolen_share", *stolen_share, 0.01, 0.99)?;
+        self.require_range("disk_mb_s", slowdown.disk_mb_s, 0.001, 1e6)?;
+        self.require_range("fsync_ms", slowdown.fsync_ms, 0.0, 600_000.0)?;
+        for node in self.scenario.cluster.select_nodes(authorities, mirrors) {
+            let has_cores = stolen_share.is_none() || self.scenario.find_core_count(node).is_some();
+            self.require("stolen_share", has_cores, format!("needs machine.cores for {node}"))?;
+            let slowdowns = self.scenario.list_slowdowns(node).into_iter();
+            let active_count = slowdowns
+                .filter(|other| (other.from_s..other.get_end_s()).contains(from_s))
+                .count();
+            let reason = format!("{from_s} lies within another slowdown of {node}");
+            self.require("from_s", active_count <= 1, reason)?;
+        }
+        Ok(())
     }
 
     fn validate_load(&self, load: &Load) -> Validation {

@@ -85,13 +85,14 @@ fn catch_up_is_divided_into_computing_transfers_and_waits() {
 }
 
 #[test]
-fn costs_are_relative_to_the_updates_that_were_stored() {
+fn catch_up_has_metrics_of_cost_and_spread() {
     let mut fixture = create_sampled_outage("");
     for (metric, scope, expected) in [
         ("catch_up_cpu_us_per_update", "", 2.75e6 / 15.0),
         ("mirror_cpu_us_per_update", "from_s = 25\nuntil_s = 35", 5e5),
         ("link_byte_share", "from_s = 14\nuntil_s = 25", 18.0 / 20.0),
         ("time_to_current_p90_s", "", 5.5),
+        ("slowest_to_median_ratio", "", 5.5 / 1.75),
     ] {
         assert_eq!(compute_metric(&mut fixture, metric, scope), Some(expected), "{metric}");
     }

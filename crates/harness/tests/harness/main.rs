@@ -16,5 +16,6 @@ mod reconciliation;
 mod run;
 mod sandbox;
 mod scenario;
+mod slowdown;
 mod unaided_herd;
 mod workload;

@@ -39,6 +39,13 @@ fn errors_name_the_field_and_the_value() {
         ("expect = [{metric = 'saved_share', min = nan}]", "NaN is outside the range"),
         ("expect = [{metric = 'saved_share', floor_multiple = 1}]", "not to saved_share"),
         ("storage = [{mirrors = '2'}]", "storage[0].mirrors: index 2 is out of range"),
+        ("machine = [{mirrors = '0', cores = 0}]", "machine[0].cores: 0 is outside"),
+        ("slowdown = [{mirrors = '0'}]", "set it, disk_mb_s or fsync_ms"),
+        ("slowdown = [{mirrors = '1', stolen_share = 0.5}]", "needs machine.cores for mirror-1"),
+        (
+            "slowdown = [{mirrors = 'all', fsync_ms = 1}, {mirrors = '1', from_s = 3, fsync_ms = 2}]",
+            "slowdown[1].from_s: 3 lies within another slowdown of mirror-1",
+        ),
         ("zone = [{name = 'a', mirrors = 'all'}, {name = 'b', mirrors = '1'}]", "already in zone"),
     ] {
         let message = parse_scenario(lines).expect_err(lines).to_string();

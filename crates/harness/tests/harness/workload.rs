@@ -1,5 +1,7 @@
 //! The generated load matches its scenario.
 
+use std::collections::BTreeSet;
+
 use quorumsync_harness::clients::LoadShare;
 use quorumsync_harness::clients::workload::{UpdatePlan, Workload};
 use quorumsync_harness::record::{Defect, SubmissionKind};
@@ -56,6 +58,24 @@ fn duplicates_repeat_the_bytes_and_conflicts_only_the_id() {
         let has_same_bytes = original.sign_update(&ledger) == second.sign_update(&ledger);
         assert_eq!(has_same_bytes, kind == SubmissionKind::Duplicate);
     }
+}
+
+#[test]
+fn text_memos_fill_the_update_and_differ() {
+    let Fixture { scenario, ledger, .. } = Fixture::new("load = {rate = 100, memos = 'text'}");
+    let plans = Workload::new(&scenario, START_UNIX_MS).draw_plans(1.0);
+    let memos: BTreeSet<_> = (plans.iter())
+        .map(|plan| {
+            let bytes = plan.sign_update(&ledger);
+            assert_eq!(bytes.len(), 512);
+            String::from_utf8(UpdateView::parse(&bytes).unwrap().memo.to_vec()).unwrap()
+        })
+        .collect();
+    assert_eq!(memos.len(), plans.len());
+    assert!(
+        memos.iter().all(|memo| memo.contains("IBAN") && memo.contains("invoice")),
+        "{memos:?}"
+    );
 }
 
 #[test]
