@@ -1,8 +1,9 @@
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 ARCHIVE := quorumsync-$(VERSION)-$(shell uname -m)-linux
 VENV := target/venv
+SEAWEEDFS := target/seaweedfs
 
-.PHONY: attacks build demo dist lint test test-docs
+.PHONY: attacks build demo dist lint test test-docs test-s3
 
 build:
 	cargo build --locked --workspace --release
@@ -41,6 +42,14 @@ test-docs: $(VENV)/installed
 	$(VENV)/bin/ruff format --check
 	$(VENV)/bin/mypy --strict examples tests
 	$(VENV)/bin/pytest tests
+
+$(SEAWEEDFS)/bin/weed:
+	micromamba create --yes --quiet --prefix $(abspath $(SEAWEEDFS)) --channel conda-forge seaweedfs=4.18
+
+# Tests archives against a real S3-compatible server on loopback. Needs micromamba.
+test-s3: export PATH := $(abspath $(SEAWEEDFS)/bin):$(PATH)
+test-s3: $(SEAWEEDFS)/bin/weed
+	cargo test --locked --workspace --test cli -- --ignored s3::
 
 # Each Byzantine behavior alone and all together, at 10 and at 40 authorities: about 20 minutes.
 attacks:

@@ -120,6 +120,22 @@ groups:
           summary: "{{ $labels.instance }} found damaged data on its disk."
           runbook: docs/runbook.md#a-disk-is-damaged
 
+      - alert: QuorumsyncDiskFilling
+        expr: min by (job, instance) (quorumsync_disk_time_until_full_s < 6 * 3600)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#a-disk-is-full
+
+      - alert: QuorumsyncArchiveLagging
+        expr: group by (job, instance) (quorumsync_archive_lag_ms > 15 * 60000)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive of {{ $labels.instance }} lags by more than 15 minutes."
+          runbook: docs/archives.md#failures
+
       - alert: QuorumsyncClockSkewed
         expr: group by (job, instance) (quorumsync_authority_is_clock_skewed == 1)
         for: 5m

@@ -42,6 +42,7 @@ scrape_configs:
           updates_duplicate_total|updates_rate_limited_total|updates_rejected_total);|\
           quorumsync_sync_(audits_passed_total|banned_peers|behind|bytes_per_second|bytes_served_total|\
           checkpoints_from_chunks_total|checkpoints_from_feed_total|checkpoints_from_sketch_total|\
+          chunk_wire_bytes_total|\
           chunk_requests_overdue_total|chunks_repaired_total|damaged_item_count|extra_updates_in_guess_total|\
           fallbacks_to_chunks_total|feed_child_count|feed_parents_replaced_total|forked_at|incidents_total|\
           is_disk_full|largest_sketches_failed_total|messages_rate_limited_total|missing_bytes|oldest_checkpoint|\
@@ -51,8 +52,12 @@ scrape_configs:
           update_bytes_by_feed_total|update_bytes_by_range_total|update_bytes_from_authorities_total|\
           update_bytes_from_other_zones_total|update_bytes_total|updates_missing_from_guess_total|\
           updates_recovered_by_sketch_total|usable_peer_count|verified_through|watermark);|\
+          quorumsync_archive_(archived_through|bytes_verified_total|bytes_written_total|failures_total|lag_ms|\
+          missing_checkpoint_count|segments_damaged_total|segments_written_total|snapshots_written_total);|\
+          quorumsync_disk_(available_bytes|time_until_full_s|used_bytes);|\
           quorumsync_(dropped_log_line_count|is_ready|lag_ms|problems|stored_through|warnings|watermark);|\
-          quorumsync_problem;(authority_unreachable|behind|certified_time_skewed|clock_skewed|connection_limit|\
+          quorumsync_problem;(archive_damaged|archive_failed|\
+          authority_unreachable|behind|certified_time_skewed|clock_skewed|connection_limit|\
           connection_rejected|damaged_data|disk_full|disk_hung|disk_slow|duplicate_identity|invalid_messages|\
           ledger_forked|ledger_stalled|log_output_blocked|not_voting|proven_offender|task_stalled)"
 

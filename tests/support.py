@@ -85,6 +85,9 @@ class Cluster:
             wait_until(lambda: "Ready" in log_path.read_text(), "the testnet is ready")
             testnet.terminate()
             testnet.wait(TIMEOUT_S)
+        (directory / "archive").mkdir()
+        with self.get_settings_path(AUTHORITIES[0]).open("a") as settings:
+            settings.write('[archive]\nurl = "../archive"\n')
         self.start_nodes(*AUTHORITIES, MIRROR)
 
     def get_address(self, node: str) -> str:

@@ -16,6 +16,8 @@ SAMPLE_COUNT = 80
 Metrics = dict[str, tuple[int, int] | None]
 HEALTHY_NODE: Metrics = {
     "up": (1, 0),
+    "archive_lag_ms": (60_000, 0),
+    "disk_time_until_full_s": (86_400, -15),
     "lag_ms": (300, 0),
     "warnings": (0, 0),
     'problem{kind="ledger_stalled"}': (0, 0),
@@ -64,6 +66,8 @@ CASES: list[tuple[list[str], Metrics, list[str]]] = [
     (MIRRORS, {"sync_is_disk_full": (1, 0)}, ["DiskFull"]),
     (MIRRORS, {"sync_damaged_item_count": (1, 0)}, ["DiskDamaged"]),
     (MIRRORS, {"sync_chunks_repaired_total": (0, 1)}, ["DiskDamaged"]),
+    (MIRRORS, {"disk_time_until_full_s": (20_000, -15)}, ["DiskFilling"]),
+    (AUTHORITIES[:1], {"archive_lag_ms": (900_000, 15_000)}, ["ArchiveLagging"]),
     (MIRRORS, {"warnings": (1, 0)}, ["AuthenticationFailing"]),
     (MIRRORS, {"sync_banned_peers": (1, 0)}, ["PeerProvenFaulty"]),
 ]

@@ -5,6 +5,8 @@ import pytest
 from support import REPOSITORY, run_command
 
 
-@pytest.mark.parametrize("page", ["auditing", "exchange", "monitoring", "operations", "runbook"])
+@pytest.mark.parametrize(
+    "page", ["archives", "auditing", "exchange", "monitoring", "operations", "runbook"]
+)
 def test_commands_succeed(page: str) -> None:
     run_command(REPOSITORY / "scripts/run-doc", REPOSITORY / f"docs/{page}.md")

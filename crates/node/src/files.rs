@@ -8,6 +8,7 @@ use std::{
     path::Path,
 };
 
+use quorumsync_archive::Credentials;
 use quorumsync_types::{Genesis, GenesisAccounts, PublicKey, SecretKey};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -89,6 +90,14 @@ pub fn read_secret(path: &Path) -> std::io::Result<String> {
         )));
     }
     read_text(path)
+}
+
+/// Reads the credentials of a bucket. An error quotes no line, which could hold the secret.
+pub fn read_credentials(path: &Path) -> Result<Credentials, NodeError> {
+    access_file(path, || {
+        let expected = r#"expected the lines access_key_id = "..." and secret_access_key = "...""#;
+        Ok(toml::from_str(&read_secret(path)?).map_err(|_| expected)?)
+    })
 }
 
 /// Reads a private key: its 32-byte seed in hexadecimal.

@@ -4,10 +4,12 @@
 //! blocking work, and a driver; the simulator reuses the first two.
 
 mod access;
+mod archive;
 pub mod authority;
 pub mod clock;
 mod context;
 mod descriptor_budget;
+mod disk_space;
 mod error;
 mod event_queues;
 pub mod files;
@@ -26,6 +28,7 @@ mod storage_settings;
 pub mod sync;
 mod task;
 
+pub use archive::ArchiveSettings;
 pub use context::NodeContext;
 pub use error::NodeError;
 pub use event_queues::{EventReceiver, EventSender, create_event_queues};

@@ -23,11 +23,12 @@ use tokio::{
 use crate::{
     Middleware, NodeContext, NodeError, Settings,
     access::{AccessPolicy, PolicyReloader},
-    authority,
+    archive, authority,
     descriptor_budget::DescriptorBudget,
+    disk_space::DiskSpaceMonitor,
     event_queues::create_event_queues,
     files, genesis_keys,
-    http::{self, HttpServer},
+    http::{self, HttpServer, StorageMonitors},
     preflight, process_limits,
     routing::EventRouter,
     sync,
@@ -102,7 +103,7 @@ impl Node {
         let directory = self.open_monitored_directory(DiskMonitor::default())?;
         let load_balances = files::create_balance_loader(&settings.accounts, genesis);
         let (mut writer, store) =
-            open_store(&directory, genesis, load_balances, settings.storage.to_options())?;
+            open_store(&directory, genesis, load_balances, settings.to_store_options())?;
         Ok(authority::unfence(&directory, &mut writer, &store, eras, index, options)?)
     }
 
@@ -123,6 +124,7 @@ impl Node {
     pub async fn run(self, mut middleware: impl Middleware) -> Result<(), NodeError> {
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
         let access_policy = AccessPolicy::load(&self.settings, &self.eras)?;
+        let archive_objects = archive::open_objects(&self.settings)?;
         let max_open_files = process_limits::raise_open_file_limit();
         let descriptors = DescriptorBudget::new(
             max_open_files,
@@ -135,7 +137,7 @@ impl Node {
         let directory = self.open_monitored_directory(disk.clone())?;
         preflight::check_resources(&self)?;
         let Self { settings, genesis, eras, identity, codec } = self;
-        let mut options = settings.storage.to_options();
+        let mut options = settings.to_store_options();
         if identity.node_id().is_authority() {
             // The receipts of one request need most chunks of a checkpoint.
             let checkpoint_byte_count = Limits::new(eras.get_current()).max_cut_bytes as usize;
@@ -212,6 +214,10 @@ impl Node {
             genesis_keys::start_loading(&context);
             (None, pending().right_future())
         };
+        let (archive, archive_task) =
+            archive_objects.map(|objects| archive::start(&context, objects)).transpose()?.unzip();
+        let (disk_space, disk_space_task) =
+            DiskSpaceMonitor::start(context.settings.data_directory.clone())?;
         let reload_task = {
             let transport = transport.clone();
             async move { reloader.handle_signals(Some(&transport)).await }
@@ -219,7 +225,7 @@ impl Node {
         let router = middleware.wrap_router(http::create_router(
             context.clone(),
             transport,
-            disk,
+            StorageMonitors { disk, disk_space, archive },
             sync,
             authority,
             access_policy.clone(),
@@ -238,6 +244,10 @@ impl Node {
         );
         tasks.spawn(sync_task);
         tasks.spawn(authority_task);
+        tasks.spawn(disk_space_task);
+        if let Some(task) = archive_task {
+            tasks.spawn(task);
+        }
         tasks.spawn(reload_task.map(Ok));
         propagate_panic(tasks.join_next().await.expect("the set is not empty")).await
     }

@@ -5,11 +5,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use quorumsync_storage::StoreOptions;
 use quorumsync_types::InvalidData;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    NodeError, StorageSettings,
+    ArchiveSettings, NodeError, StorageSettings,
     files::{access_file, read_text},
     sync::SyncSettings,
 };
@@ -49,6 +50,7 @@ pub struct Settings {
     pub http: HttpSettings,
     pub sync: SyncSettings,
     pub storage: StorageSettings,
+    pub archive: Option<ArchiveSettings>,
 }
 
 /// The `[http]` table.
@@ -89,6 +91,7 @@ impl Default for Settings {
             http: HttpSettings::default(),
             sync: SyncSettings::default(),
             storage: StorageSettings::default(),
+            archive: None,
         }
     }
 }
@@ -119,8 +122,16 @@ impl Settings {
         self.advertised_address.clone().unwrap_or_else(|| self.peer_address.to_string())
     }
 
+    pub(crate) fn to_store_options(&self) -> StoreOptions {
+        StoreOptions { has_archive: self.archive.is_some(), ..self.storage.to_options() }
+    }
+
     fn validate(&self) -> Result<(), InvalidData> {
         self.storage.validate(self.certificate.is_some())?;
+        if self.archive.is_some() && self.storage.start_from_snapshot {
+            let detail = "it skips checkpoints, but [archive] needs all of them";
+            return Err(InvalidData::malformed("storage.start_from_snapshot", detail));
+        }
         if !(1..=MAX_ZONE_BYTES).contains(&self.zone.len()) {
             return Err(InvalidData::malformed(
                 "zone",
@@ -163,9 +174,12 @@ impl Settings {
         let paths =
             [&mut self.genesis, &mut self.accounts, &mut self.key, &mut self.data_directory];
         let optional_paths = [&mut self.certificate, &mut self.revocations, &mut self.http.tokens];
+        let optional_paths = optional_paths
+            .into_iter()
+            .chain(self.archive.iter_mut().map(|archive| &mut archive.credentials));
         let tls_paths =
             self.http.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for path in paths.into_iter().chain(optional_paths.into_iter().flatten()).chain(tls_paths) {
+        for path in paths.into_iter().chain(optional_paths.flatten()).chain(tls_paths) {
             *path = directory.join(&path);
         }
     }

@@ -22,6 +22,11 @@ pub enum StorageError {
     /// The answer may depend on history that this node has pruned or never held.
     #[error("this node holds no history before checkpoint {}", through.next())]
     Pruned { through: CheckpointNumber },
+    #[error(
+        "every snapshot of this store, which is pruned through checkpoint {through}, is damaged; a \
+         node with an archive discards no history, so move its data directory aside and start it again"
+    )]
+    StateLost { through: CheckpointNumber },
     #[error("cannot load the genesis balances: {0}")]
     Genesis(io::Error),
     #[error("execution contradicts a certified checkpoint: {0}")]

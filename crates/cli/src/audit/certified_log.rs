@@ -1,15 +1,17 @@
-//! Reads checkpoints from a data directory, and checks them against their certificates.
+//! Reads checkpoints from a history, and checks them against their certificates.
 
-use std::{path::Path, sync::Arc, thread::Scope};
+use std::thread::Scope;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressIterator, ProgressStyle};
 use pariter::IteratorExt;
-use quorumsync_node::files::{create_balance_loader, read_genesis};
-use quorumsync_storage::{OfflineStore, Payload, StorageError, file_system::ReadOnlyFileSystem};
+use quorumsync_archive::ArchiveError;
+use quorumsync_storage::StorageError;
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Chunk, EraTable, Genesis, Manifest, ManifestWindow,
 };
+
+use super::History;
 
 /// A checkpoint whose manifest and chunks match a valid certificate.
 pub struct Checkpoint {
@@ -20,7 +22,7 @@ pub struct Checkpoint {
 pub struct CertifiedLog {
     pub genesis: Genesis,
     pub eras: EraTable,
-    pub store: OfflineStore,
+    pub history: Box<dyn History>,
 }
 
 pub(super) fn describe_damage(number: CheckpointNumber) -> String {
@@ -28,16 +30,8 @@ pub(super) fn describe_damage(number: CheckpointNumber) -> String {
 }
 
 impl CertifiedLog {
-    pub fn open(data_directory: &Path, genesis_path: &Path, accounts_path: &Path) -> Result<Self> {
-        let genesis = read_genesis(genesis_path)?;
-        let file_system = ReadOnlyFileSystem::open(data_directory)
-            .with_context(|| data_directory.display().to_string())?;
-        let store = OfflineStore::open(
-            Arc::new(file_system),
-            &genesis,
-            create_balance_loader(accounts_path, &genesis),
-        )?;
-        Ok(Self { eras: genesis.to_era_table(), genesis, store })
+    pub fn new(genesis: Genesis, history: Box<dyn History>) -> Self {
+        Self { eras: genesis.to_era_table(), genesis, history }
     }
 
     /// Yields the results of `prepare` for the checkpoints `first` through `last`, in order.
@@ -56,12 +50,9 @@ impl CertifiedLog {
         let load_checkpoint = move |manifest: Result<Manifest>| {
             let manifest = manifest?;
             let number = manifest.header.number;
-            self.read_checkpoint(manifest).and_then(&prepare).map_err(|error| {
-                match error.downcast_ref() {
-                    Some(StorageError::Pruned { .. }) => error,
-                    _ => error.context(describe_damage(number)),
-                }
-            })
+            self.read_checkpoint(manifest)
+                .and_then(&prepare)
+                .map_err(|error| attribute_error(error, number))
         };
         self.read_windows(first)
             .parallel_map_scoped(scope, |window| self.verify_window(window?))
@@ -98,39 +89,22 @@ impl CertifiedLog {
         Ok(window.manifests().to_vec())
     }
 
-    /// Reads from `first` through the next checkpoint that has a certificate. Without all of those
-    /// manifests nothing certifies `first`, so an error names it.
+    /// Without all manifests through a certificate, nothing certifies `first`, so an error names it.
     fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow> {
-        let (mut manifests, mut number) = (Vec::new(), first);
-        loop {
-            let record = self
-                .store
-                .read_manifest(number)?
-                .filter(|(manifest, _)| manifest.header.number == number)
-                .ok_or_else(|| {
-                    let loss = "is missing or fails its checksum";
-                    if number == first {
-                        return anyhow!("its manifest {loss}");
-                    }
-                    anyhow!(
-                        "its certificate needs the manifest of checkpoint {number}, which {loss}"
-                    )
-                });
-            let (manifest, certificate) = record.with_context(|| describe_damage(first))?;
-            manifests.push(Arc::unwrap_or_clone(manifest));
-            if let Some(certificate) = certificate {
-                return Ok(ManifestWindow { manifests, certificate });
-            }
-            number = number.next();
-        }
+        self.history.read_window(first).map_err(|error| attribute_error(error, first))
     }
 
     fn read_checkpoint(&self, manifest: Manifest) -> Result<Checkpoint> {
-        match self.store.read_payload(&manifest)? {
-            Payload::Intact(chunks) => Ok(Checkpoint { manifest, chunks }),
-            Payload::Damaged(position) => {
-                bail!("chunk {} is altered, lost or not downloaded yet", position.index)
-            }
-        }
+        Ok(Checkpoint { chunks: self.history.read_chunks(&manifest)?, manifest })
     }
+}
+
+/// Calls checkpoint `number` damaged, unless `error` says that it could not be examined.
+fn attribute_error(error: anyhow::Error, number: CheckpointNumber) -> anyhow::Error {
+    if matches!(error.downcast_ref(), Some(StorageError::Pruned { .. }))
+        || matches!(error.downcast_ref(), Some(ArchiveError::Unavailable { .. }))
+    {
+        return error;
+    }
+    error.context(describe_damage(number))
 }

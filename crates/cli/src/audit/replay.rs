@@ -25,11 +25,11 @@ pub struct Replay<'a> {
 impl<'a> Replay<'a> {
     /// Returns the state at checkpoint `number`.
     pub fn load(log: &'a CertifiedLog, number: CheckpointNumber) -> Result<Self> {
-        let (header, state) = log.store.load_state(number)?;
+        let (header, state) = log.history.load_state(number)?;
         if header != log.genesis.to_header() {
             // The child's manifest authenticates the snapshot if its own is pruned or damaged.
             let certified = match log.read_header(header.number) {
-                Err(_) if header.number < log.store.get_manifests_through() => {
+                Err(_) if header.number < log.history.get_manifests_through() => {
                     log.read_header(header.number.next())
                 }
                 result => result,
@@ -72,7 +72,7 @@ impl<'a> Replay<'a> {
     /// advances to a complete root. Transfers only add and subtract, so that confirms this state too.
     pub fn confirm_balances(&self) -> Result<&[u64]> {
         if !self.are_balances_confirmed {
-            let (mut later, last) = (self.clone(), self.log.store.get_committed_through());
+            let (mut later, last) = (self.clone(), self.log.history.get_committed_through());
             while !later.are_balances_confirmed {
                 ensure!(
                     later.header.number < last,

@@ -27,7 +27,7 @@ pub fn verify_log(
     accounts: GenesisAccounts,
     last: CheckpointNumber,
 ) -> Result<CheckpointHeader> {
-    log.store.require_all_history().context("verification starts at genesis")?;
+    log.history.require_all_history().context("verification starts at genesis")?;
     let mut builder = CheckpointBuilder::from_genesis(&log.genesis, accounts)?;
     let mut roots = RootBatch::default();
     let prepare = |checkpoint| verify_payload(checkpoint, log.eras.ledger_id());

@@ -21,6 +21,7 @@ use clap::Subcommand;
 pub use node::get_exit_code;
 use quorumsync_types::{AccountId, UpdateId};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::block_in_place;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -50,9 +51,9 @@ pub enum Command {
     /// Work with proofs of misbehavior
     #[command(subcommand)]
     Evidence(evidence::Command),
-    /// Verify every certificate, hash, signature and balance in a data directory
+    /// Verify every certificate, hash, signature and balance in a data directory or an archive
     Verify(verify::Arguments),
-    /// Print certified balances or updates from a data directory
+    /// Print certified balances or updates from a data directory or an archive
     #[command(subcommand)]
     Export(export::Command),
     /// Work with the key of a node, an operator or an account
@@ -92,8 +93,8 @@ impl Command {
             Self::Stream(arguments) => arguments.run().await,
             Self::Status(arguments) => arguments.run().await,
             Self::Evidence(command) => command.run().await,
-            Self::Verify(arguments) => arguments.run(),
-            Self::Export(command) => command.run(),
+            Self::Verify(arguments) => block_in_place(|| arguments.run()),
+            Self::Export(command) => block_in_place(|| command.run()),
             Self::Key(command) => command.run(),
             Self::Genesis(arguments) => arguments.run(),
             Self::Certificate(command) => command.run(),

@@ -3,7 +3,6 @@
 use std::io::{Write, stdout};
 
 use anyhow::Result;
-use quorumsync_node::files::read_accounts;
 use quorumsync_types::CheckpointNumber;
 
 use super::source::Source;
@@ -21,9 +20,9 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> Result<()> {
         let (log, last) = self.source.open_partial_log(self.through)?;
-        let accounts = read_accounts(&self.source.get_accounts_path(), &log.genesis)?;
+        let accounts = log.history.read_accounts()?;
         // Damage within the log precedes a missing end.
-        let header = verify_log(&log, accounts, last.min(log.store.get_manifests_through()))?;
+        let header = verify_log(&log, accounts, last.min(log.history.get_manifests_through()))?;
         self.source.require_manifests_through(&log, last)?;
         writeln!(
             stdout(),

@@ -1,4 +1,5 @@
 mod absence;
+mod archive;
 mod audit;
 mod bad_input;
 mod blocked_log;
@@ -32,6 +33,7 @@ mod refused_start;
 mod released_data;
 mod retention;
 mod retryable_errors;
+mod s3;
 mod scripted_peers;
 mod scrub;
 mod settings;

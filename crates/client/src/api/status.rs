@@ -1,8 +1,8 @@
 //! What a node reports about itself and its peers.
 
 use quorumsync_types::{
-    AuthorityPhase, AuthorityStatus, CheckpointNumber, Incident, LedgerId, NodeId, Problem,
-    ProblemKind, SyncStatus,
+    ArchiveStatus, AuthorityPhase, AuthorityStatus, CheckpointNumber, DiskStatus, Incident,
+    LedgerId, NodeId, Problem, ProblemKind, SyncStatus,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,6 +34,12 @@ pub struct StatusReply {
     /// Absent on a mirror.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authority: Option<AuthorityStatus>,
+    /// Absent on a node without an archive.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveStatus>,
+    /// Absent while the file system reports no sizes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk: Option<DiskStatus>,
 }
 
 impl StatusReply {

@@ -24,7 +24,7 @@ use self::{
     invalid_messages::InvalidMessageMonitor, mirror_clock::MirrorClockMonitor,
     progress::ProgressMonitor,
 };
-use crate::{NodeContext, clock::read_clock};
+use crate::{NodeContext, archive::ArchiveHandle, clock::read_clock};
 
 /// Above the pause that f faulty leaders cause. A mirror may get the last certificate 2 s late, and
 /// Prometheus adds 1.5 s, so an alert fires within 10 s (journal/health.md).
@@ -43,6 +43,7 @@ pub(crate) struct HealthInputs<'a> {
     pub context: &'a NodeContext,
     pub transport: &'a Transport,
     pub disk: &'a DiskMonitor,
+    pub archive: Option<&'a ArchiveHandle>,
     pub tasks: &'a TaskMonitors,
     pub sync: &'a SyncStatus,
     /// `None` on a mirror.
@@ -62,6 +63,7 @@ pub(crate) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
         data_directory,
         Instant::now(),
     ));
+    problems.extend(inputs.archive.iter().flat_map(|archive| archive.list_problems()));
     problems.extend(machines::list_problems(inputs));
     problems.extend(inputs.tasks.progress.list_problems(now));
     problems.extend(inputs.tasks.invalid_messages.list_problems(now));

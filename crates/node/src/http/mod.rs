@@ -35,10 +35,10 @@ use axum::{
     routing::get,
 };
 use quorumsync_client::api::{ErrorCode, MAX_UPDATES_PER_REQUEST};
-use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use quorumsync_types::MAX_UPDATE_BYTES;
 pub(crate) use server::HttpServer;
+pub(crate) use state::StorageMonitors;
 use tokio::sync::watch;
 use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::{
@@ -62,7 +62,7 @@ const MAX_BODY_BYTES: usize = MAX_UPDATES_PER_REQUEST * MAX_UPDATE_BYTES * 3 / 2
 pub(crate) fn create_router(
     context: Arc<NodeContext>,
     transport: Arc<Transport>,
-    disk: DiskMonitor,
+    storage: StorageMonitors,
     sync: SyncHandle,
     authority: Option<AuthorityHandle>,
     access_policy: watch::Receiver<AccessPolicy>,
@@ -70,7 +70,7 @@ pub(crate) fn create_router(
     let state = Arc::new(ApiState {
         context,
         transport,
-        disk,
+        storage,
         sync,
         authority: authority.clone(),
         access_policy,

@@ -8,16 +8,26 @@ use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
 use super::limits::ClientLimits;
-use crate::{NodeContext, access::AccessPolicy, authority::AuthorityHandle, sync::SyncHandle};
+use crate::{
+    NodeContext, access::AccessPolicy, archive::ArchiveHandle, authority::AuthorityHandle,
+    disk_space::DiskSpaceMonitor, sync::SyncHandle,
+};
 
 pub(super) struct ApiState {
     pub context: Arc<NodeContext>,
     pub transport: Arc<Transport>,
-    pub disk: DiskMonitor,
+    pub storage: StorageMonitors,
     pub sync: SyncHandle,
     pub authority: Option<AuthorityHandle>,
     pub access_policy: watch::Receiver<AccessPolicy>,
     pub limits: ClientLimits,
+}
+
+/// What status reports about the node's disk and archive.
+pub(crate) struct StorageMonitors {
+    pub disk: DiskMonitor,
+    pub disk_space: DiskSpaceMonitor,
+    pub archive: Option<ArchiveHandle>,
 }
 
 /// The state of the routes that only an authority has.

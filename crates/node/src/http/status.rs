@@ -31,7 +31,8 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
     let problems = health::list_problems(&HealthInputs {
         context,
         transport: &caller.transport,
-        disk: &caller.disk,
+        disk: &caller.storage.disk,
+        archive: caller.storage.archive.as_ref(),
         tasks: caller.sync.get_monitors(),
         sync: &sync,
         authority: authority.as_ref(),
@@ -53,6 +54,8 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
         dropped_log_line_count: log_queue::count_dropped_lines(),
         sync,
         authority,
+        archive: caller.storage.archive.as_ref().map(|archive| archive.get_status(&stored_header)),
+        disk: caller.storage.disk_space.get_status(),
     }
 }
 

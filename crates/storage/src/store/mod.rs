@@ -49,9 +49,10 @@ use self::{
     index::{IndexView, RunFiles},
     manifest_log::ManifestLog,
     obsolete_files::ObsoleteFiles,
+    pruning::PruningLimit,
     snapshot::{Published, PublishedLock, SnapshotWriter, Snapshots, StoreEditor},
 };
-use crate::{DataDirectory, error::Result};
+use crate::{DataDirectory, StorageError, error::Result};
 
 /// Settings that can change between starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,13 +62,20 @@ pub struct StoreOptions {
     pub run_byte_count: u64,
     /// Prunes history that is this much older than the last stored checkpoint. `None` keeps all.
     pub retention_ms: Option<u64>,
+    /// No history is removed beyond the limit that [`StoreReader::set_pruning_limit`] sets.
+    pub has_archive: bool,
     /// The size of the cache of recently written and read chunks.
     pub chunk_cache_byte_count: usize,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { run_byte_count: 128 << 20, retention_ms: None, chunk_cache_byte_count: 8 << 20 }
+        Self {
+            run_byte_count: 128 << 20,
+            retention_ms: None,
+            has_archive: false,
+            chunk_cache_byte_count: 8 << 20,
+        }
     }
 }
 
@@ -82,6 +90,7 @@ struct Shared {
     snapshots: Snapshots,
     snapshot_writer: SnapshotWriter,
     obsolete_files: ObsoleteFiles,
+    pruning_limit: PruningLimit,
     damage: DamageReports,
     published: PublishedLock,
 }
@@ -127,6 +136,10 @@ pub fn open_store(
     let (snapshots, base, replay) =
         Snapshots::open(directory, genesis, Box::new(load_genesis_balances))?;
     let stateless_base = (replay.header.number < base.number).then_some(base);
+    if stateless_base.is_some() && options.has_archive {
+        // Such a store continues only by discarding history, which may not be archived.
+        return Err(StorageError::StateLost { through: base.number });
+    }
     let (base, manifests) = if stateless_base.is_some() {
         tracing::warn!("every snapshot of a pruned store is damaged; starting without a state");
         (replay.header, ManifestLog::open_empty(directory)?)
@@ -147,13 +160,15 @@ pub fn open_store(
         snapshots,
         snapshot_writer: SnapshotWriter::default(),
         obsolete_files: ObsoleteFiles::new(directory),
+        pruning_limit: PruningLimit::new(options),
         damage: DamageReports::default(),
         published: PublishedLock::new(Published { state: replay.state.clone(), index }),
     });
     directory.restore_identity()?;
     let reader = StoreReader { shared };
     pruning::remove_history_through(&reader, base)?;
-    if stateless_base.is_none() {
+    // After damage, chunks that follow an incomplete checkpoint may be stored ones.
+    if stateless_base.is_none() && !options.has_archive {
         space::remove_chunks_written_ahead(&reader)?;
     }
     let marker = CommitMarker::read(directory)?;

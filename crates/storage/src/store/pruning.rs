@@ -1,18 +1,41 @@
 //! Removal of old history. The new base is durable before any file is removed, and a start
 //! completes the removals that a crash interrupted.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{
-    StoreEditor, StoreReader,
+    StoreEditor, StoreOptions, StoreReader,
     index::Run,
     replay::get_replay_cost,
     snapshot::{SNAPSHOTS_PER_RETENTION, SnapshotFile},
     space::{deallocate_pruned_blocks, free_needed_space, measure_write_ahead_limit},
 };
 use crate::error::{Result, ignore_disk_full, skip_unavailable};
+
+/// The last checkpoint that may be pruned, however little space is left.
+pub(super) struct PruningLimit(AtomicU64);
+
+impl PruningLimit {
+    pub(super) fn new(options: StoreOptions) -> Self {
+        Self(AtomicU64::new(if options.has_archive { 0 } else { u64::MAX }))
+    }
+}
+
+impl StoreReader {
+    /// Permits pruning through `number`, which the node's archive holds. The limit can also fall.
+    pub fn set_pruning_limit(&self, number: CheckpointNumber) {
+        self.shared.pruning_limit.0.store(number.0, Ordering::Relaxed);
+    }
+
+    fn get_pruning_limit(&self) -> CheckpointNumber {
+        CheckpointNumber(self.shared.pruning_limit.0.load(Ordering::Relaxed))
+    }
+}
 
 enum NewBase {
     Snapshot(Arc<SnapshotFile>),
@@ -57,19 +80,24 @@ fn has_base_state(reader: &StoreReader) -> bool {
 
 fn find_new_base(reader: &StoreReader, retention_ms: u64, is_urgent: bool) -> Option<NewBase> {
     let (index, snapshots) = (reader.get_index(), &reader.shared.snapshots);
-    let is_expired =
-        |timestamp_ms: u64| timestamp_ms.saturating_add(retention_ms) < index.header.timestamp_ms;
+    let limit = reader.get_pruning_limit();
+    let is_expired = |number: CheckpointNumber, timestamp_ms: u64| {
+        number <= limit && timestamp_ms.saturating_add(retention_ms) < index.header.timestamp_ms
+    };
     let mut files = snapshots.list_files(index.base.number.next()..);
     files.retain(|file| !file.is_damaged());
     if !is_urgent {
         // The newest snapshot stays apart from the base, so that either may be damaged.
         files.pop();
     }
-    if let Some(file) = files.iter().rfind(|file| is_expired(file.header.timestamp_ms)) {
+    if let Some(file) =
+        files.iter().rfind(|file| is_expired(file.header.number, file.header.timestamp_ms))
+    {
         return Some(NewBase::Snapshot(file.clone()));
     }
     let next_snapshot = files.into_iter().next()?;
-    let expired_run_count = index.runs.partition_point(|run| is_expired(run.span.max_timestamp_ms));
+    let expired_run_count =
+        index.runs.partition_point(|run| is_expired(run.span.last, run.span.max_timestamp_ms));
     if let Some(run) = index.runs.get(expired_run_count).filter(|run| is_urgent && run.is_damaged())
         && let Some(number) = find_base_within_run(reader, run, is_expired)
     {
@@ -97,14 +125,14 @@ fn find_new_base(reader: &StoreReader, retention_ms: u64, is_urgent: bool) -> Op
 fn find_base_within_run(
     reader: &StoreReader,
     run: &Run,
-    is_expired: impl Fn(u64) -> bool,
+    is_expired: impl Fn(CheckpointNumber, u64) -> bool,
 ) -> Option<CheckpointNumber> {
     let base = reader.get_index().base;
     let (mut expired, mut end) = (base, run.span.last.next());
     while expired.number.next() < end {
         let middle = CheckpointNumber(expired.number.0.midpoint(end.0));
         match reader.read_header(middle) {
-            Ok(header) if is_expired(header.timestamp_ms) => expired = header,
+            Ok(header) if is_expired(middle, header.timestamp_ms) => expired = header,
             _ => end = middle,
         }
     }
@@ -150,7 +178,9 @@ pub(super) fn prune_through_newest_snapshot(
     editor: &StoreEditor<'_>,
 ) -> Result<()> {
     let files = reader.shared.snapshots.list_files(reader.get_pruned_through().next()..);
-    let newest = files.iter().rfind(|file| !file.is_damaged());
+    let newest = files
+        .iter()
+        .rfind(|file| !file.is_damaged() && file.header.number <= reader.get_pruning_limit());
     newest.map_or(Ok(()), |file| prune_through(reader, editor, file))
 }
 

@@ -48,6 +48,10 @@ pub enum ProblemKind {
     /// Most recent fsyncs were slow, or one large file is.
     DiskSlow,
     DamagedData,
+    /// The last attempt to use the archive failed.
+    ArchiveFailed,
+    /// Checkpoints before the archive's newest are missing from it, or damaged.
+    ArchiveDamaged,
     /// A handshake failed: a revoked identity, another ledger or another protocol version.
     ConnectionRejected,
     DuplicateIdentity,
@@ -77,6 +81,8 @@ impl ProblemKind {
             | Self::CertifiedTimeSkewed => true,
             Self::DiskSlow
             | Self::DamagedData
+            | Self::ArchiveFailed
+            | Self::ArchiveDamaged
             | Self::ConnectionRejected
             | Self::DuplicateIdentity
             | Self::AuthorityUnreachable

@@ -1,0 +1,124 @@
+//! Which checkpoints an archive holds, as far as one process knows.
+
+use std::{
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+};
+
+use quorumsync_types::CheckpointNumber;
+use rangemap::RangeSet;
+
+use crate::{
+    Objects,
+    error::Result,
+    layout::{ListedSegment, SEGMENT_DIRECTORY, SegmentName, get_group_range},
+};
+
+/// A write waits while this many segments are unread.
+const MAX_UNREAD_COUNT: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Coverage {
+    /// Checkpoints in segments that some process has verified, and that are not known to be lost.
+    held: RangeSet<u64>,
+    /// The part of `held` that this process has verified.
+    verified: RangeSet<u64>,
+    /// Segments that await verification. They are neither held nor a gap.
+    unread: BTreeSet<SegmentName>,
+    /// Objects that failed verification. A replacement is another object.
+    damaged: BTreeSet<ListedSegment>,
+    /// The end of the newest segment, whether intact or not.
+    written_through: CheckpointNumber,
+    pub newest_timestamp_ms: Option<u64>,
+}
+
+impl Coverage {
+    /// Lists every segment. Those that an earlier process may not have verified start as unread.
+    pub fn load(objects: &Objects, genesis_timestamp_ms: u64) -> Result<Self> {
+        let (mut coverage, mut newest) = (Self::default(), Vec::new());
+        for group in objects.list_groups(SEGMENT_DIRECTORY)? {
+            for ListedSegment { name, .. } in objects.list_segments(group)? {
+                coverage.held.insert(name.to_range());
+                coverage.written_through = coverage.written_through.max(name.last);
+                newest.push(name);
+            }
+            newest.drain(..newest.len().saturating_sub(MAX_UNREAD_COUNT));
+        }
+        coverage.newest_timestamp_ms = newest.is_empty().then_some(genesis_timestamp_ms);
+        let mut noted = objects.list_damage_notes()?;
+        noted.retain(|name| coverage.held.overlaps(&name.to_range()));
+        newest.into_iter().chain(noted).for_each(|name| coverage.add_unread(name));
+        Ok(coverage)
+    }
+
+    pub fn get_written_through(&self) -> CheckpointNumber {
+        self.written_through
+    }
+
+    pub fn get_archived_through(&self) -> CheckpointNumber {
+        find_run_end(&self.held, CheckpointNumber::GENESIS)
+    }
+
+    /// Returns the last archived checkpoint through which this process has verified all after `base`.
+    pub fn get_verified_through(&self, base: CheckpointNumber) -> CheckpointNumber {
+        find_run_end(&self.verified, base).min(self.get_archived_through())
+    }
+
+    pub fn get_oldest_unread(&self) -> Option<SegmentName> {
+        self.unread.first().copied()
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.unread.len() < MAX_UNREAD_COUNT
+    }
+
+    pub fn is_damaged(&self, listed: ListedSegment) -> bool {
+        self.damaged.contains(&listed)
+    }
+
+    pub fn list_gaps(&self) -> Vec<RangeInclusive<CheckpointNumber>> {
+        let mut covered = self.held.clone();
+        covered.extend(self.unread.iter().map(|name| name.to_range()));
+        let to_numbers =
+            |gap: Range<u64>| CheckpointNumber(gap.start)..=CheckpointNumber(gap.end - 1);
+        covered.gaps(&(1..self.written_through.next().0)).map(to_numbers).collect()
+    }
+
+    pub fn add_unread(&mut self, name: SegmentName) {
+        self.remove_range(name.to_range());
+        self.unread.insert(name);
+        self.written_through = self.written_through.max(name.last);
+    }
+
+    pub fn add_verified(&mut self, name: SegmentName, timestamp_ms: u64) {
+        self.unread.remove(&name);
+        self.damaged.retain(|listed| listed.name != name);
+        self.held.insert(name.to_range());
+        self.verified.insert(name.to_range());
+        self.newest_timestamp_ms = self.newest_timestamp_ms.max(Some(timestamp_ms));
+    }
+
+    /// Makes a gap of a segment that is missing, or whose object `listed` is damaged.
+    pub fn remove_segment(&mut self, name: SegmentName, listed: Option<ListedSegment>) {
+        self.unread.remove(&name);
+        self.damaged.retain(|listed| listed.name != name);
+        self.damaged.extend(listed);
+        self.remove_range(name.to_range());
+    }
+
+    /// Makes a gap of every checkpoint of `group` that no segment of its `listing` holds.
+    pub fn remove_unlisted(&mut self, group: u64, listing: &[ListedSegment]) {
+        let listed = RangeSet::from_iter(listing.iter().map(|listed| listed.name.to_range()));
+        listed.gaps(&get_group_range(group)).for_each(|gap| self.remove_range(gap));
+    }
+
+    fn remove_range(&mut self, range: Range<u64>) {
+        self.held.remove(range.clone());
+        self.verified.remove(range);
+    }
+}
+
+/// Returns the end of the consecutive checkpoints of `set` that follow `previous`.
+fn find_run_end(set: &RangeSet<u64>, previous: CheckpointNumber) -> CheckpointNumber {
+    set.get(&previous.next().0).map_or(previous, |run| CheckpointNumber(run.end - 1))
+}

@@ -1,0 +1,158 @@
+//! Reads of an archive, which is trusted for nothing.
+
+use std::{collections::VecDeque, io::Read, sync::Arc};
+
+use parking_lot::Mutex;
+use quorumsync_types::{
+    CheckpointNumber, ChunkPosition, EraTable, Genesis, ManifestWindow, Outcome, Snapshot,
+    VerifiedChunk,
+};
+
+use crate::{
+    ArchiveError, Objects,
+    error::Result,
+    genesis_files::AccountsReader,
+    layout::{ListedSegment, SEGMENT_DIRECTORY, get_group},
+    marker::Marker,
+    segment::Segment,
+    snapshot::Snapshots,
+};
+
+const MAX_CACHED_SEGMENT_COUNT: usize = 32;
+const MAX_CACHED_GROUP_COUNT: usize = 4;
+
+/// Reads from any thread. Whatever it returns matches a valid certificate.
+pub struct ArchiveReader {
+    objects: Objects,
+    genesis: Arc<Genesis>,
+    eras: Arc<EraTable>,
+    segments: Cache<Segment>,
+    listings: Cache<Vec<ListedSegment>>,
+}
+
+impl ArchiveReader {
+    /// Does no I/O.
+    pub fn new(objects: Objects, genesis: Arc<Genesis>, eras: Arc<EraTable>) -> Self {
+        let (segments, listings) =
+            (Cache::new(MAX_CACHED_SEGMENT_COUNT), Cache::new(MAX_CACHED_GROUP_COUNT));
+        Self { objects, genesis, eras, segments, listings }
+    }
+
+    pub fn get_url(&self) -> &str {
+        self.objects.get_url()
+    }
+
+    /// Fails if the marker names another ledger or format. Without one, certificates decide alone.
+    pub fn check_marker(&self) -> Result<()> {
+        match Marker::read(&self.objects, self.eras.ledger_id()) {
+            Err(error) if !error.is_data_loss() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the last checkpoint that the name of a segment claims.
+    pub fn find_last_number(&self) -> Result<CheckpointNumber> {
+        for group in self.objects.list_groups(SEGMENT_DIRECTORY)?.into_iter().rev() {
+            let segments = self.objects.list_segments(group)?;
+            if let Some(last) = segments.iter().map(|segment| segment.name.last).max() {
+                return Ok(last);
+            }
+        }
+        Ok(CheckpointNumber::GENESIS)
+    }
+
+    /// Returns the manifests from `first` through the next certificate that the archive holds.
+    pub fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow> {
+        self.read_segment(first, |segment| Ok(segment.get_window(first)))
+    }
+
+    /// Returns `None` if the checkpoint has no such chunk.
+    pub fn read_chunk(&self, position: ChunkPosition) -> Result<Option<VerifiedChunk>> {
+        self.read_segment(position.checkpoint, |segment| segment.read_chunk(position))
+    }
+
+    /// Returns all chunks of checkpoint `number`, and verifies its outcomes too.
+    pub fn read_chunks(&self, number: CheckpointNumber) -> Result<Vec<VerifiedChunk>> {
+        self.read_segment(number, |segment| segment.read_chunks(number))
+    }
+
+    pub fn read_outcomes(&self, number: CheckpointNumber) -> Result<Vec<Outcome>> {
+        self.read_segment(number, |segment| segment.read_outcomes(number))
+    }
+
+    /// Returns the newest intact snapshot at or before `last`.
+    pub fn read_snapshot(&self, last: CheckpointNumber) -> Result<Option<Snapshot>> {
+        let Self { objects, genesis, eras, .. } = self;
+        Snapshots { objects, genesis, eras }.read_newest(last)
+    }
+
+    /// Returns the accounts file, unverified, for [`quorumsync_types::GenesisAccounts`] to read.
+    pub fn open_accounts_file(&self) -> impl Read {
+        AccountsReader::new(&self.objects)
+    }
+
+    fn read_segment<T>(
+        &self,
+        number: CheckpointNumber,
+        read: impl FnOnce(&Segment) -> Result<T>,
+    ) -> Result<T> {
+        self.load_segment(number).and_then(|segment| read(&segment)).inspect_err(|_| {
+            // A repair may replace the object by one with other offsets.
+            self.segments.remove_items(|segment| segment.name.contains(number));
+            self.listings.remove_items(|listing| find_segment(listing, number).is_some());
+        })
+    }
+
+    fn load_segment(&self, number: CheckpointNumber) -> Result<Arc<Segment>> {
+        if let Some(segment) = self.segments.find_item(|segment| segment.name.contains(number)) {
+            return Ok(segment);
+        }
+        let listing = match self.listings.find_item(|item| find_segment(item, number).is_some()) {
+            Some(listing) => listing,
+            None => self.listings.insert_item(self.objects.list_segments(get_group(number))?),
+        };
+        let listed = find_segment(&listing, number).ok_or_else(|| {
+            ArchiveError::MissingCheckpoint { url: self.get_url().into(), number }
+        })?;
+        Ok(self.segments.insert_item(Segment::load(&self.objects, &self.eras, listed)?))
+    }
+}
+
+/// Segments overlap only if some were copied from another archive. Any of them serves.
+pub(crate) fn find_segment(
+    listing: &[ListedSegment],
+    number: CheckpointNumber,
+) -> Option<ListedSegment> {
+    listing.iter().find(|segment| segment.name.contains(number)).copied()
+}
+
+/// Holds the most recently used items.
+struct Cache<T> {
+    items: Mutex<VecDeque<Arc<T>>>,
+    capacity: usize,
+}
+
+impl<T> Cache<T> {
+    fn new(capacity: usize) -> Self {
+        Self { items: Mutex::default(), capacity }
+    }
+
+    fn find_item(&self, matches: impl Fn(&T) -> bool) -> Option<Arc<T>> {
+        let mut items = self.items.lock();
+        let index = items.iter().position(|item| matches(item))?;
+        let item = items.remove(index)?;
+        items.push_front(item.clone());
+        Some(item)
+    }
+
+    fn insert_item(&self, item: T) -> Arc<T> {
+        let (item, mut items) = (Arc::new(item), self.items.lock());
+        items.push_front(item.clone());
+        items.truncate(self.capacity);
+        item
+    }
+
+    fn remove_items(&self, matches: impl Fn(&T) -> bool) {
+        self.items.lock().retain(|item| !matches(item));
+    }
+}

@@ -1,0 +1,117 @@
+//! A snapshot: the parts that peers exchange, in large objects, and then its offer. An offer is
+//! written last, so a snapshot without one does not exist.
+
+use quorumsync_storage::StoreReader;
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, EraTable, Genesis, InvalidData, Snapshot,
+    SnapshotAssembler, SnapshotOffer, SnapshotPart, decode, encode, require_match,
+};
+
+use crate::{
+    Objects,
+    error::Result,
+    layout::{SNAPSHOT_DIRECTORY, format_offer_path, format_parts_path, get_group},
+};
+
+const PARTS_PER_OBJECT: usize = 256;
+const MAX_OBJECT_BYTES: u64 = 65 << 20;
+
+pub(crate) struct Snapshots<'a> {
+    pub objects: &'a Objects,
+    pub genesis: &'a Genesis,
+    pub eras: &'a EraTable,
+}
+
+impl Snapshots<'_> {
+    /// Returns `false` if the store removed the snapshot meanwhile, or found it damaged.
+    pub fn write_snapshot(&self, store: &StoreReader, offer: SnapshotOffer) -> Result<bool> {
+        let (number, encoded_offer) = (offer.checkpoint.get_header().number, encode(&offer));
+        let path = format_offer_path(number);
+        let assembler = self.verify_offer(offer, number);
+        let assembler = assembler.map_err(|error| self.objects.describe_damage(&path, error))?;
+        for (path, parts) in list_objects(&assembler) {
+            let contents = parts.iter().map(|&part| store.read_snapshot_part(number, part));
+            let Some(contents) = contents.collect::<Result<Option<Vec<_>>, _>>()? else {
+                return Ok(false);
+            };
+            let contents: Vec<_> = contents.iter().map(encode).collect();
+            self.objects.ensure_content(&path, &contents.concat().into())?;
+        }
+        self.objects.ensure_content(&path, &encoded_offer.into()).map(|()| true)
+    }
+
+    /// Returns the header of the newest snapshot whose offer is intact.
+    pub fn find_newest_header(&self) -> Result<Option<CheckpointHeader>> {
+        self.find_newest(CheckpointNumber(u64::MAX), |assembler| Ok(*assembler.header()))
+    }
+
+    /// Returns the newest intact snapshot at or before `last`.
+    pub fn read_newest(&self, last: CheckpointNumber) -> Result<Option<Snapshot>> {
+        self.find_newest(last, |mut assembler| {
+            for (path, parts) in list_objects(&assembler) {
+                let bytes = self.objects.read_object(&path, MAX_OBJECT_BYTES)?;
+                add_parts(&mut assembler, &parts, &bytes)
+                    .map_err(|error| self.objects.describe_damage(&path, error))?;
+            }
+            Ok(assembler.to_snapshot().expect("every part was added"))
+        })
+    }
+
+    /// Skips snapshots for which the offer or `read` finds damage.
+    fn find_newest<T>(
+        &self,
+        last: CheckpointNumber,
+        read: impl Fn(SnapshotAssembler) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let groups = self.objects.list_groups(SNAPSHOT_DIRECTORY)?;
+        for group in groups.into_iter().rev().filter(|&group| group <= get_group(last)) {
+            let numbers = self.objects.list_snapshots(group)?;
+            for number in numbers.into_iter().rev().filter(|&number| number <= last) {
+                match self.read_offer(number).and_then(&read) {
+                    Err(error) if error.is_data_loss() => {
+                        tracing::warn!(%error, "ignoring a damaged snapshot in the archive");
+                    }
+                    result => return result.map(Some),
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_offer(&self, number: CheckpointNumber) -> Result<SnapshotAssembler> {
+        let path = format_offer_path(number);
+        decode(&self.objects.read_object(&path, MAX_OBJECT_BYTES)?)
+            .and_then(|offer| self.verify_offer(offer, number))
+            .map_err(|error| self.objects.describe_damage(&path, error))
+    }
+
+    fn verify_offer(
+        &self,
+        offer: SnapshotOffer,
+        number: CheckpointNumber,
+    ) -> Result<SnapshotAssembler, InvalidData> {
+        require_match(offer.checkpoint.get_header().number == number, "snapshot offer", number)?;
+        SnapshotAssembler::new(offer, self.eras, self.genesis.account_count)
+    }
+}
+
+/// Lists the path of each object with its parts.
+fn list_objects(assembler: &SnapshotAssembler) -> Vec<(String, Vec<SnapshotPart>)> {
+    let (number, parts) = (assembler.header().number, Vec::from_iter(assembler.list_parts()));
+    (parts.chunks(PARTS_PER_OBJECT).enumerate())
+        .map(|(index, parts)| (format_parts_path(number, index), parts.to_vec()))
+        .collect()
+}
+
+fn add_parts(
+    assembler: &mut SnapshotAssembler,
+    parts: &[SnapshotPart],
+    mut bytes: &[u8],
+) -> Result<(), InvalidData> {
+    for &part in parts {
+        let content: Vec<u8> = borsh::BorshDeserialize::deserialize(&mut bytes)
+            .map_err(|error| InvalidData::malformed("encoding", error))?;
+        assembler.add_part(part, content.into())?;
+    }
+    Ok(())
+}

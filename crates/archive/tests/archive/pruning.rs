@@ -1,0 +1,60 @@
+//! What an archive lets its store remove.
+
+use quorumsync_storage::{Corruption, FileSystem, StorageError};
+
+use crate::{faulty_store::Fault, fixture::*};
+
+#[test]
+fn store_prunes_only_expired_history_although_more_is_archived() {
+    let (_, objects) = create_archive();
+    let node = Node::create_archived(&objects, RETENTION_MS);
+    // Eight checkpoints span the retention period.
+    assert!((25..LAST - 8).contains(&node.get_pruned_through()), "{}", node.get_pruned_through());
+}
+
+#[test]
+fn segment_that_an_earlier_process_verified_is_verified_again_before_pruning() {
+    let (bucket, objects) = create_archive();
+    let mut node = Node::create_archived(&objects, None);
+    bucket.flip_last_byte(&format_segment_path(12, 15));
+    node.options.retention_ms = RETENTION_MS;
+    let mut node = node.restart().unwrap();
+    for _ in 0..30 {
+        node.run_step().unwrap();
+        CHAIN.compare_archive(&objects, node.get_pruned_through()).unwrap();
+    }
+    node.run_for_seconds(3).unwrap();
+    assert!(node.get_pruned_through() > 24);
+    CHAIN.compare_archive(&objects, LAST_SEALED).unwrap();
+}
+
+#[test]
+fn full_disk_prunes_nothing_that_is_not_archived() {
+    let (bucket, objects) = create_archive();
+    let mut node = Node::create(&objects, RETENTION_MS);
+    bucket.set_fault(Fault::Down);
+    node.store_chain(&CHAIN, 30).unwrap();
+    node.disk.set_disk_full(true);
+    assert!(node.store_chain(&CHAIN, LAST).unwrap_err().is_disk_full());
+    node.run_for_seconds(3).unwrap_err();
+    let mut node = node.restart().unwrap();
+    node.run_for_seconds(3).unwrap_err();
+    assert_eq!((node.get_pruned_through(), node.store.get_stored_through().0), (0, 30));
+
+    bucket.set_fault(Fault::None);
+    node.run_for_seconds(3).unwrap();
+    assert!(node.get_pruned_through() > 0);
+    CHAIN.compare_archive(&objects, node.get_pruned_through()).unwrap();
+}
+
+#[test]
+fn pruned_store_without_a_state_is_refused_instead_of_emptied() {
+    let (_, objects) = create_archive();
+    let node = Node::create_archived(&objects, RETENTION_MS);
+    let disk = node.disk.clone();
+    for name in disk.list_directory("snapshots").unwrap() {
+        disk.corrupt_file(&format!("snapshots/{name}"), Corruption::Truncate).unwrap();
+    }
+    assert!(matches!(node.restart(), Err(StorageError::StateLost { .. })));
+    assert!(!disk.list_directory("chunks").unwrap().is_empty());
+}

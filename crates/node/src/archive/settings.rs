@@ -1,0 +1,81 @@
+//! The `[archive]` table of a node's settings.
+
+use std::{
+    num::NonZeroU32,
+    path::{Path, PathBuf},
+};
+
+use quorumsync_archive::{Location, S3Options};
+use quorumsync_types::InvalidData;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    NodeError, Settings,
+    files::{access_file, read_credentials},
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveSettings {
+    /// An existing directory, or `s3://BUCKET/PREFIX`.
+    pub url: String,
+    /// The only server that the node contacts for a bucket.
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    /// A file with the bucket's `access_key_id` and `secret_access_key`.
+    pub credentials: Option<PathBuf>,
+    /// Permits an `http` endpoint beyond loopback.
+    #[serde(default)]
+    pub allow_insecure: bool,
+    /// The most certified time that one segment spans.
+    #[serde(default = "get_default_interval_s")]
+    pub interval_s: NonZeroU32,
+    /// The rate at which the whole archive is read again.
+    #[serde(default = "get_default_scrub_mbit_s")]
+    pub scrub_mbit_s: NonZeroU32,
+}
+
+fn get_default_interval_s() -> NonZeroU32 {
+    const { NonZeroU32::new(60).unwrap() }
+}
+
+fn get_default_scrub_mbit_s() -> NonZeroU32 {
+    const { NonZeroU32::new(20).unwrap() }
+}
+
+impl ArchiveSettings {
+    /// Returns the default settings for `url`.
+    pub fn new(url: impl Into<String>) -> Self {
+        Self {
+            url: url.into(),
+            endpoint: None,
+            region: None,
+            credentials: None,
+            allow_insecure: false,
+            interval_s: get_default_interval_s(),
+            scrub_mbit_s: get_default_scrub_mbit_s(),
+        }
+    }
+
+    /// Reads the credentials, and validates the table as part of `settings`.
+    pub(crate) fn load_location(&self, settings: &Settings) -> Result<Location, NodeError> {
+        let options = S3Options {
+            endpoint: self.endpoint.clone(),
+            region: self.region.clone(),
+            credentials: self.credentials.as_deref().map(read_credentials).transpose()?,
+            allow_insecure: self.allow_insecure,
+        };
+        access_file(&settings.path, || {
+            let base_directory = settings.path.parent().unwrap_or(Path::new(""));
+            let location = Location::parse(&self.url, base_directory, options)
+                .map_err(|error| format!("in [archive]: {error}"))?;
+            if let Location::Directory(path) = &location
+                && path.starts_with(std::path::absolute(&settings.data_directory)?)
+            {
+                let detail = format!("{:?} is within data_directory", self.url);
+                return Err(InvalidData::malformed("archive.url", detail).into());
+            }
+            Ok(location)
+        })
+    }
+}

@@ -1,0 +1,47 @@
+# Archives
+
+## Problem
+
+An authority stores 1 TB a day and could remove none of it. History has to move to cheaper storage without weakening the promise that
+a saved update survives 13 faulty authorities. A certificate shows that 14 honest authorities held the data, so each of them must keep
+a copy of its own: on its disk, or in an archive that it alone owns.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is an object? | A segment of whole checkpoints: windows first, then chunks and outcomes | The local files. They are salted, padded and rewritten by repairs, and a chunk needs a second file to be verified. |
+| How is a chunk found? | From certified sizes in the segment's windows | An offset table, which would be one more untrusted structure |
+| Where does a segment end? | Where a function of the header changes | Wherever the node happens to be. Equal names in all archives make a repair one `cp`, and a retried write hits the same object. |
+| Which certificates are kept? | One per window of up to 256 checkpoints | Each checkpoint's: 1.8 KB and 27 signature checks more per checkpoint, for nothing that a reader needs |
+| Large files | Parts of 64 MiB, each one conditional PUT | Multipart uploads, which have no create-only mode in `object_store`, and need permission to abort |
+| Repair of an object | Overwrite it, only after it failed verification | A second name per copy. Every reader would have to try each copy. |
+| Index in memory | A set of ranges, and listings of 65,536 checkpoints on demand | Every name: 27 million, or 430 MB, after five years |
+| API | Blocking, on a private runtime | Asynchronous. All callers are blocking threads, and a hung volume must not take the node's threads. |
+| Credentials | A file, and an explicit endpoint | The library's defaults, which fall back to a metadata address. Its HTTP client is not compiled in, and ours follows no proxy or redirect. |
+
+## What guards a deletion
+
+The store has one pruning limit. It is 0 at each start of a node with an archive, and every path that chooses a new base compares with it.
+The two other paths that delete are off for such a node: the removal of chunks that were written ahead, and the wipe of a store without a state.
+
+The limit is `archived_through`, or less. A listing shows only names, and the first design trusted them for everything but the newest two segments. That
+fails when a process finds damage and dies before the repair, or when an operator moves the archive with a copy that truncates a file. Three remedies were compared:
+
+| Remedy | Cost | Result |
+|---|---|---|
+| Verify everything after the base at each start | 6 TB of reads for a week's retention | rejected |
+| Verify every segment again just before it is pruned | twice the read traffic: 123 MB/s inbound at 80,000 updates/s, more than 1 Gbit/s carries | rejected |
+| Do that only for segments of an earlier process | the same traffic, for one retention period after a start | chosen |
+
+Damage to a range that is already pruned would still be forgotten at a restart, until the scrub returned years later. So the node writes an empty
+`damage/` object, and every start verifies the segments that those name. That needs no deletion and no state on the node's disk.
+
+Writes are sequential and overlap only with the read-back of the previous segment. Parallel writes would leave gaps after a crash, which
+an audit of a running node could not tell from a loss.
+
+## The watermark does not wait for the listing
+
+A missing object must be found before anything rests on it. What rests on an archive is pruning, and `archived_through` is null and the limit 0
+until the listing has ended. A mirror's watermark states that its local store is complete after its base, and no read uses the archive. If the watermark waited, an
+outage of one bucket service would stop the reads of every mirror that restarts. Once reads of old history use an archive, they must wait for `archived_through`.
