@@ -188,6 +188,7 @@ impl Node {
             codec: codec.clone(),
         };
         let transport = Transport::start(config, inbound)?;
+        transport.set_advertised_address(settings.get_advertised_address());
         access_policy.borrow().apply_revocations(&transport);
         let outbound = middleware.wrap_outbound(transport.clone());
         for (index, address) in eras.get_committee().indexes().zip(&settings.authority_addresses) {

@@ -10,7 +10,7 @@ use std::{
 
 use rand::prelude::*;
 use tokio::{
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
     time::{Instant, sleep},
 };
 
@@ -21,6 +21,7 @@ use crate::{
     handshake::{AuthenticatedPeer, Stream},
     link::{Direction, Link},
     liveness::STALL_TIMEOUT,
+    resolver::Resolver,
     socket::create_socket,
     timer::run_with_timeout,
     transport::Endpoint,
@@ -32,11 +33,11 @@ const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run_dialer(endpoint: Arc<Endpoint>, link: Arc<Link>) {
-    let mut backoff = MIN_BACKOFF;
+    let (mut backoff, mut resolver) = (MIN_BACKOFF, Resolver::default());
     while link.wait_for_dial_request().await {
         let started_at = Instant::now();
         // Boxed, so that a link without a connection does not hold the memory of a TLS session.
-        let lifetime = Box::pin(dial_and_serve(&endpoint, &link)).await;
+        let lifetime = Box::pin(dial_and_serve(&endpoint, &link, &mut resolver)).await;
         backoff = if lifetime > MAX_BACKOFF { MIN_BACKOFF } else { MAX_BACKOFF.min(backoff * 2) };
         let delay = draw_redial_delay(backoff, started_at.elapsed(), &mut rand::rng());
         sleep(delay).await;
@@ -54,8 +55,8 @@ pub(crate) fn draw_redial_delay(
 }
 
 /// Returns how long the connection lasted.
-async fn dial_and_serve(endpoint: &Endpoint, link: &Link) -> Duration {
-    match catch_panic(dial_peer(endpoint, link)).await {
+async fn dial_and_serve(endpoint: &Endpoint, link: &Link, resolver: &mut Resolver) -> Duration {
+    match catch_panic(dial_peer(endpoint, link, resolver)).await {
         Ok((stream, permit)) => {
             endpoint.peers.retain_peer(link.peer);
             let connected_at = Instant::now();
@@ -71,38 +72,28 @@ async fn dial_and_serve(endpoint: &Endpoint, link: &Link) -> Duration {
     }
 }
 
-/// Tries the addresses of the peer's host name until a node answers at one.
+/// Tries the addresses of the peer's host name until the peer itself answers at one.
 async fn dial_peer(
     endpoint: &Endpoint,
     link: &Link,
+    resolver: &mut Resolver,
 ) -> Result<(Stream, ConnectionPermit), ConnectionError> {
     let descriptor = (endpoint.descriptors.try_acquire(link.peer, Direction::Dialed))
         .ok_or(ConnectionError::NoDescriptor)?;
-    let mut result = Err(ConnectionError::Unresolvable(io::ErrorKind::NotFound.into()));
-    for address in resolve_address(endpoint, link).await? {
-        result = dial_address(endpoint, link, address).await;
-        if !matches!(result, Err(ConnectionError::Io(_) | ConnectionError::HandshakeTimeout(_))) {
-            break;
+    let resolution = resolver.resolve_peer(endpoint, link).await;
+    let mut last_error = ConnectionError::Unresolvable(io::ErrorKind::NotFound.into());
+    for address in resolution.addresses {
+        match dial_address(endpoint, link, address).await {
+            Ok((stream, peer)) => {
+                link.known_addresses.lock().prefer_address(address);
+                let process = endpoint.processes.admit_process(&peer)?;
+                return Ok((stream, ConnectionPermit { _descriptor: descriptor, process }));
+            }
+            Err(error @ ConnectionError::Refused(_)) => return Err(error),
+            Err(error) => last_error = error,
         }
     }
-    let (stream, peer) = result?;
-    let process = endpoint.processes.admit_process(&peer)?;
-    Ok((stream, ConnectionPermit { _descriptor: descriptor, process }))
-}
-
-/// A look-up occupies a thread and cannot be cancelled, so a late one is reported but not repeated.
-async fn resolve_address(
-    endpoint: &Endpoint,
-    link: &Link,
-) -> Result<Vec<SocketAddr>, ConnectionError> {
-    let mut lookup = pin!(lookup_host(link.get_address().unwrap_or_default()));
-    loop {
-        if let Some(result) = run_with_timeout(CONNECT_TIMEOUT, &mut lookup).await {
-            return result.map(Vec::from_iter).map_err(ConnectionError::Unresolvable);
-        }
-        let error = ConnectionError::Unresolvable(io::ErrorKind::TimedOut.into());
-        endpoint.peers.record_error(link, &error);
-    }
+    Err(resolution.error.map_or(last_error, ConnectionError::Unresolvable))
 }
 
 async fn dial_address(

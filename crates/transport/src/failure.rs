@@ -9,7 +9,7 @@ use crate::liveness::{HEARTBEAT_INTERVAL, STALL_TIMEOUT};
 /// A network error that a redial resolves within this time is not reported.
 const REPORT_DELAY: Duration = Duration::from_secs(1);
 /// An error that persists recurs within this time, which exceeds every timeout of a connection.
-const RECURRENCE_INTERVAL: Duration = Duration::from_secs(9);
+pub(crate) const RECURRENCE_INTERVAL: Duration = Duration::from_secs(9);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FailureKind {
@@ -23,7 +23,8 @@ pub enum FailureKind {
     Mismatch,
     /// The peer has revoked this mirror's certificate.
     Revoked,
-    /// The peer is connected to another process with this mirror's identity.
+    /// The peer is connected to another process with this mirror's identity, or is an authority that
+    /// runs two processes.
     DuplicateIdentity,
 }
 

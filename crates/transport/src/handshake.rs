@@ -38,7 +38,8 @@ pub(crate) type Stream = TlsStream<Socket>;
 struct Hello {
     protocol_version: u16,
     ledger_id: LedgerId,
-    /// The encoding of (`Lane`, `Credential`, [`AuthenticatedPeer::started_at_ns`]).
+    /// The encoding of (`Lane`, `Credential`, [`AuthenticatedPeer::started_at_ns`], the node that
+    /// a dialer expects).
     body: Vec<u8>,
 }
 
@@ -84,7 +85,7 @@ impl Authenticator {
             let address = stream.peer_addr()?.ip();
             let mut stream =
                 self.connector.connect(address.into(), Socket::new(stream)?).await?.into();
-            self.write_hello(&mut stream, lane).await?;
+            self.write_hello(&mut stream, lane, Some(expected)).await?;
             let peer = self.read_hello(&mut stream, address).await?;
             if peer.id != expected {
                 return Err(ConnectionError::WrongPeer { expected, actual: peer.id });
@@ -106,7 +107,7 @@ impl Authenticator {
             let mut stream = self.acceptor.accept(Socket::new(stream)?).await?.into();
             // Written first, so that a dialer of another ledger or version learns why it is refused.
             // The dialer ignores the lane in it.
-            self.write_hello(&mut stream, Lane::Control).await?;
+            self.write_hello(&mut stream, Lane::Control, None).await?;
             let admission = admit_peer(&self.read_hello(&mut stream, address).await?);
             write_frame(&mut stream, Frame::encode(&admission.as_ref().err())).await?;
             Ok((stream, admission?))
@@ -114,11 +115,16 @@ impl Authenticator {
         .await
     }
 
-    async fn write_hello(&self, stream: &mut Stream, lane: Lane) -> io::Result<()> {
+    async fn write_hello(
+        &self,
+        stream: &mut Stream,
+        lane: Lane,
+        expected: Option<NodeId>,
+    ) -> io::Result<()> {
         let hello = Hello {
             protocol_version: self.protocol_version,
             ledger_id: self.eras.ledger_id(),
-            body: encode(&(lane, self.credential, self.started_at_ns)),
+            body: encode(&(lane, self.credential, self.started_at_ns, expected)),
         };
         write_frame(stream, Frame::encode(&hello)).await
     }
@@ -139,9 +145,15 @@ impl Authenticator {
         if ledger_id != local {
             return Err(ConnectionError::WrongLedger { local, remote: ledger_id });
         }
-        let (lane, credential, started_at_ns): (Lane, Credential, u64) = decode(&body)?;
+        let (lane, credential, started_at_ns, expected): (Lane, Credential, u64, Option<NodeId>) =
+            decode(&body)?;
         if tls::get_peer_key(stream.get_ref().1) != Some(credential.verify(&self.eras)?) {
             return Err(ConnectionError::WrongKey { claimed: credential.node_id() });
+        }
+        // A misdirected connection must not replace the one that its dialer has to this node.
+        let actual = self.credential.node_id();
+        if let Some(expected) = expected.filter(|&expected| expected != actual) {
+            return Err(ConnectionError::WrongPeer { expected, actual });
         }
         Ok(AuthenticatedPeer {
             id: credential.node_id(),

@@ -24,8 +24,10 @@ mod overhead;
 mod packing;
 mod peer_table;
 mod processes;
+mod resolver;
 #[cfg(target_os = "linux")]
 mod send_buffer;
+mod shared_address;
 mod socket;
 #[cfg(test)]
 mod tests;

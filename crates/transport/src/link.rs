@@ -12,7 +12,7 @@ use quorumsync_types::{Lane, Lease, NetworkEvent, NodeId, TokenBucket};
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Inbound, LaneLimits, frame::Frame};
+use crate::{Inbound, LaneLimits, frame::Frame, resolver::KnownAddresses};
 
 /// Each new connection makes the node resend its state, so a peer may open only so many.
 const ACCEPTS_PER_SECOND: u64 = 5;
@@ -49,6 +49,8 @@ pub(crate) struct Link {
     pub receive_limits: LaneLimits,
     /// Permits are held by the leases of received messages, so reconnecting gains a peer nothing.
     pub receive_budget: Arc<Semaphore>,
+    /// Shared by the links of one peer.
+    pub known_addresses: Arc<Mutex<KnownAddresses>>,
     /// Wakes [`Self::wait_for_dial_request`].
     dial_requested: Notify,
     send_limits: LaneLimits,
@@ -74,13 +76,19 @@ struct LinkState {
 }
 
 impl Link {
-    pub fn new(local: NodeId, peer: NodeId, lane: Lane) -> Self {
+    pub fn new(
+        local: NodeId,
+        peer: NodeId,
+        lane: Lane,
+        known_addresses: Arc<Mutex<KnownAddresses>>,
+    ) -> Self {
         let receive_limits = LaneLimits::new(peer, lane);
         Self {
             peer,
             lane,
             receive_limits,
             receive_budget: Arc::new(Semaphore::new(receive_limits.receive_budget)),
+            known_addresses,
             dial_requested: Notify::new(),
             send_limits: LaneLimits::new(local, lane),
             is_permanent: local.is_authority() && peer.is_authority(),

@@ -1,12 +1,15 @@
 //! The links of all known peers.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quorumsync_types::{Lane, NodeId};
 use tokio::time::Instant;
 
 use crate::{ConnectionError, FailureKind, PeerFailure, failure::FailureTracker, link::Link};
+
+/// Mirrors are added and removed all the time, so their entries cannot tell that an error is a repeat.
+const MIRROR_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// One peer's links, indexed by [`Lane`].
 pub(crate) type Links = [Arc<Link>; Lane::ALL.len()];
@@ -22,11 +25,12 @@ struct PeerEntry {
 pub(crate) struct PeerTable {
     local: NodeId,
     entries: Mutex<HashMap<NodeId, PeerEntry>>,
+    mirror_error_logged_at: Mutex<Option<Instant>>,
 }
 
 impl PeerTable {
     pub fn new(local: NodeId) -> Self {
-        Self { local, entries: Mutex::default() }
+        Self { local, entries: Mutex::default(), mirror_error_logged_at: Mutex::default() }
     }
 
     /// Returns `None` for an unknown peer and for the local node.
@@ -52,7 +56,7 @@ impl PeerTable {
         let mut entries = self.entries.lock();
         let Some(entry) = entries.get_mut(&peer) else { return };
         for link in entry.links.iter_mut().filter(|link| link.is_closed()) {
-            let open_link = Link::new(self.local, peer, link.lane);
+            let open_link = Link::new(self.local, peer, link.lane, link.known_addresses.clone());
             link.get_address().into_iter().for_each(|address| open_link.set_address(address));
             *link = Arc::new(open_link);
         }
@@ -94,6 +98,7 @@ impl PeerTable {
         }
         if matches!(failure.kind, Mismatch | Revoked | DuplicateIdentity)
             && entries.values().all(|entry| entry.failures.get_latest_error() != Some(&failure))
+            && (link.peer.is_authority() || self.admit_mirror_log_line())
         {
             tracing::error!("cannot connect to {}: {error}", link.peer);
         }
@@ -102,12 +107,26 @@ impl PeerTable {
         }
     }
 
+    fn admit_mirror_log_line(&self) -> bool {
+        let mut logged_at = self.mirror_error_logged_at.lock();
+        let is_due = logged_at.is_none_or(|logged_at| logged_at.elapsed() >= MIRROR_LOG_INTERVAL);
+        if is_due {
+            *logged_at = Some(Instant::now());
+        }
+        is_due
+    }
+
     fn insert_entry(&self, peer: NodeId, is_retained: bool) -> Links {
         let mut entries = self.entries.lock();
-        let entry = entries.entry(peer).or_insert_with(|| PeerEntry {
-            links: Lane::ALL.map(|lane| Arc::new(Link::new(self.local, peer, lane))),
-            is_retained,
-            failures: FailureTracker::default(),
+        let entry = entries.entry(peer).or_insert_with(|| {
+            let addresses = Arc::default();
+            let create_link =
+                |lane| Link::new(self.local, peer, lane, Arc::clone(&addresses)).into();
+            PeerEntry {
+                links: Lane::ALL.map(create_link),
+                is_retained,
+                failures: FailureTracker::default(),
+            }
         });
         entry.is_retained |= is_retained;
         entry.links.clone()

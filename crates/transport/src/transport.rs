@@ -9,13 +9,21 @@ use std::{
 use parking_lot::Mutex;
 use quorumsync_types::{EraTable, Identity, Lane, Lease, Message, MirrorId, NodeId};
 use quorumsync_wire::Codec;
-use tokio::task::JoinHandle;
+use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Inbound, Outbound, PeerFailure, TransportError, bind_listener, descriptors::DescriptorPools,
-    dialer::run_dialer, frame::Frame, handshake::Authenticator, listener::run_listener,
-    packing::MessagePacker, peer_table::PeerTable, processes::ProcessTable,
+    Inbound, Outbound, PeerFailure, TransportError, bind_listener,
+    descriptors::DescriptorPools,
+    dialer::run_dialer,
+    frame::Frame,
+    handshake::Authenticator,
+    listener::run_listener,
+    packing::MessagePacker,
+    peer_table::PeerTable,
+    processes::ProcessTable,
+    resolver::{NameService, create_system_name_service},
+    shared_address::SharedAddressMonitor,
 };
 
 pub struct TransportConfig {
@@ -35,6 +43,7 @@ pub struct TransportConfig {
 pub struct Transport {
     endpoint: Arc<Endpoint>,
     local_address: SocketAddr,
+    shared_address: Mutex<SharedAddressMonitor>,
 }
 
 impl Transport {
@@ -42,6 +51,14 @@ impl Transport {
     pub fn start(
         config: TransportConfig,
         inbound: Arc<dyn Inbound>,
+    ) -> Result<Arc<Self>, TransportError> {
+        Self::start_with_name_service(config, inbound, create_system_name_service())
+    }
+
+    pub(crate) fn start_with_name_service(
+        config: TransportConfig,
+        inbound: Arc<dyn Inbound>,
+        name_service: NameService,
     ) -> Result<Arc<Self>, TransportError> {
         let address = config.listen_address;
         let (local_address, listener) = bind_listener(address)
@@ -56,6 +73,7 @@ impl Transport {
             authority_sources: Mutex::default(),
             authenticator: Authenticator::new(&config.identity, config.eras)?,
             inbound,
+            name_service,
             packer: MessagePacker::new(config.codec),
             source_address: config.source_address,
             peers: PeerTable::new(config.identity.node_id()),
@@ -63,7 +81,7 @@ impl Transport {
             shutdown: CancellationToken::new(),
         });
         endpoint.spawn_task(run_listener(endpoint.clone(), listener));
-        Ok(Arc::new(Self { endpoint, local_address }))
+        Ok(Arc::new(Self { endpoint, local_address, shared_address: Mutex::default() }))
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -72,7 +90,18 @@ impl Transport {
 
     /// Returns why this node has no working connection to `peer`. A brief interruption is no failure.
     pub fn get_failure(&self, peer: NodeId) -> Option<PeerFailure> {
-        self.endpoint.peers.get_failure(peer)
+        let Endpoint { processes, peers, .. } = &*self.endpoint;
+        processes.find_duplicate(Instant::now(), peer).or_else(|| peers.get_failure(peer))
+    }
+
+    /// Sets the `host:port` that this node gives to its peers.
+    pub fn set_advertised_address(&self, address: String) {
+        self.shared_address.lock().advertised_address = Some(address);
+    }
+
+    /// Returns a mirror that was recently given this node's advertised address.
+    pub fn find_peer_with_same_address(&self) -> Option<NodeId> {
+        self.shared_address.lock().find_peer(Instant::now())
     }
 
     /// Tells whether `shared_descriptor_count` recently prevented a connection with a mirror.
@@ -119,6 +148,7 @@ impl Outbound for Transport {
     }
 
     fn set_address(&self, peer: NodeId, address: String) {
+        self.shared_address.lock().record_address(Instant::now(), peer, &address);
         for link in self.endpoint.peers.add_peer(peer) {
             link.set_address(address.clone());
         }
@@ -144,6 +174,7 @@ impl Drop for Transport {
 pub(crate) struct Endpoint {
     pub authenticator: Authenticator,
     pub inbound: Arc<dyn Inbound>,
+    pub name_service: NameService,
     pub packer: MessagePacker,
     pub source_address: Option<IpAddr>,
     pub peers: PeerTable,

@@ -15,6 +15,13 @@ pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
     let authorities = context.eras.get_committee().indexes().map(NodeId::from);
     let mut problems: Vec<_> =
         authorities.zip(&context.settings.authority_addresses).filter_map(find_problem).collect();
+    if let Some(peer) = transport.find_peer_with_same_address() {
+        let address = context.settings.get_advertised_address();
+        let detail = format!(
+            "{peer} also advertises {address}; give each mirror its own advertised_address"
+        );
+        problems.push(Problem::new(ProblemKind::SharedAddress, detail));
+    }
     if transport.lacks_descriptors() {
         let detail =
             "connections with mirrors exceed their file descriptors; raise the limit on open files";

@@ -1,6 +1,7 @@
 //! Tests over loopback. They are inside the crate so that a peer can authenticate and then send
 //! arbitrary bytes.
 
+mod addresses;
 mod authentication;
 mod delivery;
 mod descriptors;

@@ -55,6 +55,8 @@ pub enum ProblemKind {
     /// A handshake failed: a revoked identity, another ledger or another protocol version.
     ConnectionRejected,
     DuplicateIdentity,
+    /// Another mirror advertises this mirror's address.
+    SharedAddress,
     AuthorityUnreachable,
     ConnectionLimit,
     LogOutputBlocked,
@@ -85,6 +87,7 @@ impl ProblemKind {
             | Self::ArchiveDamaged
             | Self::ConnectionRejected
             | Self::DuplicateIdentity
+            | Self::SharedAddress
             | Self::AuthorityUnreachable
             | Self::ConnectionLimit
             | Self::LogOutputBlocked
