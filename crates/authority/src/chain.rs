@@ -12,6 +12,9 @@ use quorumsync_types::{
 /// The most finalized cuts that an authority holds beyond its store. One that falls further behind
 /// stops ordering commitments, so its owners' caps bound its memory, and catches up through sync.
 pub(crate) const MAX_UNSTORED_CUTS: u64 = 32;
+/// Voting pauses while more finalized cuts than this lack a certificate, so that ordering cannot
+/// outrun building.
+pub(crate) const MAX_UNCERTIFIED_CUTS: u64 = 4;
 
 /// A cut with its digest. Cloning is cheap.
 #[derive(Clone, Debug)]

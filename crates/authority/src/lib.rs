@@ -29,7 +29,6 @@ mod local_clock;
 mod machine;
 mod overdue;
 mod pacing;
-mod peer;
 mod pool;
 mod pull;
 mod recent;

@@ -1,109 +1,98 @@
 //! Starts one consensus engine for each epoch.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    time::Duration,
-};
+use std::mem;
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, ConsensusCommand, ConsensusFloor, CutDigest, Finalization,
-    Round,
+    AuthorityMessage, ConsensusCommand, ConsensusFloor, CutDigest, JournalState, Round,
 };
 
-use super::{Authority, pulls::MissingData};
-use crate::{EpochStart, WriteId, chain::Ancestry, compute_leader_schedule, pull::MissingItem};
-
-/// Peers repeat a finalization that this authority still lacks.
-const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
+use super::{
+    context::Context,
+    replica::{Log, Replica},
+};
+use crate::{EpochStart, WriteId, compute_leader_schedule};
 
 #[derive(Default)]
-pub(super) struct EngineState {
+pub(super) struct Engine {
     /// The epoch of the running engine.
-    pub running_epoch: Option<u64>,
+    running_epoch: Option<u64>,
     /// The newest finalization that an engine has reported, and so has broadcast to all voters.
-    pub finalized_round: Round,
+    finalized_round: Round,
     /// The epoch of the journal at start-up.
-    pub journal_epoch: u64,
+    journal_epoch: u64,
     /// The newest vote in the journal at start-up.
-    pub journal_vote: Option<Round>,
+    journal_vote: Option<Round>,
     /// Whether the next engine must not use the journal.
     is_journal_obsolete: bool,
     /// During an override, whether a restart could still find the obsolete journal.
-    pub is_discard_pending: bool,
+    is_discard_pending: bool,
     /// The write that records the signing state's epoch.
     epoch_write: WriteId,
     /// The write that ends the override of `unfence`.
-    pub override_end_write: WriteId,
-    /// By sender, a verified finalization of an epoch that no known cut starts, with its expiry.
-    deferred_finalizations: BTreeMap<AuthorityIndex, (Finalization, Duration)>,
+    override_end_write: WriteId,
 }
 
-impl EngineState {
+impl Engine {
     /// Makes the next engine start with an empty journal.
     pub fn discard_journal(&mut self) {
         (self.is_journal_obsolete, self.journal_epoch) = (true, 0);
         self.is_discard_pending = true;
     }
-}
 
-impl Authority {
-    /// A finalization of a later epoch ends all votes in this one, but it may be from a branch that
-    /// `unfence` replaced. So it waits until its cut is known to extend the head, which is as safe as
-    /// any delay of a message. An unfenced authority has yet to choose its branch.
-    pub(super) fn accept_peer_finalization(
-        &mut self,
-        sender: AuthorityIndex,
-        finalization: Finalization,
-    ) {
-        if self.is_epoch_known(finalization.round.epoch) || self.is_fence_overridden() {
-            return self.record_finalization(finalization);
+    pub fn is_discard_pending(&self) -> bool {
+        self.is_discard_pending
+    }
+
+    pub fn record_journal_discarded(&mut self) {
+        self.is_discard_pending = false;
+    }
+
+    pub fn record_journal_opened(&mut self, journal: JournalState) {
+        if let JournalState::Intact { epoch, newest_vote } = journal {
+            (self.journal_epoch, self.journal_vote) = (epoch, newest_vote);
         }
-        self.pacing.record_finalization(self.now.monotonic);
-        let expiry = self.now.monotonic + DEFERRAL_TIMEOUT;
-        self.engine.deferred_finalizations.insert(sender, (finalization, expiry));
     }
 
-    fn is_epoch_known(&self, epoch: u64) -> bool {
-        epoch <= self.chain.get_head().get_child_epoch().max(self.signing_state.get_epoch())
+    /// Whether the journal has votes of a later epoch than the signing state records.
+    pub fn is_journal_newer(&self, log: &Log) -> bool {
+        self.journal_epoch > log.signing_state.get_epoch()
     }
 
-    pub(super) fn is_deferred(&self, finalization: &Finalization) -> bool {
-        self.engine.deferred_finalizations.values().any(|(deferred, _)| {
-            (deferred.round, deferred.digest) == (finalization.round, finalization.digest)
-        })
+    pub fn get_journal_vote(&self) -> Option<Round> {
+        self.journal_vote
     }
 
-    /// Records those that the chain has reached. Returns the cuts that the others lack.
-    pub(super) fn resolve_deferred_finalizations(&mut self) -> MissingData {
-        let mut missing_digests = BTreeSet::new();
-        for (sender, (finalization, expiry)) in mem::take(&mut self.engine.deferred_finalizations) {
-            if expiry <= self.now.monotonic {
-                continue;
-            }
-            let ancestry = self.chain.trace_ancestry(finalization.digest);
-            if matches!(ancestry, Ancestry::Complete(_))
-                || self.is_epoch_known(finalization.round.epoch)
-            {
-                self.record_finalization(finalization);
-                continue;
-            }
-            if let Ancestry::Missing(digest) = ancestry {
-                missing_digests.insert(digest);
-            }
-            self.engine.deferred_finalizations.insert(sender, (finalization, expiry));
-        }
-        missing_digests.into_iter().map(|digest| MissingItem::for_cut(digest, None)).collect()
+    pub fn record_override_end(&mut self, write: WriteId) {
+        self.override_end_write = write;
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running_epoch.is_some()
+    }
+
+    pub fn get_finalized_round(&self) -> Round {
+        self.finalized_round
+    }
+
+    pub fn record_finalized_round(&mut self, round: Round) {
+        self.finalized_round = round;
+    }
+
+    /// Makes [`Self::start_engine`] replace the running engine.
+    pub fn request_restart(&mut self) {
+        self.running_epoch = None;
     }
 
     /// Moves the signing state to the epoch of the head's children, unless that is over too.
-    pub(super) fn enter_epoch(&mut self) {
-        let head = self.chain.get_head();
+    pub fn enter_epoch(&mut self, context: &mut Context, replica: &mut Replica) {
+        let head = replica.chain.get_head();
         let epoch = head.get_child_epoch();
-        if epoch <= self.signing_state.get_epoch() || epoch < self.get_finalized_round().epoch {
+        if epoch <= replica.log.signing_state.get_epoch()
+            || epoch < replica.log.get_finalized_round().epoch
+        {
             return;
         }
-        let finalization = self.signing_state.finalization.clone();
+        let finalization = replica.log.get_finalization().cloned();
         let floor = match &finalization {
             Some(newest) if newest.round.epoch == epoch => {
                 ConsensusFloor::Finalized(newest.clone())
@@ -112,32 +101,37 @@ impl Authority {
             // The head came from the store, and peers will send a finalization of its epoch.
             _ => return,
         };
-        let leaders = compute_leader_schedule(&self.committee, epoch, &head.penalties);
-        self.signing_state.epoch_start = Some(EpochStart { floor, leaders });
-        self.engine.epoch_write = self.writes.store_signing_state(&self.signing_state);
+        let leaders = compute_leader_schedule(&context.committee, epoch, &head.penalties);
+        replica.log.signing_state.epoch_start = Some(EpochStart { floor, leaders });
+        self.epoch_write = replica.log.store_signing_state();
         // The old engine stops, and with it the messages that would bring its peers this far.
         if let Some(finalization) = finalization.filter(|newest| newest.digest == head.digest) {
-            self.broadcast_message(AuthorityMessage::Finalization(finalization));
+            context.broadcast_message(AuthorityMessage::Finalization(finalization));
         }
     }
 
     /// A new engine deletes the votes of earlier epochs. So it starts only once its epoch is
     /// durable, after which no restart can return to an earlier one and vote there again.
     /// The end of an override must be durable too, or a restart could discard the new votes.
-    pub(super) fn start_engine(&mut self) {
-        let epoch = self.signing_state.get_epoch();
-        if !self.is_active()
-            || self.engine.running_epoch == Some(epoch)
-            || !self.writes.is_durable(self.engine.epoch_write)
-            || self.is_fence_overridden()
-            || !self.writes.is_durable(self.engine.override_end_write)
-            || epoch < self.engine.journal_epoch.max(self.get_finalized_round().epoch)
+    ///
+    /// The authority must be active.
+    pub fn start_engine(&mut self, context: &mut Context, replica: &Replica) {
+        let epoch = replica.log.signing_state.get_epoch();
+        if self.running_epoch == Some(epoch)
+            || !replica.log.writes.is_durable(self.epoch_write)
+            || replica.log.is_fence_overridden()
+            || !replica.log.writes.is_durable(self.override_end_write)
+            || epoch < self.journal_epoch.max(replica.log.get_finalized_round().epoch)
         {
             return;
         }
-        let EpochStart { floor, leaders } =
-            self.signing_state.epoch_start.clone().unwrap_or_else(|| self.create_first_epoch());
-        let floor = match &self.signing_state.finalization {
+        let EpochStart { floor, leaders } = replica
+            .log
+            .signing_state
+            .epoch_start
+            .clone()
+            .unwrap_or_else(|| create_first_epoch(context));
+        let floor = match &replica.log.signing_state.finalization {
             Some(newest) if newest.round.epoch == epoch => {
                 ConsensusFloor::Finalized(newest.clone())
             }
@@ -145,16 +139,16 @@ impl Authority {
         };
         let schedule: Vec<_> = leaders.iter().map(|leader| leader.0).collect();
         tracing::info!(epoch, after_view = floor.get_round().view, ?schedule, "voting");
-        self.engine.running_epoch = Some(epoch);
-        let discard_journal = mem::take(&mut self.engine.is_journal_obsolete);
-        self.send_consensus_command(ConsensusCommand::Start { floor, leaders, discard_journal });
+        self.running_epoch = Some(epoch);
+        let discard_journal = mem::take(&mut self.is_journal_obsolete);
+        context.send_consensus_command(ConsensusCommand::Start { floor, leaders, discard_journal });
     }
+}
 
-    fn create_first_epoch(&self) -> EpochStart {
-        let digest = CutDigest(self.committee.ledger_id().0);
-        EpochStart {
-            floor: ConsensusFloor::Genesis { epoch: 0, digest },
-            leaders: compute_leader_schedule(&self.committee, 0, &[]),
-        }
+fn create_first_epoch(context: &Context) -> EpochStart {
+    let digest = CutDigest(context.committee.ledger_id().0);
+    EpochStart {
+        floor: ConsensusFloor::Genesis { epoch: 0, digest },
+        leaders: compute_leader_schedule(&context.committee, 0, &[]),
     }
 }

@@ -1,172 +1,225 @@
 //! `Have`s, which make a durable commitment available to leaders and to the feed.
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, ClockReading, CommitmentDigest, FeedBatch, Have,
+    AuthorityIndex, AuthorityMessage, ClockReading, CommitmentBatch, CommitmentDigest, Have,
     IncidentKind, MAX_HAVE_DIGESTS,
 };
 
-use super::Authority;
+use super::{context::Context, replica::Replica, sending::StreamSender};
 use crate::{
-    Action, WriteId,
+    LogRecord, WriteId,
+    check::CheckedUpdate,
     leaders::{compute_leader_schedule, get_leader},
     pool::Retention,
     timings::Milestone,
 };
 
 #[derive(Default)]
-pub(super) struct HaveQueue {
+pub(super) struct Availability {
     /// Commitments that wait for their write, or for certified time to reach their expiry's range.
     unacknowledged: Vec<(WriteId, CommitmentDigest)>,
     /// The digests of the next `Have`.
     unannounced: Vec<CommitmentDigest>,
     last_have_time: Duration,
+    /// The peers whose control lane has reconnected, so that earlier `Have`s may have been lost.
+    reconnected_peers: BTreeSet<AuthorityIndex>,
 }
 
-impl HaveQueue {
-    pub fn await_write(&mut self, write: WriteId, digest: CommitmentDigest) {
-        self.unacknowledged.push((write, digest));
+impl Availability {
+    /// Adds a verified commitment to the pool and the log. So once any later write is durable, the
+    /// commitment is too.
+    pub fn hold_commitment(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        batch: Arc<CommitmentBatch>,
+        retention: Retention,
+        updates: Vec<CheckedUpdate>,
+    ) {
+        let write = replica.log.writes.append_record(LogRecord::Commitment(batch.clone()));
+        let digest = replica.pool.insert(context.now.monotonic, batch, retention, updates);
+        match retention {
+            Retention::Unordered => self.unacknowledged.push((write, digest)),
+            Retention::Ordered(_) => replica.publish_to_feed(context, digest),
+            Retention::Proposed => {}
+        }
     }
-}
 
-impl Authority {
+    /// Adds a commitment from the log to the pool, over its owner's cap too: a vote may depend on
+    /// it. Loading the ledger drops the ones that are ordered.
+    pub fn restore_commitment(
+        &mut self,
+        now: Duration,
+        replica: &mut Replica,
+        batch: Arc<CommitmentBatch>,
+    ) {
+        if replica.pool.get(&batch.commitment.compute_digest()).is_none() {
+            let digest = replica.pool.insert(now, batch, Retention::Unordered, Vec::new());
+            self.unacknowledged.push((WriteId::default(), digest));
+        }
+    }
+
     /// Lists in the next `Have` each durable commitment whose expiry a cut could now accept.
-    pub(super) fn acknowledge_commitments(&mut self) {
-        let max_expires_at_ms = self.limits.compute_max_expiry(self.heights.certified_time_ms);
+    pub fn acknowledge_commitments(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        sender: &mut StreamSender,
+    ) {
+        let max_expires_at_ms =
+            context.limits.compute_max_expiry(replica.heights.certified_time_ms);
         let mut acknowledged = Vec::new();
-        for (write, digest) in mem::take(&mut self.haves.unacknowledged) {
+        for (write, digest) in mem::take(&mut self.unacknowledged) {
             let Some(held) =
-                self.pool.get(&digest).filter(|held| held.retention == Retention::Unordered)
+                replica.pool.get(&digest).filter(|held| held.retention == Retention::Unordered)
             else {
                 continue;
             };
-            if self.writes.is_durable(write) && held.entry.expires_at_ms <= max_expires_at_ms {
-                acknowledged.push(digest);
-                self.record_holder(digest, self.index);
-            } else {
-                self.haves.await_write(write, digest);
-            }
-        }
-        self.haves.unannounced.extend(&acknowledged);
-        if (1..=MAX_HAVE_DIGESTS).contains(&acknowledged.len()) {
-            self.notify_next_leaders(acknowledged);
-        }
-    }
-
-    /// Only a leader that is about to propose gains by not waiting for the next broadcast.
-    fn notify_next_leaders(&mut self, digests: Vec<CommitmentDigest>) {
-        let head = self.chain.get_head();
-        let schedule =
-            compute_leader_schedule(&self.committee, head.get_child_epoch(), &head.penalties);
-        let next_view = if head.ends_epoch { 1 } else { head.view + 1 };
-        let have = self.create_have(digests);
-        for leader in [next_view, next_view + 1].map(|view| get_leader(&schedule, view)) {
-            if leader != self.index {
-                self.send_message(leader, have.clone());
-            }
-        }
-    }
-
-    pub(super) fn receive_have(&mut self, sender: AuthorityIndex, have: Have) {
-        if have.clock.signer != sender || have.digests.len() > MAX_HAVE_DIGESTS {
-            let detail = format!(
-                "Have has {} digests and the clock of authority {}",
-                have.digests.len(),
-                have.clock.signer
-            );
-            return self.report_incident(sender, IncidentKind::InvalidMessage, detail);
-        }
-        self.peers
-            .entry(sender)
-            .and_modify(|peer| peer.last_report = Some((self.now.monotonic, have.progress)));
-        self.clock_readings.record_reading(self.now, have.clock);
-        for digest in have.digests {
-            if let Some(held) = self.pool.get(&digest).filter(|held| held.entry.owner == self.index)
-                && let Some(peer) = self.peers.get_mut(&sender)
+            if replica.log.writes.is_durable(write) && held.entry.expires_at_ms <= max_expires_at_ms
             {
-                peer.delivered_through = peer.delivered_through.max(held.arrival_time);
-            }
-            self.record_holder(digest, sender);
-        }
-    }
-
-    fn record_holder(&mut self, digest: CommitmentDigest, holder: AuthorityIndex) {
-        if self.pool.add_holder(self.now.monotonic, digest, holder) {
-            self.timings.record_milestone(self.now.monotonic, &digest, Milestone::Available);
-            self.record_replication(&digest);
-            self.publish_to_feed(digest);
-        }
-    }
-
-    /// Publishes the updates of a commitment that is likely to be ordered, each at most once.
-    pub(super) fn publish_to_feed(&mut self, digest: CommitmentDigest) {
-        let unpublished = self.pool.take_unpublished_updates(&digest).into_iter();
-        let new_updates = unpublished.filter(|checked| {
-            self.recent_updates.insert(self.now.monotonic, checked.digest, digest)
-        });
-        let updates = Vec::from_iter(new_updates.map(|checked| (checked.digest, checked.update)));
-        if let Some(held) = self.pool.get(&digest).filter(|_| !updates.is_empty()) {
-            let batch = FeedBatch::new(held.entry.owner, &held.batch.commitment.body, updates);
-            self.actions.push_back(Action::PublishFeed(batch));
-        }
-    }
-
-    pub(super) fn get_have_deadline(&self) -> Duration {
-        self.haves.last_have_time + self.pacing.get_have_interval(self.haves.unannounced.is_empty())
-    }
-
-    pub(super) fn broadcast_have(&mut self) {
-        self.haves.last_have_time = self.now.monotonic;
-        let digest_count = self.haves.unannounced.len().min(MAX_HAVE_DIGESTS);
-        let digests = self.haves.unannounced.drain(..digest_count).collect();
-        if self.compute_clock_reading() != self.now.unix_ms {
-            self.broadcast_message(AuthorityMessage::WallClock { unix_ms: self.now.unix_ms });
-        }
-        let have = self.create_have(digests);
-        self.broadcast_message(have);
-    }
-
-    /// Lists the acknowledged, unordered commitments again for the peers that reconnected.
-    pub(super) fn repeat_haves(&mut self) {
-        let reconnected = self
-            .peers
-            .iter_mut()
-            .filter_map(|(&index, peer)| mem::take(&mut peer.needs_haves).then_some(index));
-        let recipients: Vec<_> = reconnected.collect();
-        if recipients.is_empty() {
-            return;
-        }
-        let outstanding = self.pool.iter().filter(|held| {
-            held.retention == Retention::Unordered && held.holders.contains(self.index)
-        });
-        let digests: Vec<_> = outstanding.map(|held| held.entry.digest).collect();
-        for digests in digests.chunks(MAX_HAVE_DIGESTS) {
-            let have = self.create_have(digests.to_vec());
-            for &recipient in &recipients {
-                self.send_message(recipient, have.clone());
+                acknowledged.push(digest);
+                record_holder(context, replica, sender, digest, context.index);
+            } else {
+                self.unacknowledged.push((write, digest));
             }
         }
-    }
-
-    fn compute_clock_reading(&mut self) -> u64 {
-        let time_ms = self.chain.get_head().timestamp_ms;
-        self.clock_readings.compute_own_reading(self.now, &self.committee, self.index, time_ms)
-    }
-
-    fn create_have(&mut self, digests: Vec<CommitmentDigest>) -> AuthorityMessage {
-        let unix_ms = self.compute_clock_reading();
-        let clock = self.sign(ClockReading { unix_ms, number: self.chain.get_head().number });
-        self.clock_readings.record_reading(self.now, clock);
-        AuthorityMessage::Have(Have { digests, clock, progress: self.get_progress() })
+        self.unannounced.extend(&acknowledged);
+        if (1..=MAX_HAVE_DIGESTS).contains(&acknowledged.len()) {
+            notify_next_leaders(context, replica, acknowledged);
+        }
     }
 
     /// An owner resends a commitment when it lacks the `Have`, which others may have missed too.
-    pub(super) fn repeat_acknowledgement(&mut self, digest: CommitmentDigest) {
-        if self.pool.get(&digest).is_some_and(|held| held.holders.contains(self.index))
-            && !self.haves.unannounced.contains(&digest)
+    pub fn repeat_acknowledgement(
+        &mut self,
+        context: &Context,
+        replica: &Replica,
+        digest: CommitmentDigest,
+    ) {
+        if replica.pool.get(&digest).is_some_and(|held| held.holders.contains(context.index))
+            && !self.unannounced.contains(&digest)
         {
-            self.haves.unannounced.push(digest);
+            self.unannounced.push(digest);
         }
     }
+
+    /// The time at which [`Self::broadcast_have`] is due.
+    pub fn get_deadline(&self, replica: &Replica) -> Duration {
+        self.last_have_time + replica.pacing.get_have_interval(self.unannounced.is_empty())
+    }
+
+    pub fn broadcast_have(&mut self, context: &mut Context, replica: &mut Replica) {
+        self.last_have_time = context.now.monotonic;
+        let digest_count = self.unannounced.len().min(MAX_HAVE_DIGESTS);
+        let digests = self.unannounced.drain(..digest_count).collect();
+        if compute_clock_reading(context, replica) != context.now.unix_ms {
+            context.broadcast_message(AuthorityMessage::WallClock { unix_ms: context.now.unix_ms });
+        }
+        context.broadcast_message(create_have(context, replica, digests));
+    }
+
+    pub fn record_reconnection(&mut self, peer: AuthorityIndex) {
+        self.reconnected_peers.insert(peer);
+    }
+
+    /// Lists the acknowledged, unordered commitments again for the peers that reconnected.
+    pub fn repeat_haves(&mut self, context: &mut Context, replica: &mut Replica) {
+        let recipients = mem::take(&mut self.reconnected_peers);
+        if recipients.is_empty() {
+            return;
+        }
+        let outstanding = replica.pool.iter().filter(|held| {
+            held.retention == Retention::Unordered && held.holders.contains(context.index)
+        });
+        let digests: Vec<_> = outstanding.map(|held| held.entry.digest).collect();
+        for digests in digests.chunks(MAX_HAVE_DIGESTS) {
+            let have = create_have(context, replica, digests.to_vec());
+            for &recipient in &recipients {
+                context.send_message(recipient, have.clone());
+            }
+        }
+    }
+}
+
+pub(super) fn receive_have(
+    context: &mut Context,
+    replica: &mut Replica,
+    sender: &mut StreamSender,
+    peer: AuthorityIndex,
+    have: Have,
+) {
+    if have.clock.signer != peer || have.digests.len() > MAX_HAVE_DIGESTS {
+        let detail = format!(
+            "Have has {} digests and the clock of authority {}",
+            have.digests.len(),
+            have.clock.signer
+        );
+        return context.report_incident(peer, IncidentKind::InvalidMessage, detail);
+    }
+    let report = (context.now.monotonic, have.progress);
+    replica.peers.entry(peer).and_modify(|peer| peer.last_report = Some(report));
+    replica.clock_readings.record_reading(context.now, have.clock);
+    for digest in have.digests {
+        if let Some(held) =
+            replica.pool.get(&digest).filter(|held| held.entry.owner == context.index)
+        {
+            sender.record_delivery(peer, held.arrival_time);
+        }
+        record_holder(context, replica, sender, digest, peer);
+    }
+}
+
+fn record_holder(
+    context: &mut Context,
+    replica: &mut Replica,
+    sender: &mut StreamSender,
+    digest: CommitmentDigest,
+    holder: AuthorityIndex,
+) {
+    if replica.pool.add_holder(context.now.monotonic, digest, holder) {
+        context.timings.record_milestone(context.now.monotonic, &digest, Milestone::Available);
+        sender.record_replication(context, replica, &digest);
+        replica.publish_to_feed(context, digest);
+    }
+}
+
+/// Only a leader that is about to propose gains by not waiting for the next broadcast.
+fn notify_next_leaders(
+    context: &mut Context,
+    replica: &mut Replica,
+    digests: Vec<CommitmentDigest>,
+) {
+    let head = replica.chain.get_head();
+    let schedule =
+        compute_leader_schedule(&context.committee, head.get_child_epoch(), &head.penalties);
+    let next_view = if head.ends_epoch { 1 } else { head.view + 1 };
+    let have = create_have(context, replica, digests);
+    for leader in [next_view, next_view + 1].map(|view| get_leader(&schedule, view)) {
+        if leader != context.index {
+            context.send_message(leader, have.clone());
+        }
+    }
+}
+
+fn compute_clock_reading(context: &Context, replica: &mut Replica) -> u64 {
+    let time_ms = replica.chain.get_head().timestamp_ms;
+    replica.clock_readings.compute_own_reading(
+        context.now,
+        &context.committee,
+        context.index,
+        time_ms,
+    )
+}
+
+fn create_have(
+    context: &Context,
+    replica: &mut Replica,
+    digests: Vec<CommitmentDigest>,
+) -> AuthorityMessage {
+    let unix_ms = compute_clock_reading(context, replica);
+    let clock = context.sign(ClockReading { unix_ms, number: replica.chain.get_head().number });
+    replica.clock_readings.record_reading(context.now, clock);
+    AuthorityMessage::Have(Have { digests, clock, progress: replica.get_progress() })
 }

@@ -1,58 +1,57 @@
-//! [`Authority`]: its state, its inputs and its outputs. Each submodule adds one part of the protocol.
+//! [`Authority`], which passes each input to the parts that own the state.
+//!
+//! A part's fields are private to its file. Its methods take the [`Context`] for the time and the
+//! outputs, the [`Replica`] for the data that parts share, and any other part that they read or
+//! change. Only this file, `network` and `pipeline` see all of them.
 
 mod checkpoints;
 mod complaints;
+mod context;
 mod epochs;
 mod haves;
 mod inclusion;
 mod network;
 mod ordering;
+mod pipeline;
 mod probes;
 mod proposals;
 mod pulls;
 mod receiving;
 mod recovery;
-mod reporting;
+mod replica;
 mod sending;
+mod status;
+mod submissions;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    num::NonZeroUsize,
-    sync::Arc,
-    time::Duration,
-};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-use quorumsync_types::{
-    AuthorityCounters, AuthorityIndex, Committee, ConsensusVerifier, CutDigest, EraTable,
-    FenceNonce, Finalization, Genesis, Identity, NodeId, Now, Signable, Signed,
-};
-use rand::{RngExt, SeedableRng};
+use bytes::Bytes;
+use quorumsync_types::{AuthorityStatus, ConsensusVerifier, EraTable, Genesis, Identity, Now};
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
 use self::{
-    checkpoints::Heights, complaints::LeaderMonitor, epochs::EngineState, haves::HaveQueue,
-    probes::NewConnections, proposals::Proposal, receiving::Reception, recovery::Recovery,
-    sending::IntakeSchedule,
+    checkpoints::Checkpoints,
+    complaints::LeaderMonitor,
+    context::Context,
+    epochs::Engine,
+    haves::Availability,
+    inclusion::Inclusion,
+    ordering::PeerFinalizations,
+    probes::ProbeResponder,
+    proposals::Proposals,
+    pulls::{PullServer, send_due_pulls},
+    receiving::Reception,
+    recovery::Recovery,
+    replica::{Log, Replica},
+    sending::StreamSender,
+    status::create_status,
+    submissions::Submissions,
 };
 use crate::{
-    Action, Completion, FenceState, Job, Limits, LogRecord, RecoveredState, SigningState, WriteId,
-    certifier::Certifier,
-    chain::{CutChain, HashedCut},
-    check_slots::CheckSlots,
-    clock::ClockReadings,
-    durable::WriteQueue,
-    ingress::Ingress,
-    intake::Intake,
-    overdue::OverdueReports,
-    pacing::Pacing,
-    peer::Peer,
-    pool::{CommitmentPool, Retention},
-    pull::Puller,
-    recent::RecentUpdates,
-    stream::OwnStream,
-    timings::StageTimings,
-    window::CongestionWindow,
+    Action, ClientId, Completion, Job, LogRecord, RecoveredState, SubmissionId, chain::HashedCut,
+    ingress::Ingress, pull::Puller,
 };
 
 /// The period of everything that is repeated until it takes effect.
@@ -77,177 +76,115 @@ pub struct AuthorityConfig {
 
 /// One authority's part of the protocol. See the [crate documentation](crate) for how to drive it.
 pub struct Authority {
-    index: AuthorityIndex,
-    identity: Arc<Identity>,
-    eras: Arc<EraTable>,
-    /// Of the era that this machine serves.
-    committee: Arc<Committee>,
-    limits: Limits,
-    verifier: Arc<dyn ConsensusVerifier>,
-    generate_seed: SeedGenerator,
-    rng: ChaCha20Rng,
-    /// The time of the input that is being handled.
-    now: Now,
-    next_retry_time: Duration,
-    actions: VecDeque<Action>,
-
-    recovery: Recovery,
-    new_connections: NewConnections,
-    /// The latest value, which may not be durable yet.
-    signing_state: SigningState,
-    engine: EngineState,
-    writes: WriteQueue,
-
+    context: Context,
+    replica: Replica,
     ingress: Ingress,
-    /// All authorities but this one.
-    peers: BTreeMap<AuthorityIndex, Peer>,
+    next_retry_time: Duration,
 
-    intake: Intake,
-    check_slots: CheckSlots,
-    intake_schedule: IntakeSchedule,
-    stream: OwnStream,
-    window: CongestionWindow,
+    // Streams.
+    submissions: Submissions,
+    sender: StreamSender,
     reception: Reception,
-    haves: HaveQueue,
-    pacing: Pacing,
-    pool: CommitmentPool,
-    overdue: OverdueReports,
-    recent_updates: RecentUpdates,
-
-    clock_readings: ClockReadings,
-    /// The verified nonces that no finalized cut holds yet, this authority's own included.
-    fence_requests: BTreeMap<AuthorityIndex, Signed<FenceNonce>>,
-    chain: CutChain,
-    /// The last few cuts that this authority logged in order to vote, so signing need not.
-    voted_cuts: VecDeque<CutDigest>,
-    /// The finalizations in the log that an unstored checkpoint may depend on, oldest first.
-    logged_finalizations: VecDeque<Finalization>,
-    /// The predecessors of the signing state's finalization, newest first.
-    replaced_finalizations: VecDeque<Finalization>,
-    /// [`RecoveredState::finalization`], for peers' start checks. Only an unfenced authority builds
-    /// on it: any other may have been absent while an unfenced quorum replaced that cut.
-    recovered_finalization: Option<Finalization>,
-    /// The open request of consensus.
-    proposal: Option<Proposal>,
-    next_proposal_time: Duration,
+    availability: Availability,
     puller: Puller,
+    pull_server: PullServer,
+
+    // Ordering.
+    engine: Engine,
+    proposals: Proposals,
+    inclusion: Inclusion,
     monitor: LeaderMonitor,
+    peer_finalizations: PeerFinalizations,
 
-    heights: Heights,
-    certifier: Certifier,
-
-    /// By offender and kind of evidence. One proof of each is reported per process.
-    proven_offences: BTreeSet<(NodeId, &'static str)>,
-    counters: AuthorityCounters,
-    timings: StageTimings,
+    checkpoints: Checkpoints,
+    recovery: Recovery,
+    probes: ProbeResponder,
 }
 
 impl Authority {
     /// Panics if `config.identity` is a mirror's.
-    pub fn new(config: AuthorityConfig, recovered: RecoveredState, now: Now) -> Self {
-        let AuthorityConfig {
-            genesis,
-            eras,
-            identity,
-            verifier,
-            mut generate_seed,
-            certificate_timeout,
-            core_count,
-        } = config;
-        let index = identity.node_id().as_authority().expect("identity must be an authority's");
-        let era = eras.get_current();
-        let (committee, limits) = (era.committee.clone(), Limits::new(era));
-        let size = committee.size();
-        let mut rng = ChaCha20Rng::from_seed(generate_seed());
-        // An authority without signing state is recovering, never new.
-        let signing_state =
-            recovered.signing_state.unwrap_or(SigningState::new(FenceState::Fenced));
-        let others = committee.indexes().filter(|&other| other != index);
-        let nonce =
-            Signed::new(FenceNonce(rng.random()), index, identity.key(), committee.ledger_id());
+    pub fn new(mut config: AuthorityConfig, recovered: RecoveredState, now: Now) -> Self {
+        let rng = ChaCha20Rng::from_seed((config.generate_seed)());
+        let mut context = Context::new(config.identity, config.eras, rng, now);
+        let log = Log::new(recovered.signing_state, recovered.finalization);
         let mut authority = Self {
+            replica: Replica::new(&context, &config.genesis, log, recovered.stored_through),
             recovery: Recovery::new(
-                nonce,
-                &committee,
-                certificate_timeout,
+                &mut context,
+                config.generate_seed,
+                config.certificate_timeout,
                 recovered.absent_authorities,
             ),
-            new_connections: NewConnections::default(),
-            engine: EngineState::default(),
-            writes: WriteQueue::new(),
-            ingress: Ingress::new(limits, size),
-            peers: others.map(|other| (other, Peer::new(&limits, size))).collect(),
-            intake: Intake::new(&limits),
-            check_slots: CheckSlots::new(core_count),
-            intake_schedule: IntakeSchedule::default(),
-            stream: OwnStream::new(limits, rng.random()),
-            window: CongestionWindow::default(),
-            reception: Reception::new(&limits),
-            haves: HaveQueue::default(),
-            pacing: Pacing::new(now.monotonic, &limits, size),
-            pool: CommitmentPool::new(&limits, &committee),
-            overdue: OverdueReports::new(&limits, &committee),
-            recent_updates: RecentUpdates::default(),
-            clock_readings: ClockReadings::new(now, recovered.stored_through.0 > 0),
-            fence_requests: [(index, nonce)].into(),
-            chain: CutChain::new(&genesis),
-            voted_cuts: VecDeque::new(),
-            logged_finalizations: VecDeque::new(),
-            replaced_finalizations: VecDeque::new(),
-            recovered_finalization: recovered.finalization,
-            proposal: None,
-            next_proposal_time: Duration::ZERO,
-            puller: Puller::default(),
-            monitor: LeaderMonitor::default(),
-            heights: Heights::new(recovered.stored_through, signing_state.signed_through),
-            certifier: Certifier::default(),
-            proven_offences: BTreeSet::new(),
-            counters: AuthorityCounters::default(),
-            timings: StageTimings::default(),
+            ingress: Ingress::new(context.limits, context.committee.size()),
             next_retry_time: now.monotonic + RETRY_INTERVAL,
-            actions: VecDeque::new(),
-            index,
-            identity,
-            eras,
-            committee,
-            limits,
-            verifier,
-            generate_seed,
-            rng,
-            now,
-            signing_state,
+            submissions: Submissions::new(&context.limits, config.core_count),
+            sender: StreamSender::new(&mut context),
+            reception: Reception::new(&context.limits),
+            availability: Availability::default(),
+            puller: Puller::default(),
+            pull_server: PullServer::new(&context),
+            engine: Engine::default(),
+            proposals: Proposals::default(),
+            inclusion: Inclusion::new(&context),
+            monitor: LeaderMonitor::default(),
+            peer_finalizations: PeerFinalizations::new(config.verifier),
+            checkpoints: Checkpoints::default(),
+            probes: ProbeResponder::default(),
+            context,
         };
         if let Some(certificate) = recovered.certificate {
             authority.record_certificate(certificate);
         }
-        if authority.is_fence_overridden()
-            && let Some(finalization) = authority.recovered_finalization.take()
-        {
-            authority.signing_state.finalization = Some(finalization);
-        }
-        authority.restore_records(recovered.records);
+        recovered.records.into_iter().for_each(|record| authority.restore_record(record));
         authority.advance_chain();
         authority.start_jobs();
         authority
     }
 
+    /// Takes encoded updates from a client. Exactly one [`Action::AnswerSubmission`] follows, in
+    /// which `Ok` means that the update is pending or that its ID is already saved.
+    pub fn handle_submission(
+        &mut self,
+        now: Now,
+        id: SubmissionId,
+        client: ClientId,
+        bodies: Vec<Bytes>,
+    ) {
+        self.context.now = now;
+        let is_available = self.is_intake_available();
+        self.submissions.add_submission(&mut self.context, id, client, bodies, |body| {
+            is_available && self.sender.contains_update(body)
+        });
+        self.start_jobs();
+    }
+
     pub fn handle_completion(&mut self, now: Now, completion: Completion) {
-        self.now = now;
+        let Self { context, replica, sender, availability, .. } = self;
+        context.now = now;
         match completion {
-            Completion::SubmissionsChecked(checked) => self.handle_checked_submissions(checked),
-            Completion::CommitmentsChecked(checked) => self.handle_checked_commitments(checked),
-            Completion::Built(checkpoint) => self.handle_built(*checkpoint),
+            Completion::SubmissionsChecked(checked) => {
+                self.submissions.handle_checked(context, replica, sender, availability, checked)
+            }
+            Completion::CommitmentsChecked(checked) => {
+                self.reception.handle_checked(context, replica, &self.puller, availability, checked)
+            }
+            Completion::Built(checkpoint) => self.checkpoints.handle_built(replica, *checkpoint),
             Completion::Replayed { cuts, certificate } => self.handle_replayed(cuts, certificate),
-            Completion::ReplayUnavailable => self.heights.defer_replay(),
+            Completion::ReplayUnavailable => self.checkpoints.defer_replay(),
             Completion::ReplayDiverged(number) => {
-                self.report_fork(number, "the stored header differs from the built one")
+                context.report_fork(number, "the stored header differs from the built one")
             }
-            Completion::Written => self.handle_written(),
-            Completion::Compacted => self.writes.finish_compaction(),
+            Completion::Written => {
+                if let Some(records) = replica.log.finish_write() {
+                    context.push_action(Action::Execute(Job::Compact(records)));
+                }
+                availability.acknowledge_commitments(context, replica, sender);
+            }
+            Completion::Compacted => replica.log.writes.finish_compaction(),
             Completion::Scrubbed { has_damaged_records } => {
-                self.writes.finish_scrub(now.monotonic, has_damaged_records)
+                replica.log.writes.finish_scrub(now.monotonic, has_damaged_records)
             }
-            Completion::DiskFull => self.writes.schedule_retry(now.monotonic),
+            Completion::DiskFull => replica.log.writes.schedule_retry(now.monotonic),
         }
         self.advance_chain();
         self.start_jobs();
@@ -257,139 +194,93 @@ impl Authority {
     pub fn get_deadline(&self) -> Duration {
         let deadlines = [
             self.ingress.get_deadline(),
-            self.get_intake_deadline(),
-            self.stream.get_deadline(),
-            self.reception.get_check_deadline(),
-            Some(self.get_have_deadline()),
-            self.get_proposal_deadline(),
-            self.get_challenge_deadline(),
+            self.submissions.get_deadline(),
+            self.sender.get_deadline(),
+            self.reception.get_deadline(),
+            Some(self.availability.get_deadline(&self.replica)),
+            self.proposals.get_deadline(),
+            self.probes.get_deadline(),
             self.puller.get_deadline(),
-            self.writes.get_deadline(),
+            self.replica.log.writes.get_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.next_retry_time, Duration::min)
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
-        self.now = now;
+        self.context.now = now;
         while let Some(envelope) = self.ingress.release_message(now.monotonic) {
             self.dispatch_message(envelope);
         }
-        if self.stream.get_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
-            self.publish_commitment();
+        let Self { context, replica, availability, .. } = self;
+        if self.sender.get_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+            self.sender.publish_commitment(context, replica, availability);
         }
-        if self.get_have_deadline() <= now.monotonic {
-            self.broadcast_have();
-            self.report_overdue_commitments();
+        if availability.get_deadline(replica) <= now.monotonic {
+            availability.broadcast_have(context, replica);
+            self.inclusion.report_overdue_commitments(context, replica);
         }
         if self.next_retry_time <= now.monotonic {
             self.next_retry_time = now.monotonic + RETRY_INTERVAL;
             self.run_retries();
         }
-        self.start_challenge();
+        self.probes.start_challenge(&mut self.context, &self.recovery);
         self.advance_chain();
-        self.send_due_pulls();
+        send_due_pulls(&mut self.context, &self.replica, &mut self.puller);
         self.start_jobs();
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.actions.pop_front().or_else(|| self.poll_submission_answer())
+        self.context.pop_action().or_else(|| self.submissions.poll_answer(&mut self.context))
+    }
+
+    pub fn get_status(&self) -> AuthorityStatus {
+        create_status(&self.context, &self.replica, &self.recovery)
+    }
+
+    /// Whether this authority has stopped counting among the f faulty ones, however old its disk was.
+    pub fn is_ready(&self) -> bool {
+        self.recovery.is_ready(&self.replica)
+    }
+
+    fn is_intake_available(&self) -> bool {
+        self.recovery.is_active()
+            && self.replica.heights.is_ledger_current()
+            && self.replica.can_append_records(&self.context.limits)
     }
 
     /// Repairs the effect of any lost message or failed job.
     fn run_retries(&mut self) {
-        self.pacing.update_slowdown(self.now.monotonic);
-        self.retry_recovery();
-        self.retry_challenge();
-        self.check_slots.remove_expired(self.now.monotonic);
-        self.recent_updates.remove_expired(self.now.monotonic);
-        self.retry_checkpoints();
-        if self.heights.is_ledger_current() {
-            self.resend_commitments();
-            self.repeat_haves();
+        let Self { context, replica, recovery, .. } = self;
+        let now = context.now.monotonic;
+        replica.pacing.update_slowdown(now);
+        recovery.retry_recovery(context, replica);
+        self.probes.retry_challenge(context, replica, recovery);
+        self.submissions.remove_expired(now);
+        replica.recent_updates.remove_expired(now);
+        self.checkpoints.retry_checkpoints(context, replica);
+        if replica.heights.is_ledger_current() {
+            self.sender.resend_commitments(context, replica);
+            self.availability.repeat_haves(context, replica);
         }
-    }
-
-    /// Takes every step from finalization to storage whose inputs are present.
-    fn advance_chain(&mut self) {
-        if self.heights.is_builder_loaded() {
-            let mut missing = self.resolve_deferred_finalizations();
-            missing.extend(self.extend_finalized_chain());
-            missing.extend(self.list_missing_ordered_commitments());
-            missing.extend(self.advance_proposal());
-            missing.extend(self.list_missing_overdue_commitments());
-            self.puller.set_targets(self.now.monotonic, missing, |target| {
-                self.reception.is_awaiting_check(target)
-            });
-            self.enter_epoch();
-        }
-        self.start_ledger_job();
-        self.sign_checkpoints();
-        self.advance_recovery();
-        self.start_engine();
-        self.certify_checkpoints();
     }
 
     /// Ends every input, so that all writes that it caused share one fsync.
     fn start_jobs(&mut self) {
-        self.start_submission_checks();
-        self.start_commitment_checks();
-        if self.writes.is_compaction_due() && self.heights.is_builder_loaded() {
-            self.writes.prepare_compaction(self.collect_needed_records());
-        }
-        if let Some(batch) = self.writes.start_write(self.now.monotonic) {
-            self.actions.push_back(Action::Execute(Job::Write(batch)));
-        }
-        if self.writes.start_scrub(self.now.monotonic) {
-            self.actions.push_back(Action::Execute(Job::Scrub));
-        }
+        let is_intake_available = self.is_intake_available();
+        let Self { context, replica, .. } = self;
+        self.submissions.start_checks(context, replica, &self.sender, is_intake_available);
+        self.reception.start_checks(context, replica, &self.puller);
+        replica.start_disk_jobs(context);
     }
 
-    fn handle_written(&mut self) {
-        let Some(batch) = self.writes.finish_write() else { return };
-        if let Some(state) = &batch.signing_state {
-            self.heights.signable_through = state.signed_through;
-        }
-        if let Some(records) = self.writes.start_compaction(&batch) {
-            self.actions.push_back(Action::Execute(Job::Compact(records)));
-        }
-        self.acknowledge_commitments();
-    }
-
-    fn restore_records(&mut self, records: Vec<LogRecord>) {
-        for record in records {
-            match record {
-                // Over the owner's cap too: a vote may depend on it. Loading the ledger drops the
-                // ones that are ordered.
-                LogRecord::Commitment(batch) => {
-                    if self.pool.get(&batch.commitment.compute_digest()).is_none() {
-                        let digest = self.pool.insert(
-                            self.now.monotonic,
-                            batch,
-                            Retention::Unordered,
-                            Vec::new(),
-                        );
-                        self.haves.await_write(WriteId::default(), digest);
-                    }
-                }
-                LogRecord::Cut(cut) => self.chain.add_candidate(HashedCut::new(cut)),
-                LogRecord::Finalization(finalization) => self.retain_finalization(finalization),
+    fn restore_record(&mut self, record: LogRecord) {
+        let Self { context, replica, .. } = self;
+        match record {
+            LogRecord::Commitment(batch) => {
+                self.availability.restore_commitment(context.now.monotonic, replica, batch)
             }
+            LogRecord::Cut(cut) => replica.chain.add_candidate(HashedCut::new(cut)),
+            LogRecord::Finalization(finalization) => replica.log.retain_finalization(finalization),
         }
-    }
-
-    /// Returns the records from which a restart recovers everything that the store does not hold.
-    fn collect_needed_records(&self) -> Vec<LogRecord> {
-        let stored_through = self.heights.stored_through;
-        let unstored =
-            self.pool.iter().filter(|held| !matches!(held.retention, Retention::Ordered(number) if number <= stored_through));
-        let commitments = unstored.map(|held| LogRecord::Commitment(held.batch.clone()));
-        let cuts =
-            self.chain.iter_unstored(stored_through).map(|cut| LogRecord::Cut(cut.cut.clone()));
-        let finalizations = self.logged_finalizations.iter().cloned().map(LogRecord::Finalization);
-        commitments.chain(cuts).chain(finalizations).collect()
-    }
-
-    fn sign<T: Signable>(&self, body: T) -> Signed<T> {
-        Signed::new(body, self.index, self.identity.key(), self.committee.ledger_id())
     }
 }

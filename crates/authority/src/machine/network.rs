@@ -1,36 +1,39 @@
-//! Routes network events through the ingress limits to their handlers.
+//! Routes network events through the ingress limits to the parts that handle them.
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, ConsensusCommand, ConsensusMessage, Envelope, Lane, Lease,
+    AuthorityIndex, AuthorityMessage, ConsensusCommand, Envelope, IncidentKind, Lane, Lease,
     Message, NetworkEvent, NodeId, Now,
 };
 
-use super::Authority;
-use crate::{Action, ingress::has_quorum_signatures};
+use super::{Authority, haves::receive_have, ordering::receive_cut, receiving::Delivered};
+use crate::ingress::has_quorum_signatures;
 
 impl Authority {
     /// Handles consensus, authority and probe messages and connection events, and ignores the rest.
     pub fn handle_network_event(&mut self, now: Now, event: NetworkEvent) {
-        self.now = now;
+        let Self { context, replica, recovery, .. } = self;
+        context.now = now;
         match event {
             NetworkEvent::Received(envelope) => {
                 match self.ingress.admit_message(now.monotonic, envelope) {
                     Some(envelope) => self.dispatch_message(envelope),
-                    None => self.counters.messages_throttled += 1,
+                    None => context.counters.messages_throttled += 1,
                 }
             }
             NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Control } => {
-                self.peers.entry(index).and_modify(|peer| peer.needs_haves = true);
-                self.check_continuity(index, true);
+                if context.is_peer(index) {
+                    self.availability.record_reconnection(index);
+                }
+                recovery.check_continuity(context, replica, index, true);
             }
             NetworkEvent::Connected { peer: peer @ NodeId::Mirror(_), lane: Lane::Control } => {
-                self.record_mirror_connection(peer)
+                self.probes.record_mirror_connection(context, recovery, peer)
             }
             NetworkEvent::Disconnected { peer: NodeId::Authority(index), lane: Lane::Control } => {
-                self.check_continuity(index, false);
+                recovery.check_continuity(context, replica, index, false);
             }
             NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Live } => {
-                self.peers.entry(index).and_modify(|peer| peer.delivered_through = now.monotonic);
+                self.sender.record_delivery(index, now.monotonic);
             }
             NetworkEvent::Receiving { peer: NodeId::Authority(index), lane, .. } => {
                 self.puller.arrivals.record_report(now.monotonic, index, lane);
@@ -43,80 +46,114 @@ impl Authority {
     }
 
     pub(super) fn dispatch_message(&mut self, Envelope { sender, message, lease, .. }: Envelope) {
-        let peer_index = sender.as_authority().filter(|index| self.peers.contains_key(index));
-        match (message, peer_index) {
-            (Message::Probe { nonce }, _) => self.answer_probe(sender, nonce),
-            (message, Some(sender))
-                if has_quorum_signatures(&message) && self.is_backed_off(sender) => {}
-            (Message::Consensus(message), Some(sender)) => {
-                self.deliver_consensus_message(sender, message)
+        let Self { context, replica, recovery, .. } = self;
+        match (message, sender.as_authority().filter(|&index| context.is_peer(index))) {
+            (Message::Probe { nonce }, _) => {
+                self.probes.answer_probe(context, replica, recovery, sender, nonce)
             }
-            (Message::Authority(message), Some(sender)) => {
-                self.dispatch_authority_message(sender, message, lease)
+            (message, Some(peer))
+                if has_quorum_signatures(&message) && context.is_backed_off(peer) => {}
+            (Message::Consensus(message), Some(sender))
+                if recovery.is_active()
+                    || self.engine.is_running()
+                    || replica.log.is_fence_overridden() =>
+            {
+                context.send_consensus_command(ConsensusCommand::Deliver { sender, message });
+            }
+            (Message::Authority(message), Some(peer)) => {
+                self.dispatch_authority_message(peer, message, lease)
             }
             _ => {}
         }
     }
 
-    fn deliver_consensus_message(&mut self, sender: AuthorityIndex, message: ConsensusMessage) {
-        if self.is_active() || self.engine.running_epoch.is_some() || self.is_fence_overridden() {
-            self.send_consensus_command(ConsensusCommand::Deliver { sender, message });
-        }
-    }
-
     fn dispatch_authority_message(
         &mut self,
-        sender: AuthorityIndex,
+        peer: AuthorityIndex,
         message: AuthorityMessage,
         lease: Lease,
     ) {
+        let Self { context, replica, recovery, puller, availability, .. } = self;
         match message {
             AuthorityMessage::Commitment(batch) => {
-                self.receive_commitment(sender, batch, None, lease)
+                let delivered = Delivered { sender: peer, batch, claim: None, lease };
+                self.reception.receive_commitment(context, replica, puller, availability, delivered)
             }
             AuthorityMessage::PulledCommitment { batch, claim } => {
-                self.receive_commitment(sender, batch, Some(claim), lease)
+                let delivered = Delivered { sender: peer, batch, claim: Some(claim), lease };
+                self.reception.receive_commitment(context, replica, puller, availability, delivered)
             }
-            AuthorityMessage::Have(have) => self.receive_have(sender, have),
+            AuthorityMessage::Have(have) => {
+                receive_have(context, replica, &mut self.sender, peer, have)
+            }
             AuthorityMessage::WallClock { unix_ms } => {
-                self.clock_readings.record_wall_clock(self.now, sender, unix_ms)
+                replica.clock_readings.record_wall_clock(context.now, peer, unix_ms)
             }
             AuthorityMessage::StreamMarker { sent_at_ns } => {
-                self.send_message(sender, AuthorityMessage::StreamMarkerReply { sent_at_ns })
+                context.send_message(peer, AuthorityMessage::StreamMarkerReply { sent_at_ns })
             }
             AuthorityMessage::StreamMarkerReply { sent_at_ns } => {
-                self.receive_marker_reply(sender, sent_at_ns)
+                self.sender.receive_marker_reply(context.now.monotonic, peer, sent_at_ns)
             }
-            AuthorityMessage::Overdue(entries) => self.receive_overdue_report(sender, entries),
-            AuthorityMessage::Cut(cut) => self.receive_cut(sender, cut),
-            AuthorityMessage::Pull(target) => self.serve_pull(sender, target),
-            AuthorityMessage::CheckpointVote(vote) => self.receive_checkpoint_vote(sender, vote),
+            AuthorityMessage::Overdue(entries) => {
+                self.inclusion.receive_overdue_report(context, replica, peer, entries);
+                self.advance_chain();
+            }
+            AuthorityMessage::Cut(cut) => {
+                if receive_cut(context, replica, puller, &self.proposals, peer, cut) {
+                    self.advance_chain();
+                }
+            }
+            AuthorityMessage::Pull(target) => {
+                self.pull_server.serve_pull(context, replica, peer, target)
+            }
+            AuthorityMessage::CheckpointVote(vote) => {
+                if self.checkpoints.receive_checkpoint_vote(context, replica, peer, vote)
+                    && self.certify_checkpoints()
+                {
+                    self.advance_chain();
+                }
+            }
             AuthorityMessage::Finalization(finalization) => {
-                self.receive_finalization(sender, finalization)
+                if self.peer_finalizations.receive_finalization(
+                    context,
+                    replica,
+                    peer,
+                    finalization,
+                ) {
+                    self.advance_chain();
+                }
             }
             AuthorityMessage::Certificate(certificate) => {
-                self.receive_certificate(sender, *certificate)
+                if certificate.header.number > replica.heights.get_certified_through() {
+                    match certificate.verify(&context.eras) {
+                        Ok(certificate) => self.accept_certificate(certificate),
+                        Err(error) => {
+                            context.report_incident(peer, IncidentKind::InvalidMessage, error)
+                        }
+                    }
+                }
             }
-            AuthorityMessage::Complaint(complaint) => self.receive_complaint(sender, complaint),
-            AuthorityMessage::Fence(nonce) => self.receive_fence_request(sender, nonce),
+            AuthorityMessage::Complaint(complaint) => {
+                self.monitor.receive_complaint(context, peer, complaint)
+            }
+            AuthorityMessage::Fence(nonce) => recovery.receive_fence_request(context, peer, nonce),
             AuthorityMessage::StartCheck { nonce, finalized_round } => {
-                self.answer_start_check(sender, nonce, finalized_round)
+                recovery.answer_start_check(context, replica, peer, nonce, finalized_round)
             }
             AuthorityMessage::StartCheckReply { nonce, incarnation, height } => {
-                self.receive_start_check_reply(sender, nonce, incarnation, height)
+                recovery.record_continuity_reply(peer, nonce);
+                self.probes.record_challenge_reply(context, replica, recovery, peer, nonce);
+                recovery.receive_start_check_reply(
+                    context,
+                    replica,
+                    peer,
+                    nonce,
+                    incarnation,
+                    height,
+                );
+                self.advance_chain();
             }
         }
-    }
-
-    pub(super) fn send_message(&mut self, recipient: AuthorityIndex, message: AuthorityMessage) {
-        self.actions.push_back(Action::Send(recipient.into(), Message::Authority(message)));
-    }
-
-    pub(super) fn broadcast_message(&mut self, message: AuthorityMessage) {
-        self.actions.push_back(Action::Broadcast(Message::Authority(message)));
-    }
-
-    pub(super) fn send_consensus_command(&mut self, command: ConsensusCommand) {
-        self.actions.push_back(Action::Consensus(command));
     }
 }

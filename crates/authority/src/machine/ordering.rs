@@ -1,168 +1,178 @@
-//! Events from consensus, and the chain of finalized cuts that follows from them.
+//! Finalizations, and the chain of finalized cuts that follows from them.
 
-use std::sync::Arc;
-
-use quorumsync_types::{
-    AuthorityIndex, CheckpointNumber, ConsensusEvent, Cut, CutDigest, Finalization, IncidentKind,
-    Message, Now, PullTarget, Round,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
 };
 
-use super::{Authority, pulls::MissingData};
+use quorumsync_types::{
+    AuthorityIndex, ConsensusVerifier, Cut, CutDigest, Finalization, IncidentKind, PullTarget,
+};
+
+use super::{
+    complaints::LeaderMonitor, context::Context, inclusion::Inclusion, proposals::Proposals,
+    pulls::MissingData, recovery::Recovery, replica::Replica,
+};
 use crate::{
-    Action, MAX_CUT_ENTRIES,
+    MAX_CUT_ENTRIES,
     chain::{Ancestry, HashedCut, MAX_UNSTORED_CUTS},
-    pull::MissingItem,
+    pull::{MissingItem, Puller},
     timings::Milestone,
 };
 
-/// Stored cuts and their commitments stay available to pulls for this many checkpoints. A peer that
-/// is further behind catches up through sync.
-const RETAINED_CUTS: u64 = 8;
+/// Peers repeat a finalization that this authority still lacks.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(3);
 
-impl Authority {
-    pub fn handle_consensus_event(&mut self, now: Now, event: ConsensusEvent) {
-        self.now = now;
-        match event {
-            ConsensusEvent::JournalOpened(journal) => self.begin_recovery(journal),
-            ConsensusEvent::JournalDiscarded => self.engine.is_discard_pending = false,
-            ConsensusEvent::Propose(context) => self.open_proposal(context, None),
-            ConsensusEvent::Verify { context, digest } => self.open_proposal(context, Some(digest)),
-            ConsensusEvent::Finalized(finalization) => {
-                self.engine.finalized_round = finalization.round;
-                self.record_finalization(finalization);
-            }
-            ConsensusEvent::Stalled(round) => self.record_stalled_view(round),
-            ConsensusEvent::SlowdownChanged(slowdown) => self.pacing.timeout_slowdown = slowdown,
-            ConsensusEvent::Misbehavior { offender } => {
-                self.report_incident(
-                    offender,
-                    IncidentKind::ConflictingVotes,
-                    "invalid or conflicting consensus votes",
-                );
-            }
-            ConsensusEvent::Send { recipient, message } => {
-                let message = Message::Consensus(message);
-                return self.actions.push_back(match recipient {
-                    Some(recipient) => Action::Send(recipient.into(), message),
-                    None => Action::Broadcast(message),
-                });
-            }
-        }
-        self.advance_chain();
-        self.start_jobs();
+/// The finalizations that peers send.
+pub(super) struct PeerFinalizations {
+    verifier: Arc<dyn ConsensusVerifier>,
+    /// By sender, a verified finalization of an epoch that no known cut starts, with its expiry.
+    deferred_finalizations: BTreeMap<AuthorityIndex, (Finalization, Duration)>,
+}
+
+impl PeerFinalizations {
+    pub fn new(verifier: Arc<dyn ConsensusVerifier>) -> Self {
+        Self { verifier, deferred_finalizations: BTreeMap::new() }
     }
 
-    pub(super) fn get_finalized_round(&self) -> Round {
-        self.signing_state
-            .finalization
-            .as_ref()
-            .map(|finalization| finalization.round)
-            .unwrap_or_default()
-    }
-
-    pub(super) fn receive_finalization(
+    /// Returns whether `finalization` is new and valid.
+    pub fn receive_finalization(
         &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
         sender: AuthorityIndex,
         finalization: Finalization,
-    ) {
-        if finalization.round <= self.get_finalized_round() || self.is_deferred(&finalization) {
-            return;
+    ) -> bool {
+        if finalization.round <= replica.log.get_finalized_round()
+            || self.is_deferred(&finalization)
+        {
+            return false;
         }
         if !self.verifier.verify_finalization(&finalization) {
             let detail =
                 format!("finalization of view {} does not verify", finalization.round.view);
-            return self.report_incident(sender, IncidentKind::InvalidMessage, detail);
+            context.report_incident(sender, IncidentKind::InvalidMessage, detail);
+            return false;
         }
-        self.accept_peer_finalization(sender, finalization);
-        self.advance_chain();
+        self.accept_peer_finalization(context, replica, sender, finalization);
+        true
     }
 
-    pub(super) fn record_finalization(&mut self, finalization: Finalization) {
-        if finalization.round > self.get_finalized_round() {
-            self.replace_finalization(finalization);
-            self.pacing.record_finalization(self.now.monotonic);
+    /// A finalization of a later epoch ends all votes in this one, but it may be from a branch that
+    /// `unfence` replaced. So it waits until its cut is known to extend the head, which is as safe as
+    /// any delay of a message. An unfenced authority has yet to choose its branch.
+    fn accept_peer_finalization(
+        &mut self,
+        context: &Context,
+        replica: &mut Replica,
+        sender: AuthorityIndex,
+        finalization: Finalization,
+    ) {
+        if is_epoch_known(replica, finalization.round.epoch) || replica.log.is_fence_overridden() {
+            return replica.record_finalization(context, finalization);
         }
+        replica.pacing.record_finalization(context.now.monotonic);
+        let expiry = context.now.monotonic + DEFERRAL_TIMEOUT;
+        self.deferred_finalizations.insert(sender, (finalization, expiry));
     }
 
-    pub(super) fn receive_cut(&mut self, sender: AuthorityIndex, cut: Arc<Cut>) {
-        let mut per_authority_lengths = [
-            cut.clock_readings.len(),
-            // One is `Cut::VERSION_MARKER`.
-            cut.allowances.len().saturating_sub(1),
-            cut.fences.len(),
-            cut.complaints.len(),
-            cut.penalties.len(),
-        ]
-        .into_iter()
-        .chain(cut.complaints.iter().map(|complaint| complaint.body.leaders.len()));
-        if cut.entries.len() > MAX_CUT_ENTRIES
-            || per_authority_lengths.any(|length| length > self.committee.size())
-        {
-            return self.report_incident(
-                sender,
-                IncidentKind::InvalidMessage,
-                "cut exceeds the size of any valid cut",
-            );
-        }
-        let cut = HashedCut::new(cut);
-        if let Some(leader) = self.find_proposer(cut.digest) {
-            self.chain.add_announced(leader, cut);
-        } else if self.puller.is_missing(PullTarget::Cut(cut.digest)) {
-            self.chain.add_candidate(cut);
-        } else if self.chain.find_cut(&cut.digest).is_none() {
-            self.chain.add_announced(sender, cut);
-        }
-        self.advance_chain();
+    fn is_deferred(&self, finalization: &Finalization) -> bool {
+        self.deferred_finalizations.values().any(|(deferred, _)| {
+            (deferred.round, deferred.digest) == (finalization.round, finalization.digest)
+        })
     }
 
+    /// Records those that the chain has reached. Returns the cuts that the others lack.
+    pub fn resolve_deferred(&mut self, context: &Context, replica: &mut Replica) -> MissingData {
+        let mut missing_digests = BTreeSet::new();
+        for (sender, (finalization, expiry)) in mem::take(&mut self.deferred_finalizations) {
+            if expiry <= context.now.monotonic {
+                continue;
+            }
+            let ancestry = replica.chain.trace_ancestry(finalization.digest);
+            if matches!(ancestry, Ancestry::Complete(_))
+                || is_epoch_known(replica, finalization.round.epoch)
+            {
+                replica.record_finalization(context, finalization);
+                continue;
+            }
+            if let Ancestry::Missing(digest) = ancestry {
+                missing_digests.insert(digest);
+            }
+            self.deferred_finalizations.insert(sender, (finalization, expiry));
+        }
+        missing_digests.into_iter().map(|digest| MissingItem::for_cut(digest, None)).collect()
+    }
+}
+
+/// The parts that a newly finalized cut changes.
+pub(super) struct ChainFollowers<'a> {
+    pub recovery: &'a mut Recovery,
+    pub inclusion: &'a mut Inclusion,
+    pub monitor: &'a mut LeaderMonitor,
+}
+
+impl ChainFollowers<'_> {
     /// Moves the head toward the newest finalization. Returns the cut that it lacks for that.
-    pub(super) fn extend_finalized_chain(&mut self) -> MissingData {
-        self.chain.prune_candidates(self.heights.get_certified_through());
+    pub fn extend_finalized_chain(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+    ) -> MissingData {
+        replica.chain.prune_candidates(replica.heights.get_certified_through());
         // After a restart, the log may lack the cuts between the signed one and the finalization.
         let mut missing = Vec::new();
-        if self.signing_state.signed_through > self.chain.get_head().number {
-            missing = self.finalize_through(self.signing_state.signed_cut);
+        if replica.log.signing_state.signed_through > replica.chain.get_head().number {
+            missing = self.finalize_through(context, replica, replica.log.signing_state.signed_cut);
         }
+        let certified_cut =
+            replica.heights.newest_certificate.as_ref().map(|newest| newest.header.cut_digest);
         // After `unfence`, a certificate may be the only remaining proof that a logged cut is final.
-        if let Some(digest) =
-            self.heights.get_certified_cut().filter(|_| self.is_fence_overridden())
-            && self
+        if let Some(digest) = certified_cut.filter(|_| replica.log.is_fence_overridden())
+            && replica
                 .chain
                 .find_cut(&digest)
-                .is_some_and(|cut| cut.number > self.chain.get_head().number)
+                .is_some_and(|cut| cut.number > replica.chain.get_head().number)
         {
-            missing.extend(self.finalize_through(digest));
+            missing.extend(self.finalize_through(context, replica, digest));
         }
-        if let Some(finalization) = &self.signing_state.finalization
-            && finalization.round > self.chain.get_head().get_round()
+        if let Some(finalization) = replica.log.get_finalization()
+            && finalization.round > replica.chain.get_head().get_round()
         {
-            missing.extend(self.finalize_through(finalization.digest));
+            missing.extend(self.finalize_through(context, replica, finalization.digest));
         }
         missing
     }
 
-    fn finalize_through(&mut self, digest: CutDigest) -> MissingData {
-        let head_round = self.chain.get_head().get_round();
-        match self.chain.trace_ancestry(digest) {
+    fn finalize_through(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        digest: CutDigest,
+    ) -> MissingData {
+        let head_round = replica.chain.get_head().get_round();
+        match replica.chain.trace_ancestry(digest) {
             Ancestry::Missing(digest) => return vec![MissingItem::for_cut(digest, None)],
             Ancestry::Complete(cuts) => {
-                let max_number = self.heights.get_settled_through().0 + MAX_UNSTORED_CUTS;
+                let max_number = replica.heights.get_settled_through().0 + MAX_UNSTORED_CUTS;
                 for cut in cuts.into_iter().take_while(|cut| cut.number.0 <= max_number) {
                     tracing::debug!(%cut.number, cut.epoch, cut.view, entry_count = cut.entries.len(), "finalized");
-                    self.check_proposal_delay(&cut);
-                    self.record_milestone(&cut, Milestone::Finalized);
-                    self.append_finalized_cut(cut);
+                    self.monitor.check_proposal_delay(context, replica, &cut);
+                    context.record_milestone(&cut, Milestone::Finalized);
+                    self.append_finalized_cut(context, replica, cut);
                 }
-                if self.chain.get_head().get_round() > head_round {
-                    self.broadcast_complaint();
+                if replica.chain.get_head().get_round() > head_round {
+                    self.monitor.broadcast_complaint(context, replica, self.recovery.is_active());
                 }
             }
             Ancestry::Obsolete => {
-                let newest = self.signing_state.finalization.as_ref();
+                let newest = replica.log.get_finalization();
                 if newest.is_some_and(|newest| newest.digest == digest && newest.round > head_round)
                 {
-                    let number = self.chain.get_head().number;
-                    self.report_fork(
+                    let number = replica.chain.get_head().number;
+                    context.report_fork(
                         number,
                         "a later finalized cut does not descend from this one",
                     );
@@ -172,39 +182,64 @@ impl Authority {
         Vec::new()
     }
 
-    pub(super) fn append_finalized_cut(&mut self, cut: HashedCut) {
+    pub fn append_finalized_cut(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        cut: HashedCut,
+    ) {
         for entry in &cut.entries {
-            self.pool.mark_ordered(&entry.digest, cut.number);
-            self.overdue.remove_entry(entry);
-            if cut.number > self.heights.stored_through {
-                self.publish_to_feed(entry.digest);
+            replica.pool.mark_ordered(&entry.digest, cut.number);
+            self.inclusion.record_ordered(entry);
+            if cut.number > replica.heights.stored_through {
+                replica.publish_to_feed(context, entry.digest);
             }
         }
-        let nonce = self.fence_requests.get(&self.index);
-        // A quorum has ordered the nonce of this start without this authority's vote.
-        if !self.is_active() && nonce.is_some_and(|nonce| cut.fences.contains(nonce)) {
-            self.clock_readings.end_synchronization_period();
-        }
-        self.record_ordered_fences(&cut);
-        self.chain.append_finalized(cut);
+        self.recovery.record_ordered_fences(context, replica, &cut);
+        replica.chain.append_finalized(cut);
     }
+}
 
-    /// Releases what no unstored cut can need any more.
-    pub(super) fn prune_history(&mut self) {
-        let settled_through = self.heights.get_settled_through();
-        let Some(settled_cut) = self.chain.get_finalized(settled_through) else { return };
-        // Every later cut has a later timestamp, so none names a commitment that has expired by then.
-        let settled_time_ms = settled_cut.timestamp_ms;
-        let released_through = CheckpointNumber(settled_through.0.saturating_sub(RETAINED_CUTS));
-        self.chain.prune_finalized(released_through, settled_time_ms);
-        self.overdue.remove_expired(settled_time_ms);
-        let mut proposed_digests = self.chain.collect_candidate_commitments();
-        proposed_digests.extend(self.overdue.iter_confirmed().map(|entry| entry.digest));
-        let removed = self.pool.prune(released_through, settled_time_ms, &proposed_digests);
-        for held in removed.iter().filter(|held| held.entry.owner == self.index) {
-            self.stream.release_commitment(&held.batch);
-            self.timings.finish_trace(&held.entry.digest);
-        }
-        self.raise_certified_time(settled_time_ms);
+fn is_epoch_known(replica: &Replica, epoch: u64) -> bool {
+    epoch <= replica.chain.get_head().get_child_epoch().max(replica.log.signing_state.get_epoch())
+}
+
+/// Returns whether `cut` has a plausible size, and so was considered.
+pub(super) fn receive_cut(
+    context: &mut Context,
+    replica: &mut Replica,
+    puller: &Puller,
+    proposals: &Proposals,
+    sender: AuthorityIndex,
+    cut: Arc<Cut>,
+) -> bool {
+    let mut per_authority_lengths = [
+        cut.clock_readings.len(),
+        // One is `Cut::VERSION_MARKER`.
+        cut.allowances.len().saturating_sub(1),
+        cut.fences.len(),
+        cut.complaints.len(),
+        cut.penalties.len(),
+    ]
+    .into_iter()
+    .chain(cut.complaints.iter().map(|complaint| complaint.body.leaders.len()));
+    if cut.entries.len() > MAX_CUT_ENTRIES
+        || per_authority_lengths.any(|length| length > context.committee.size())
+    {
+        context.report_incident(
+            sender,
+            IncidentKind::InvalidMessage,
+            "cut exceeds the size of any valid cut",
+        );
+        return false;
     }
+    let cut = HashedCut::new(cut);
+    if let Some(leader) = proposals.find_proposer(cut.digest) {
+        replica.chain.add_announced(leader, cut);
+    } else if puller.is_missing(PullTarget::Cut(cut.digest)) {
+        replica.chain.add_candidate(cut);
+    } else if replica.chain.find_cut(&cut.digest).is_none() {
+        replica.chain.add_announced(sender, cut);
+    }
+    true
 }

@@ -11,7 +11,7 @@ use std::{
 use quorumsync_types::{AuthorityIndex, AuthorityMessage, Message, NodeId};
 use rand::RngExt;
 
-use super::Authority;
+use super::{context::Context, recovery::Recovery, replica::Replica};
 use crate::{
     Action,
     continuity::{CHALLENGE_ROUND, CONFIRMATION_TIMEOUT},
@@ -21,7 +21,7 @@ use crate::{
 const MIN_CHALLENGE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct NewConnections {
+pub(super) struct ProbeResponder {
     by_mirror: BTreeMap<NodeId, NewConnection>,
     /// Its nonce, and the peers that have answered.
     challenge: Option<(u64, BTreeSet<AuthorityIndex>)>,
@@ -35,81 +35,112 @@ struct NewConnection {
     probe_nonce: Option<u64>,
 }
 
-impl Authority {
+impl ProbeResponder {
     /// Applies in every phase, because an image can become active on the replies that it holds.
-    pub(super) fn record_mirror_connection(&mut self, mirror: NodeId) {
-        if !self.get_continuity().get_surviving().is_empty() {
-            let deadline = self.now.monotonic + CONFIRMATION_TIMEOUT;
+    pub fn record_mirror_connection(
+        &mut self,
+        context: &mut Context,
+        recovery: &Recovery,
+        mirror: NodeId,
+    ) {
+        if !recovery.get_continuity().get_surviving().is_empty() {
+            let deadline = context.now.monotonic + CONFIRMATION_TIMEOUT;
             let connection =
                 NewConnection { deadline, precedes_challenge: false, probe_nonce: None };
-            self.new_connections.by_mirror.insert(mirror, connection);
-            self.start_challenge();
+            self.by_mirror.insert(mirror, connection);
+            self.start_challenge(context, recovery);
         }
     }
 
     /// Any certificate has an honest signer among any quorum of replies, whose height covers it.
-    pub(super) fn answer_probe(&mut self, sender: NodeId, nonce: u64) {
-        if let Some(connection) = self.new_connections.by_mirror.get_mut(&sender) {
+    pub fn answer_probe(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        recovery: &Recovery,
+        sender: NodeId,
+        nonce: u64,
+    ) {
+        if let Some(connection) = self.by_mirror.get_mut(&sender) {
             connection.probe_nonce = Some(nonce);
-        } else if self.is_confirmed_active() {
-            let height = self.get_reported_height().max(self.heights.min_probe_height);
-            self.actions.push_back(Action::Send(sender, Message::ProbeReply { nonce, height }));
+        } else if let Some(height) = recovery.find_probe_height(replica) {
+            context.push_action(Action::Send(sender, Message::ProbeReply { nonce, height }));
         }
     }
 
-    pub(super) fn get_challenge_deadline(&self) -> Option<Duration> {
-        let NewConnections { by_mirror, challenge, next_challenge_time } = &self.new_connections;
-        (challenge.is_none() && !by_mirror.is_empty()).then_some(*next_challenge_time)
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (self.challenge.is_none() && !self.by_mirror.is_empty()).then_some(self.next_challenge_time)
     }
 
-    pub(super) fn start_challenge(&mut self) {
-        if self.get_challenge_deadline().is_some_and(|deadline| deadline <= self.now.monotonic) {
-            let connections = &mut self.new_connections;
-            connections.by_mirror.values_mut().for_each(|new| new.precedes_challenge = true);
-            connections.challenge = Some((self.rng.random(), BTreeSet::new()));
-            connections.next_challenge_time = self.now.monotonic + MIN_CHALLENGE_INTERVAL;
-            self.send_challenge();
+    pub fn start_challenge(&mut self, context: &mut Context, recovery: &Recovery) {
+        if self.get_deadline().is_some_and(|deadline| deadline <= context.now.monotonic) {
+            self.by_mirror.values_mut().for_each(|new| new.precedes_challenge = true);
+            self.challenge = Some((context.rng.random(), BTreeSet::new()));
+            self.next_challenge_time = context.now.monotonic + MIN_CHALLENGE_INTERVAL;
+            self.send_challenge(context, recovery);
         }
     }
 
-    fn send_challenge(&mut self) {
-        let Some((nonce, responders)) = &self.new_connections.challenge else { return };
+    fn send_challenge(&self, context: &mut Context, recovery: &Recovery) {
+        let Some((nonce, responders)) = &self.challenge else { return };
         let nonce = *nonce;
-        for peer in self.get_continuity().get_surviving() - responders {
+        for peer in recovery.get_continuity().get_surviving() - responders {
             let finalized_round = CHALLENGE_ROUND;
-            self.send_message(peer, AuthorityMessage::StartCheck { nonce, finalized_round });
+            context.send_message(peer, AuthorityMessage::StartCheck { nonce, finalized_round });
         }
     }
 
-    pub(super) fn retry_challenge(&mut self) {
-        let now = self.now.monotonic;
-        self.release_connections(|connection| connection.deadline <= now);
-        if self.new_connections.by_mirror.is_empty() {
-            self.new_connections.challenge = None;
+    pub fn retry_challenge(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        recovery: &Recovery,
+    ) {
+        let now = context.now.monotonic;
+        self.release_connections(context, replica, recovery, |connection| {
+            connection.deadline <= now
+        });
+        if self.by_mirror.is_empty() {
+            self.challenge = None;
         }
-        self.send_challenge();
+        self.send_challenge(context, recovery);
     }
 
-    pub(super) fn record_challenge_reply(&mut self, sender: AuthorityIndex, nonce: u64) {
-        let continuity = self.get_continuity();
+    pub fn record_challenge_reply(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        recovery: &Recovery,
+        sender: AuthorityIndex,
+        nonce: u64,
+    ) {
+        let continuity = recovery.get_continuity();
         let (is_old, required_count) =
             (continuity.get_surviving().contains(&sender), continuity.get_required_reply_count());
-        if let Some((expected_nonce, responders)) = &mut self.new_connections.challenge
+        if let Some((expected_nonce, responders)) = &mut self.challenge
             && is_old
             && nonce == *expected_nonce
             && responders.insert(sender)
             && responders.len() >= required_count
         {
-            self.new_connections.challenge = None;
-            self.release_connections(|connection| connection.precedes_challenge);
+            self.challenge = None;
+            self.release_connections(context, replica, recovery, |connection| {
+                connection.precedes_challenge
+            });
         }
     }
 
-    fn release_connections(&mut self, is_confirmed: impl Fn(&NewConnection) -> bool) {
-        let released = self.new_connections.by_mirror.extract_if(.., |_, new| is_confirmed(new));
+    fn release_connections(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        recovery: &Recovery,
+        is_confirmed: impl Fn(&NewConnection) -> bool,
+    ) {
+        let released = self.by_mirror.extract_if(.., |_, new| is_confirmed(new));
         let probes = released.filter_map(|(mirror, new)| Some((mirror, new.probe_nonce?)));
         for (mirror, nonce) in Vec::from_iter(probes) {
-            self.answer_probe(mirror, nonce);
+            self.answer_probe(context, replica, recovery, mirror, nonce);
         }
     }
 }

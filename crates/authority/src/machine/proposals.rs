@@ -7,20 +7,38 @@ use quorumsync_types::{
     IncidentKind, ProposalContext, PullTarget, Round,
 };
 
-use super::{Authority, pulls::MissingData};
+use super::{
+    complaints::LeaderMonitor,
+    context::Context,
+    epochs::Engine,
+    inclusion::Inclusion,
+    pulls::{MissingData, list_missing_commitments},
+    recovery::Recovery,
+    replica::Replica,
+};
 use crate::{
-    CutRules, InvalidCut, LogRecord, WriteId,
-    chain::{Ancestry, HashedCut, collect_commitments},
+    CutRules, InvalidCut, WriteId,
+    chain::{Ancestry, HashedCut, MAX_UNCERTIFIED_CUTS, collect_commitments},
     pull::MissingItem,
     timings::Milestone,
 };
 
-/// Voting pauses while more finalized cuts than this lack a certificate, so that ordering cannot
-/// outrun building.
-pub(super) const MAX_UNCERTIFIED_CUTS: u64 = 4;
+#[derive(Default)]
+pub(super) struct Proposals {
+    /// The open request of consensus.
+    proposal: Option<Proposal>,
+    next_proposal_time: Duration,
+}
 
-pub(super) struct Proposal {
-    context: ProposalContext,
+/// The other parts from which a proposal or a verdict follows.
+pub(super) struct ProposalSources<'a> {
+    pub recovery: &'a Recovery,
+    pub inclusion: &'a Inclusion,
+    pub monitor: &'a mut LeaderMonitor,
+}
+
+struct Proposal {
+    request: ProposalContext,
     /// Whether consensus asked for a proposal, not for a verdict.
     is_own: bool,
     open_time: Duration,
@@ -51,88 +69,98 @@ enum Step {
 
 /// Returns the parent if it is the last cut of the proposal's epoch. Leaders propose that cut again
 /// until it is finalized, because only then can the next epoch start from it.
-fn find_epoch_end(context: ProposalContext, ancestors: &[HashedCut]) -> Option<&HashedCut> {
-    ancestors.last().filter(|parent| parent.get_child_epoch() > context.round.epoch)
+fn find_epoch_end(request: ProposalContext, ancestors: &[HashedCut]) -> Option<&HashedCut> {
+    ancestors.last().filter(|parent| parent.get_child_epoch() > request.round.epoch)
 }
 
-impl Authority {
+impl Proposals {
     /// Replaces the open request: consensus has left its view. `digest` is `None` for the leader.
-    pub(super) fn open_proposal(&mut self, context: ProposalContext, digest: Option<CutDigest>) {
+    pub fn open_proposal(
+        &mut self,
+        context: &Context,
+        engine: &Engine,
+        request: ProposalContext,
+        digest: Option<CutDigest>,
+    ) {
         if digest.is_some() {
-            self.next_proposal_time = self.now.monotonic + CUT_INTERVAL;
+            self.next_proposal_time = context.now.monotonic + CUT_INTERVAL;
         }
         let stage = match digest {
             Some(digest) => Stage::Validating(digest),
-            None if self.has_time_for_pacing(context) => Stage::Pacing,
+            None if has_time_for_pacing(engine, request) => Stage::Pacing,
             None => Stage::Creating,
         };
         self.proposal = Some(Proposal {
-            context,
+            request,
             is_own: digest.is_none(),
-            open_time: self.now.monotonic,
+            open_time: context.now.monotonic,
             stage,
             has_requested_parent: false,
         });
     }
 
-    /// Voters allow no time for pacing after a skipped view, or after two that are not finalized.
-    fn has_time_for_pacing(&self, context: ProposalContext) -> bool {
-        let finalized_round = self.engine.finalized_round.max(Round { view: 0, ..context.round });
-        context.parent_view + 1 == context.round.view
-            && context.parent_view <= finalized_round.view + 1
+    pub fn cancel_proposal(&mut self) {
+        self.proposal = None;
     }
 
     /// Returns the leader of the open proposal, if it waits for the cut `digest`.
-    pub(super) fn find_proposer(&self, digest: CutDigest) -> Option<AuthorityIndex> {
+    pub fn find_proposer(&self, digest: CutDigest) -> Option<AuthorityIndex> {
         let proposal = self.proposal.as_ref()?;
         matches!(proposal.stage, Stage::Validating(proposed) if proposed == digest)
-            .then_some(proposal.context.leader)
+            .then_some(proposal.request.leader)
     }
 
-    pub(super) fn get_proposal_deadline(&self) -> Option<Duration> {
+    pub fn get_deadline(&self) -> Option<Duration> {
         let is_paced = matches!(self.proposal.as_ref()?.stage, Stage::Pacing);
         is_paced.then_some(self.next_proposal_time)
     }
 
     /// Returns the data for which the open proposal waits.
-    pub(super) fn advance_proposal(&mut self) -> MissingData {
+    pub fn advance_proposal(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        sources: &mut ProposalSources,
+    ) -> MissingData {
         while let Some(mut proposal) = self.proposal.take() {
-            let (round, leader) = (proposal.context.round, proposal.context.leader);
-            if round <= self.get_finalized_round()
-                || round.epoch < self.chain.get_head().get_child_epoch()
+            let (round, leader) = (proposal.request.round, proposal.request.leader);
+            if round <= replica.log.get_finalized_round()
+                || round.epoch < replica.chain.get_head().get_child_epoch()
             {
                 break;
             }
-            match self.run_stage(&proposal) {
+            match self.run_stage(context, replica, sources, &proposal) {
                 Step::Continue(stage) => self.proposal = Some(Proposal { stage, ..proposal }),
                 Step::Wait(missing) => {
-                    proposal.has_requested_parent =
-                        proposal.has_requested_parent || self.request_missing_parent(&proposal);
+                    proposal.has_requested_parent = proposal.has_requested_parent
+                        || request_missing_parent(context, replica, sources.recovery, &proposal);
                     self.proposal = Some(proposal);
                     return missing;
                 }
                 Step::Accept(digest) if proposal.is_own => {
-                    self.counters.cuts_proposed += 1;
-                    self.send_consensus_command(ConsensusCommand::Proposed {
+                    context.counters.cuts_proposed += 1;
+                    context.send_consensus_command(ConsensusCommand::Proposed {
                         round,
                         digest: Some(digest),
                     });
                 }
-                Step::Accept(digest) => self.send_consensus_command(ConsensusCommand::Verified {
-                    round,
-                    digest,
-                    valid: true,
-                }),
+                Step::Accept(digest) => {
+                    context.send_consensus_command(ConsensusCommand::Verified {
+                        round,
+                        digest,
+                        valid: true,
+                    })
+                }
                 Step::Reject(digest, error) => {
-                    self.counters.cuts_rejected += 1;
+                    context.counters.cuts_rejected += 1;
                     if !matches!(error, InvalidCut::OmittedCommitment(_)) {
-                        self.report_incident(
+                        context.report_incident(
                             leader,
                             IncidentKind::InvalidMessage,
                             format!("view {}: {error}", round.view),
                         );
                     }
-                    self.send_consensus_command(ConsensusCommand::Verified {
+                    context.send_consensus_command(ConsensusCommand::Verified {
                         round,
                         digest,
                         valid: false,
@@ -143,39 +171,34 @@ impl Authority {
         Vec::new()
     }
 
-    /// A faulty leader may show its cut to only f + 1 honest authorities, which random pulls can miss
-    /// until the next view has failed. So that view's leader asks every peer, and its voters ask that
-    /// leader. Returns whether a request was sent.
-    fn request_missing_parent(&mut self, Proposal { context, is_own, .. }: &Proposal) -> bool {
-        let is_missing = context.parent != self.chain.get_head().digest
-            && self.chain.find_cut(&context.parent).is_none()
-            && !self.is_voting_paused();
-        if is_missing {
-            let request = AuthorityMessage::Pull(PullTarget::Cut(context.parent));
-            match is_own {
-                true => self.broadcast_message(request),
-                false => self.send_message(context.leader, request),
-            }
-        }
-        is_missing
-    }
-
-    fn run_stage(&mut self, Proposal { context, open_time, stage, .. }: &Proposal) -> Step {
+    fn run_stage(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        sources: &mut ProposalSources,
+        Proposal { request, open_time, stage, .. }: &Proposal,
+    ) -> Step {
         match *stage {
-            Stage::Pacing if self.now.monotonic < self.next_proposal_time => {
-                Step::Wait(self.collect_ancestors(*context).err().unwrap_or_default())
+            Stage::Pacing if context.now.monotonic < self.next_proposal_time => {
+                Step::Wait(collect_ancestors(replica, *request).err().unwrap_or_default())
             }
             Stage::Pacing => Step::Continue(Stage::Creating),
-            Stage::Creating | Stage::Validating(_) if self.is_voting_paused() => {
+            Stage::Creating | Stage::Validating(_)
+                if is_voting_paused(replica, sources.recovery) =>
+            {
                 Step::Wait(Vec::new())
             }
-            Stage::Creating => self.create_proposal(*context).unwrap_or_else(Step::Wait),
-            Stage::Validating(digest) => {
-                self.validate_proposal(*context, digest, *open_time).unwrap_or_else(Step::Wait)
+            Stage::Creating => {
+                self.create_proposal(context, replica, sources, *request).unwrap_or_else(Step::Wait)
             }
-            Stage::Collecting(ref cut) => self.collect_commitments(context.leader, cut),
+            Stage::Validating(digest) => {
+                validate_proposal(context, replica, sources, *request, digest, *open_time)
+                    .unwrap_or_else(Step::Wait)
+            }
+            Stage::Collecting(ref cut) => persist_cut(context, replica, request.leader, cut),
             Stage::Persisting(digest, write)
-                if self.is_confirmed_active() && self.writes.is_durable(write) =>
+                if sources.recovery.is_confirmed_active()
+                    && replica.log.writes.is_durable(write) =>
             {
                 Step::Accept(digest)
             }
@@ -183,135 +206,188 @@ impl Authority {
         }
     }
 
-    fn is_voting_paused(&self) -> bool {
-        // The engine keeps running during a repeated start check.
-        !self.is_confirmed_active()
-            || self.chain.get_head().number.0
-                > self.heights.get_certified_through().0 + MAX_UNCERTIFIED_CUTS
-    }
-
-    fn create_proposal(&mut self, context: ProposalContext) -> Result<Step, MissingData> {
-        let ancestors = self.collect_ancestors(context)?;
-        if let Some(parent) = find_epoch_end(context, &ancestors) {
+    fn create_proposal(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        sources: &mut ProposalSources,
+        request: ProposalContext,
+    ) -> Result<Step, MissingData> {
+        let ancestors = collect_ancestors(replica, request)?;
+        if let Some(parent) = find_epoch_end(request, &ancestors) {
             return Ok(Step::Continue(Stage::Collecting(parent.clone())));
         }
-        let parent = ancestors.last().unwrap_or(self.chain.get_head());
-        let clock_readings = self
+        let parent_number = ancestors.last().unwrap_or(replica.chain.get_head()).number;
+        let clock_readings = replica
             .clock_readings
-            .select_readings(&self.committee, parent.number)
+            .select_readings(&context.committee, parent_number)
             .ok_or_else(Vec::new)?;
-        let fences = self.fence_requests.values().copied().collect();
-        let complaints = self.collect_valid_complaints(parent.number);
+        let fences = sources.recovery.list_fence_requests();
+        let complaints = sources.monitor.collect_valid_complaints(context, parent_number);
         // The first owner rotates, so that a full cut does not always favor the same streams.
-        let size = self.committee.size();
-        let owners = self
+        let size = context.committee.size();
+        let owners = context
             .committee
             .indexes()
             .cycle()
-            .skip((context.round.view % size as u64) as usize)
+            .skip((request.round.view % size as u64) as usize)
             .take(size);
-        let streams = owners.map(|owner| self.iter_proposable_entries(owner));
-        let cut = self.apply_rules(context, &ancestors, |rules| {
+        let streams = owners.map(|owner| sources.inclusion.iter_proposable_entries(replica, owner));
+        let cut = apply_rules(context, replica, request, &ancestors, |rules| {
             rules.create_cut(clock_readings, fences, complaints, streams)
         });
         let cut = HashedCut::new(Arc::new(cut));
-        self.broadcast_message(AuthorityMessage::Cut(cut.cut.clone()));
-        self.record_valid_proposal(&cut);
-        self.next_proposal_time = self.now.monotonic + CUT_INTERVAL;
+        context.broadcast_message(AuthorityMessage::Cut(cut.cut.clone()));
+        record_valid_proposal(context, replica, sources, &cut);
+        self.next_proposal_time = context.now.monotonic + CUT_INTERVAL;
         Ok(Step::Continue(Stage::Collecting(cut)))
     }
+}
 
-    fn validate_proposal(
-        &mut self,
-        context: ProposalContext,
-        digest: CutDigest,
-        open_time: Duration,
-    ) -> Result<Step, MissingData> {
-        let ancestors = self.collect_ancestors(context);
-        if let Ok(ancestors) = &ancestors
-            && let Some(parent) = find_epoch_end(context, ancestors)
-        {
-            return Ok(if digest == parent.digest {
-                Step::Continue(Stage::Collecting(parent.clone()))
-            } else {
-                Step::Reject(digest, InvalidCut::EpochEnded)
-            });
+/// Whether the finalized chain and `unfinalized`, which extends it, reach the newest certified
+/// cut. A child of any other chain would use a checkpoint number again.
+fn covers_newest_certificate(replica: &Replica, unfinalized: &[HashedCut]) -> bool {
+    replica.heights.newest_certificate.as_ref().is_none_or(|certificate| {
+        certificate.header.number <= replica.chain.get_head().number
+            || unfinalized.iter().any(|cut| cut.digest == certificate.header.cut_digest)
+    })
+}
+
+/// Voters allow no time for pacing after a skipped view, or after two that are not finalized.
+fn has_time_for_pacing(engine: &Engine, request: ProposalContext) -> bool {
+    let finalized_round = engine.get_finalized_round().max(Round { view: 0, ..request.round });
+    request.parent_view + 1 == request.round.view && request.parent_view <= finalized_round.view + 1
+}
+
+/// A faulty leader may show its cut to only f + 1 honest authorities, which random pulls can miss
+/// until the next view has failed. So that view's leader asks every peer, and its voters ask that
+/// leader. Returns whether a request was sent.
+fn request_missing_parent(
+    context: &mut Context,
+    replica: &Replica,
+    recovery: &Recovery,
+    Proposal { request, is_own, .. }: &Proposal,
+) -> bool {
+    let is_missing = request.parent != replica.chain.get_head().digest
+        && replica.chain.find_cut(&request.parent).is_none()
+        && !is_voting_paused(replica, recovery);
+    if is_missing {
+        let pull = AuthorityMessage::Pull(PullTarget::Cut(request.parent));
+        match is_own {
+            true => context.broadcast_message(pull),
+            false => context.send_message(request.leader, pull),
         }
-        let Some(cut) = self.chain.find_cut(&digest).cloned() else {
-            let mut missing = ancestors.err().unwrap_or_default();
-            missing.push(MissingItem::for_cut(digest, Some(context.leader)));
-            return Err(missing);
-        };
-        let ancestors = ancestors?;
-        let verdict = self.apply_rules(context, &ancestors, |rules| {
-            rules.validate_cut(&cut)?;
-            rules.check_inclusion(&cut, self.iter_required_entries(open_time))
+    }
+    is_missing
+}
+
+fn is_voting_paused(replica: &Replica, recovery: &Recovery) -> bool {
+    // The engine keeps running during a repeated start check.
+    !recovery.is_confirmed_active()
+        || replica.chain.get_head().number.0
+            > replica.heights.get_certified_through().0 + MAX_UNCERTIFIED_CUTS
+}
+
+fn validate_proposal(
+    context: &mut Context,
+    replica: &mut Replica,
+    sources: &mut ProposalSources,
+    request: ProposalContext,
+    digest: CutDigest,
+    open_time: Duration,
+) -> Result<Step, MissingData> {
+    let ancestors = collect_ancestors(replica, request);
+    if let Ok(ancestors) = &ancestors
+        && let Some(parent) = find_epoch_end(request, ancestors)
+    {
+        return Ok(if digest == parent.digest {
+            Step::Continue(Stage::Collecting(parent.clone()))
+        } else {
+            Step::Reject(digest, InvalidCut::EpochEnded)
         });
-        if let Err(error) = verdict {
-            return Ok(Step::Reject(digest, error));
-        }
-        self.check_censorship(context.leader, &cut, &ancestors, open_time);
-        self.record_valid_proposal(&cut);
-        Ok(Step::Continue(Stage::Collecting(cut)))
     }
+    let Some(cut) = replica.chain.find_cut(&digest).cloned() else {
+        let mut missing = ancestors.err().unwrap_or_default();
+        missing.push(MissingItem::for_cut(digest, Some(request.leader)));
+        return Err(missing);
+    };
+    let ancestors = ancestors?;
+    let verdict = apply_rules(context, replica, request, &ancestors, |rules| {
+        rules.validate_cut(&cut)?;
+        rules.check_inclusion(&cut, sources.inclusion.iter_required_entries(replica, open_time))
+    });
+    if let Err(error) = verdict {
+        return Ok(Step::Reject(digest, error));
+    }
+    sources.monitor.check_censorship(context, replica, request.leader, &cut, &ancestors, open_time);
+    record_valid_proposal(context, replica, sources, &cut);
+    Ok(Step::Continue(Stage::Collecting(cut)))
+}
 
-    fn record_valid_proposal(&mut self, cut: &HashedCut) {
-        self.record_milestone(cut, Milestone::Proposed);
-        self.monitor.record_proposal(self.now.monotonic, cut.digest);
-        // The leader learns of a quorum of `Have`s before the others do.
-        cut.entries.iter().for_each(|entry| self.publish_to_feed(entry.digest));
-        self.chain.add_candidate(cut.clone());
-    }
+fn record_valid_proposal(
+    context: &mut Context,
+    replica: &mut Replica,
+    sources: &mut ProposalSources,
+    cut: &HashedCut,
+) {
+    context.record_milestone(cut, Milestone::Proposed);
+    sources.monitor.record_proposal(context.now.monotonic, cut.digest);
+    // The leader learns of a quorum of `Have`s before the others do.
+    cut.entries.iter().for_each(|entry| replica.publish_to_feed(context, entry.digest));
+    replica.chain.add_candidate(cut.clone());
+}
 
-    fn collect_commitments(&mut self, leader: AuthorityIndex, cut: &HashedCut) -> Step {
-        let is_wrong = |entry: &&CutEntry| {
-            self.pool.get(&entry.digest).is_some_and(|held| held.entry != **entry)
-        };
-        if let Some(entry) = cut.entries.iter().find(is_wrong) {
-            return Step::Reject(cut.digest, InvalidCut::WrongEntry(entry.digest));
-        }
-        let missing = self.list_missing_commitments(cut, Some(leader));
-        if !missing.is_empty() || !self.can_append_records() {
-            return Step::Wait(missing);
-        }
-        let write = self.writes.append_record(LogRecord::Cut(cut.cut.clone()));
-        self.voted_cuts.truncate(MAX_UNCERTIFIED_CUTS as usize);
-        self.voted_cuts.push_front(cut.digest);
-        Step::Continue(Stage::Persisting(cut.digest, write))
+fn persist_cut(
+    context: &Context,
+    replica: &mut Replica,
+    leader: AuthorityIndex,
+    cut: &HashedCut,
+) -> Step {
+    let is_wrong = |entry: &&CutEntry| {
+        replica.pool.get(&entry.digest).is_some_and(|held| held.entry != **entry)
+    };
+    if let Some(entry) = cut.entries.iter().find(is_wrong) {
+        return Step::Reject(cut.digest, InvalidCut::WrongEntry(entry.digest));
     }
+    let missing = list_missing_commitments(context, replica, cut, Some(leader));
+    if !missing.is_empty() || !replica.can_append_records(&context.limits) {
+        return Step::Wait(missing);
+    }
+    Step::Continue(Stage::Persisting(cut.digest, replica.log.append_voted_cut(cut)))
+}
 
-    /// Returns the cuts between the finalized head and the proposal, oldest first.
-    fn collect_ancestors(
-        &mut self,
-        context: ProposalContext,
-    ) -> Result<Vec<HashedCut>, MissingData> {
-        // A proposal that skips the head can never be finalized.
-        let parent_round = Round { view: context.parent_view, ..context.round };
-        if parent_round < self.chain.get_head().get_round() {
-            return Err(Vec::new());
-        }
-        match self.chain.trace_ancestry(context.parent) {
-            Ancestry::Complete(cuts) if self.covers_newest_certificate(&cuts) => Ok(cuts),
-            Ancestry::Missing(digest) => Err(vec![MissingItem::for_cut(digest, None)]),
-            Ancestry::Complete(_) | Ancestry::Obsolete => Err(Vec::new()),
-        }
+/// Returns the cuts between the finalized head and the proposal, oldest first.
+fn collect_ancestors(
+    replica: &mut Replica,
+    request: ProposalContext,
+) -> Result<Vec<HashedCut>, MissingData> {
+    // A proposal that skips the head can never be finalized.
+    let parent_round = Round { view: request.parent_view, ..request.round };
+    if parent_round < replica.chain.get_head().get_round() {
+        return Err(Vec::new());
     }
+    match replica.chain.trace_ancestry(request.parent) {
+        Ancestry::Complete(cuts) if covers_newest_certificate(replica, &cuts) => Ok(cuts),
+        Ancestry::Missing(digest) => Err(vec![MissingItem::for_cut(digest, None)]),
+        Ancestry::Complete(_) | Ancestry::Obsolete => Err(Vec::new()),
+    }
+}
 
-    fn apply_rules<T>(
-        &self,
-        context: ProposalContext,
-        ancestors: &[HashedCut],
-        apply: impl FnOnce(CutRules) -> T,
-    ) -> T {
-        let unfinalized = collect_commitments(ancestors);
-        apply(CutRules {
-            committee: &self.committee,
-            limits: &self.limits,
-            context,
-            parent: ancestors.last().unwrap_or(self.chain.get_head()),
-            is_in_ancestor: &|entry| {
-                unfinalized.contains(&entry.digest) || self.chain.find_ordered(entry).is_some()
-            },
-        })
-    }
+fn apply_rules<T>(
+    context: &Context,
+    replica: &Replica,
+    request: ProposalContext,
+    ancestors: &[HashedCut],
+    apply: impl FnOnce(CutRules) -> T,
+) -> T {
+    let unfinalized = collect_commitments(ancestors);
+    apply(CutRules {
+        committee: &context.committee,
+        limits: &context.limits,
+        context: request,
+        parent: ancestors.last().unwrap_or(replica.chain.get_head()),
+        is_in_ancestor: &|entry| {
+            unfinalized.contains(&entry.digest) || replica.chain.find_ordered(entry).is_some()
+        },
+    })
 }
