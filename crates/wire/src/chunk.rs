@@ -7,7 +7,7 @@ use quorumsync_types::{
 
 use crate::{
     Codec,
-    input::{check_limit, check_size},
+    input::check_limit,
     updates::{UpdateColumns, is_column_encoded, needs_genesis_keys, write_updates},
 };
 
@@ -27,25 +27,20 @@ impl Codec {
         if payload.len() < chunk.len() { payload.into() } else { chunk.clone() }
     }
 
-    /// Returns the chunk that `payload` encodes, and fails unless it has the certified `byte_count`.
-    /// The caller must compare its digest. It is aligned for a direct write, unless `payload` is plain.
-    pub fn decode_chunk(&self, payload: &Bytes, byte_count: u32) -> Result<Bytes, InvalidData> {
-        let chunk = self.decode_chunk_within(payload, byte_count as usize)?;
-        check_size("chunk", chunk.len(), byte_count as usize)?;
-        Ok(chunk)
-    }
-
     /// Like [`Self::decode_chunk`], for a caller that does not know the size.
     pub fn decode_unsized_chunk(&self, payload: &Bytes) -> Result<Bytes, InvalidData> {
-        self.decode_chunk_within(payload, MAX_CHUNK_BYTES)
+        self.decode_chunk(payload, MAX_CHUNK_BYTES as u32)
     }
 
-    fn decode_chunk_within(&self, payload: &Bytes, limit: usize) -> Result<Bytes, InvalidData> {
-        // Relays forward the payload, so it must not be larger than the chunk.
-        check_limit("size of the chunk payload", payload.len() as u64, limit)?;
+    /// Returns the bytes whose digest the caller must compare. A plain `payload` is returned as it is.
+    /// Any other is decoded to at most the certified `byte_count`, and aligned for a direct write.
+    pub fn decode_chunk(&self, payload: &Bytes, byte_count: u32) -> Result<Bytes, InvalidData> {
         if !is_column_encoded(payload) {
             return Ok(payload.clone());
         }
+        let limit = byte_count as usize;
+        // Relays forward the payload, so it must not be larger than the chunk.
+        check_limit("size of the chunk payload", payload.len() as u64, limit)?;
         let updates = UpdateColumns::read(payload, self.get_genesis_keys(), limit)?;
         let mut offset = (updates.sizes.len() + 1) * OFFSET_BYTES;
         let byte_count = check_limit("chunk size", (offset + updates.byte_count) as u64, limit)?;

@@ -127,7 +127,7 @@ pub fn check_payload(input: &[u8]) -> Option<()> {
         keyless_result == result || keyless_result.is_none() && chunk_needs_genesis_keys(input)
     );
     let chunk = result?;
-    assert!(input.len().max(chunk.len()) <= MAX_CHUNK_BYTES);
+    assert!(chunk == input || input.len().max(chunk.len()) <= MAX_CHUNK_BYTES);
     for codec in CODECS.iter().filter(|_| split_chunk(&chunk).is_some()) {
         let payload = codec.encode_chunk(&chunk);
         assert_eq!(codec.decode_chunk(&payload, chunk.len() as u32).as_ref(), Ok(&chunk));

@@ -9,17 +9,16 @@ fn expect_error(codec: &Codec, payload: &[u8], byte_count: usize, expected: &str
 }
 
 #[test]
-fn a_chunk_decodes_only_whole_and_to_its_certified_size() {
+fn a_chunk_decodes_only_whole_and_within_its_certified_size() {
     let codec = Codec::default();
     for kind in [MemoKind::Random, MemoKind::Text] {
         let chunk = create_chunk(&Workload::new(1, 1_000).create_updates(20, kind));
         let payload = codec.encode_chunk(&chunk);
         expect_error(&codec, &payload, chunk.len() - 1, "chunk size");
         expect_error(&codec, &payload, chunk.len() - 100, "size of the updates");
-        expect_error(&codec, &payload, chunk.len() + 1, &format!("expected {}", chunk.len() + 1));
         expect_error(&codec, &payload, payload.len() - 1, "size of the chunk payload");
         expect_error(&codec, &[&payload[..], &[0]].concat(), chunk.len(), "bytes, expected");
-        for length in 0..payload.len() {
+        for length in 1..payload.len() {
             expect_error(&codec, &payload[..length], chunk.len(), "invalid");
         }
     }
