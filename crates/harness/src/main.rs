@@ -7,6 +7,7 @@ use clap::Parser;
 use quorumsync_harness::bench::{Benchmark, run_benchmark};
 use quorumsync_harness::byzantine::{ByzantineNodeArguments, run_byzantine_node};
 use quorumsync_harness::host::child::{ExecChildArguments, exec_child};
+use quorumsync_harness::proxy::{ProxyWorkerArguments, run_proxy_worker};
 use quorumsync_harness::report::Verdict;
 use quorumsync_harness::run::{RunArguments, run_scenario};
 use quorumsync_harness::simulate::{SimulateArguments, run_simulations};
@@ -42,6 +43,9 @@ enum Command {
     /// Run a program that is killed when its parent exits. The harness starts nodes this way.
     #[command(hide = true)]
     ExecChild(ExecChildArguments),
+    /// Carry a part of the proxy's connections. `run` starts such processes itself.
+    #[command(hide = true)]
+    ProxyWorker(ProxyWorkerArguments),
 }
 
 fn main() -> ExitCode {
@@ -59,6 +63,7 @@ fn execute_command(command: Command) -> Result<Verdict> {
         Command::ByzantineNode(arguments) => {
             run_byzantine_node(&arguments).map(|()| Verdict::Passed)
         }
+        Command::ProxyWorker(arguments) => run_proxy_worker(&arguments).map(|()| Verdict::Passed),
         Command::Simulate(arguments) => run_simulations(&arguments),
         Command::Sweep(arguments) => run_sweep(&arguments),
         Command::ExecChild(arguments) => match exec_child(arguments)? {},

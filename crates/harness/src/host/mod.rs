@@ -15,8 +15,6 @@ mod threads;
 pub(crate) mod topology;
 mod work_directory;
 
-use std::io;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -26,7 +24,6 @@ use parking_lot::Mutex;
 use quorumsync::testnet::Layout;
 use quorumsync_types::read_unix_ms;
 use rayon::prelude::*;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
 pub use self::cores::{CoreAssignment, assign_cores};
@@ -38,14 +35,14 @@ use self::telemetry::HostTelemetry;
 pub use self::topology::Topology;
 pub use self::work_directory::WorkDirectory;
 use crate::byzantine::write_json;
-use crate::proxy::Proxy;
+use crate::proxy::{ProxyPlan, ProxyPool};
 use crate::scenario::{ClusterState, Metric, ProcessState, Scenario};
 use crate::timeline::Timeline;
 
 pub struct Host {
     scenario: Arc<Scenario>,
     supervisors: Vec<Supervisor>,
-    proxy: Option<Arc<Proxy>>,
+    proxy: OnceLock<Arc<ProxyPool>>,
     /// Faults up to this time belong to an earlier harness process of the same run.
     resumed_at_s: f64,
     started_unix_ms: u64,
@@ -68,8 +65,7 @@ impl Host {
     ) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             supervisors: prepare_nodes(&scenario, topology, layout, cores, resumed_at_s.is_none())?,
-            proxy: (topology.proxied_network)
-                .map(|network| Proxy::new(network, topology.list_proxy_endpoints(&scenario))),
+            proxy: OnceLock::new(),
             resumed_at_s: resumed_at_s.unwrap_or(f64::NEG_INFINITY),
             started_unix_ms: read_unix_ms(),
             genesis_path: layout.get_genesis_path(),
@@ -81,20 +77,27 @@ impl Host {
         }))
     }
 
-    async fn start_proxy(self: &Arc<Self>, topology: &Topology) -> Result<()> {
-        let Some(proxy) = &self.proxy else { return Ok(()) };
-        for (address, kind) in topology.list_proxy_listeners() {
-            let context = format!("the proxy cannot accept connections on {address}");
-            let listener = bind_shared_listener(address).context(context.clone())?;
-            let server = proxy.clone().serve_listener(listener, kind);
-            self.spawn_task(async move { server.await.context(context) });
-        }
+    /// Starts `process_count` processes, or by default as many as the connections need.
+    pub fn start_proxy(
+        self: &Arc<Self>,
+        topology: &Topology,
+        process_count: Option<usize>,
+    ) -> Result<()> {
+        let Some(network) = topology.proxied_network else { return Ok(()) };
+        let plan = ProxyPlan {
+            network,
+            endpoints: topology.list_proxy_endpoints(&self.scenario),
+            listeners: topology.list_proxy_listeners().collect(),
+        };
+        let process_count = process_count.unwrap_or_else(|| plan.estimate_process_count());
+        let (pool, failure) = ProxyPool::start(plan, process_count)?;
+        self.proxy.get_or_init(|| pool);
+        self.spawn_task(failure);
         Ok(())
     }
 
     /// Puts each node into the state that the schedule gives it at `resumed_at_s`.
-    pub async fn start_nodes(self: &Arc<Self>, topology: &Topology) -> Result<()> {
-        self.start_proxy(topology).await?;
+    pub async fn start_nodes(&self) -> Result<()> {
         let cluster_state = ClusterState::compute_at(&self.scenario.schedule, self.resumed_at_s);
         for supervisor in &self.supervisors {
             let state = cluster_state.get_process_state(supervisor.files.node);
@@ -137,10 +140,10 @@ impl Host {
     }
 
     async fn apply_network_faults(self: Arc<Self>, timeline: Timeline) -> Result<()> {
-        let Some(proxy) = &self.proxy else { return Ok(()) };
+        let Some(proxy) = self.proxy.get() else { return Ok(()) };
         for event in &self.scenario.schedule {
             timeline.sleep_until(event.at_s).await;
-            proxy.apply_event(event);
+            proxy.apply_event(event)?;
         }
         Ok(())
     }
@@ -185,14 +188,6 @@ impl Host {
         try_join_all(self.supervisors.iter().map(Supervisor::kill_process)).await?;
         Ok(())
     }
-}
-
-fn bind_shared_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = TcpSocket::new_v4()?;
-    socket.set_reuseaddr(true)?;
-    socket.set_reuseport(true)?;
-    socket.bind(address)?;
-    socket.listen(libc::SOMAXCONN as u32)
 }
 
 fn prepare_nodes(

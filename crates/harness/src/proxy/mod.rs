@@ -7,14 +7,19 @@
 
 mod flow;
 mod link;
+mod link_table;
+mod pool;
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use quorumsync_types::NodeId;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -22,13 +27,14 @@ use tokio::task::JoinSet;
 
 use self::flow::Flow;
 use self::link::Link;
+pub use self::pool::{ProxyPlan, ProxyPool, ProxyWorkerArguments, run_proxy_worker};
 use crate::scenario::{Action, FaultEvent, Network, Partitions};
 
 /// Keeps the kernel from queueing megabytes in front of a capped link.
 const RECEIVE_BUFFER_SIZE: usize = 128 << 10;
 
 /// How the proxy reaches a node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Route {
     /// The node runs on this host and listens on this address.
     Local(SocketAddr),
@@ -36,7 +42,7 @@ pub enum Route {
     Relay(String),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Endpoint {
     pub node: NodeId,
     pub zone_index: usize,
@@ -53,7 +59,7 @@ impl Endpoint {
 }
 
 /// Whose connections a listener accepts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub enum ListenerKind {
     /// Local nodes that dial the endpoint with this index.
     Advertised(usize),
@@ -81,12 +87,40 @@ pub struct Proxy {
 impl Proxy {
     /// `endpoints` must have the same order on every host.
     pub fn new(network: Network, endpoints: Vec<Endpoint>) -> Arc<Self> {
-        let create_interface = |endpoint: &Endpoint| Interface {
-            uplink: endpoint.link_mbit_s.or(network.node_mbit_s).map(Link::new),
-            downlink: endpoint.link_mbit_s.or(network.node_mbit_s).map(Link::new),
+        Self::with_link_slots(
+            network,
+            endpoints,
+            std::iter::repeat_with(|| &*Box::leak(Box::default())),
+        )
+    }
+
+    /// Proxies with the same arguments share each link's capacity through `link_file`.
+    fn with_shared_links(
+        network: Network,
+        endpoints: Vec<Endpoint>,
+        link_file: &File,
+    ) -> io::Result<Arc<Self>> {
+        let zone_count =
+            endpoints.iter().map(|endpoint| endpoint.zone_index + 1).max().unwrap_or(1);
+        let slots = link_table::map_link_table(link_file, 2 * endpoints.len() + zone_count.pow(2))?;
+        Ok(Self::with_link_slots(network, endpoints, slots.iter()))
+    }
+
+    fn with_link_slots(
+        network: Network,
+        endpoints: Vec<Endpoint>,
+        mut slots: impl Iterator<Item = &'static AtomicU64>,
+    ) -> Arc<Self> {
+        let mut create_link =
+            |mbit_s| Link::new(mbit_s, slots.next().expect("every link has a slot"));
+        let zone_links = network
+            .zone_mbit_s
+            .map(|mbit_s| create_zone_links(mbit_s, &endpoints, &mut create_link));
+        let mut create_interface = |endpoint: &Endpoint| Interface {
+            uplink: endpoint.link_mbit_s.or(network.node_mbit_s).map(&mut create_link),
+            downlink: endpoint.link_mbit_s.or(network.node_mbit_s).map(&mut create_link),
         };
         let local_endpoints = endpoints.iter().filter(|endpoint| endpoint.is_local());
-        let zone_links = network.zone_mbit_s.map(|mbit_s| create_zone_links(mbit_s, &endpoints));
         Arc::new(Self {
             interfaces: local_endpoints
                 .map(|endpoint| (endpoint.node, create_interface(endpoint)))
@@ -233,7 +267,11 @@ async fn connect_route(route: &Route, endpoint_indexes: [usize; 2]) -> io::Resul
 }
 
 /// A zone that spans several hosts divides its cap among them by their node counts.
-fn create_zone_links(mbit_s: f64, endpoints: &[Endpoint]) -> BTreeMap<(usize, usize), Link> {
+fn create_zone_links(
+    mbit_s: f64,
+    endpoints: &[Endpoint],
+    create_link: &mut impl FnMut(f64) -> Link,
+) -> BTreeMap<(usize, usize), Link> {
     let mut zones: BTreeMap<usize, Vec<&Endpoint>> = BTreeMap::new();
     for endpoint in endpoints {
         zones.entry(endpoint.zone_index).or_default().push(endpoint);
@@ -242,7 +280,7 @@ fn create_zone_links(mbit_s: f64, endpoints: &[Endpoint]) -> BTreeMap<(usize, us
     for (&sender_zone, members) in &zones {
         let local_count = members.iter().filter(|endpoint| endpoint.is_local()).count();
         let local_mbit_s = mbit_s * local_count as f64 / members.len() as f64;
-        links.extend(zones.keys().map(|&zone| ((sender_zone, zone), Link::new(local_mbit_s))));
+        links.extend(zones.keys().map(|&zone| ((sender_zone, zone), create_link(local_mbit_s))));
     }
     links
 }

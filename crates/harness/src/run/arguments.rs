@@ -1,5 +1,6 @@
 //! The command line of `quorumsync-harness run`.
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -36,6 +37,9 @@ pub struct RunArguments {
     /// Leave the scenario's `[network]` to the real network.
     #[arg(long)]
     pub external_network: bool,
+    /// The processes of this host's proxy [default: enough for the limit on open files].
+    #[arg(long, value_name = "COUNT")]
+    pub proxy_processes: Option<NonZeroUsize>,
     /// The measured rate of a node's link, for catch_up_floor_ratio [default: node_mbit_s].
     #[arg(long)]
     pub link_mbit_s: Option<f64>,

@@ -97,7 +97,8 @@ impl<'a> Run<'a> {
     /// Returns the record on host 0, and `None` on the other hosts.
     async fn drive_cluster(&self) -> Result<Option<Record>> {
         self.print_introduction();
-        self.host.start_nodes(&self.topology).await?;
+        self.host.start_proxy(&self.topology, self.arguments.proxy_processes.map(usize::from))?;
+        self.host.start_nodes().await?;
         match self.fixed_timeline {
             Some(timeline) if self.arguments.host_index != Some(0) => {
                 self.host_nodes(timeline).await.map(|()| None)

@@ -87,7 +87,7 @@ impl Fault {
 }
 
 /// One action on some nodes at one time.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct FaultEvent {
     pub at_s: f64,
     pub action: Action,

@@ -18,7 +18,7 @@ use std::num::NonZeroU32;
 
 use quorumsync_node::StorageSettings;
 use quorumsync_types::NodeId;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 pub use byzantine::{Behavior, BehaviorWindow, ByzantineEntry};
 pub use expectation::{Expectation, Metric};
@@ -98,7 +98,7 @@ pub struct Zone {
     pub authority_hosts: Option<Selection>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
     pub node_mbit_s: Option<f64>,

@@ -142,6 +142,26 @@ fn hosts_run_one_scenario_together() {
 }
 
 #[test]
+fn proxy_processes_share_each_link_and_every_partition() {
+    let mut sandbox = Sandbox::new();
+    sandbox.write_scenario(
+        "name = 'pool'
+        duration_s = 10
+        cluster = {authorities = 4, mirrors = 2}
+        load = {rate = [[0, 500], [2, 0]]}
+        network = {node_mbit_s = 100}
+        link = [{mirrors = '0', mbit_s = 1}]
+        fault = [{at_s = 0, action = 'partition', mirrors = '0'}, {at_s = 4, action = 'heal'}]
+        expect = [{metric = 'current_share', mirrors = '0', from_s = 1, until_s = 4, max = 0}]",
+    );
+    let harness = sandbox.start_harness("--work-dir . --proxy-processes 4");
+    sandbox.wait_for_harness(harness, 0);
+    let mirror = &sandbox.read_report()["herds"][0]["mirrors"][0];
+    let rate_mbit_s = mirror["gauges"]["received_mbit_s"].as_f64().unwrap();
+    assert!(rate_mbit_s > 0.0 && rate_mbit_s < 1.2, "{mirror}");
+}
+
+#[test]
 fn bad_file_exits_with_status_2() {
     let output = Sandbox::new().run_harness(&format!("{SMALL_SCENARIO}duration_s = -1"), 2);
     assert!(output.contains("scenario.toml: duration_s: -1 is outside"), "{output}");
