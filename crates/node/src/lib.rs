@@ -17,6 +17,7 @@ mod genesis_keys;
 mod health;
 mod http;
 pub mod log_queue;
+mod memory_budget;
 mod middleware;
 mod newest_certificate;
 mod node;

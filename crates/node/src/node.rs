@@ -29,6 +29,7 @@ use crate::{
     event_queues::create_event_queues,
     files, genesis_keys,
     http::{self, HttpServer, StorageMonitors},
+    memory_budget::MemoryBudget,
     preflight, process_limits,
     routing::EventRouter,
     sync,
@@ -138,6 +139,8 @@ impl Node {
         preflight::check_resources(&self)?;
         let Self { settings, genesis, eras, identity, codec } = self;
         let mut options = settings.to_store_options();
+        let memory = MemoryBudget::measure(genesis.account_count);
+        options.pipeline_byte_count = memory.fit_buffer(options.pipeline_byte_count);
         if identity.node_id().is_authority() {
             // The receipts of one request need most chunks of a checkpoint.
             let checkpoint_byte_count = Limits::new(eras.get_current()).max_cut_bytes as usize;

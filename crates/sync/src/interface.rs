@@ -61,6 +61,8 @@ pub struct ReplyTicket {
 pub enum Job {
     /// At most one is outstanding.
     Store(StoreBatch),
+    /// Runs beside a `Store` job, unless that has a snapshot.
+    WriteChunks(ChunkBatch),
     Serve(ReplyTicket, DataRequest),
     /// Lets `Serve` reconcile a checkpoint that is not stored yet.
     CacheUpdates(Box<CheckpointHeader>, Payload),
@@ -99,6 +101,7 @@ pub enum Payload {
 #[derive(Debug)]
 pub enum Completion {
     Stored(Box<StoreReport>),
+    ChunksWritten(WriteReport),
     /// `byte_count` is the size of `reply` on a link.
     Served {
         ticket: ReplyTicket,
@@ -141,11 +144,40 @@ pub struct StoreBatch {
     pub run_maintenance: bool,
 }
 
+/// Chunks beyond the stored checkpoint, whose manifests the store has.
+#[derive(Debug)]
+pub struct ChunkBatch {
+    pub chunks: Vec<VerifiedChunk>,
+    /// What the chunks count for in the write queue.
+    pub byte_count: usize,
+}
+
+/// The result of a [`ChunkBatch`].
+#[derive(Debug)]
+pub struct WriteReport {
+    /// That of the batch.
+    pub byte_count: usize,
+    /// The chunks of the batch that the store can now serve.
+    pub held_chunks: Vec<ChunkPosition>,
+    /// The chunks for which the disk had no space.
+    pub rejected: Vec<VerifiedChunk>,
+    pub times: JobTimes,
+}
+
+/// Where the time of a job went, if the driver measures it. It only names the bottleneck.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct JobTimes {
+    /// Running, or waiting for a core.
+    pub cpu: Duration,
+    pub disk: Duration,
+}
+
 /// The state of the store after a [`StoreBatch`].
 #[derive(Debug)]
 pub struct StoreReport {
     /// The last checkpoint that is executed and durable.
     pub stored: CheckpointHeader,
+    pub executed_through: CheckpointNumber,
     pub pruned_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
     /// Chunks beyond `stored` that the batch wrote, or that its windows found on disk.
@@ -163,8 +195,7 @@ pub struct StoreReport {
     pub damaged_item_count: usize,
     /// Whether the store has established, since the start, that it lacks nothing through `stored`.
     pub is_history_complete: bool,
-    /// The CPU time of the batch, if the driver measures it. It only names the bottleneck.
-    pub cpu_time: Duration,
+    pub times: JobTimes,
 }
 
 /// The oldest part of the store's damage.

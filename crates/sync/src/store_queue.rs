@@ -1,28 +1,49 @@
-//! Batches verified data for the store's single writer, and paces commits and the scrub.
+//! Batches verified data for the store, and paces commits and maintenance.
+//!
+//! One [`Job::Store`] at a time appends manifests, executes, commits and does maintenance. Near the
+//! head it also writes the chunks, which saves a hand-off. A backlog of chunks goes to concurrent
+//! [`Job::WriteChunks`] instead, which wait for none of that.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use quorumsync_types::{
-    BLOCK_SIZE, Bottleneck, CheckpointHeader, CheckpointNumber, Outcome, Snapshot, VerifiedChunk,
-    VerifiedWindow, encoded_len,
+    BLOCK_SIZE, Bottleneck, CheckpointHeader, CheckpointNumber, ChunkPosition, Outcome, Snapshot,
+    VerifiedChunk, VerifiedWindow, encoded_len,
 };
 
 use crate::{
-    Job, StoreBatch, StoreReport, StoreWrites, UpdatePadding, events::Events, state::State,
-    timers::find_next_deadline, tuning::TUNING,
+    ChunkBatch, Job, JobTimes, StoreBatch, StoreReport, StoreWrites, UpdatePadding, WriteReport,
+    events::Events, meter::Meter, state::State, timers::find_next_deadline, tuning::TUNING,
 };
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct StoreQueue {
     snapshot: Option<Box<Snapshot>>,
     windows: Vec<VerifiedWindow>,
-    chunks: VecDeque<VerifiedChunk>,
+    chunks: BTreeMap<ChunkPosition, VerifiedChunk>,
     outcomes: Vec<(CheckpointNumber, Vec<Outcome>)>,
+    /// The size of `windows` and `chunks`.
     queued_bytes: usize,
     update_padding: UpdatePadding,
-    job_started_at: Option<Duration>,
-    /// Whether the last batch spent most of its time on the CPU.
-    is_cpu_bound: bool,
+    /// The most that [`Self::byte_limit`] may be, as memory allows.
+    pub max_byte_limit: usize,
+    /// Follows the rate at which the store writes, since a longer queue does not help a slow disk.
+    byte_limit: usize,
+    written_bytes: Meter,
+
+    write_job_count: usize,
+    writing_bytes: usize,
+    /// When the queued chunks are written, however few they are.
+    write_at: Option<Duration>,
+    /// The store has accepted this machine's windows through this checkpoint.
+    appended_through: CheckpointNumber,
+    /// Whether chunks were written since the last [`Job::Store`] started.
+    has_unexecuted: bool,
+
+    running_job: Option<RunningJob>,
+    is_job_overdue: bool,
+    /// The seconds of [`JobTimes::cpu`] and of [`JobTimes::disk`].
+    job_times: [Meter; 2],
     is_disk_full: bool,
     /// See [`StoreReport::write_ahead_limit`]; `None` until it is known.
     pub write_ahead_limit: Option<u64>,
@@ -32,30 +53,70 @@ pub(crate) struct StoreQueue {
     pub held_timestamp_ms: u64,
     retry_at: Duration,
     commit_at: Option<Duration>,
-    uncommitted_bytes: usize,
+    /// The latest time to which the commit is postponed while the replica is far behind.
+    bulk_commit_at: Option<Duration>,
     maintenance_at: Duration,
     /// Whether the check of the history continues as soon as no write waits.
     has_idle_maintenance: bool,
 }
 
+#[derive(Debug)]
+struct RunningJob {
+    started_at: Duration,
+    /// The last checkpoint of its windows, or genesis.
+    last_window_number: CheckpointNumber,
+}
+
 impl StoreQueue {
     pub fn new(update_padding: UpdatePadding) -> Self {
-        Self { update_padding, ..Self::default() }
+        Self {
+            snapshot: None,
+            windows: Vec::new(),
+            chunks: BTreeMap::new(),
+            outcomes: Vec::new(),
+            queued_bytes: 0,
+            update_padding,
+            max_byte_limit: usize::MAX,
+            byte_limit: TUNING.min_store_queue_bytes,
+            written_bytes: Meter::new(TUNING.short_period),
+            write_job_count: 0,
+            writing_bytes: 0,
+            write_at: None,
+            appended_through: CheckpointNumber::GENESIS,
+            has_unexecuted: false,
+            running_job: None,
+            is_job_overdue: false,
+            job_times: [Meter::new(TUNING.short_period); 2],
+            is_disk_full: false,
+            write_ahead_limit: None,
+            is_store_used: false,
+            held_timestamp_ms: 0,
+            retry_at: Duration::ZERO,
+            commit_at: None,
+            bulk_commit_at: None,
+            maintenance_at: Duration::ZERO,
+            has_idle_maintenance: false,
+        }
     }
 
     pub fn is_full(&self) -> bool {
-        self.queued_bytes >= TUNING.max_store_queue_bytes
+        self.measure_occupancy() >= 1.0
     }
 
     /// Returns the used share of the queue, from 0 to 1.
     pub fn measure_occupancy(&self) -> f64 {
-        (self.queued_bytes as f64 / TUNING.max_store_queue_bytes as f64).min(1.0)
+        let byte_limit = self.byte_limit.min(self.max_byte_limit);
+        ((self.queued_bytes + self.writing_bytes) as f64 / byte_limit as f64).min(1.0)
     }
 
     /// Returns the resource that holds the store back, if it has fallen behind the download.
     pub fn find_bottleneck(&self) -> Option<Bottleneck> {
-        let resource = if self.is_cpu_bound { Bottleneck::Cpu } else { Bottleneck::Disk };
-        (self.is_disk_full || self.measure_occupancy() > 0.5).then_some(resource)
+        // Both meters decay alike since their last update.
+        let [cpu_s, disk_s] = self.job_times.map(|meter| meter.get_sum(Duration::ZERO));
+        let is_cpu_bound = cpu_s > disk_s && !self.is_disk_full;
+        let resource = if is_cpu_bound { Bottleneck::Cpu } else { Bottleneck::Disk };
+        (self.is_disk_full || self.is_job_overdue || self.measure_occupancy() > 0.5)
+            .then_some(resource)
     }
 
     pub fn is_disk_full(&self) -> bool {
@@ -73,7 +134,10 @@ impl StoreQueue {
 
     /// Drops the queued history, which `snapshot` makes needless.
     pub fn push_snapshot(&mut self, snapshot: Box<Snapshot>) {
-        (self.windows, self.chunks, self.queued_bytes) = Default::default();
+        (self.windows, self.chunks, self.queued_bytes, self.appended_through) = Default::default();
+        if let Some(job) = &mut self.running_job {
+            job.last_window_number = CheckpointNumber::GENESIS;
+        }
         self.snapshot = Some(snapshot);
     }
 
@@ -83,12 +147,30 @@ impl StoreQueue {
     }
 
     pub fn push_chunk(&mut self, chunk: VerifiedChunk) {
-        self.queued_bytes += self.update_padding.measure_chunk(&chunk);
-        self.chunks.push_back(chunk);
+        let byte_count = self.update_padding.measure_chunk(&chunk);
+        if self.chunks.insert(chunk.position(), chunk).is_none() {
+            self.queued_bytes += byte_count;
+        }
     }
 
     pub fn push_outcomes(&mut self, number: CheckpointNumber, outcomes: Vec<Outcome>) {
         self.outcomes.push((number, outcomes));
+    }
+
+    /// Takes back the chunks that `report` rejects.
+    pub fn handle_write_report(&mut self, now: Duration, report: &mut WriteReport) {
+        self.write_job_count -= 1;
+        self.writing_bytes -= report.byte_count;
+        self.has_unexecuted = true;
+        self.record_times(now, report.times);
+        if report.rejected.is_empty() {
+            self.written_bytes.add_amount(report.byte_count as f64, now);
+            let byte_count = self.written_bytes.get_sum(now) as usize;
+            self.byte_limit = byte_count.max(TUNING.min_store_queue_bytes);
+        } else {
+            self.record_full_disk(now);
+            report.rejected.drain(..).for_each(|chunk| self.push_chunk(chunk));
+        }
     }
 
     /// Takes back the writes that `report` rejects. Call it before recording the new progress.
@@ -96,18 +178,20 @@ impl StoreQueue {
         let now = state.now();
         let StoreWrites { snapshot, windows, chunks, .. } = mem::take(&mut report.rejected);
         self.snapshot = self.snapshot.take().or(snapshot);
-        if report.is_disk_full && !self.is_disk_full {
-            tracing::error!("the disk is full; sync resumes when there is space");
+        match report.is_disk_full {
+            true => self.record_full_disk(now),
+            false => self.is_disk_full = false,
         }
-        if report.is_disk_full || !windows.is_empty() {
+        let job = self.running_job.take();
+        if !windows.is_empty() {
             self.retry_at = now + TUNING.commit_interval;
+        } else if let Some(job) = job {
+            self.appended_through = self.appended_through.max(job.last_window_number);
         }
         self.queued_bytes += count_window_bytes(&windows);
         self.windows.splice(..0, windows);
         chunks.into_iter().for_each(|chunk| self.push_chunk(chunk));
-        self.is_cpu_bound =
-            self.job_started_at.take().is_some_and(|time| now - time < 2 * report.cpu_time);
-        self.is_disk_full = report.is_disk_full;
+        self.record_times(now, report.times);
         self.write_ahead_limit = Some(report.write_ahead_limit);
         let has_advanced = report.stored.number > state.progress.stored.number;
         self.has_idle_maintenance |= report.has_more_maintenance && !report.is_history_complete;
@@ -117,31 +201,107 @@ impl StoreQueue {
         {
             self.maintenance_at = now;
         }
-
         if !report.has_uncommitted || has_advanced {
-            (self.commit_at, self.uncommitted_bytes) = (None, 0);
+            (self.commit_at, self.bulk_commit_at) = (None, None);
         }
+        self.schedule_commit(state, report);
+    }
+
+    /// Each commit costs a state root, and nobody can read from a replica that is far behind. There,
+    /// a commit waits while execution continues, up to `bulk_commit_interval`.
+    fn schedule_commit(&mut self, state: &State, report: &StoreReport) {
+        let (now, progress) = (state.now(), &state.progress);
         if report.is_commit_due {
-            (self.commit_at, self.uncommitted_bytes) = (Some(now), 0);
+            self.commit_at = Some(now);
         } else if report.has_uncommitted {
-            self.commit_at.get_or_insert(now + TUNING.commit_interval);
+            let regular_at = now + TUNING.commit_interval;
+            let bulk_at = *self.bulk_commit_at.get_or_insert(now + TUNING.bulk_commit_interval);
+            let commit_at = self.commit_at.get_or_insert(regular_at);
+            if report.executed_through.0 + TUNING.feed_horizon < progress.target.0 {
+                *commit_at = regular_at.min(bulk_at);
+            }
         }
     }
 
-    /// Starts the next batch, or returns when one is due.
-    pub fn advance(&mut self, events: &mut Events, now: Duration) -> Option<Duration> {
-        if self.job_started_at.is_some() || now < self.retry_at {
-            return find_next_deadline(now, [Some(self.retry_at)]);
+    fn record_full_disk(&mut self, now: Duration) {
+        if !mem::replace(&mut self.is_disk_full, true) {
+            tracing::error!("the disk is full; sync resumes when there is space");
         }
-        // Waiting for the store's own commit saves a state root.
-        let is_bulk = self.uncommitted_bytes >= TUNING.bulk_commit_bytes;
-        let commit_at =
-            self.commit_at.map(|time| time + TUNING.commit_interval * 7 / 10 * is_bulk.into());
-        let force_commit = commit_at.is_some_and(|time| time <= now);
+        self.retry_at = now + TUNING.commit_interval;
+    }
+
+    fn record_times(&mut self, now: Duration, times: JobTimes) {
+        for (meter, time) in self.job_times.iter_mut().zip([times.cpu, times.disk]) {
+            meter.add_amount(time.as_secs_f64(), now);
+        }
+    }
+
+    /// Starts the jobs that are due, and returns when the next one is.
+    pub fn advance(&mut self, state: &State, events: &mut Events) -> Option<Duration> {
+        let now = state.now();
+        self.is_job_overdue =
+            self.running_job.as_ref().is_some_and(|job| job.started_at + TUNING.short_period < now);
+        if now < self.retry_at {
+            return Some(self.retry_at);
+        }
+        // Repairs, and the writes that find out whether a full disk has space again, are left out.
+        let stored_through = state.progress.stored.number;
+        let last = if self.is_disk_full { stored_through } else { self.appended_through };
+        let backlog =
+            get_position_after(stored_through)..get_position_after(last.max(stored_through));
+        self.start_write_jobs(state, events, &backlog);
+        let excluded = Some(backlog).filter(|_| state.progress.is_lagging());
+        if self.running_job.is_none() && (self.snapshot.is_none() || self.write_job_count == 0) {
+            self.start_store_job(now, events, excluded);
+        }
+        let is_idle = self.running_job.is_none();
+        let deadlines =
+            [self.commit_at, Some(self.maintenance_at)].map(|time| time.filter(|_| is_idle));
+        find_next_deadline(now, deadlines.into_iter().chain([self.write_at]))
+    }
+
+    fn start_write_jobs(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        backlog: &Range<ChunkPosition>,
+    ) {
+        while self.chunks.range(backlog.clone()).next().is_some() {
+            let write_at = *self.write_at.get_or_insert(state.now() + TUNING.write_delay);
+            let is_due = self.queued_bytes >= TUNING.min_write_bytes
+                || (write_at <= state.now() && self.write_job_count == 0);
+            if !is_due || self.write_job_count == TUNING.max_write_jobs {
+                return;
+            }
+            let chunks = self.chunks.extract_if(backlog.clone(), |_, _| true);
+            let chunks = take_batch(chunks);
+            let byte_count = self.measure_chunks(&chunks);
+            self.queued_bytes -= byte_count;
+            self.writing_bytes += byte_count;
+            self.write_job_count += 1;
+            self.write_at = None;
+            events.start_job(Job::WriteChunks(ChunkBatch { chunks, byte_count }));
+        }
+        self.write_at = None;
+    }
+
+    /// The job takes no chunk within `excluded`.
+    fn start_store_job(
+        &mut self,
+        now: Duration,
+        events: &mut Events,
+        excluded: Option<Range<ChunkPosition>>,
+    ) {
+        let is_included = |position: &ChunkPosition| {
+            excluded.as_ref().is_none_or(|range| !range.contains(position))
+        };
+        let chunks = take_batch(self.chunks.extract_if(.., |position, _| is_included(position)));
+        let force_commit = self.commit_at.is_some_and(|time| time <= now);
         let is_empty = self.snapshot.is_none()
             && self.windows.is_empty()
-            && self.chunks.is_empty()
-            && self.outcomes.is_empty();
+            && chunks.is_empty()
+            && self.outcomes.is_empty()
+            && !self.has_unexecuted;
         let run_maintenance =
             self.maintenance_at <= now || (self.has_idle_maintenance && is_empty && !force_commit);
         if run_maintenance {
@@ -149,16 +309,19 @@ impl StoreQueue {
             self.maintenance_at = now + TUNING.maintenance_interval;
         }
         if is_empty && !force_commit && !run_maintenance {
-            return find_next_deadline(now, [commit_at, Some(self.maintenance_at)]);
+            return;
         }
-        let chunks: Vec<_> =
-            self.chunks.drain(..self.chunks.len().min(TUNING.max_batch_chunks)).collect();
-        let chunk_bytes: usize =
-            chunks.iter().map(|chunk| self.update_padding.measure_chunk(chunk)).sum();
-        self.uncommitted_bytes += chunk_bytes;
-        self.queued_bytes -= chunk_bytes;
-        self.queued_bytes -= count_window_bytes(&self.windows);
-        self.job_started_at = Some(now);
+        // While a backlog is written, even a commit that publishes nothing leaves data uncommitted.
+        if force_commit && excluded.is_some() {
+            (self.commit_at, self.bulk_commit_at) = (None, None);
+        }
+        self.queued_bytes -= self.measure_chunks(&chunks) + count_window_bytes(&self.windows);
+        self.has_unexecuted = false;
+        let last_window_number = self.windows.iter().map(VerifiedWindow::last_number).max();
+        self.running_job = Some(RunningJob {
+            started_at: now,
+            last_window_number: last_window_number.unwrap_or_default(),
+        });
         let writes = StoreWrites {
             snapshot: self.snapshot.take(),
             windows: mem::take(&mut self.windows),
@@ -166,8 +329,19 @@ impl StoreQueue {
             outcomes: mem::take(&mut self.outcomes),
         };
         events.start_job(Job::Store(StoreBatch { writes, force_commit, run_maintenance }));
-        None
     }
+
+    fn measure_chunks(&self, chunks: &[VerifiedChunk]) -> usize {
+        chunks.iter().map(|chunk| self.update_padding.measure_chunk(chunk)).sum()
+    }
+}
+
+fn take_batch(chunks: impl Iterator<Item = (ChunkPosition, VerifiedChunk)>) -> Vec<VerifiedChunk> {
+    chunks.take(TUNING.max_batch_chunks).map(|(_, chunk)| chunk).collect()
+}
+
+fn get_position_after(number: CheckpointNumber) -> ChunkPosition {
+    ChunkPosition { checkpoint: number.next(), index: 0 }
 }
 
 fn count_window_bytes(windows: &[VerifiedWindow]) -> usize {

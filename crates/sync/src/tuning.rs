@@ -120,14 +120,19 @@ pub(crate) struct Tuning {
     pub probe_timeout: Duration,
 
     // Store
-    /// No chunk is requested while this many bytes await the disk.
-    pub max_store_queue_bytes: usize,
-    /// Bounds the time until written chunks are announced.
+    /// No chunk is requested while the store's writes of the last `short_period` await the disk, or
+    /// this many bytes if that is more.
+    pub min_store_queue_bytes: usize,
     pub max_batch_chunks: usize,
+    /// A backlog is written once this many bytes are queued, or after `write_delay`.
+    pub min_write_bytes: usize,
+    pub write_delay: Duration,
+    /// Concurrent writes keep the disk busy during hand-offs, and with chunks in random order.
+    pub max_write_jobs: usize,
     /// The longest time for which written data stays uncommitted, and the delay after a failed write.
     pub commit_interval: Duration,
-    /// With this many bytes uncommitted the store soon commits for a snapshot, so a timed commit waits.
-    pub bulk_commit_bytes: usize,
+    /// Replaces `commit_interval` while execution is further behind than `feed_horizon`.
+    pub bulk_commit_interval: Duration,
     pub maintenance_interval: Duration,
 }
 
@@ -194,9 +199,12 @@ pub(crate) const TUNING: Tuning = Tuning {
     probe_interval: from_ms(50),
     probe_timeout: from_ms(1_000),
 
-    max_store_queue_bytes: 48 << 20,
+    min_store_queue_bytes: 48 << 20,
     max_batch_chunks: 64,
+    min_write_bytes: 8 << 20,
+    write_delay: from_ms(100),
+    max_write_jobs: 3,
     commit_interval: from_ms(500),
-    bulk_commit_bytes: 256 << 20,
+    bulk_commit_interval: from_ms(3_000),
     maintenance_interval: from_ms(1_000),
 };

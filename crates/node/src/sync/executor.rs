@@ -3,15 +3,20 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorumsync_storage::{Damage, EvidenceStore, StorageError, StoreReader, StoreWriter};
+use quorumsync_storage::{
+    Damage, EvidenceStore, LogWriter, StorageError, StoreReader, StoreWriter,
+};
 use quorumsync_sync::{
     Command, Completion, DamageList, ExpectedChunk, Job, SyncConfig, SyncMachine,
 };
 use quorumsync_types::{CheckpointNumber, EraTable, Message, Now, VerifiedWindow, encoded_len};
 
 use super::{
-    claims::check_claims, conflicts::run_comparison, responder::Responder, skip_recoverable,
-    writer::write_batch,
+    claims::check_claims,
+    conflicts::run_comparison,
+    responder::Responder,
+    skip_recoverable,
+    writer::{write_batch, write_chunk_batch},
 };
 use crate::newest_certificate::read_newest_certificate;
 
@@ -21,6 +26,7 @@ const MAX_WINDOWS_PER_DAMAGE_LIST: usize = 4;
 /// Runs a sync machine's jobs. It blocks, needs no runtime, and may be shared between threads.
 pub struct SyncExecutor {
     writer: Mutex<StoreWriter>,
+    log_writer: LogWriter,
     store: StoreReader,
     evidence: EvidenceStore,
     eras: Arc<EraTable>,
@@ -44,6 +50,8 @@ impl SyncExecutor {
             config.codec.clone(),
         );
         let mut machine = SyncMachine::new(config, store.get_stored_header(), now);
+        let log_writer = writer.get_log_writer();
+        machine.set_store_queue_limit(log_writer.get_queue_byte_limit());
         machine.set_write_ahead_limit(writer.get_write_ahead_limit());
         machine.set_history_complete(writer.is_history_complete());
         machine.set_store_used(writer.has_held_checkpoints(), writer.get_held_timestamp_ms());
@@ -57,7 +65,7 @@ impl SyncExecutor {
         for proof in evidence.list_evidence() {
             machine.handle_command(now, Command::ReportEvidence(proof.evidence));
         }
-        (Self { writer: Mutex::new(writer), store, evidence, eras, responder }, machine)
+        (Self { writer: Mutex::new(writer), log_writer, store, evidence, eras, responder }, machine)
     }
 
     /// Fails only if the node must stop.
@@ -69,6 +77,9 @@ impl SyncExecutor {
                 }
                 let report = write_batch(&mut self.writer.lock(), &self.store, batch)?;
                 Completion::Stored(Box::new(report))
+            }
+            Job::WriteChunks(batch) => {
+                Completion::ChunksWritten(write_chunk_batch(&self.log_writer, &self.store, batch)?)
             }
             Job::Serve(ticket, request) => {
                 let reply = Message::Sync(self.responder.build_reply(request)?);

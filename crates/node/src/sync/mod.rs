@@ -7,6 +7,7 @@ mod driver;
 mod executor;
 mod expiring_watch;
 mod handle;
+mod job_timer;
 mod responder;
 mod settings;
 mod store_tasks;

@@ -1,13 +1,13 @@
 //! The threads of the store: those that run its jobs, and those that flush its files.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use quorumsync_storage::{FlushTarget, StorageError, StoreFlusher};
 use quorumsync_sync::{Completion, Job};
 use tokio::task::JoinSet;
 
-use super::{SyncExecutor, skip_recoverable};
-use crate::{clock::read_thread_cpu_time, task::propagate_panic};
+use super::{SyncExecutor, job_timer::measure_job, skip_recoverable};
+use crate::task::propagate_panic;
 
 enum TaskResult {
     Completed(Completion),
@@ -29,16 +29,18 @@ impl StoreTasks {
 
     /// Tells whether `job` belongs to [`Self::start_job`].
     pub(super) fn is_store_job(job: &Job) -> bool {
-        matches!(job, Job::Store(_))
+        matches!(job, Job::Store(_) | Job::WriteChunks(_))
     }
 
     pub(super) fn start_job(&mut self, job: Job) {
-        let executor = self.executor.clone();
+        let (executor, submitted_at) = (self.executor.clone(), Instant::now());
         self.tasks.spawn_blocking(move || {
-            let start = read_thread_cpu_time();
-            let mut completion = executor.execute(job)?;
-            if let Completion::Stored(report) = &mut completion {
-                report.cpu_time = read_thread_cpu_time() - start;
+            let (result, times) = measure_job(submitted_at, || executor.execute(job));
+            let mut completion = result?;
+            match &mut completion {
+                Completion::Stored(report) => report.times = times,
+                Completion::ChunksWritten(report) => report.times = times,
+                _ => {}
             }
             Ok(TaskResult::Completed(completion))
         });

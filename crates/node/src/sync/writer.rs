@@ -1,7 +1,9 @@
-//! Applies one batch of verified data to the store.
+//! Applies batches of verified data to the store.
 
-use quorumsync_storage::{MaintenanceStatus, StorageError, StoreReader, StoreWriter};
-use quorumsync_sync::{ExpectedChunk, StoreBatch, StoreReport, StoreWrites};
+use quorumsync_storage::{LogWriter, MaintenanceStatus, StorageError, StoreReader, StoreWriter};
+use quorumsync_sync::{
+    ChunkBatch, ExpectedChunk, StoreBatch, StoreReport, StoreWrites, WriteReport,
+};
 
 use super::{
     conflicts::{find_conflict_in_window, find_conflicting_header},
@@ -36,15 +38,16 @@ pub(super) fn write_batch(
             rejected.windows.push(window);
         }
     }
-    for chunk in batch.writes.chunks {
-        positions.push(chunk.position());
-        let is_written =
-            !attempt.is_disk_full && attempt.check_result(writer.write_chunk(chunk.clone()))?;
-        // Otherwise the chunk's manifest is damaged, and its repair lists the chunk as damage.
-        if !is_written && (attempt.is_disk_full || !rejected.windows.is_empty()) {
-            rejected.chunks.push(chunk);
-        }
+    let chunks = batch.writes.chunks;
+    positions.extend(chunks.iter().map(|chunk| chunk.position()));
+    let is_written = !attempt.is_disk_full && attempt.check_result(writer.write_chunks(&chunks))?;
+    // Otherwise a chunk's manifest is damaged, and its repair lists the chunk as damage.
+    if !is_written && (attempt.is_disk_full || !rejected.windows.is_empty()) {
+        rejected.chunks = chunks;
+        rejected.chunks.retain(|chunk| !store.has_chunk(chunk.position()));
     }
+    // A `LogWriter` may have completed checkpoints.
+    attempt.check_result(writer.execute_complete_checkpoints())?;
     for (number, outcomes) in batch.writes.outcomes {
         writer.write_outcomes(number, outcomes);
     }
@@ -58,6 +61,7 @@ pub(super) fn write_batch(
     positions.retain(|&position| position.checkpoint > stored.number && store.has_chunk(position));
     Ok(StoreReport {
         stored,
+        executed_through: writer.get_executed_through(),
         pruned_through: store.get_pruned_through(),
         manifests_through: store.get_manifests_through(),
         held_chunks: positions,
@@ -70,8 +74,23 @@ pub(super) fn write_batch(
         has_more_maintenance,
         damaged_item_count: writer.count_damaged_items(),
         is_history_complete: writer.is_history_complete(),
-        cpu_time: Default::default(),
+        times: Default::default(),
     })
+}
+
+/// Only fatal errors are returned.
+pub(super) fn write_chunk_batch(
+    writer: &LogWriter,
+    store: &StoreReader,
+    ChunkBatch { chunks, byte_count }: ChunkBatch,
+) -> Result<WriteReport, StorageError> {
+    let mut attempt = WriteAttempt::default();
+    attempt.check_result(writer.write_chunks(&chunks))?;
+    let (held, mut rejected): (Vec<_>, _) =
+        chunks.into_iter().partition(|chunk| store.has_chunk(chunk.position()));
+    rejected.retain(|_| attempt.is_disk_full);
+    let held_chunks = held.iter().map(|chunk| chunk.position()).collect();
+    Ok(WriteReport { byte_count, held_chunks, rejected, times: Default::default() })
 }
 
 #[derive(Default)]

@@ -8,8 +8,8 @@ use std::{
 use foldhash::HashSet;
 use quorumsync_storage::StoreOptions;
 use quorumsync_sync::{
-    Completion, DamageList, ExpectedChunk, Job, RECENT_CHECKPOINT_COUNT, StoreBatch, StoreReport,
-    StoreWrites, UpdatePadding, UpdateSet, derive_sketch_key,
+    ChunkBatch, Completion, DamageList, ExpectedChunk, Job, RECENT_CHECKPOINT_COUNT, StoreBatch,
+    StoreReport, StoreWrites, UpdatePadding, UpdateSet, WriteReport, derive_sketch_key,
 };
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, ChunkReply, DataClaim,
@@ -67,6 +67,11 @@ impl SizeOnlyStore {
     pub(crate) fn execute_job(&mut self, job: Job) -> Completion {
         match job {
             Job::Store(batch) => Completion::Stored(Box::new(self.write_batch(batch))),
+            Job::WriteChunks(ChunkBatch { chunks, byte_count }) => {
+                let held_chunks = self.write_chunks(&chunks);
+                let (rejected, times) = Default::default();
+                Completion::ChunksWritten(WriteReport { byte_count, held_chunks, rejected, times })
+            }
             Job::Serve(ticket, request) => {
                 let reply = self.read_reply(&request).unwrap_or(SyncMessage::Refusal(request));
                 let reply = Message::Sync(reply);
@@ -101,7 +106,13 @@ impl SizeOnlyStore {
         self.certified.last().copied().unwrap_or(self.pruned_through)
     }
 
-    /// Commits when the real store would: near the last manifest, after a full run, or if forced.
+    fn write_chunks(&mut self, chunks: &[VerifiedChunk]) -> Vec<ChunkPosition> {
+        let positions: Vec<_> = chunks.iter().map(VerifiedChunk::position).collect();
+        self.unexecuted_chunks.extend(&positions);
+        positions
+    }
+
+    /// Commits when the real store would: near the last manifest, after five runs, or if forced.
     fn write_batch(&mut self, batch: StoreBatch) -> StoreReport {
         if let Some(snapshot) = batch.writes.snapshot
             && self.executed_through == CheckpointNumber::GENESIS
@@ -111,9 +122,7 @@ impl SizeOnlyStore {
                 (number, number, number);
         }
         self.certified.extend(batch.writes.windows.iter().map(|window| window.last_number()));
-        let mut held_chunks: Vec<_> =
-            batch.writes.chunks.iter().map(|chunk| chunk.position()).collect();
-        self.unexecuted_chunks.extend(&held_chunks);
+        let mut held_chunks = self.write_chunks(&batch.writes.chunks);
         while let Some(next) = self.chain.get_checkpoint(self.executed_through.next())
             && next.manifest.header.number <= self.get_manifests_through()
             && next.chunks.iter().all(|chunk| self.unexecuted_chunks.contains(&chunk.position()))
@@ -128,13 +137,14 @@ impl SizeOnlyStore {
             - self.get_stored_header().cumulative_byte_count;
         if batch.force_commit
             || manifests_through.0 - self.executed_through.0 <= RECENT_CHECKPOINT_COUNT
-            || uncommitted_bytes >= StoreOptions::default().run_byte_count
+            || uncommitted_bytes >= 5 * StoreOptions::default().run_byte_count
         {
             self.stored_through = self.executed_through;
         }
         held_chunks.retain(|position| position.checkpoint > self.stored_through);
         StoreReport {
             stored: self.get_stored_header(),
+            executed_through: self.executed_through,
             pruned_through: self.pruned_through,
             manifests_through,
             held_chunks,
@@ -147,7 +157,7 @@ impl SizeOnlyStore {
             has_more_maintenance: false,
             damaged_item_count: 0,
             is_history_complete: true,
-            cpu_time: Default::default(),
+            times: Default::default(),
         }
     }
 

@@ -224,6 +224,10 @@ impl SyncTask {
                     cpu_time += cpu_costs::estimate_state_load(account_count);
                 }
             }
+            Job::WriteChunks(batch) => {
+                byte_count = self.store.measure_chunks(&batch.chunks);
+                cpu_time = cpu_costs::estimate_storing(byte_count);
+            }
             Job::SaveEvidence(proof) => {
                 environment.effects.push(Effect::SaveEvidence(proof.clone()))
             }

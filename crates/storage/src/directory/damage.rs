@@ -1,5 +1,7 @@
 //! Finds and tracks damage in the files that a node repairs from its own memory.
 
+use bytes::Bytes;
+
 use super::DataDirectory;
 use crate::error::{Result, ignore_disk_full};
 
@@ -26,15 +28,15 @@ impl DataDirectory {
     }
 
     /// Like [`Self::read_range`], but the page cache cannot hide damage until the next reboot.
+    /// `offset` is a multiple of the block size.
     pub(crate) fn read_from_device(
         &self,
         path: &str,
         offset: u64,
         length: usize,
-    ) -> Result<Option<Vec<u8>>> {
+    ) -> Result<Option<Bytes>> {
         let Some(file) = self.open_readable(path)? else { return Ok(None) };
-        file.file.evict_cached_range(offset, length);
-        file.read_range(offset, length)
+        self.check_read(path, file.file.read_from_device(offset, length))
     }
 
     /// Replaces `path` unless its content is `expected`. A full disk leaves that to the next call.

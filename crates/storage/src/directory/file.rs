@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The size at which one direct write at a time keeps a disk busy.
-pub(crate) const DIRECT_WRITE_BYTES: usize = 1024 * BLOCK_SIZE;
+const DIRECT_WRITE_BYTES: usize = 1024 * BLOCK_SIZE;
 
 /// All bytes of a file, with zeros in the blocks that the device cannot read.
 #[derive(Default)]
@@ -76,22 +76,6 @@ impl DataFile {
             .try_for_each(|part| self.write_at(offset, part).map(|()| offset += part.len() as u64))
     }
 
-    /// Like [`Self::write_parts`], but all except the end bypasses the page cache.
-    pub(crate) fn write_uncached(&self, parts: &[&[u8]]) -> Result<()> {
-        let (mut buffer, mut offset) = (Vec::new(), 0);
-        let start = align_end(&mut buffer, DIRECT_WRITE_BYTES);
-        for mut part in parts.iter().copied() {
-            while let Some(piece) = part.split_off(..start + DIRECT_WRITE_BYTES - buffer.len()) {
-                buffer.extend_from_slice(piece);
-                self.write_blocks_at(offset, &[&buffer[start..]])?;
-                buffer.truncate(start);
-                offset += DIRECT_WRITE_BYTES as u64;
-            }
-            buffer.extend_from_slice(part);
-        }
-        self.write_at(offset, &buffer[start..])
-    }
-
     pub(crate) fn deallocate_range(&self, range: Range<u64>) -> Result<()> {
         self.directory.check_io(&self.path, self.file.deallocate_range(range))
     }
@@ -108,8 +92,41 @@ impl DataFile {
     /// those of a failed fsync count as clean although the device lacks them.
     pub(crate) fn adopt_content(&self) -> Result<()> {
         self.sync()?;
-        self.file.evict_cached_range(0, self.get_length()? as usize);
+        self.file.evict_cached_content();
         Ok(())
+    }
+}
+
+/// Fills a file from offset 0. All except the end bypasses the page cache.
+pub(crate) struct UncachedWriter<'a> {
+    file: &'a DataFile,
+    offset: u64,
+    /// The unwritten bytes, from index `start` on, which is aligned.
+    buffer: Vec<u8>,
+    start: usize,
+}
+
+impl<'a> UncachedWriter<'a> {
+    pub(crate) fn new(file: &'a DataFile) -> Self {
+        let mut buffer = Vec::new();
+        let start = align_end(&mut buffer, DIRECT_WRITE_BYTES);
+        Self { file, offset: 0, buffer, start }
+    }
+
+    pub(crate) fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
+        let Self { file, offset, buffer, start } = self;
+        while let Some(piece) = bytes.split_off(..*start + DIRECT_WRITE_BYTES - buffer.len()) {
+            buffer.extend_from_slice(piece);
+            file.write_blocks_at(*offset, &[&buffer[*start..]])?;
+            buffer.truncate(*start);
+            *offset += DIRECT_WRITE_BYTES as u64;
+        }
+        buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    pub(crate) fn finish(self) -> Result<()> {
+        self.file.write_at(self.offset, &self.buffer[self.start..])
     }
 }
 
@@ -177,13 +194,8 @@ impl UnsyncedFiles {
         self.files.entry(file.path.clone()).or_insert(file);
     }
 
-    pub(crate) fn get_file(&self, path: &str) -> Option<&DataFile> {
-        self.files.get(path)
-    }
-
-    /// The caller syncs the returned file. One file stays, through which the directory is synced.
-    pub(crate) fn take_file(&mut self, path: &str) -> Option<DataFile> {
-        if self.files.len() > 1 { self.files.remove(path) } else { None }
+    pub(crate) fn is_empty(&self) -> bool {
+        self.files.is_empty()
     }
 
     pub(crate) fn mark_directory_changed(&mut self) {

@@ -14,7 +14,7 @@ use std::{
 };
 
 pub(crate) use file::{
-    DIRECT_WRITE_BYTES, DataFile, FileContent, Replacement, SyncQueue, UnsyncedFiles,
+    DataFile, FileContent, Replacement, SyncQueue, UncachedWriter, UnsyncedFiles,
 };
 use parking_lot::Mutex;
 use quorumsync_types::{FORMAT_VERSION, LedgerId};

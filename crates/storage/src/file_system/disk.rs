@@ -3,17 +3,18 @@
 use std::{
     fmt,
     fs::{self, OpenOptions, TryLockError},
-    io::{self, IoSlice, Seek, SeekFrom, Write},
+    io::{self, IoSlice},
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
 
-use parking_lot::Mutex;
+use bytes::Bytes;
+use quorumsync_types::{BLOCK_SIZE, align_end};
 use rustix::{
     buffer::spare_capacity,
-    io::{pread, retry_on_intr},
+    io::{pread, pwritev, retry_on_intr},
 };
 
 use super::{File, FileIdentity, FileSystem, LockGuard, OpenMode, get_parent};
@@ -86,7 +87,12 @@ impl FileSystem for DiskFileSystem {
             options.read(true).write(true).create(true).truncate(mode == OpenMode::Truncate);
             self.open_in_directory(parent, || options.open(&path))?
         };
-        Ok(Arc::new(DiskFile { path, buffered, direct: OnceLock::new() }))
+        Ok(Arc::new(DiskFile {
+            path,
+            is_writable: mode != OpenMode::Read,
+            buffered,
+            direct: OnceLock::new(),
+        }))
     }
 
     fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
@@ -152,9 +158,24 @@ impl FileSystem for DiskFileSystem {
 
 struct DiskFile {
     path: PathBuf,
+    is_writable: bool,
     buffered: fs::File,
     /// A second descriptor, opened on first use; `None` where direct I/O is unsupported.
-    direct: OnceLock<Option<Mutex<fs::File>>>,
+    direct: OnceLock<Option<fs::File>>,
+}
+
+impl DiskFile {
+    /// Runs `operation` on the direct descriptor; `None` if the file system does not support it.
+    fn try_direct<T>(
+        &self,
+        operation: impl FnOnce(&fs::File) -> io::Result<T>,
+    ) -> Option<io::Result<T>> {
+        let direct = self.direct.get_or_init(|| open_direct(&self.path, self.is_writable));
+        // A file system can accept the flag but require a larger alignment.
+        Some(operation(direct.as_ref()?)).filter(|result| {
+            !result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput)
+        })
+    }
 }
 
 impl File for DiskFile {
@@ -175,28 +196,28 @@ impl File for DiskFile {
         Ok(bytes)
     }
 
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.try_direct(|direct| read_blocks(direct, offset, length)).unwrap_or_else(|| {
+            self.evict_cached_content();
+            self.read_range(offset, length).map(Bytes::from)
+        })
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.buffered.write_all_at(bytes, offset)
     }
 
     fn write_blocks_at(&self, offset: u64, blocks: &[&[u8]]) -> io::Result<()> {
-        if let Some(direct) = self.direct.get_or_init(|| open_direct(&self.path).map(Mutex::new)) {
-            match write_vectored_at(&mut direct.lock(), offset, blocks) {
-                // The file system accepted the flag but requires a larger alignment.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
-                result => return result,
-            }
-        }
-        self.buffered.write_all_at(&blocks.concat(), offset)
+        self.try_direct(|direct| write_vectored_at(direct, offset, blocks))
+            .unwrap_or_else(|| self.buffered.write_all_at(&blocks.concat(), offset))
     }
 
+    /// Covers the whole file, since the kernel keeps a large folio that a range covers only in part.
     #[cfg(target_os = "linux")]
-    fn evict_cached_range(&self, offset: u64, length: usize) {
+    fn evict_cached_content(&self) {
         use rustix::fs::{Advice, fadvise};
-        // The kernel keeps a page that the range covers only in part.
-        let length = length.next_multiple_of(rustix::param::page_size()) as u64;
-        // After a failure, the read is served from the page cache.
-        let _ = fadvise(&self.buffered, offset, length.try_into().ok(), Advice::DontNeed);
+        // After a failure, reads are served from the page cache.
+        let _ = fadvise(&self.buffered, 0, None, Advice::DontNeed);
     }
 
     #[cfg(target_os = "linux")]
@@ -229,27 +250,45 @@ impl File for DiskFile {
     }
 }
 
-fn write_vectored_at(file: &mut fs::File, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-    file.seek(SeekFrom::Start(offset))?;
+/// Reads whole blocks into aligned memory, and returns their first `length` bytes.
+fn read_blocks(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes> {
+    let (mut buffer, padded_length) = (Vec::new(), length.next_multiple_of(BLOCK_SIZE));
+    let start = align_end(&mut buffer, padded_length);
+    buffer.resize(start + padded_length, 0);
+    let mut read_count = 0;
+    while read_count < length {
+        let unread = &mut buffer[start + read_count..];
+        let count = retry_on_intr(|| pread(file, &mut *unread, offset + read_count as u64))?;
+        read_count += count;
+        // Only the end of the file is not aligned.
+        if read_count < length && (count == 0 || !count.is_multiple_of(BLOCK_SIZE)) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(Bytes::from(buffer).slice(start..start + length))
+}
+
+fn write_vectored_at(file: &fs::File, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
     let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
     let mut remaining = &mut slices[..];
     while !remaining.is_empty() {
-        match file.write_vectored(remaining) {
-            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            result => IoSlice::advance_slices(&mut remaining, result?),
+        let count = retry_on_intr(|| pwritev(file, remaining, offset))?;
+        if count == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
         }
+        IoSlice::advance_slices(&mut remaining, count);
+        offset += count as u64;
     }
     Ok(())
 }
 
 #[cfg(target_os = "linux")]
-fn open_direct(path: &Path) -> Option<fs::File> {
+fn open_direct(path: &Path, is_writable: bool) -> Option<fs::File> {
     use std::os::unix::fs::OpenOptionsExt;
-    OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(path).ok()
+    OpenOptions::new().read(true).write(is_writable).custom_flags(libc::O_DIRECT).open(path).ok()
 }
 
 #[cfg(not(target_os = "linux"))]
-fn open_direct(_path: &Path) -> Option<fs::File> {
+fn open_direct(_path: &Path, _is_writable: bool) -> Option<fs::File> {
     None
 }

@@ -10,6 +10,7 @@ mod timed;
 use std::{any::Any, fmt, io, ops::Range, sync::Arc};
 
 pub(crate) use aligned::{BounceBuffer, PaddedPart};
+use bytes::Bytes;
 pub use disk::DiskFileSystem;
 pub use identity::FileIdentity;
 pub use memory::{Corruption, Fault, MemoryFileSystem};
@@ -79,6 +80,12 @@ pub trait File: Send + Sync {
         self.read_at(offset, &mut bytes).map(|()| bytes)
     }
 
+    /// Like `read_range`, but bypasses the page cache where the file system supports it. `offset` is
+    /// a multiple of [`BLOCK_SIZE`].
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.read_range(offset, length).map(Bytes::from)
+    }
+
     /// Writes all of `bytes`. A gap before `offset` reads as zeros.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
@@ -88,8 +95,8 @@ pub trait File: Send + Sync {
         self.write_at(offset, &blocks.concat())
     }
 
-    /// Makes the next read of a synced range come from the device, where that is supported.
-    fn evict_cached_range(&self, _offset: u64, _length: usize) {}
+    /// Makes the next reads of synced content come from the device, where that is supported.
+    fn evict_cached_content(&self) {}
 
     fn get_length(&self) -> io::Result<u64>;
 

@@ -8,6 +8,7 @@ use std::{
     time::Instant,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{File, FileIdentity, FileSystem, LockGuard, OpenMode};
@@ -154,6 +155,10 @@ impl File for TimedFile {
         self.time_operation("read", |file| file.read_range(offset, length))
     }
 
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.time_operation("read", |file| file.read_from_device(offset, length))
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.time_operation("write", |file| file.write_at(offset, bytes))
     }
@@ -162,8 +167,8 @@ impl File for TimedFile {
         self.time_operation("write", |file| file.write_blocks_at(offset, blocks))
     }
 
-    fn evict_cached_range(&self, offset: u64, length: usize) {
-        self.time_operation("fadvise", |file| file.evict_cached_range(offset, length))
+    fn evict_cached_content(&self) {
+        self.time_operation("fadvise", |file| file.evict_cached_content())
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -10,23 +10,21 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::atomic::{AtomicU64, Ordering},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkDigest, ChunkPosition,
-    MAX_CHUNK_BYTES, Manifest, VerifiedChunk, encode,
+    Manifest, VerifiedChunk, encode,
 };
 
-use super::cache::Cache;
+use super::{cache::Cache, unsynced_segments::UnsyncedSegments};
 use crate::{
     DataDirectory,
-    directory::{
-        DIRECT_WRITE_BYTES, DataFile, SyncQueue, UnsyncedFiles, format_numbered_path,
-        parse_numbered_names,
-    },
+    directory::{DataFile, format_numbered_path, parse_numbered_names},
     envelope::{ENVELOPE_OVERHEAD, FileKind},
     error::Result,
     file_system::{BLOCK_SIZE, BounceBuffer, OpenMode, PaddedPart},
@@ -38,13 +36,8 @@ const KIND: FileKind = *b"QSCH";
 /// A chunk belongs to the 64 MiB segment in which it starts, and may extend past its end.
 const BLOCKS_PER_SEGMENT: u64 = 16_384;
 const MIN_FULL_SEGMENT_BYTES: u64 = (1 + BLOCKS_PER_SEGMENT) * BLOCK_SIZE as u64;
-/// The staged bytes at which a flush is due.
-const WRITE_BYTES: usize = DIRECT_WRITE_BYTES;
-/// A flusher that shares a CPU waits for it after each write, so with a backlog it writes more at
-/// once. This divides a segment.
+/// Bounds the bounce buffer of one write. This divides a segment.
 const MAX_WRITE_BLOCKS: u64 = 4096;
-/// Enough to keep the disk busy while a commit hashes the state and sorts a run.
-const MAX_STAGED_BYTES: usize = 12 * WRITE_BYTES;
 
 const SEAL_KIND: FileKind = *b"QSCS";
 /// The seal is in the header block, in another sector than the envelope.
@@ -101,9 +94,10 @@ impl ChunkSlot {
         self.start_block / BLOCKS_PER_SEGMENT
     }
 
-    /// Tells whether the slot is within one chunk of the start of its segment.
-    fn starts_segment(&self) -> bool {
-        self.start_block % BLOCKS_PER_SEGMENT <= (MAX_CHUNK_BYTES / BLOCK_SIZE) as u64
+    /// Tells whether one write can cover this slot and `next`.
+    pub(super) fn is_continued_by(&self, next: &Self) -> bool {
+        self.end_block == next.start_block
+            && self.start_block / MAX_WRITE_BLOCKS == next.start_block / MAX_WRITE_BLOCKS
     }
 
     fn get_file_offset(&self) -> u64 {
@@ -138,52 +132,16 @@ impl From<VerifiedChunk> for ServedChunk {
     }
 }
 
-#[derive(Clone)]
-struct StagedChunk {
-    slot: ChunkSlot,
-    chunk: VerifiedChunk,
-    checksum: Checksum,
-}
-
-/// Accepted chunks that are not yet written.
-#[derive(Default)]
-struct Staging {
-    chunks: BTreeMap<ChunkPosition, StagedChunk>,
-    byte_count: usize,
-}
-
-impl Staging {
-    fn get_oldest_batch(&self) -> Vec<StagedChunk> {
-        let Some(StagedChunk { slot: first, .. }) = self.chunks.values().next() else {
-            return Vec::new();
-        };
-        let limit = (first.start_block + 1).next_multiple_of(MAX_WRITE_BLOCKS);
-        let mut next_block = first.start_block;
-        let batch = self.chunks.values().take_while(|StagedChunk { slot, .. }| {
-            slot.start_block == std::mem::replace(&mut next_block, slot.end_block)
-                && slot.start_block < limit
-        });
-        batch.cloned().collect()
-    }
-}
-
-#[derive(Default)]
-struct Output {
-    buffer: BounceBuffer,
-    unsynced: UnsyncedFiles,
-}
-
 pub(super) struct ChunkLog {
     directory: DataDirectory,
     /// The lengths of the segments at start-up, which bound where an earlier process wrote.
     initial_segments: Mutex<BTreeMap<u64, Option<u64>>>,
     /// The chunks held beyond the last published checkpoint.
     pending: Mutex<BTreeSet<ChunkPosition>>,
-    staging: Mutex<Staging>,
-    /// Held during writes, so that a sync covers a flush that runs on another thread.
-    output: Mutex<Output>,
-    /// Segments that are probably complete.
-    pub(super) sync_queue: SyncQueue,
+    /// Held while the header block of a segment is read in order to change it.
+    header_lock: Mutex<()>,
+    unsynced: UnsyncedSegments,
+    written_bytes: AtomicU64,
     cache: Cache<ChunkPosition, VerifiedChunk>,
 }
 
@@ -196,9 +154,9 @@ impl ChunkLog {
                 segments.into_iter().map(|segment| (segment, None)).collect(),
             ),
             pending: Mutex::default(),
-            staging: Mutex::default(),
-            output: Mutex::default(),
-            sync_queue: SyncQueue::default(),
+            header_lock: Mutex::default(),
+            unsynced: UnsyncedSegments::default(),
+            written_bytes: AtomicU64::default(),
             cache: Cache::new(cache_byte_count),
         })
     }
@@ -213,7 +171,7 @@ impl ChunkLog {
 
     /// Frees the blocks through `base` in the segment that continues after it.
     pub(super) fn deallocate_through(&self, base: &CheckpointHeader) -> Result<()> {
-        let (_output_guard, segment) = (self.output.lock(), get_next_segment(base));
+        let (_header_guard, segment) = (self.header_lock.lock(), get_next_segment(base));
         let (path, range) =
             (format_path(segment), BLOCK_SIZE as u64..compute_file_offset(compute_end_block(base)));
         if range.is_empty() || self.directory.open_readable(&path)?.is_none() {
@@ -222,19 +180,6 @@ impl ChunkLog {
         let file = self.directory.open_writable(&path, OpenMode::Write)?;
         self.remove_seal_if(&file, segment, |seal| seal.base < base.number)?;
         file.deallocate_range(range)
-    }
-
-    /// Drops the staged chunks through `base`, whose flush would create removed segments again, and
-    /// syncs and closes the written segments.
-    pub(super) fn discard_staged_through(&self, base: CheckpointNumber) -> Result<()> {
-        let mut output = self.output.lock();
-        {
-            let Staging { chunks, byte_count } = &mut *self.staging.lock();
-            chunks.retain(|position, _| position.checkpoint > base);
-            *byte_count = chunks.values().map(|staged| staged.slot.get_padded_length()).sum();
-        }
-        output.unsynced.sync()?;
-        self.sync_queue.sync_files()
     }
 
     /// Removes the chunks of all checkpoints after `last`. None of them may be pending.
@@ -276,7 +221,7 @@ impl ChunkLog {
         base: CheckpointNumber,
         stored: &CheckpointHeader,
     ) -> Result<()> {
-        let (_output_guard, path) = (self.output.lock(), format_path(segment));
+        let (_header_guard, path) = (self.header_lock.lock(), format_path(segment));
         let Some(file) = self.directory.open_readable(&path)? else { return Ok(()) };
         let (last, length) = if segment < get_next_segment(stored) {
             (CheckpointNumber(u64::MAX), file.get_length()?.max(MIN_FULL_SEGMENT_BYTES))
@@ -330,18 +275,41 @@ impl ChunkLog {
             pending.split_off(&ChunkPosition { checkpoint: stored_through.next(), index: 0 });
     }
 
-    /// Accepts `chunk`, which is readable at once. If the staging area is full it is flushed
-    /// first, and on an error `chunk` is not accepted.
-    pub(super) fn stage_chunk(&self, slot: ChunkSlot, chunk: VerifiedChunk) -> Result<()> {
-        self.flush_if_at_least(MAX_STAGED_BYTES)?;
-        self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length());
-        let checksum = slot.compute_checksum(chunk.checksum());
-        let mut staging = self.staging.lock();
-        if staging.chunks.insert(slot.position, StagedChunk { slot, chunk, checksum }).is_none() {
-            staging.byte_count += slot.get_padded_length();
+    /// Writes `chunks`, each of whose slots is continued by the next, on any thread. They count as
+    /// held only after [`Self::mark_pending`].
+    pub(super) fn write_adjacent(
+        &self,
+        chunks: &[(ChunkSlot, &VerifiedChunk)],
+        buffer: &mut BounceBuffer,
+    ) -> Result<()> {
+        let Some((first_slot, _)) = chunks.first() else { return Ok(()) };
+        let file = self.open_for_writing(first_slot)?;
+        let checksums: Vec<_> =
+            chunks.iter().map(|(slot, chunk)| slot.compute_checksum(chunk.checksum())).collect();
+        let parts: Vec<_> = (chunks.iter().zip(&checksums))
+            .map(|((slot, chunk), checksum)| PaddedPart {
+                bytes: chunk.bytes(),
+                trailer: checksum,
+                padded_length: slot.get_padded_length(),
+            })
+            .collect();
+        file.write_blocks_at(first_slot.get_file_offset(), &buffer.align_parts(&parts))?;
+        self.unsynced.add_segment(first_slot.get_segment(), file, false);
+        for &(slot, chunk) in chunks {
+            self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length());
+            self.written_bytes.fetch_add(slot.descriptor.byte_count.into(), Ordering::Relaxed);
         }
-        self.pending.lock().insert(slot.position);
         Ok(())
+    }
+
+    /// Returns the size of the chunks that were written since the previous call.
+    pub(super) fn take_written_bytes(&self) -> u64 {
+        self.written_bytes.swap(0, Ordering::Relaxed)
+    }
+
+    /// Holds a written chunk until its checkpoint is published.
+    pub(super) fn mark_pending(&self, position: ChunkPosition) {
+        self.pending.lock().insert(position);
     }
 
     /// Returns the chunk of `slot` if an earlier process wrote it, and then holds it as pending.
@@ -349,11 +317,7 @@ impl ChunkLog {
         if slot.get_file_offset() >= self.get_initial_length(slot.get_segment())? {
             return Ok(None);
         }
-        let chunk = self.read_from_disk(slot)?;
-        if chunk.is_some() {
-            self.pending.lock().insert(slot.position);
-        }
-        Ok(chunk)
+        Ok(self.read_uncached(slot)?.inspect(|_| self.mark_pending(slot.position)))
     }
 
     /// On the first call for `segment`, also syncs what a crashed process left unsynced in it.
@@ -380,13 +344,6 @@ impl ChunkLog {
         }))
     }
 
-    pub(super) fn read_uncached(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
-        if let Some(StagedChunk { chunk, .. }) = self.staging.lock().chunks.get(&slot.position) {
-            return Ok(Some(chunk.clone()));
-        }
-        self.read_from_disk(slot)
-    }
-
     /// Returns the bytes of `slot` without hashing them; `None` if they are neither cached nor on
     /// disk with their checksum. Rarely, a slot has no room for one.
     pub(super) fn read_checksummed(&self, slot: &ChunkSlot) -> Result<Option<ServedChunk>> {
@@ -402,93 +359,71 @@ impl ChunkLog {
         Ok(is_intact.then(|| ServedChunk { digest, checksum, bytes: bytes.into() }))
     }
 
+    /// Tells whether the device holds the chunk of `slot`. It neither uses nor fills the page cache.
+    pub(super) fn verify_on_device(&self, slot: &ChunkSlot) -> Result<bool> {
+        let (path, length) = (format_path(slot.get_segment()), slot.descriptor.byte_count as usize);
+        let bytes = self.directory.read_from_device(&path, slot.get_file_offset(), length)?;
+        Ok(bytes.is_some_and(|bytes| ChunkDigest::compute(&bytes) == slot.descriptor.digest))
+    }
+
     fn read_bytes(&self, slot: &ChunkSlot, trailer_length: usize) -> Result<Option<Vec<u8>>> {
         let length = slot.descriptor.byte_count as usize + trailer_length;
         self.directory.read_range(&format_path(slot.get_segment()), slot.get_file_offset(), length)
     }
 
-    fn read_from_disk(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
+    pub(super) fn read_uncached(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
         let chunk = self.read_bytes(slot, 0)?.and_then(|bytes| Chunk::parse(bytes.into()).ok());
         Ok(chunk.and_then(|chunk| VerifiedChunk::new(slot.position, &slot.descriptor, chunk).ok()))
     }
 
-    /// Tells whether enough is staged for a write of full size.
-    pub(super) fn is_flush_due(&self) -> bool {
-        self.staging.lock().byte_count >= WRITE_BYTES
+    pub(super) fn has_unsynced(&self) -> bool {
+        !self.unsynced.is_empty()
     }
 
-    pub(super) fn flush_if_due(&self) -> Result<()> {
-        self.flush_if_at_least(WRITE_BYTES)
-    }
-
-    /// Makes every accepted chunk durable.
+    /// Makes every written chunk durable, and closes its segment.
     pub(super) fn sync(&self) -> Result<()> {
-        let mut output = self.output.lock();
-        while self.write_oldest_batch(&mut output)? {}
-        output.unsynced.sync()?;
-        self.sync_queue.sync_files()
+        self.unsynced.sync_range(&self.directory, ..)
     }
 
-    fn flush_if_at_least(&self, byte_count: usize) -> Result<()> {
-        let is_reached = || self.staging.lock().byte_count >= byte_count;
-        while is_reached() {
-            let mut output = self.output.lock();
-            // Another thread may have flushed while this one waited for the lock.
-            if is_reached() {
-                self.write_oldest_batch(&mut output)?;
+    /// Makes the written chunks of the checkpoints through `last` durable.
+    pub(super) fn sync_through(&self, last: &CheckpointHeader) -> Result<()> {
+        self.unsynced.sync_range(&self.directory, ..=get_next_segment(last))
+    }
+
+    /// Records that every chunk through `last` is written.
+    pub(super) fn mark_complete_through(&self, last: &CheckpointHeader) {
+        self.unsynced.mark_complete_before(get_next_segment(last));
+    }
+
+    pub(super) fn has_unsynced_complete_segments(&self) -> bool {
+        self.unsynced.has_complete()
+    }
+
+    /// Does a part of the next [`Self::sync_through`] in advance.
+    pub(super) fn sync_complete_segments(&self) -> Result<()> {
+        self.unsynced.sync_complete(&self.directory)
+    }
+
+    /// Opens the segment of `slot`, and writes its header if that is missing or damaged.
+    fn open_for_writing(&self, slot: &ChunkSlot) -> Result<DataFile> {
+        let (_header_guard, segment) = (self.header_lock.lock(), slot.get_segment());
+        let file = match self.unsynced.get_file(segment) {
+            Some(file) => file,
+            None => {
+                let path = format_path(segment);
+                let file = self.directory.open_writable(&path, OpenMode::Write)?;
+                let header = self.directory.encode_envelope(KIND, &segment);
+                let stored_header = file.read_range(0, header.len())?.unwrap_or_default();
+                if self.directory.decode_envelope(KIND, &path, &stored_header)? != Some(segment) {
+                    // Even a write that fails can leave a valid header.
+                    self.unsynced.add_segment(segment, file.clone(), true);
+                    self.write_header(&file, segment, None)?;
+                }
+                file
             }
-            // A writer that waits for space resumes now, while the flusher still has work.
-            MutexGuard::unlock_fair(output);
-        }
-        Ok(())
-    }
-
-    /// Writes the first staged chunks that are adjacent within one segment, and tells whether there
-    /// were any. A chunk leaves the staging area only after its write succeeded.
-    fn write_oldest_batch(&self, output: &mut Output) -> Result<bool> {
-        let batch = self.staging.lock().get_oldest_batch();
-        let Some(StagedChunk { slot: first_slot, .. }) = batch.first() else { return Ok(false) };
-        let file = self.open_for_writing(output, first_slot.get_segment())?;
+        };
         // The repair of the file's end would make the seal valid, whatever else is missing.
-        let is_covered = |seal: Seal| first_slot.position.checkpoint <= seal.last;
-        self.remove_seal_if(&file, first_slot.get_segment(), is_covered)?;
-        let parts: Vec<_> = batch
-            .iter()
-            .map(|StagedChunk { slot, chunk, checksum }| PaddedPart {
-                bytes: chunk.bytes(),
-                trailer: checksum,
-                padded_length: slot.get_padded_length(),
-            })
-            .collect();
-        file.write_blocks_at(first_slot.get_file_offset(), &output.buffer.align_parts(&parts))?;
-        output.unsynced.add_file(file);
-        if let Some(previous) = first_slot.get_segment().checked_sub(1)
-            && first_slot.starts_segment()
-            && let Some(file) = output.unsynced.take_file(&format_path(previous))
-        {
-            self.sync_queue.push_file(file);
-        }
-        let mut staging = self.staging.lock();
-        for StagedChunk { slot, .. } in &batch {
-            staging.chunks.remove(&slot.position);
-            staging.byte_count -= slot.get_padded_length();
-        }
-        Ok(true)
-    }
-
-    /// Opens a segment, and writes its header if that is missing or damaged.
-    fn open_for_writing(&self, output: &mut Output, segment: u64) -> Result<DataFile> {
-        let path = format_path(segment);
-        if let Some(file) = output.unsynced.get_file(&path) {
-            return Ok(file.clone());
-        }
-        let file = self.directory.open_writable(&path, OpenMode::Write)?;
-        let header = self.directory.encode_envelope(KIND, &segment);
-        let stored_header = file.read_range(0, header.len())?.unwrap_or_default();
-        if self.directory.decode_envelope(KIND, &path, &stored_header)? != Some(segment) {
-            output.unsynced.mark_directory_changed();
-            self.write_header(&file, segment, None)?;
-        }
+        self.remove_seal_if(&file, segment, |seal| slot.position.checkpoint <= seal.last)?;
         Ok(file)
     }
 }

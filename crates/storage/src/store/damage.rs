@@ -81,17 +81,19 @@ impl DamageReports {
 
     /// Records a repair that is not yet durable. Returns `true` if `damage` was reported.
     pub(super) fn remove(&self, damage: Damage) -> bool {
-        let was_reported = self.reports.lock().remove(&damage);
-        self.unsynced_repair_count.fetch_add(was_reported.into(), Ordering::Relaxed);
+        let mut reports = self.reports.lock();
+        let was_reported = reports.remove(&damage);
+        self.unsynced_repair_count.fetch_add(was_reported.into(), Ordering::SeqCst);
         was_reported
     }
 
-    pub(super) fn mark_repairs_synced(&self) {
-        self.unsynced_repair_count.store(0, Ordering::Relaxed);
+    /// `repair_count` is the result of [`Self::count_unsynced_repairs`] before the sync.
+    pub(super) fn mark_repairs_synced(&self, repair_count: usize) {
+        self.unsynced_repair_count.fetch_sub(repair_count, Ordering::SeqCst);
     }
 
     pub(super) fn count_unsynced_repairs(&self) -> usize {
-        self.unsynced_repair_count.load(Ordering::Relaxed)
+        self.unsynced_repair_count.load(Ordering::SeqCst)
     }
 
     /// Tells whether all reported damage is durably repaired.

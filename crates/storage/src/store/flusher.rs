@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Shared;
-use crate::{directory::SyncQueue, error::Result};
+use crate::error::Result;
 
 /// Bounds the duration of one flush.
 const MAX_REMOVALS_PER_FLUSH: usize = 64;
@@ -11,8 +11,6 @@ const MAX_REMOVALS_PER_FLUSH: usize = 64;
 /// Flushes of different targets can run at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlushTarget {
-    /// The staged chunks, once they fill a large write. They are not synced.
-    Chunks,
     /// A new snapshot, and the syncs of complete index runs and chunk segments.
     CompleteFiles,
     /// The removal of pruned files.
@@ -20,11 +18,11 @@ pub enum FlushTarget {
 }
 
 impl FlushTarget {
-    pub const ALL: [Self; 3] = [Self::Chunks, Self::CompleteFiles, Self::ObsoleteFiles];
+    pub const ALL: [Self; 2] = [Self::CompleteFiles, Self::ObsoleteFiles];
 }
 
 /// Writes a store's files from other threads. Using it is optional: the writer does what is left
-/// when its staging area is full, at its next commit, or when it needs the space of pruned files.
+/// at its next commit, or when it needs the space of pruned files.
 #[derive(Clone)]
 pub struct StoreFlusher {
     pub(super) shared: Arc<Shared>,
@@ -34,10 +32,10 @@ impl StoreFlusher {
     /// Tells whether [`Self::flush`] would write anything.
     pub fn is_flush_due(&self, target: FlushTarget) -> bool {
         match target {
-            FlushTarget::Chunks => self.shared.chunks.is_flush_due(),
             FlushTarget::CompleteFiles => {
-                self.shared.snapshot_writer.is_scheduled()
-                    || !self.list_sync_queues().into_iter().all(SyncQueue::is_empty)
+                self.shared.snapshot_writer.is_unstarted()
+                    || self.shared.chunks.has_unsynced_complete_segments()
+                    || !self.shared.run_files.sync_queue.is_empty()
             }
             FlushTarget::ObsoleteFiles => !self.shared.obsolete_files.is_empty(),
         }
@@ -45,19 +43,15 @@ impl StoreFlusher {
 
     pub fn flush(&self, target: FlushTarget) -> Result<()> {
         match target {
-            FlushTarget::Chunks => self.shared.chunks.flush_if_due(),
             FlushTarget::CompleteFiles => {
                 self.shared.snapshot_writer.write_scheduled(&self.shared)?;
-                self.list_sync_queues().into_iter().try_for_each(SyncQueue::sync_files)
+                self.shared.chunks.sync_complete_segments()?;
+                self.shared.run_files.sync_queue.sync_files()
             }
             FlushTarget::ObsoleteFiles => {
                 let mut indexes = 0..MAX_REMOVALS_PER_FLUSH;
                 self.shared.obsolete_files.remove_while(|| indexes.next().is_some())
             }
         }
-    }
-
-    fn list_sync_queues(&self) -> [&SyncQueue; 2] {
-        [&self.shared.chunks.sync_queue, &self.shared.run_files.sync_queue]
     }
 }

@@ -171,6 +171,10 @@ impl ManifestLog {
         self.directory.list_numbered_paths(DIRECTORY, EXTENSION, |segment| segment < first)
     }
 
+    pub(super) fn has_unsynced(&self) -> bool {
+        !self.unsynced.lock().is_empty()
+    }
+
     pub(super) fn sync(&self) -> Result<()> {
         self.unsynced.lock().sync()
     }

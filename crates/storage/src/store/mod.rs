@@ -28,6 +28,7 @@ mod skip;
 mod snapshot;
 mod space;
 mod stateless;
+mod unsynced_segments;
 mod writer;
 
 use std::{io, sync::Arc};
@@ -38,9 +39,9 @@ pub use flusher::{FlushTarget, StoreFlusher};
 pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
 pub use index::{UpdateLocation, UpdateLookup};
 pub use offline::{OfflineStore, Payload};
-use quorumsync_types::{CheckpointNumber, Genesis};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis};
 pub use reader::{Balances, StoreReader};
-pub use writer::{MaintenanceStatus, StoreWriter};
+pub use writer::{LogWriter, MaintenanceStatus, StoreWriter};
 
 use self::{
     chunk_log::ChunkLog,
@@ -66,6 +67,9 @@ pub struct StoreOptions {
     pub has_archive: bool,
     /// The size of the cache of recently written and read chunks.
     pub chunk_cache_byte_count: usize,
+    /// The memory for chunks on their way through the store: a third for decoded chunks that await
+    /// execution, and the rest for the caller's queue of chunks to write.
+    pub pipeline_byte_count: usize,
 }
 
 impl Default for StoreOptions {
@@ -75,7 +79,14 @@ impl Default for StoreOptions {
             retention_ms: None,
             has_archive: false,
             chunk_cache_byte_count: 8 << 20,
+            pipeline_byte_count: 384 << 20,
         }
+    }
+}
+
+impl StoreOptions {
+    fn get_decoded_byte_limit(&self) -> usize {
+        self.pipeline_byte_count / 3
     }
 }
 
@@ -104,10 +115,26 @@ impl Shared {
     }
 
     fn sync_logs(&self) -> Result<()> {
+        let repair_count = self.damage.count_unsynced_repairs();
         self.chunks.sync()?;
         self.manifests.sync()?;
-        self.damage.mark_repairs_synced();
+        self.damage.mark_repairs_synced(repair_count);
         Ok(())
+    }
+
+    /// Like [`Self::sync_logs`], but leaves the chunk segments after `last` unless a repair waits.
+    fn sync_logs_through(&self, last: &CheckpointHeader) -> Result<()> {
+        if self.damage.count_unsynced_repairs() > 0 {
+            return self.sync_logs();
+        }
+        self.chunks.sync_through(last)?;
+        self.manifests.sync()
+    }
+
+    fn has_unsynced_logs(&self) -> bool {
+        self.chunks.has_unsynced()
+            || self.manifests.has_unsynced()
+            || self.damage.count_unsynced_repairs() > 0
     }
 }
 
@@ -172,7 +199,13 @@ pub fn open_store(
         space::remove_chunks_written_ahead(&reader)?;
     }
     let marker = CommitMarker::read(directory)?;
-    let mut writer = StoreWriter::new(reader.clone(), replay, marker, stateless_base);
+    let mut writer = StoreWriter::new(
+        reader.clone(),
+        LogWriter::new(reader.clone()),
+        replay,
+        marker,
+        stateless_base,
+    );
     writer.recover()?;
     Ok((writer, reader))
 }

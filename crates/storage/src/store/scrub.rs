@@ -144,7 +144,7 @@ fn verify_checkpoint(
     let mut byte_count = MIN_READ_BYTES.max(manifest_byte_count as u64);
     for slot in ChunkSlot::list_slots(&entry.manifest) {
         byte_count += MIN_READ_BYTES.max(slot.descriptor.byte_count.into());
-        if shared.chunks.read_uncached(&slot)?.is_none() {
+        if !shared.chunks.verify_on_device(&slot)? {
             reader.report_missing(Damage::Chunk(slot.position));
         }
     }

@@ -37,7 +37,7 @@ pub(super) fn publish_base(reader: &StoreReader, replay: &Replay) -> Result<()> 
 pub(super) fn remove_skipped_history(reader: &StoreReader, base: CheckpointHeader) -> Result<()> {
     let shared = &reader.shared;
     // A removed file keeps its space while it is open, and files stay open until they are synced.
-    shared.chunks.discard_staged_through(base.number)?;
+    shared.chunks.sync()?;
     shared.manifests.sync()?;
     shared.run_files.install_runs(base.number)?;
     StoreEditor::new(shared)?.remove_snapshots_before(base.number)?;

@@ -118,6 +118,10 @@ impl History {
             .collect()
     }
 
+    pub fn list_chunks(&self) -> Vec<VerifiedChunk> {
+        self.list_positions().into_iter().map(|position| self.get_chunk(position)).collect()
+    }
+
     fn record_answers(&mut self, model: &mut LedgerModel, checkpoint: &BuiltCheckpoint) {
         for (index, body) in (0..).zip(checkpoint.chunks.iter().flat_map(|chunk| chunk.bodies())) {
             let update = Update::parse(body.to_vec().into()).unwrap();

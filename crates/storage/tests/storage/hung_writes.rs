@@ -7,11 +7,11 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_storage::{DataDirectory, MemoryFileSystem, file_system::OpenMode};
+use quorumsync_storage::{DataDirectory, FlushTarget, MemoryFileSystem, file_system::OpenMode};
 use quorumsync_types::CheckpointNumber;
 
 use crate::{
-    history::{History, Shape},
+    history::{History, MULTI_SEGMENT_HISTORY, Shape},
     node::Node,
     observed::open_observed_directory,
 };
@@ -36,6 +36,89 @@ fn open_blocking_directory(
         }
     });
     (directory, channels)
+}
+
+/// Runs `other` while `hung` is blocked in the next open that matches. Panics if `other` waits too.
+fn run_during_hang(channels: &Channels, hung: impl FnOnce() + Send, other: impl FnOnce() + Send) {
+    let (blocked_sender, blocked_receiver) = mpsc::channel();
+    let (resume_sender, resume_receiver) = mpsc::channel();
+    let (result_sender, result_receiver) = mpsc::channel();
+    *channels.lock().unwrap() = Some((blocked_sender, resume_receiver));
+    let result = thread::scope(|scope| {
+        scope.spawn(hung);
+        blocked_receiver.recv_timeout(TIMEOUT).unwrap();
+        scope.spawn(|| {
+            other();
+            result_sender.send(()).unwrap();
+        });
+        let result = result_receiver.recv_timeout(TIMEOUT);
+        drop(resume_sender);
+        result
+    });
+    result.expect("an operation waited for the hung one");
+}
+
+#[test]
+fn hung_commit_blocks_no_chunk_write() {
+    let (history, disk) = (History::generate(3, Shape::SMALL), MemoryFileSystem::new(3));
+    let (directory, channels) =
+        open_blocking_directory(&disk, &history, |path, _| path == "committed");
+    let mut node = Node::open_in(&directory, &history).unwrap();
+    let (chunks, log_writer) = (history.list_chunks(), node.writer.get_log_writer());
+    node.append_all_windows();
+    node.writer.write_chunks(&chunks[..2]).unwrap();
+    let commit = || node.commit_all().unwrap();
+    run_during_hang(&channels, commit, || log_writer.write_chunks(&chunks[2..]).unwrap());
+    node.writer.execute_complete_checkpoints().unwrap();
+    node.commit_all().unwrap();
+    disk.lose_power();
+    let node = Node::open(&disk, &history).unwrap();
+    assert_eq!(node.reader.get_stored_through(), history.get_last_number());
+    node.assert_all_reads_correct();
+}
+
+#[test]
+fn hung_write_of_a_later_segment_blocks_no_commit() {
+    let (history, disk) = (&*MULTI_SEGMENT_HISTORY, MemoryFileSystem::new(4));
+    let (directory, channels) =
+        open_blocking_directory(&disk, history, |path, _| path == "chunks/000000000001.chunks");
+    let mut node = Node::open_in(&directory, history).unwrap();
+    let (chunks, log_writer) = (history.list_chunks(), node.writer.get_log_writer());
+    node.append_all_windows();
+    node.writer.write_chunks(&chunks[..10]).unwrap();
+    let write_last = || log_writer.write_chunks(&chunks[chunks.len() - 1..]).unwrap();
+    run_during_hang(&channels, write_last, || node.commit_all().unwrap());
+    assert_eq!(node.reader.get_stored_through(), chunks[10].position().checkpoint.previous());
+}
+
+#[test]
+fn hung_snapshot_blocks_no_commit_and_omits_the_later_checkpoints() {
+    let history = History::generate(5, Shape { window_length: 1, ..Shape::LARGE });
+    let disk = MemoryFileSystem::new(5);
+    let (directory, channels) = open_blocking_directory(&disk, &history, |path, mode| {
+        mode == OpenMode::Truncate && path.starts_with("snapshots/")
+    });
+    let mut node = Node::open_in(&directory, &history).unwrap();
+    let (flusher, mut checkpoints) = (node.writer.get_flusher(), history.windows.iter());
+    while !flusher.is_flush_due(FlushTarget::CompleteFiles) {
+        let window = checkpoints.next().unwrap();
+        node.writer.append_window(window).unwrap();
+        let mut chunks = history.list_chunks();
+        chunks.retain(|chunk| chunk.position().checkpoint == window.last_number());
+        node.writer.write_chunks(&chunks).unwrap();
+        while node.writer.is_commit_due() {
+            node.writer.commit().unwrap();
+        }
+    }
+    let number = node.reader.get_stored_through();
+    let later = CheckpointNumber(number.0 + 3);
+    let flush = || flusher.flush(FlushTarget::CompleteFiles).unwrap();
+    run_during_hang(&channels, flush, || node.sync_through(later).unwrap());
+    assert_eq!(node.reader.get_stored_through(), later);
+    let (header, state) = node.open_offline(&disk).load_snapshot(later).unwrap();
+    assert_eq!(header.number, number);
+    assert_eq!(state.get_balances(), history.balances[number.0 as usize]);
+    assert_ne!(state.get_balances(), history.balances[later.0 as usize]);
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod observed;
 mod obsolete_files;
 mod old_balances;
 mod oracle;
+mod pipeline;
 mod pruning;
 mod repairs;
 mod retention_changes;

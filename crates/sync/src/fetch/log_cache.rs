@@ -26,7 +26,7 @@ impl LogCache {
 
     /// The windows must leave room for chunks in the store's queue.
     pub fn has_window_capacity(&self) -> bool {
-        self.window_bytes < TUNING.max_store_queue_bytes / 2
+        self.window_bytes < TUNING.min_store_queue_bytes / 2
     }
 
     pub fn add_window(&mut self, window: &VerifiedWindow) {

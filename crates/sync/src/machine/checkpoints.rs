@@ -9,7 +9,7 @@ use quorumsync_types::{
 
 use super::SyncMachine;
 use crate::{
-    Job, Payload, StoreReport,
+    Job, Payload, StoreReport, WriteReport,
     fetch::{Item, SnapshotDownload, WindowDemand},
     live::{FeedPool, LateFeedDecision, MAX_FEED_WAIT, Resolution},
     progress::is_recent,
@@ -102,6 +102,17 @@ impl SyncMachine {
         self.state.progress.record_delivery(byte_count, checkpoint_count, now);
         self.fetcher.retry_budget.record_useful_bytes(byte_count);
         self.feed_delay.record_delivery(&self.state, checkpoint_count);
+    }
+
+    pub(super) fn handle_write_report(&mut self, mut report: WriteReport) {
+        self.store_queue.handle_write_report(self.state.now(), &mut report);
+        let stored_through = self.state.progress.stored.number;
+        for position in
+            report.held_chunks.into_iter().filter(|held| held.checkpoint > stored_through)
+        {
+            self.fetcher.remove_chunk(&mut self.events, position);
+            self.advertiser.add_cached_chunk(position);
+        }
     }
 
     pub(super) fn handle_store_report(&mut self, mut report: StoreReport) {

@@ -141,6 +141,11 @@ impl SyncMachine {
         self.store_queue.write_ahead_limit = Some(byte_count);
     }
 
+    /// Bounds the memory for chunks that await the disk.
+    pub fn set_store_queue_limit(&mut self, byte_count: usize) {
+        self.store_queue.max_byte_limit = byte_count;
+    }
+
     /// Records that the store lacks, and does not need, the checkpoints through `number`.
     pub fn set_pruned_through(&mut self, number: CheckpointNumber) {
         self.state.progress.pruned_through = number;
@@ -190,6 +195,7 @@ impl SyncMachine {
         let (state, events) = (&self.state, &mut self.events);
         match completion {
             Completion::Stored(report) => self.handle_store_report(*report),
+            Completion::ChunksWritten(report) => self.handle_write_report(report),
             Completion::Served { ticket, reply, byte_count } => {
                 self.uploads.handle_served(state, events, (ticket, reply), byte_count as u64);
             }
@@ -236,7 +242,7 @@ impl SyncMachine {
             self.advance_downloads();
         }
         self.advance_uploads();
-        let deadline = self.store_queue.advance(&mut self.events, self.state.now());
+        let deadline = self.store_queue.advance(&self.state, &mut self.events);
         self.timers.set_deadline(Timer::Store, deadline);
         self.apply_events();
     }

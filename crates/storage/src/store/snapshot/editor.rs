@@ -1,7 +1,8 @@
 //! The only way to change the published state or the set of snapshots.
 //!
 //! A scheduled snapshot is written from the published state by any thread, and then removes older
-//! snapshots. Neither may change until it is done, so creating a [`StoreEditor`] completes it.
+//! snapshots. Until it is done, only checkpoints may be added to the index in memory, so creating a
+//! [`StoreEditor`] completes it.
 
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ pub(in crate::store) struct Published {
     pub index: Arc<IndexView>,
 }
 
-/// A lock that only a [`StoreEditor`] can take for writing.
+/// A lock that only a [`StoreEditor`] can take for arbitrary changes.
 pub(in crate::store) struct PublishedLock(RwLock<Published>);
 
 impl PublishedLock {
@@ -32,6 +33,11 @@ impl PublishedLock {
 
     pub fn read(&self) -> RwLockReadGuard<'_, Published> {
         self.0.read()
+    }
+
+    /// Waits for no snapshot. The caller only executes checkpoints and appends them to `recent`.
+    pub fn lock_for_new_checkpoints(&self) -> RwLockWriteGuard<'_, Published> {
+        self.0.write()
     }
 }
 
@@ -51,8 +57,7 @@ impl<'a> StoreEditor<'a> {
 
     /// Schedules a snapshot of the published state, which ends the write access.
     pub fn schedule_snapshot(self) {
-        let header = self.0.published.read().index.header;
-        self.0.snapshot_writer.schedule_snapshot(header);
+        self.0.snapshot_writer.schedule_snapshot(&self.0.published.read());
     }
 
     /// Durably makes the state of `replay` the base. Older snapshots are not yet removed.

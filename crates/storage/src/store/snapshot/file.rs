@@ -16,7 +16,7 @@ use quorumsync_types::{
 
 use crate::{
     DataDirectory,
-    directory::DataFile,
+    directory::{DataFile, UncachedWriter},
     envelope::{ENVELOPE_OVERHEAD, FileKind},
     error::Result,
     store::replay::Replay,
@@ -108,19 +108,28 @@ impl SnapshotFile {
     }
 
     pub(super) fn write_state(&self, state: &LedgerState) -> Result<()> {
-        let envelope = self.directory.encode_envelope(KIND, &self.header);
-        let balances = bytemuck::cast_slice(state.get_balances());
-        let keys = bytemuck::cast_slice(state.get_opened_keys());
-        let trailer = if state.has_legacy_root() {
-            self.directory.encode_envelope(COMPLETE_ROOT_KIND, &state.get_complete_root())
-        } else {
-            Vec::new()
-        };
-        self.directory
-            .write_replacement(&self.get_path(), |file| {
-                file.write_uncached(&[&envelope, balances, keys, &trailer])
-            })?
-            .install()
+        self.write_columns(find_complete_root(state), |output| {
+            output.append(bytemuck::cast_slice(state.get_balances()))?;
+            output.append(bytemuck::cast_slice(state.get_opened_keys()))
+        })
+    }
+
+    /// Durably writes the file, with the balances and keys that `append_columns` supplies.
+    pub(super) fn write_columns(
+        &self,
+        complete_root: Option<Digest>,
+        append_columns: impl FnOnce(&mut UncachedWriter<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let replacement = self.directory.write_replacement(&self.get_path(), |file| {
+            let mut output = UncachedWriter::new(file);
+            output.append(&self.directory.encode_envelope(KIND, &self.header))?;
+            append_columns(&mut output)?;
+            if let Some(root) = complete_root {
+                output.append(&self.directory.encode_envelope(COMPLETE_ROOT_KIND, &root))?;
+            }
+            output.finish()
+        });
+        replacement?.install()
     }
 
     pub(super) fn get_path(&self) -> String {
@@ -348,4 +357,9 @@ impl SnapshotFile {
         let keys_offset = balances_offset + self.header.account_count as usize * size_of::<u64>();
         [balances_offset, keys_offset, keys_offset + self.opened_key_count * size_of::<PublicKey>()]
     }
+}
+
+/// Returns the checksum of the columns of `state`, unless its state root is one.
+pub(super) fn find_complete_root(state: &LedgerState) -> Option<Digest> {
+    state.has_legacy_root().then(|| state.get_complete_root())
 }

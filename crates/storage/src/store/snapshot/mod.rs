@@ -308,8 +308,17 @@ impl Snapshots {
         state: &LedgerState,
         extension: &str,
     ) -> Result<()> {
+        self.add_file(header, extension, |file| file.write_state(state))
+    }
+
+    fn add_file(
+        &self,
+        header: CheckpointHeader,
+        extension: &str,
+        write: impl FnOnce(&SnapshotFile) -> Result<()>,
+    ) -> Result<()> {
         let file = self.create_handle(header, extension);
-        file.write_state(state)?;
+        write(&file)?;
         self.files.lock().insert(header.number, file);
         Ok(())
     }

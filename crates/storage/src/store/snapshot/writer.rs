@@ -1,10 +1,15 @@
 //! Decides when the published state needs a snapshot, and writes it on any thread.
+//!
+//! A snapshot is taken at the end of an index run. Until the next run is published, the index in
+//! memory holds every balance that a later checkpoint has replaced. The published state and that
+//! index therefore form a copy-on-write view of the snapshot, and commits continue meanwhile.
 
-use parking_lot::Mutex;
-use quorumsync_types::CheckpointHeader;
+use parking_lot::{Mutex, MutexGuard};
+use quorumsync_types::{CheckpointHeader, Digest, PublicKey};
 
-use super::EXTENSION;
+use super::{EXTENSION, Published, file::find_complete_root};
 use crate::{
+    directory::UncachedWriter,
     error::{Result, ignore_disk_full},
     store::{
         Shared,
@@ -12,10 +17,23 @@ use crate::{
     },
 };
 
+/// Bounds the replay after a crash during a catch-up.
+const MAX_INTERVALS_BETWEEN_SNAPSHOTS: u64 = 4;
+/// The part of a column that is copied under one lock.
+const COPY_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy)]
+struct ScheduledSnapshot {
+    header: CheckpointHeader,
+    complete_root: Option<Digest>,
+}
+
 #[derive(Default)]
 pub(in crate::store) struct SnapshotWriter {
-    /// The published state, while its snapshot is still to be written.
-    scheduled: Mutex<Option<CheckpointHeader>>,
+    scheduled: Mutex<Option<ScheduledSnapshot>>,
+    /// The replay cost of the last skipped snapshot. It counts as taken, so that the later ones are
+    /// at the same checkpoints as those of peers.
+    skipped_cost: Mutex<u64>,
     /// Held while the scheduled snapshot is written.
     write_lock: Mutex<()>,
 }
@@ -27,34 +45,118 @@ impl SnapshotWriter {
         if replay.state.has_legacy_root() && shared.options.retention_ms.is_none() {
             return false;
         }
-        let scheduled = *self.scheduled.lock();
-        let previous = scheduled.unwrap_or_else(|| shared.snapshots.get_restart_header());
-        get_replay_cost(&replay.header) - get_replay_cost(&previous)
+        let previous_cost = self.get_newest_cost(shared).max(*self.skipped_cost.lock());
+        get_replay_cost(&replay.header) - previous_cost
             >= shared.snapshots.compute_interval_bytes(&replay.header)
     }
 
-    pub fn is_scheduled(&self) -> bool {
-        self.scheduled.lock().is_some()
+    /// Skips the snapshot that is due at `header` if the manifests through `head` include the next.
+    /// Pruning needs every snapshot.
+    pub fn skip_if_superseded(
+        &self,
+        shared: &Shared,
+        header: &CheckpointHeader,
+        head: &CheckpointHeader,
+    ) {
+        let (cost, interval_bytes) =
+            (get_replay_cost(header), shared.snapshots.compute_interval_bytes(header));
+        if shared.options.retention_ms.is_none()
+            && get_replay_cost(head) - cost >= interval_bytes + shared.options.run_byte_count
+            && cost - self.get_newest_cost(shared)
+                < MAX_INTERVALS_BETWEEN_SNAPSHOTS * interval_bytes
+        {
+            *self.skipped_cost.lock() = cost;
+        }
     }
 
-    /// `header` is that of the published state.
-    pub(super) fn schedule_snapshot(&self, header: CheckpointHeader) {
-        *self.scheduled.lock() = Some(header);
+    fn get_newest_cost(&self, shared: &Shared) -> u64 {
+        let scheduled = self.scheduled.lock().map(|snapshot| snapshot.header);
+        get_replay_cost(&scheduled.unwrap_or_else(|| shared.snapshots.get_restart_header()))
     }
 
-    /// Writes the scheduled snapshot, or waits for the thread that does. The previous one is kept as
-    /// a fallback. On a full disk the snapshot is skipped, which only lengthens the next start.
+    /// Tells whether a snapshot is scheduled that no thread is writing.
+    pub fn is_unstarted(&self) -> bool {
+        !self.write_lock.is_locked() && self.scheduled.lock().is_some()
+    }
+
+    /// The index of `published` ends with a run.
+    pub(super) fn schedule_snapshot(&self, published: &Published) {
+        let complete_root = find_complete_root(&published.state);
+        *self.scheduled.lock() =
+            Some(ScheduledSnapshot { header: published.index.header, complete_root });
+    }
+
+    /// Writes the scheduled snapshot, or waits for the thread that does.
     pub fn write_scheduled(&self, shared: &Shared) -> Result<()> {
-        let _write_guard = self.write_lock.lock();
-        let Some(header) = *self.scheduled.lock() else {
+        self.write_snapshot(shared, self.write_lock.lock())
+    }
+
+    /// Writes the scheduled snapshot, unless another thread does.
+    pub fn write_unless_started(&self, shared: &Shared) -> Result<()> {
+        self.write_lock.try_lock().map_or(Ok(()), |guard| self.write_snapshot(shared, guard))
+    }
+
+    /// The previous snapshot is kept as a fallback. On a full disk the new one is omitted, which
+    /// only lengthens the next start.
+    fn write_snapshot(&self, shared: &Shared, _write_guard: MutexGuard<'_, ()>) -> Result<()> {
+        let Some(ScheduledSnapshot { header, complete_root }) = *self.scheduled.lock() else {
             return Ok(());
         };
         let snapshots = &shared.snapshots;
         let previous = snapshots.get_restart_header();
-        let written = snapshots.write_file(header, &shared.published.read().state, EXTENSION);
+        let written = snapshots.add_file(header, EXTENSION, |file| {
+            file.write_columns(complete_root, |output| {
+                write_balances(shared, &header, output)?;
+                write_opened_keys(shared, &header, output)
+            })
+        });
         *self.scheduled.lock() = None;
         ignore_disk_full(written.and_then(|()| {
             snapshots.remove_superseded([previous.number, header.number], shared.options)
         }))
     }
+}
+
+fn write_balances(
+    shared: &Shared,
+    header: &CheckpointHeader,
+    output: &mut UncachedWriter<'_>,
+) -> Result<()> {
+    let (account_count, part_length) =
+        (header.account_count as usize, COPY_BYTES / size_of::<u64>());
+    let mut balances = Vec::new();
+    for start in (0..account_count).step_by(part_length) {
+        let index = {
+            let published = shared.published.read();
+            let end = account_count.min(start + part_length);
+            published.state.get_balances()[start..end].clone_into(&mut balances);
+            published.index.clone()
+        };
+        let postings = index.recent.iter().flat_map(|checkpoint| &checkpoint.effects.postings);
+        for posting in postings.rev() {
+            if let Some(balance) =
+                balances.get_mut((posting.account.0 as usize).wrapping_sub(start))
+            {
+                *balance = posting.balance_before;
+            }
+        }
+        output.append(bytemuck::cast_slice(&balances))?;
+    }
+    Ok(())
+}
+
+/// Later checkpoints only append keys.
+fn write_opened_keys(
+    shared: &Shared,
+    header: &CheckpointHeader,
+    output: &mut UncachedWriter<'_>,
+) -> Result<()> {
+    let key_count = (header.account_count - shared.genesis.account_count) as usize;
+    let part_length = COPY_BYTES / size_of::<PublicKey>();
+    for start in (0..key_count).step_by(part_length) {
+        let range = start..key_count.min(start + part_length);
+        let keys = shared.published.read().state.get_opened_keys()[range].to_vec();
+        output.append(bytemuck::cast_slice(&keys))?;
+    }
+    Ok(())
 }

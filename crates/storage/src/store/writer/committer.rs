@@ -5,7 +5,7 @@ use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 use super::executor::{Executor, LIVE_CHECKPOINT_COUNT};
 use crate::{
     error::Result,
-    store::{StoreEditor, StoreReader, commit_marker::CommitMarker, stateless},
+    store::{StoreReader, commit_marker::CommitMarker, stateless},
 };
 
 /// Only a commit moves the write-ahead limit on, so one is due well before the limit is reached.
@@ -112,20 +112,21 @@ impl Committer {
         if executor.is_batch_full() && !executor.has_unpublished_checkpoints() {
             executor.write_run()?;
         }
-        // Hashing comes first, while a flusher drains the staged chunks. A run is not used, by this
-        // process or a later one, unless its checkpoints are durable.
+        // A run is not used, by this process or a later one, unless its checkpoints are durable.
         executor.confirm_state()?;
-        // The logs are durable before anything that derives from them is shown.
         let shared = &self.reader.shared;
-        shared.sync_logs()?;
-        let editor = StoreEditor::new(shared)?;
+        let had_snapshot = shared.snapshot_writer.is_unstarted();
         if executor.has_unpublished() {
-            let is_snapshot_due = executor.is_snapshot_due();
-            executor.publish_executed(&editor);
-            if is_snapshot_due {
-                editor.schedule_snapshot();
-            }
+            // The logs are durable before anything that derives from them is shown.
+            shared.sync_logs_through(executor.get_header())?;
+            executor.publish_executed()?;
             self.create_marker(scrubbed_through).write_file(&shared.directory)?;
+        } else {
+            shared.sync_logs()?;
+        }
+        // A flusher gets the time between two commits to start on a snapshot.
+        if had_snapshot {
+            shared.snapshot_writer.write_unless_started(shared)?;
         }
         Ok(())
     }

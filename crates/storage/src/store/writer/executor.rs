@@ -31,6 +31,8 @@ pub(super) struct Executor {
     /// Whether a pruned store started from a snapshot with a legacy root, and no complete root has
     /// followed. Any other store loads one only with the checksum from its own replay.
     is_state_unconfirmed: bool,
+    /// A recovery skips no snapshot, so that a process that keeps being killed during it still gains.
+    pub(super) is_recovering: bool,
 }
 
 impl Executor {
@@ -42,7 +44,15 @@ impl Executor {
     ) -> Self {
         let is_state_unconfirmed = replay.state.has_legacy_root()
             && reader.get_pruned_through() != CheckpointNumber::GENESIS;
-        Self { reader, unexecuted, replay, unpublished_runs: Vec::new(), is_state_unconfirmed }
+        unexecuted.set_executed_through(replay.header.number);
+        Self {
+            reader,
+            unexecuted,
+            replay,
+            unpublished_runs: Vec::new(),
+            is_state_unconfirmed,
+            is_recovering: true,
+        }
     }
 
     /// Returns the last executed checkpoint.
@@ -72,7 +82,7 @@ impl Executor {
     }
 
     /// Only at the end of a run does the index in memory hold nothing that a restart has to replay.
-    pub(super) fn is_snapshot_due(&self) -> bool {
+    fn is_snapshot_due(&self) -> bool {
         let shared = &self.reader.shared;
         !self.unpublished_runs.is_empty()
             && self.replay.batch.is_empty()
@@ -93,7 +103,20 @@ impl Executor {
             if self.is_batch_full() && self.is_far_behind() {
                 // The batch then stays full, and the commit reports the full disk.
                 ignore_disk_full(self.write_run())?;
+                self.skip_superseded_snapshot()?;
             }
+        }
+        Ok(())
+    }
+
+    fn skip_superseded_snapshot(&self) -> Result<()> {
+        let (reader, shared) = (&self.reader, &self.reader.shared);
+        if !self.is_recovering
+            && self.is_snapshot_due()
+            && let Some(head) =
+                skip_unavailable(reader.read_header(reader.get_manifests_through()))?
+        {
+            shared.snapshot_writer.skip_if_superseded(shared, &self.replay.header, &head);
         }
         Ok(())
     }
@@ -113,7 +136,11 @@ impl Executor {
     }
 
     /// Shows readers the executed checkpoints, which are durable and match their state root.
-    pub(super) fn publish_executed(&mut self, editor: &StoreEditor<'_>) {
+    pub(super) fn publish_executed(&mut self) -> Result<()> {
+        let shared = &self.reader.shared;
+        let editor =
+            (!self.unpublished_runs.is_empty()).then(|| StoreEditor::new(shared)).transpose()?;
+        let is_snapshot_due = self.is_snapshot_due();
         let Replay { header, state, batch, .. } = &self.replay;
         let previous = self.reader.get_index();
         let runs = match &self.unpublished_runs[..] {
@@ -122,7 +149,10 @@ impl Executor {
         };
         let index = IndexView { base: previous.base, header: *header, runs, recent: batch.clone() };
         let unpublished_count = (header.number.0 - previous.header.number.0) as usize;
-        let mut published = editor.lock_published();
+        let mut published = match &editor {
+            Some(editor) => editor.lock_published(),
+            None => shared.published.lock_for_new_checkpoints(),
+        };
         match batch.len().checked_sub(unpublished_count) {
             Some(first) => published
                 .state
@@ -132,7 +162,11 @@ impl Executor {
         published.index = Arc::new(index);
         drop(published);
         self.unpublished_runs.clear();
-        self.reader.shared.chunks.mark_published(header.number);
+        shared.chunks.mark_published(header.number);
+        if let Some(editor) = editor.filter(|_| is_snapshot_due) {
+            editor.schedule_snapshot();
+        }
+        Ok(())
     }
 
     fn execute_next_checkpoint(&mut self) -> Result<bool> {
@@ -142,7 +176,7 @@ impl Executor {
         };
         let Some(manifest) = manifest.filter(is_complete) else { return Ok(false) };
         let chunks = ChunkSlot::list_slots(&manifest).map(|slot| {
-            match self.unexecuted.take_chunk(slot.position) {
+            match self.unexecuted.get_chunk(slot.position) {
                 Some(chunk) => Ok(chunk),
                 None => {
                     Ok(self.reader.read_slot(&slot)?.get_decoded().map_err(LedgerError::from)?)
@@ -153,6 +187,7 @@ impl Executor {
         let result = self.replay.execute_checkpoint(manifest.header, &chunks);
         self.check_execution(result)?;
         self.unexecuted.set_executed_through(manifest.header.number);
+        self.reader.shared.chunks.mark_complete_through(&manifest.header);
         Ok(true)
     }
 

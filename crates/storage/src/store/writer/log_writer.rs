@@ -8,28 +8,37 @@ use super::unexecuted::UnexecutedChunks;
 use crate::{
     StorageError,
     error::Result,
+    file_system::BounceBuffer,
     store::{
         Damage, StoreReader, base_state::restore_base_header, chunk_log::ChunkSlot,
         completeness::check_certificates,
     },
 };
 
-pub(super) struct LogWriter {
+/// Writes chunks from any number of threads, while the [`super::StoreWriter`] executes, commits or
+/// does maintenance. Only that writer may repair stored checkpoints, and no write may overlap
+/// [`super::StoreWriter::install_snapshot`].
+#[derive(Clone)]
+pub struct LogWriter {
     reader: StoreReader,
-    unexecuted: Arc<UnexecutedChunks>,
-    /// Whether the logs were written since the last commit.
-    pub(super) has_unsynced: bool,
+    pub(super) unexecuted: Arc<UnexecutedChunks>,
 }
 
 impl LogWriter {
-    pub(super) fn new(reader: StoreReader, unexecuted: Arc<UnexecutedChunks>) -> Self {
-        Self { reader, unexecuted, has_unsynced: false }
+    pub(in crate::store) fn new(reader: StoreReader) -> Self {
+        let unexecuted = UnexecutedChunks::new(reader.shared.options.get_decoded_byte_limit());
+        Self { reader, unexecuted: Arc::new(unexecuted) }
+    }
+
+    /// Returns how many bytes of chunks the caller may keep in memory until they are written.
+    pub fn get_queue_byte_limit(&self) -> usize {
+        let options = &self.reader.shared.options;
+        options.pipeline_byte_count - options.get_decoded_byte_limit()
     }
 
     /// See [`super::StoreWriter::append_window`].
-    pub(super) fn append_window(&mut self, window: &VerifiedWindow) -> Result<()> {
+    pub(super) fn append_window(&self, window: &VerifiedWindow) -> Result<()> {
         let previous_through = self.reader.get_manifests_through();
-        self.has_unsynced = true;
         self.reader.shared.manifests.append_window(window)?;
         restore_base_header(&self.reader)?;
         let mut is_repair = false;
@@ -54,21 +63,42 @@ impl LogWriter {
         Ok(())
     }
 
-    /// See [`super::StoreWriter::write_chunk`].
-    pub(super) fn write_chunk(&mut self, chunk: VerifiedChunk) -> Result<()> {
+    /// Writes `chunks` of appended manifests, in any order, with one write for adjacent ones. A chunk
+    /// that is already held is skipped unless damaged. After an error that is not fatal,
+    /// [`StoreReader::has_chunk`] tells which chunks were accepted.
+    pub fn write_chunks(&self, chunks: &[VerifiedChunk]) -> Result<()> {
+        let (mut slots, mut result) = (Vec::new(), Ok(()));
+        for chunk in chunks.iter().filter(|chunk| !self.reader.has_chunk(chunk.position())) {
+            match self.find_slot(chunk) {
+                Ok(slot) => slots.push((slot, chunk)),
+                Err(error) if error.is_fatal() => return Err(error),
+                Err(error) => result = Err(error),
+            }
+        }
+        slots.sort_by_key(|(slot, _)| slot.position);
+        let (shared, mut buffer) = (&self.reader.shared, BounceBuffer::default());
+        for adjacent in slots.chunk_by(|(slot, _), (next, _)| slot.is_continued_by(next)) {
+            shared.chunks.write_adjacent(adjacent, &mut buffer)?;
+            for (slot, chunk) in adjacent {
+                // Execution starts once the chunk is held, and then finds it in memory.
+                self.unexecuted.insert_chunk(chunk)?;
+                shared.chunks.mark_pending(slot.position);
+                shared.damage.remove(Damage::Chunk(slot.position));
+            }
+        }
+        result
+    }
+
+    fn find_slot(&self, chunk: &VerifiedChunk) -> Result<ChunkSlot> {
         let position = chunk.position();
         let slot = self
             .reader
             .find_slot(position)?
             .filter(|slot| slot.descriptor.digest == chunk.digest());
-        let slot = slot.ok_or(StorageError::NotStored {
+        slot.ok_or(StorageError::NotStored {
             part: "chunk descriptor",
             number: position.checkpoint,
-        })?;
-        self.has_unsynced = true;
-        self.reader.shared.chunks.stage_chunk(slot, chunk.clone())?;
-        self.reader.shared.damage.remove(Damage::Chunk(position));
-        self.unexecuted.insert_chunk(&chunk)
+        })
     }
 
     /// Adopts the chunks of `manifest` that an earlier process wrote, and returns the others.

@@ -2,12 +2,12 @@
 
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Outcome};
 
+use super::{committer::Committer, executor::Executor};
 use crate::{
     error::{Result, ignore_disk_full},
     store::{
         StoreReader,
         base_state::BaseRestorer,
-        commit_marker::CommitMarker,
         completeness::{CompletenessCheck, seal_segments},
         pruning,
         rebuild::IndexRebuilder,
@@ -16,6 +16,9 @@ use crate::{
     },
 };
 
+/// The scrub is deferred while a store that is far behind writes this much between two steps.
+const MIN_CATCH_UP_BYTES: u64 = 8 << 20;
+
 /// The result of [`super::StoreWriter::run_maintenance`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MaintenanceStatus {
@@ -23,7 +26,7 @@ pub enum MaintenanceStatus {
     Unfinished,
     /// The scrub completed one step.
     Finished,
-    /// The scrub is paused after a pass without damage.
+    /// The scrub is paused after a pass without damage, or during a catch-up.
     Paused,
 }
 
@@ -98,25 +101,27 @@ impl Maintenance {
         Ok(())
     }
 
-    /// `create_marker` returns the commit marker for a given progress of the scrub.
     pub(super) fn run_step(
         &mut self,
-        is_state_confirmed: bool,
-        create_marker: impl FnOnce(CheckpointNumber) -> CommitMarker,
+        executor: &Executor,
+        committer: &Committer,
     ) -> Result<MaintenanceStatus> {
-        let status = self.run_first_due_task(is_state_confirmed, create_marker);
+        let status = self.run_first_due_task(executor, committer);
         self.damaged_run_count = self.reader.get_index().count_damaged_runs();
         status
     }
 
     fn run_first_due_task(
         &mut self,
-        is_state_confirmed: bool,
-        create_marker: impl FnOnce(CheckpointNumber) -> CommitMarker,
+        executor: &Executor,
+        committer: &Committer,
     ) -> Result<MaintenanceStatus> {
         self.reclaim_space()?;
         let (reader, shared) = (&self.reader, &self.reader.shared);
-        if self.completeness.is_complete() && is_state_confirmed && shared.damage.is_repaired() {
+        if self.completeness.is_complete()
+            && !executor.is_state_unconfirmed()
+            && shared.damage.is_repaired()
+        {
             let sealed = seal_segments(reader, &self.sealed);
             ignore_disk_full(sealed.map(|header| self.sealed = header))?;
         }
@@ -127,8 +132,12 @@ impl Maintenance {
             return Ok(MaintenanceStatus::Unfinished);
         }
         shared.directory.restore_identity()?;
-        create_marker(self.get_scrubbed_through()).restore_file(&shared.directory)?;
-        let status = self.scrubber.run_step(reader)?;
+        committer.create_marker(self.get_scrubbed_through()).restore_file(&shared.directory)?;
+        let written_bytes = shared.chunks.take_written_bytes();
+        let status = match executor.is_far_behind() && written_bytes >= MIN_CATCH_UP_BYTES {
+            true => MaintenanceStatus::Paused,
+            false => self.scrubber.run_step(reader)?,
+        };
         if status != MaintenanceStatus::Unfinished {
             shared.snapshots.downloads.advance_step();
         }

@@ -7,18 +7,14 @@ mod log_writer;
 mod maintenance;
 mod unexecuted;
 
-use std::sync::Arc;
-
+pub use log_writer::LogWriter;
 pub use maintenance::MaintenanceStatus;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Outcome, Snapshot, VerifiedChunk, VerifiedWindow,
 };
 
-use self::{
-    committer::Committer, executor::Executor, log_writer::LogWriter, maintenance::Maintenance,
-    unexecuted::UnexecutedChunks,
-};
+use self::{committer::Committer, executor::Executor, maintenance::Maintenance};
 use super::{
     StoreFlusher, StoreReader, base_state::restore_base_header, commit_marker::CommitMarker,
     pruning, replay::Replay, skip, stateless,
@@ -43,16 +39,16 @@ impl StoreWriter {
     /// `replay` is the published state. Call [`Self::recover`] next.
     pub(super) fn new(
         reader: StoreReader,
+        log_writer: LogWriter,
         replay: Replay,
         marker: CommitMarker,
         stateless_base: Option<CheckpointHeader>,
     ) -> Self {
-        let unexecuted = Arc::new(UnexecutedChunks::new(replay.header.number));
         Self {
-            log_writer: LogWriter::new(reader.clone(), unexecuted.clone()),
             maintenance: Maintenance::new(reader.clone(), replay.header, marker.scrubbed_through),
-            executor: Executor::new(reader.clone(), unexecuted, replay),
+            executor: Executor::new(reader.clone(), log_writer.unexecuted.clone(), replay),
             committer: Committer::new(reader.clone(), marker, stateless_base),
+            log_writer,
             reader,
         }
     }
@@ -71,6 +67,7 @@ impl StoreWriter {
             self.commit_while(|writer| writer.executor.is_waiting_for_commit())?;
         }
         self.commit_while(Self::has_uncommitted)?;
+        self.executor.is_recovering = false;
         self.committer.recover_timestamp()?;
         self.maintenance.run_initial_steps()?;
         self.create_marker().write_file(&self.reader.shared.directory)
@@ -117,6 +114,10 @@ impl StoreWriter {
         Ok(())
     }
 
+    pub fn get_log_writer(&self) -> LogWriter {
+        self.log_writer.clone()
+    }
+
     pub fn get_flusher(&self) -> StoreFlusher {
         StoreFlusher { shared: self.reader.shared.clone() }
     }
@@ -134,15 +135,13 @@ impl StoreWriter {
         let replay = Replay::new(header, state);
         if let Some(base) = self.committer.find_retained_base(&header)? {
             stateless::publish_state(&reader, base, &replay)?;
-            *self = Self::new(reader, replay, self.create_marker(), None);
+            *self = Self::new(reader, self.get_log_writer(), replay, self.create_marker(), None);
             pruning::remove_history_through(&self.reader, base)?;
             return self.recover();
         }
         self.remove_stateless_history()?;
         skip::publish_base(&reader, &replay)?;
-        *self = Self::new(reader, replay, self.create_marker(), None);
-        // Staged chunks after the snapshot may remain.
-        self.log_writer.has_unsynced = true;
+        *self = Self::new(reader, self.get_log_writer(), replay, self.create_marker(), None);
         skip::remove_skipped_history(&self.reader, header)?;
         self.recover()
     }
@@ -165,15 +164,23 @@ impl StoreWriter {
         self.executor.execute_complete_checkpoints()
     }
 
-    /// Stores a chunk of an appended manifest, in any order, and executes the checkpoints that it
-    /// completes. A chunk that is already held is skipped unless damaged. On an error that is not
-    /// fatal, the chunk was not accepted.
+    /// Calls [`LogWriter::write_chunks`], and executes the checkpoints that `chunks` complete.
+    pub fn write_chunks(&mut self, chunks: &[VerifiedChunk]) -> Result<()> {
+        self.log_writer.write_chunks(chunks)?;
+        self.execute_complete_checkpoints()
+    }
+
     pub fn write_chunk(&mut self, chunk: VerifiedChunk) -> Result<()> {
-        if self.reader.has_chunk(chunk.position()) {
-            return Ok(());
-        }
-        self.log_writer.write_chunk(chunk)?;
+        self.write_chunks(&[chunk])
+    }
+
+    /// Executes until a checkpoint is incomplete or damaged, or a commit is needed.
+    pub fn execute_complete_checkpoints(&mut self) -> Result<()> {
         self.executor.execute_complete_checkpoints()
+    }
+
+    pub fn get_executed_through(&self) -> CheckpointNumber {
+        self.executor.get_header().number
     }
 
     /// Takes the `outcomes` for which [`super::Damage::Outcomes`] asks. Wrong ones are reported again.
@@ -189,10 +196,10 @@ impl StoreWriter {
 
     /// Tells whether [`Self::commit`] has anything to sync or to publish.
     pub fn has_uncommitted(&self) -> bool {
-        self.log_writer.has_unsynced
+        self.reader.shared.has_unsynced_logs()
             || self.executor.has_unpublished()
             || self.executor.is_batch_full()
-            || self.reader.shared.snapshot_writer.is_scheduled()
+            || self.reader.shared.snapshot_writer.is_unstarted()
     }
 
     /// Tells whether to commit now rather than on a timer. A commit has a fixed cost (a state root
@@ -202,11 +209,10 @@ impl StoreWriter {
         self.committer.is_due(&self.executor, self.get_write_ahead_limit())
     }
 
-    /// Makes everything written so far durable, publishes the executed checkpoints, and returns
-    /// `stored_through`. It can leave work for the next call; see [`Self::has_uncommitted`].
+    /// Makes the executed checkpoints durable, publishes them, and returns `stored_through`. It can
+    /// leave work, such as the sync of later chunks, for the next call; see [`Self::has_uncommitted`].
     pub fn commit(&mut self) -> Result<CheckpointNumber> {
         self.committer.commit(&mut self.executor, self.maintenance.get_scrubbed_through())?;
-        self.log_writer.has_unsynced = false;
         self.maintenance.reclaim_space()?;
         self.executor.execute_complete_checkpoints()?;
         Ok(self.reader.get_stored_through())
@@ -215,7 +221,6 @@ impl StoreWriter {
     /// Prunes, and does one bounded step of the completeness check, of index rebuilding or of
     /// scrubbing. Call it about once a second.
     pub fn run_maintenance(&mut self) -> Result<MaintenanceStatus> {
-        let is_state_confirmed = !self.executor.is_state_unconfirmed();
-        self.maintenance.run_step(is_state_confirmed, |number| self.committer.create_marker(number))
+        self.maintenance.run_step(&self.executor, &self.committer)
     }
 }

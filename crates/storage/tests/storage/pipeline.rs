@@ -1,0 +1,173 @@
+//! A catch-up, in which writing runs ahead of execution and commits.
+
+use std::{collections::BTreeSet, sync::Arc, thread};
+
+use quorumsync_storage::{
+    Corruption, DiskFileSystem, FileSystem, FlushTarget, MaintenanceStatus, MemoryFileSystem,
+    StoreOptions,
+    file_system::{BLOCK_SIZE, OpenMode},
+    open_store,
+};
+use quorumsync_types::CheckpointNumber;
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    crashes::assert_recovers,
+    history::{History, MULTI_SEGMENT_HISTORY, Shape},
+    node::Node,
+    observed::open_observed_directory,
+    open_directory,
+};
+
+#[test]
+fn concurrent_writes_flushes_and_commits_publish_only_durable_checkpoints() {
+    let (history, disk) = (&*MULTI_SEGMENT_HISTORY, MemoryFileSystem::new(1));
+    let mut node = Node::open(&disk, history).unwrap();
+    let (log_writer, flusher) = (node.writer.get_log_writer(), node.writer.get_flusher());
+    let mut chunks = history.list_chunks();
+    chunks.chunks_mut(300).for_each(|part| part.shuffle(&mut ChaCha8Rng::seed_from_u64(1)));
+    node.append_all_windows();
+    thread::scope(|scope| {
+        for offset in 0..3 {
+            let (batches, log_writer) = (chunks.chunks(8).skip(offset).step_by(3), &log_writer);
+            let flusher = &flusher;
+            scope.spawn(move || {
+                for batch in batches {
+                    log_writer.write_chunks(batch).unwrap();
+                    flusher.flush(FlushTarget::CompleteFiles).unwrap();
+                }
+            });
+        }
+        while node.writer.commit().unwrap() < history.get_last_number() {}
+    });
+    disk.lose_power();
+    let node = Node::open(&disk, history).unwrap();
+    assert_eq!(node.reader.get_stored_through(), history.get_last_number());
+    assert!(chunks.iter().all(|chunk| node.reader.read_chunk(chunk.position()).is_ok()));
+}
+
+#[test]
+fn adjacent_chunks_share_a_write() {
+    let (history, disk) = (History::generate(2, Shape::LARGE), MemoryFileSystem::new(2));
+    let mut node = Node::open(&disk, &history).unwrap();
+    node.append_all_windows();
+    let (mut chunks, initial_count) = (history.list_chunks(), disk.get_mutation_count());
+    chunks.shuffle(&mut ChaCha8Rng::seed_from_u64(2));
+    node.writer.get_log_writer().write_chunks(&chunks).unwrap();
+    let mutation_count = disk.get_mutation_count() - initial_count;
+    assert!(chunks.len() > 40 && mutation_count <= 4, "{mutation_count} writes");
+}
+
+#[test]
+fn execution_reads_the_log_only_beyond_its_memory_budget() {
+    let history = History::generate(3, Shape::LARGE);
+    for (pipeline_byte_count, is_read_expected) in [(64 << 20, false), (64 << 10, true)] {
+        let read_paths = Arc::new(parking_lot::Mutex::new(BTreeSet::new()));
+        let (disk, paths) = (MemoryFileSystem::new(3), read_paths.clone());
+        let directory = open_observed_directory(&disk, &history, move |path, mode| {
+            paths.lock().extend((mode == OpenMode::Read).then(|| path.to_owned()));
+        });
+        let options =
+            StoreOptions { pipeline_byte_count, chunk_cache_byte_count: 0, ..Default::default() };
+        let balances = history.balances[0].clone();
+        let (writer, reader) =
+            open_store(&directory, &history.ledger.genesis, move || Ok(balances.clone()), options)
+                .unwrap();
+        let mut node = Node { history: &history, writer, reader };
+        node.append_all_windows();
+        node.writer.write_chunks(&history.list_chunks()).unwrap();
+        node.commit_all().unwrap();
+        assert_eq!(node.reader.get_stored_through(), history.get_last_number());
+        let has_read = read_paths.lock().iter().any(|path| path.starts_with("chunks/"));
+        assert_eq!(has_read, is_read_expected, "budget of {pipeline_byte_count} bytes");
+        node.assert_all_reads_correct();
+    }
+}
+
+/// A snapshot is due about every six checkpoints, each of which is a run.
+fn generate_long_backlog(window_length: usize) -> History {
+    let shape = Shape {
+        account_count: 3_500,
+        checkpoint_count: 80,
+        max_update_count: 2,
+        window_length,
+        ..Shape::SMALL
+    };
+    History::generate(4, shape)
+}
+
+/// Returns the checkpoints of all snapshots that are written while `run` uses a store on `disk`.
+fn list_written_snapshots(
+    disk: &MemoryFileSystem,
+    history: &History,
+    run: impl FnOnce(&mut Node<'_>),
+) -> Vec<u64> {
+    let numbers = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let written = numbers.clone();
+    let directory = open_observed_directory(disk, history, move |path, mode| {
+        let name = path.strip_prefix("snapshots/").filter(|_| mode == OpenMode::Truncate);
+        written.lock().extend(name.map(|name| name[..12].parse::<u64>().unwrap()));
+    });
+    run(&mut Node::open_with_run_bytes(&directory, history, 1).unwrap());
+    numbers.lock().clone()
+}
+
+#[test]
+fn catch_up_skips_superseded_snapshots_and_ends_with_those_of_a_live_node() {
+    let [live, catch_up] = [1, 80].map(|window_length| {
+        let (history, disk) = (generate_long_backlog(window_length), MemoryFileSystem::new(4));
+        list_written_snapshots(&disk, &history, |node| node.sync_all().unwrap())
+    });
+    assert!(catch_up.len() * 2 < live.len(), "{catch_up:?} of {live:?}");
+    assert!(catch_up.iter().all(|number| live.contains(number)), "{catch_up:?} of {live:?}");
+    assert_eq!(catch_up.last(), live.last());
+    assert!(catch_up[0] <= live[3], "{catch_up:?} of {live:?}");
+}
+
+#[test]
+fn recovery_takes_the_snapshots_that_a_killed_catch_up_skipped() {
+    let (history, disk) = (generate_long_backlog(80), MemoryFileSystem::new(5));
+    let mut chunks = history.list_chunks();
+    chunks.retain(|chunk| chunk.position().checkpoint.0 <= 20);
+    let skipping = list_written_snapshots(&disk, &history, |node| {
+        node.append_all_windows();
+        node.writer.write_chunks(&chunks).unwrap();
+        node.commit_all().unwrap();
+    });
+    disk.lose_power();
+    let recovering = list_written_snapshots(&disk, &history, |_| ());
+    assert_eq!((skipping.len(), recovering.len()), (0, 3));
+    assert_recovers(&disk, &history, CheckpointNumber(20));
+}
+
+#[test]
+fn scrub_is_deferred_only_while_a_catch_up_writes() {
+    let (history, disk) = (&*MULTI_SEGMENT_HISTORY, MemoryFileSystem::new(6));
+    let directory = open_directory(&disk, history.ledger.eras.ledger_id()).unwrap();
+    let mut node = Node::open_in(&directory, history).unwrap();
+    node.append_all_windows();
+    node.writer.write_chunks(&history.list_chunks()[..500]).unwrap();
+    node.commit_all().unwrap();
+    disk.corrupt_file("chunks/000000000000.chunks", Corruption::Delete).unwrap();
+    assert_eq!(node.writer.run_maintenance().unwrap(), MaintenanceStatus::Paused);
+    assert_eq!(node.reader.list_damage(), []);
+    node.writer.run_maintenance().unwrap();
+    assert_ne!(node.reader.list_damage(), []);
+}
+
+#[test]
+fn reads_from_the_device_return_unsynced_writes_and_end_with_the_file() {
+    let root = tempfile::tempdir().unwrap();
+    let file_system = DiskFileSystem::new(root.path()).unwrap();
+    let bytes: Vec<_> = (0..3 * BLOCK_SIZE + 100).map(|index| (index % 251) as u8).collect();
+    file_system.open_file("data", OpenMode::Write).unwrap().write_at(0, &bytes).unwrap();
+    let file = file_system.open_file("data", OpenMode::Read).unwrap();
+    for offset in (0..=4).map(|block| block * BLOCK_SIZE) {
+        for length in [1, 100, 101, BLOCK_SIZE, 2 * BLOCK_SIZE + 100, bytes.len() + 1] {
+            let result = file.read_from_device(offset as u64, length).map_err(|error| error.kind());
+            let expected = bytes.get(offset..offset + length);
+            assert_eq!(result.as_deref(), expected.ok_or(&std::io::ErrorKind::UnexpectedEof));
+        }
+    }
+}
