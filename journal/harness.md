@@ -116,3 +116,41 @@ knew the authorities' zones. Both were wrong. The mirrors' status showed a fault
 mirror, with all others below it. Colluders give each other true data, and only a root forged frames, so nobody got junk.
 
 A colluding relay now forges the frames with its root's key. The test's scenario and limits are unchanged.
+
+## Measuring where a mirror's time goes
+
+A mirror receives, sends, computes and writes at once, so its time has no exclusive split. The report gives each resource's
+own share, from counters that need no root:
+
+| question | source | rejected |
+|---|---|---|
+| waiting for a core | each thread's `schedstat` | the process's own file, which covers only its main thread |
+| waiting for the disk, or for peers | the states of its threads, twice a second | delay accounting, which is off unless root enables it |
+| bytes on the link | `sock_diag` for its peer sockets | the machine's IP counters, which count a tunnel's bytes twice; the proxy, which a real network lacks |
+
+Samples used to get the time at which host 0 received them. On a saturated link that can be late by a varying amount, which would
+distort rates by the second, so hosts now date them. Adding a host index to each mirror showed that `client_host` had
+always held the counters of host 1.
+
+## Taking CPU without root
+
+| option | result |
+|---|---|
+| SIGSTOP in bursts | Not built. All threads stop together, so no hand-off waits for another core, and the node's run queue shows nothing. |
+| `SCHED_FIFO` spinners | The first reproduction did this. It needs `CAP_SYS_NICE`. |
+| The node under `SCHED_IDLE`, and ordinary spinners | Chosen. With `stolen_share = 0.5` on three cores, the spinners used 1.3 to 1.7 cores in each second. Any other program on those cores also preempts the node, so CI does not run it. |
+
+The first run with a slow disk found a wrong status: at 3 MB/s, a mirror whose disk was 96% busy named `peers` in 94% of the samples.
+
+There is no fault that limits memory. `RLIMIT_DATA` counts address space that the allocator merely retains, and the product
+would not see it; a control group needs a privilege.
+
+## The proxy's file descriptors
+
+Each connection takes two, and one process may have 20,000. Running several hosts on one machine divides the nodes among
+processes, but a connection then passes two or three of them, which multiplies both descriptors and copies. Instead, identical
+processes now accept from the same ports, and keep each link's next free time in a shared mapping. That mapping is the
+harness's only `unsafe` code; a locked file would cost three system calls per link and segment.
+
+We first allowed for 64 connections from a mirror to others. With 300 mirrors and 10 authorities on a starved machine,
+three processes held 30,000 to 36,000 descriptors, and ran out when the cluster began to reconnect. The estimate is now 160.
