@@ -80,4 +80,6 @@ signs nothing later. The review was by reading and is model-labelled; none of it
     expiry, and have the tool refuse to sign a second successor while the first is valid.
 14. **Leavers may wait for ever** for attestations of the next era, if that one closes first. Any later era's must do.
 15. **Excluded leaders and suspensions add up.** Exclusions must count against the limit that keeps a majority leading, and the cap of f
-    must be applied again when f falls. The statements are new fields of a cut, so exclusion needs version 2.
+    must be applied again when f falls. The statements are new fields of a cut, so exclusion needs version 2. Under
+    version 1, authorities could only keep complaining about a proven offender. Each suspension would still expire and let it lead until
+    the next complaints are ordered, so that was not built.

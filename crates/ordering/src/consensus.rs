@@ -217,7 +217,7 @@ impl Consensus {
     /// The engine has no call that ends a view, so its own timer must expire.
     fn expire_view(&mut self) {
         if let Some(engine) = self.get_running_engine() {
-            engine.runtime.advance_clock(NOTARIZATION_TIMEOUT);
+            engine.runtime.advance_voter_clock(NOTARIZATION_TIMEOUT);
         }
     }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use commonware_runtime::Clock;
+use parking_lot::MutexGuard;
 
 use super::Context;
 
@@ -33,6 +34,12 @@ impl Timers {
     }
 }
 
+impl Context {
+    fn lock_timers(&self) -> MutexGuard<'_, Timers> {
+        if self.is_voter { &self.shared.voter_timers } else { &self.shared.other_timers }.lock()
+    }
+}
+
 struct Sleep {
     context: Context,
     deadline: Duration,
@@ -43,7 +50,7 @@ impl Future for Sleep {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, task_context: &mut task::Context<'_>) -> Poll<()> {
-        let mut timers = self.context.0.timers.lock();
+        let mut timers = self.context.lock_timers();
         if self.deadline <= timers.now {
             return Poll::Ready(());
         }
@@ -54,13 +61,13 @@ impl Future for Sleep {
 
 impl Drop for Sleep {
     fn drop(&mut self) {
-        self.context.0.timers.lock().wakers.remove(&(self.deadline, self.id));
+        self.context.lock_timers().wakers.remove(&(self.deadline, self.id));
     }
 }
 
 impl Clock for Context {
     fn current(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + self.0.timers.lock().now
+        SystemTime::UNIX_EPOCH + self.lock_timers().now
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -72,7 +79,7 @@ impl Clock for Context {
         deadline: SystemTime,
     ) -> impl Future<Output = ()> + Send + 'static + use<> {
         let deadline = deadline.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let mut timers = self.0.timers.lock();
+        let mut timers = self.lock_timers();
         timers.next_id += 1;
         Sleep { context: self.clone(), deadline, id: timers.next_id }
     }

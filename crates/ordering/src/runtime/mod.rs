@@ -32,6 +32,9 @@ use rand_chacha::ChaCha20Rng;
 use self::clock::Timers;
 use crate::journal::Journal;
 
+/// The label that the engine gives to the actor which times views. It passes no time to the others.
+const VOTER_LABEL: &str = "voter";
+
 type Task = BoxFuture<'static, ()>;
 
 /// Owns the tasks of one engine. Dropping it cancels them all, so tasks need no supervision tree.
@@ -45,11 +48,16 @@ pub(crate) struct Runtime {
 
 /// A task's access to its [`Runtime`].
 #[derive(Clone)]
-pub(crate) struct Context(Arc<Shared>);
+pub(crate) struct Context {
+    shared: Arc<Shared>,
+    /// Whether the task belongs to the voter, whose clock can be advanced alone.
+    is_voter: bool,
+}
 
 struct Shared {
     spawner: mpsc::Sender<Task>,
-    timers: Mutex<Timers>,
+    voter_timers: Mutex<Timers>,
+    other_timers: Mutex<Timers>,
     rng: Mutex<ChaCha20Rng>,
     stopper: Mutex<Stopper>,
     journal: Arc<Mutex<Journal>>,
@@ -67,9 +75,15 @@ impl Wake for WakeFlag {
 impl Runtime {
     pub fn new(journal: Arc<Mutex<Journal>>, rng: ChaCha20Rng) -> Self {
         let (spawner, spawned_tasks) = mpsc::channel();
-        let (timers, stopper) = (Mutex::default(), Mutex::new(Stopper::new()));
-        let context =
-            Context(Arc::new(Shared { spawner, timers, rng: rng.into(), stopper, journal }));
+        let shared = Shared {
+            spawner,
+            voter_timers: Mutex::default(),
+            other_timers: Mutex::default(),
+            rng: rng.into(),
+            stopper: Mutex::new(Stopper::new()),
+            journal,
+        };
+        let context = Context { shared: Arc::new(shared), is_voter: false };
         Self { context, spawned_tasks, tasks: FuturesUnordered::new(), wake_flag: Arc::default() }
     }
 
@@ -92,22 +106,32 @@ impl Runtime {
     }
 
     pub fn advance_clock(&mut self, elapsed: Duration) {
-        self.context.0.timers.lock().advance_clock(elapsed);
+        self.advance_voter_clock(elapsed);
+        self.context.shared.other_timers.lock().advance_clock(elapsed);
+    }
+
+    /// Expires the timeouts of views, and not those of requests.
+    pub fn advance_voter_clock(&mut self, elapsed: Duration) {
+        self.context.shared.voter_timers.lock().advance_clock(elapsed);
     }
 
     pub fn get_time_until_next_timer(&self) -> Option<Duration> {
-        self.context.0.timers.lock().get_time_until_next()
+        let Shared { voter_timers, other_timers, .. } = &*self.context.shared;
+        [voter_timers, other_timers]
+            .iter()
+            .filter_map(|timers| timers.lock().get_time_until_next())
+            .min()
     }
 }
 
-/// Names label only the engine's metrics, which are not exported.
+/// Apart from [`VOTER_LABEL`], names label only the engine's metrics, which are not exported.
 impl Supervisor for Context {
     fn name(&self) -> Name {
         Name::default()
     }
 
-    fn child(&self, _label: &'static str) -> Self {
-        self.clone()
+    fn child(&self, label: &'static str) -> Self {
+        Self { shared: self.shared.clone(), is_voter: self.is_voter || label == VOTER_LABEL }
     }
 
     fn with_attribute(self, _key: &'static str, _value: impl fmt::Display) -> Self {
@@ -148,12 +172,13 @@ impl Spawner for Context {
         let (sender, receiver) = oneshot::channel();
         let future = create_future(self.clone());
         // If the runtime is gone, the dropped `sender` completes the handle with an error.
-        let _ = self.0.spawner.send(Box::pin(async move { drop(sender.send(Ok(future.await))) }));
+        let _ =
+            self.shared.spawner.send(Box::pin(async move { drop(sender.send(Ok(future.await))) }));
         Handle::from_receiver(receiver)
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
-        let completion = self.0.stopper.lock().stop(value);
+        let completion = self.shared.stopper.lock().stop(value);
         let result = match timeout {
             Some(timeout) => self.timeout(timeout, completion).await?,
             None => completion.await,
@@ -162,7 +187,7 @@ impl Spawner for Context {
     }
 
     fn stopped(&self) -> Signal {
-        self.0.stopper.lock().stopped()
+        self.shared.stopper.lock().stopped()
     }
 }
 
@@ -170,15 +195,15 @@ impl TryRng for Context {
     type Error = Infallible;
 
     fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        self.0.rng.lock().try_next_u32()
+        self.shared.rng.lock().try_next_u32()
     }
 
     fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        self.0.rng.lock().try_next_u64()
+        self.shared.rng.lock().try_next_u64()
     }
 
     fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), Infallible> {
-        self.0.rng.lock().try_fill_bytes(destination)
+        self.shared.rng.lock().try_fill_bytes(destination)
     }
 }
 

@@ -19,7 +19,7 @@ pub(crate) struct JournalBlob {
 
 impl Context {
     fn append_record(&self, record: Record) {
-        self.0.journal.lock().append_record(record);
+        self.shared.journal.lock().append_record(record);
     }
 }
 
@@ -33,7 +33,7 @@ impl Storage for Context {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(JournalBlob, u64, BlobVersion), Error> {
-        let length = self.0.journal.lock().get_blobs().get(name).map(Vec::len);
+        let length = self.shared.journal.lock().get_blobs().get(name).map(Vec::len);
         if length.is_none() {
             self.append_record(Record::Resize { name: name.into(), length: 0 });
         }
@@ -47,7 +47,7 @@ impl Storage for Context {
     }
 
     async fn scan(&self, _partition: &str) -> Result<Vec<BlobName>, Error> {
-        Ok(self.0.journal.lock().get_blobs().keys().cloned().collect())
+        Ok(self.shared.journal.lock().get_blobs().keys().cloned().collect())
     }
 }
 
@@ -68,7 +68,7 @@ impl Blob for JournalBlob {
         length: usize,
         _options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        let journal = self.context.0.journal.lock();
+        let journal = self.context.shared.journal.lock();
         let blob = journal.get_blobs().get(&self.name);
         let bytes = blob.and_then(|blob| blob.get(offset as usize..)?.get(..length));
         bytes.map(|bytes| bytes.to_vec().into()).ok_or(Error::BlobInsufficientLength)

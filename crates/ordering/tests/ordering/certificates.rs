@@ -173,3 +173,34 @@ fn authority_recovers_from_thousands_of_skipped_views() {
     let duration = cluster.now - start_time;
     assert!(duration < Duration::from_secs(150), "the first finalization took {duration:?}");
 }
+
+#[test]
+fn early_end_of_a_view_expires_no_request_for_a_certificate() {
+    let mut cluster = Cluster::start_with_size(1, 7);
+    cluster.finalize_views(12);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.consensus = None);
+    let identities =
+        [2, 3, 4, 5, 6].map(|index| cluster.ledger.derive_identity(AuthorityIndex(index)));
+    let keys = identities.each_ref().map(Identity::key);
+    let count_requests = |cluster: &Cluster| {
+        let messages = cluster.nodes[0].sent_messages.iter();
+        messages.filter(|message| message.channel == ConsensusChannel::Resolver).count()
+    };
+    // This shows that the certificates of the views before it are missing.
+    let skipped = Round { epoch: 0, view: 18 };
+    let committee = cluster.ledger.eras.get_committee().clone();
+    deliver_message(
+        &mut cluster,
+        1,
+        create_certificate(&committee, &keys, VoteBody::Nullify(skipped)),
+    );
+    let (start_time, request_count) = (cluster.now, count_requests(&cluster));
+    assert!(request_count > 0);
+
+    let vote = VoteBody::Nullify(Round { view: 19, ..skipped });
+    cluster.run_until(|cluster| cluster.nodes[0].votes.contains(&vote));
+    assert!(cluster.now - start_time < Duration::from_millis(400), "the view did not end early");
+    cluster.run_until(|cluster| count_requests(cluster) > request_count);
+    // The timeout of a request, and the delay before its repetition.
+    assert_eq!(cluster.now - start_time, Duration::from_millis(600));
+}
