@@ -33,6 +33,7 @@ pub use archive::ArchiveSettings;
 pub use context::NodeContext;
 pub use error::NodeError;
 pub use event_queues::{EventReceiver, EventSender, create_event_queues};
+pub use http::HttpDrain;
 pub use middleware::Middleware;
 pub use node::Node;
 pub use process_limits::raise_open_file_limit;

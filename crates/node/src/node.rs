@@ -28,7 +28,7 @@ use crate::{
     disk_space::DiskSpaceMonitor,
     event_queues::create_event_queues,
     files, genesis_keys,
-    http::{self, HttpServer, StorageMonitors},
+    http::{self, HttpDrain, HttpServer, StorageMonitors, Throttle},
     memory_budget::MemoryBudget,
     preflight, process_limits,
     routing::EventRouter,
@@ -122,16 +122,23 @@ impl Node {
     }
 
     /// Runs the node until a task fails. The process may end at any time without losing data.
-    pub async fn run(self, mut middleware: impl Middleware) -> Result<(), NodeError> {
+    pub async fn run(self, middleware: impl Middleware) -> Result<(), NodeError> {
+        self.run_with_drain(middleware, HttpDrain::default()).await
+    }
+
+    /// Like [`Self::run`], for a caller that uses `drain` before it ends the process.
+    pub async fn run_with_drain(
+        self,
+        mut middleware: impl Middleware,
+        drain: HttpDrain,
+    ) -> Result<(), NodeError> {
+        let thread_count = self.settings.http.count_threads();
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
         let access_policy = AccessPolicy::load(&self.settings, &self.eras)?;
         let archive_objects = archive::open_objects(&self.settings)?;
         let max_open_files = process_limits::raise_open_file_limit();
-        let descriptors = DescriptorBudget::new(
-            max_open_files,
-            self.eras.get_committee().size(),
-            http::count_cores(),
-        )?;
+        let descriptors =
+            DescriptorBudget::new(max_open_files, self.eras.get_committee().size(), thread_count)?;
         #[cfg(target_os = "linux")]
         process_limits::limit_huge_pages(self.genesis.account_count);
         let disk = DiskMonitor::default();
@@ -156,11 +163,15 @@ impl Node {
             Ok((writer, store, EvidenceStore::open(&directory, &eras)?))
         };
         let (policy_sender, access_policy) = watch::channel(access_policy);
-        let (address, max_connections) = (settings.http_address, descriptors.max_http_connections);
-        let serve_http = |router| {
-            HttpServer { address, router, access_policy: access_policy.clone(), max_connections }
-                .run()
+        let server = HttpServer {
+            address: settings.http_address,
+            access_policy: access_policy.clone(),
+            max_connections: descriptors.max_http_connections,
+            thread_count,
+            throttle: Throttle::default(),
+            drain,
         };
+        let serve_http = |router| server.clone().run(router);
         let (mut tasks, started_router) = (tokio::task::JoinSet::new(), Arc::new(OnceLock::new()));
         let report_full_disk = || {
             tasks.spawn(serve_http(http::create_waiting_router(started_router.clone())));
@@ -230,9 +241,9 @@ impl Node {
             context.clone(),
             transport,
             StorageMonitors { disk, disk_space, archive },
-            sync,
+            sync.clone(),
             authority,
-            access_policy.clone(),
+            &server,
         ));
         if tasks.is_empty() {
             tasks.spawn(serve_http(router));
@@ -246,6 +257,9 @@ impl Node {
             http_address = %context.settings.http_address,
             "started"
         );
+        if !context.identity.node_id().is_authority() {
+            tasks.spawn(server.throttle.follow_lag(sync).map(Ok));
+        }
         tasks.spawn(sync_task);
         tasks.spawn(authority_task);
         tasks.spawn(disk_space_task);

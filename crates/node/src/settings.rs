@@ -2,7 +2,9 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::NonZero,
     path::{Path, PathBuf},
+    thread::available_parallelism,
 };
 
 use quorumsync_storage::StoreOptions;
@@ -62,6 +64,15 @@ pub struct HttpSettings {
     pub tls: Option<TlsSettings>,
     /// Permits an `http_address` beyond loopback without `tokens` or `tls`.
     pub allow_insecure: bool,
+    /// The most event loops, and read workers of one client. No more than one per core are used.
+    pub max_threads: Option<NonZero<usize>>,
+}
+
+impl HttpSettings {
+    pub(crate) fn count_threads(&self) -> usize {
+        let core_count = available_parallelism().map_or(1, NonZero::get);
+        self.max_threads.map_or(core_count, |limit| core_count.min(limit.get()))
+    }
 }
 
 /// The PEM files of the HTTP server.

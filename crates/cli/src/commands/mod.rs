@@ -18,7 +18,9 @@ use std::io::Write;
 
 use anyhow::Result;
 use clap::Subcommand;
+use futures::FutureExt;
 pub use node::get_exit_code;
+use quorumsync_node::HttpDrain;
 use quorumsync_types::{AccountId, UpdateId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::block_in_place;
@@ -121,10 +123,21 @@ fn print_json(value: &impl serde::Serialize) -> Result<()> {
 /// Handles signals before it reads any file. A start can block for long, so it gets its own thread.
 async fn run_node(arguments: node::Arguments, role: node::Role) -> Result<()> {
     let _hangup = signal(SignalKind::hangup())?;
-    let runtime = tokio::runtime::Handle::current();
-    run_until_signal(async move {
-        let task = tokio::task::spawn_blocking(move || runtime.block_on(arguments.run(role)));
+    let (runtime, drain) = (tokio::runtime::Handle::current(), HttpDrain::default());
+    let node_drain = drain.clone();
+    let run = async move {
+        let task =
+            tokio::task::spawn_blocking(move || runtime.block_on(arguments.run(role, node_drain)));
         task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    };
+    let mut run = std::pin::pin!(run.fuse());
+    run_until_signal(&mut run).await?;
+    // A second signal, or a failure of the node, ends the wait.
+    run_until_signal(async {
+        tokio::select! {
+            () = drain.finish_requests() => Ok(()),
+            result = run => result,
+        }
     })
     .await
 }

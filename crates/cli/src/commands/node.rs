@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use quorumsync_node::{Node, NodeError, authority::UnfenceOptions};
+use quorumsync_node::{HttpDrain, Node, NodeError, authority::UnfenceOptions};
 use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber};
 
 use super::genesis::check_genesis_time;
@@ -47,9 +47,9 @@ impl Arguments {
         Ok(())
     }
 
-    pub async fn run(&self, role: Role) -> Result<()> {
+    pub async fn run(&self, role: Role, drain: HttpDrain) -> Result<()> {
         let node = self.load_node(role)?;
-        Ok(node.run(()).await?)
+        Ok(node.run_with_drain((), drain).await?)
     }
 
     fn load_node(&self, role: Role) -> Result<Node> {

@@ -1,9 +1,16 @@
-//! Clients that hold a node's buffers.
+//! Clients that hold a node's buffers or threads.
 
-use std::net::SocketAddr;
+use std::{
+    fs,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
+use quorumsync::testnet::Layout;
 use quorumsync_client::api::Consistency;
-use quorumsync_types::*;
+use quorumsync_node::{Settings, StorageSettings};
+use quorumsync_types::{testing::TestLedger, *};
+use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -11,7 +18,8 @@ use tokio::{
 };
 
 use crate::fixture::{
-    Cluster, MIRROR, TIMEOUT, create_transfer, create_update_id, retry_while_behind,
+    AUTHORITY, Cluster, MIRROR, TIMEOUT, create_node_command, create_transfer, create_update_id,
+    initialize_nodes, retry_while_behind, wait_until_ready,
 };
 
 /// Sends `request`, and reads only the status code of the reply.
@@ -62,4 +70,59 @@ async fn unread_replies_count_against_their_client_until_it_disconnects() {
     drop(replies);
     let retry = async { while read_status_code(address, request).await.0 != 200 {} };
     timeout(TIMEOUT, retry).await.expect("the closed connections kept their permits");
+}
+
+#[tokio::test]
+async fn batches_of_proofs_do_not_delay_a_health_check_on_the_same_thread() {
+    let directory = TempDir::new().unwrap();
+    let layout = Layout::create(directory.path(), TestLedger::new(1, 1, 200_000)).unwrap();
+    let nodes = [AUTHORITY, MIRROR];
+    let ([_, url], _ports) =
+        initialize_nodes(&layout, nodes.map(|node| (node, StorageSettings::default())));
+    let path = layout.get_settings_path(MIRROR);
+    let mut settings = Settings::load(&path).unwrap();
+    settings.http.max_threads = Some(1.try_into().unwrap());
+    fs::write(path, toml::to_string(&settings).unwrap()).unwrap();
+    let _processes = nodes.map(|node| create_node_command(&layout, node).spawn().unwrap());
+    wait_until_ready(&url).await;
+
+    // Each account is in a leaf of its own, so a reply has 1.4 MB.
+    let accounts = Vec::from_iter((0..1_000).map(|index| index * 199));
+    let body = serde_json::json!({ "accounts": accounts }).to_string();
+    let request = format!(
+        "POST /v1/balances?at_least=1&proof=true HTTP/1.1\r\nContent-Type: application/json\r\n\
+         Content-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let mut connections = Vec::new();
+    for _ in 0..400 {
+        connections.push(TcpStream::connect(settings.http_address).await.unwrap());
+    }
+    let check_liveness = async || {
+        let reply = read_status_code(settings.http_address, "GET /livez HTTP/1.1\r\n\r\n").await;
+        assert_eq!(reply.0, 200);
+    };
+    // The mirror has then accepted them all.
+    check_liveness().await;
+    let started_at = Instant::now();
+    for connection in &mut connections {
+        connection.write_all(request.as_bytes()).await.unwrap();
+    }
+    let mut max_latency = Duration::ZERO;
+    let check_health = async {
+        loop {
+            let sent_at = Instant::now();
+            check_liveness().await;
+            max_latency = max_latency.max(sent_at.elapsed());
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let read_replies = connections.iter_mut().map(|connection| connection.read_u8());
+    tokio::select! {
+        result = futures::future::try_join_all(read_replies) => drop(result.unwrap()),
+        () = check_health => {}
+    }
+    // A ratio holds on any machine: the check must not wait for a part of the batches.
+    let duration = started_at.elapsed();
+    assert!(max_latency < duration / 4, "/livez took {max_latency:?} of {duration:?}");
 }

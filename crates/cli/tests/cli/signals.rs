@@ -10,7 +10,7 @@ use std::{
 };
 
 use quorumsync::testnet::{Layout, ReservedPorts};
-use quorumsync_client::Url;
+use quorumsync_client::{Url, api::Base64};
 use quorumsync_node::{
     Settings, StorageSettings,
     files::{edit_json, write_json},
@@ -22,14 +22,15 @@ use rustix::{
 };
 use tempfile::TempDir;
 use tokio::{
-    io::{AsyncBufReadExt, BufReader, Lines},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines},
+    net::TcpStream,
     process::{Child, ChildStderr},
     time::timeout,
 };
 
 use crate::fixture::{
-    AUTHORITY, MIRROR, TIMEOUT, create_node_command, fetch_status_code, initialize_nodes,
-    wait_for_status, wait_until_ready,
+    AUTHORITY, MIRROR, TIMEOUT, create_node_command, create_transfer, create_update_id,
+    fetch_status_code, initialize_nodes, wait_for_status, wait_until_ready,
 };
 
 /// The files of one authority and one mirror.
@@ -136,6 +137,50 @@ async fn sigterm_ends_a_blocked_start_with_status_0() {
         process.send_signal(Signal::TERM);
         let status = timeout(Duration::from_secs(30), process.child.wait()).await;
         assert_eq!(status.expect(name).unwrap().code(), Some(0), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn requests_that_were_sent_before_sigterm_get_their_replies() {
+    let network = Network::new();
+    let processes = [AUTHORITY, MIRROR].map(|node| network.start_node(node));
+    let ([authority_url, mirror_url], ledger) = (&network.urls, TestLedger::new(1, 1, 2));
+    wait_until_ready(authority_url).await;
+    wait_until_ready(mirror_url).await;
+    let update = ledger.sign_update(create_update_id(0, 0), create_transfer(1, 1), b"");
+    let body = serde_json::json!({ "updates": [Base64(update.bytes().clone())] }).to_string();
+    let submission = format!(
+        "POST /v1/updates?wait=true HTTP/1.1\r\nContent-Type: application/json\r\n\
+         Content-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let format_request = |route| format!("GET {route} HTTP/1.1\r\n\r\n");
+    // The empty request is an idle connection.
+    let mirror_cases = vec![
+        (String::new(), ""),
+        (format_request("/v1/accounts/1/balance?at_least=999999"), r#""code":"behind""#),
+        (format_request("/v1/accounts/1/balance?at_least=1"), r#""balance":"#),
+        (format_request("/v1/checkpoints/stream?from=1"), "this node is stopping"),
+    ];
+    let authority_cases = vec![(submission, r#""status":"saved""#)];
+    let nodes = processes.into_iter().zip(&network.urls).zip([authority_cases, mirror_cases]);
+    for ((mut process, url), cases) in nodes.rev() {
+        let mut connections = Vec::new();
+        for (request, expected) in cases {
+            let mut connection = TcpStream::connect(url.authority()).await.unwrap();
+            connection.write_all(request.as_bytes()).await.unwrap();
+            connections.push((connection, expected));
+        }
+        process.send_signal(Signal::TERM);
+        for (mut connection, expected) in connections {
+            let mut reply = String::new();
+            timeout(TIMEOUT, connection.read_to_string(&mut reply)).await.unwrap().unwrap();
+            assert!(reply.contains(expected), "{expected} is missing from {reply}");
+        }
+        assert!(timeout(TIMEOUT, process.child.wait()).await.unwrap().unwrap().success());
+        while let Some(line) = process.log.next_line().await.unwrap() {
+            assert!(!line.contains("requests are in flight"), "{line}");
+        }
     }
 }
 

@@ -1,6 +1,5 @@
 //! The route that proves an update's absence.
 
-use axum::Json;
 use quorumsync_client::api::{
     AbsenceQuery, AbsenceReply, ApiError, Base64, Consistency, ErrorCode,
 };
@@ -12,6 +11,7 @@ use quorumsync_types::{
 
 use super::{
     caller::Caller,
+    encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     extract::{Path, Query},
     timestamps::find_first_checkpoint_from,
@@ -39,7 +39,7 @@ pub(super) async fn get_absence(
     caller: Caller,
     Path(id): Path<UpdateId>,
     Query(query): Query<AbsenceQuery>,
-) -> HttpResult<Json<AbsenceReply>> {
+) -> HttpResult<EncodedJson> {
     let through = CheckpointNumber(query.through);
     if through == CheckpointNumber::GENESIS {
         let detail = "0 is genesis; the first checkpoint is 1";
@@ -86,12 +86,9 @@ pub(super) async fn get_absence(
             })?);
         }
     }
-    let next = headers.last().filter(|header| !is_last(header));
+    let next = headers.last().filter(|header| !is_last(header)).map(|last| last.number.previous());
     let proof = AbsenceProof { checkpoint, ancestors: headers[1..].to_vec(), gaps };
-    Ok(Json(AbsenceReply {
-        proof: Base64::from_value(&proof),
-        next: next.map(|header| header.number.previous()),
-    }))
+    caller.read_reply(move |_| Ok(AbsenceReply { proof: Base64::from_value(&proof), next })).await
 }
 
 /// Returns `None` if checkpoint `number`, which has updates, holds `id`.

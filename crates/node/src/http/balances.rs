@@ -2,19 +2,22 @@
 
 use std::ops::ControlFlow;
 
-use axum::Json;
 use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
     Consistency, ReadContext, ReadQuery,
 };
-use quorumsync_storage::Balances;
-use quorumsync_types::{AccountId, CheckpointNumber};
+use quorumsync_storage::{Balances, StoreReader};
+use quorumsync_types::{AccountId, BalanceProof, CheckpointNumber};
 
 use super::{
     caller::Caller,
+    encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     extract::{JsonBody, Path, Query},
 };
+
+/// A reply with more balances costs more on an event loop than handing it to a worker does.
+const MAX_INLINE_BALANCES: usize = 64;
 
 /// Read one balance.
 #[utoipa::path(
@@ -27,13 +30,14 @@ pub(super) async fn get_balance(
     caller: Caller,
     Path(account): Path<AccountId>,
     Query(query): Query<ReadQuery>,
-) -> HttpResult<Json<BalanceReply>> {
-    let BalancesReply { context, balances, proof } =
-        read_balances(&caller, vec![account], query).await?;
-    let balance = balances[0]
-        .balance
-        .ok_or_else(|| HttpError::from_unknown_account(account, context.checkpoint))?;
-    Ok(Json(BalanceReply { context, account, balance, proof }))
+) -> HttpResult<EncodedJson> {
+    let encode_reply = move |BalancesReply { context, balances, proof }| {
+        let balance = balances[0]
+            .balance
+            .ok_or_else(|| HttpError::from_unknown_account(account, context.checkpoint))?;
+        Ok(EncodedJson::new(&BalanceReply { context, account, balance, proof }))
+    };
+    read_balances(&caller, vec![account], query, encode_reply).await
 }
 
 /// Read many balances at one checkpoint.
@@ -48,15 +52,16 @@ pub(super) async fn get_balances(
     caller: Caller,
     Query(query): Query<ReadQuery>,
     JsonBody(request): JsonBody<BalancesRequest>,
-) -> HttpResult<Json<BalancesReply>> {
-    read_balances(&caller, request.accounts, query).await.map(Json)
+) -> HttpResult<EncodedJson> {
+    read_balances(&caller, request.accounts, query, |reply| Ok(EncodedJson::new(&reply))).await
 }
 
 async fn read_balances(
     caller: &Caller,
     accounts: Vec<AccountId>,
     query: ReadQuery,
-) -> HttpResult<BalancesReply> {
+    encode_reply: impl FnOnce(BalancesReply) -> HttpResult<EncodedJson> + Send + 'static,
+) -> HttpResult<EncodedJson> {
     let consistency = query.to_consistency()?;
     if query.proof && query.as_of.is_some() {
         return Err(ApiError::invalid_field(
@@ -66,29 +71,43 @@ async fn read_balances(
         .into());
     }
     caller.wait_for_consistency(consistency).await?;
-    let requested = accounts.clone();
-    let (read, proof) = match consistency {
-        Consistency::AsOf(number) => (read_balances_as_of(caller, number, requested).await?, None),
-        _ if query.proof => {
-            // The store has no certificate of genesis, or of the snapshot that it started from.
-            let oldest = caller.context.store.get_pruned_through().next();
-            caller.wait_for_consistency(Consistency::AtLeast(oldest)).await?;
-            let (read, proof) =
-                caller.read_store(move |store| store.prove_balances(&requested)).await?;
-            (read, Some(Base64::from_value(&proof)))
+    let past = match consistency {
+        Consistency::AsOf(number) => {
+            Some(read_balances_as_of(caller, number, accounts.clone()).await?)
         }
-        _ => (caller.context.store.get_balances(&requested), None),
+        _ => None,
     };
-    let to_entry = |(account, balance): (AccountId, Option<u64>)| AccountBalance {
-        account,
-        balance: balance.map(Amount),
+    let create_reply = move |store: &StoreReader, accounts: Vec<_>, read: Balances, proof| {
+        let to_entry = |(account, balance): (AccountId, Option<u64>)| AccountBalance {
+            account,
+            balance: balance.map(Amount),
+        };
+        encode_reply(BalancesReply {
+            context: ReadContext::new(&read.header, consistency.label())
+                .with_pruned_through(store.get_pruned_through()),
+            balances: accounts.into_iter().zip(read.balances).map(to_entry).collect(),
+            proof: Option::<BalanceProof>::as_ref(&proof).map(Base64::from_value),
+        })
     };
-    Ok(BalancesReply {
-        context: ReadContext::new(&read.header, consistency.label())
-            .with_pruned_through(caller.context.store.get_pruned_through()),
-        balances: accounts.into_iter().zip(read.balances).map(to_entry).collect(),
-        proof,
-    })
+    if query.proof {
+        // The store has no certificate of genesis, or of the snapshot that it started from.
+        let oldest = caller.context.store.get_pruned_through().next();
+        caller.wait_for_consistency(Consistency::AtLeast(oldest)).await?;
+        let prove_balances = move |store: &StoreReader| {
+            let (read, proof) = store.prove_balances(&accounts)?;
+            Ok(create_reply(store, accounts, read, Some(proof)))
+        };
+        return caller.read_store(prove_balances).await?;
+    }
+    let is_inline = accounts.len() <= MAX_INLINE_BALANCES;
+    let read_reply = move |store: &StoreReader| {
+        let read = past.unwrap_or_else(|| store.get_balances(&accounts));
+        create_reply(store, accounts, read, None)
+    };
+    if is_inline {
+        return read_reply(&caller.context.store);
+    }
+    caller.read_store(|store| Ok(read_reply(store))).await?
 }
 
 /// Each step is a read of its own, so that other clients' reads run in between.

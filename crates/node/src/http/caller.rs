@@ -9,9 +9,11 @@ use axum::{
 use bytes::Bytes;
 use quorumsync_client::api::{ApiError, ErrorCode};
 use quorumsync_storage::{StorageError, StoreReader};
+use serde::Serialize;
 
 use super::{
     authentication::reauthenticate_client,
+    encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     fair_limit::{ClientConnection, FairLimit, Permit},
     limits::MAX_TOTAL_REPLY_BYTES,
@@ -96,6 +98,14 @@ impl Caller {
                 self.create_behind_error(format!("a disk read did not end within {READ_TIMEOUT:?}"))
             })?
             .map_err(|error| self.convert_storage_error(error))
+    }
+
+    /// Like [`Self::read_store`], and encodes the reply in the same turn.
+    pub async fn read_reply<T: Serialize>(
+        &self,
+        read: impl FnOnce(&StoreReader) -> Result<T, StorageError> + Send + 'static,
+    ) -> HttpResult<EncodedJson> {
+        self.read_store(|store| read(store).map(|reply| EncodedJson::new(&reply))).await
     }
 
     pub fn acquire_permit(

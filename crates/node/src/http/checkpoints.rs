@@ -1,6 +1,5 @@
 //! Routes for certified checkpoints and their chunks.
 
-use axum::Json;
 use bytes::Bytes;
 use quorumsync_client::api::{ApiError, Base64, CheckpointReply, Consistency, ErrorCode};
 use quorumsync_storage::{StorageError, StoreReader};
@@ -8,6 +7,7 @@ use quorumsync_types::{CheckpointNumber, ChunkPosition};
 
 use super::{
     caller::Caller,
+    encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     extract::Path,
 };
@@ -22,9 +22,9 @@ use super::{
 pub(super) async fn get_checkpoint(
     caller: Caller,
     Path(number): Path<CheckpointNumber>,
-) -> HttpResult<Json<CheckpointReply>> {
+) -> HttpResult<EncodedJson> {
     caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
-    caller.read_store(move |store| read_checkpoint(store, number)).await.map(Json)
+    caller.read_reply(move |store| read_checkpoint(store, number)).await
 }
 
 fn read_checkpoint(

@@ -1,15 +1,15 @@
 //! The account history route.
 
-use axum::Json;
 use quorumsync_client::api::{
     Amount, ApiError, HistoryCursor, HistoryQuery, HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT,
     ReadContext,
 };
-use quorumsync_storage::{HistoryEntry, UpdateLocation};
+use quorumsync_storage::{HistoryEntry, StoreReader, UpdateLocation};
 use quorumsync_types::AccountId;
 
 use super::{
     caller::Caller,
+    encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     extract::{Path, Query},
     updates::create_record,
@@ -28,7 +28,7 @@ pub(super) async fn get_history(
     caller: Caller,
     Path(account): Path<AccountId>,
     Query(query): Query<HistoryQuery>,
-) -> HttpResult<Json<HistoryReply>> {
+) -> HttpResult<EncodedJson> {
     let HistoryQuery { cursor, limit, .. } = query;
     let (cursor, limit) = (cursor.unwrap_or_default(), limit.unwrap_or(DEFAULT_LIMIT));
     if !(1..=MAX_HISTORY_LIMIT).contains(&limit) {
@@ -42,27 +42,26 @@ pub(super) async fn get_history(
     caller.wait_for_consistency(consistency).await?;
 
     let (checkpoint, index) = cursor.0;
-    let page = caller
-        .read_store(move |store| {
-            store.read_history(account, UpdateLocation { checkpoint, index }, limit)
-        })
-        .await?;
-    if account.0 >= page.header.account_count {
-        return Err(HttpError::from_unknown_account(account, page.header.number));
-    }
-    let next =
-        page.next.map_or((page.header.number.next(), 0), |next| (next.checkpoint, next.index));
-    let to_record = |entry: &HistoryEntry| HistoryRecord {
-        update: create_record(&entry.saved),
-        balance_after: Amount(entry.balance_after),
+    let read_page = move |store: &StoreReader| {
+        let page = store.read_history(account, UpdateLocation { checkpoint, index }, limit)?;
+        if account.0 >= page.header.account_count {
+            return Ok(Err(HttpError::from_unknown_account(account, page.header.number)));
+        }
+        let next =
+            page.next.map_or((page.header.number.next(), 0), |next| (next.checkpoint, next.index));
+        let to_record = |entry: &HistoryEntry| HistoryRecord {
+            update: create_record(&entry.saved),
+            balance_after: Amount(entry.balance_after),
+        };
+        Ok(Ok(EncodedJson::new(&HistoryReply {
+            context: ReadContext::new(&page.header, consistency.label())
+                .with_pruned_through(store.get_pruned_through()),
+            account,
+            entries: page.entries.iter().map(to_record).collect(),
+            has_more: page.next.is_some(),
+            // A cursor from a mirror that is further ahead must not move backward.
+            next: HistoryCursor(next).max(cursor),
+        })))
     };
-    Ok(Json(HistoryReply {
-        context: ReadContext::new(&page.header, consistency.label())
-            .with_pruned_through(caller.context.store.get_pruned_through()),
-        account,
-        entries: page.entries.iter().map(to_record).collect(),
-        has_more: page.next.is_some(),
-        // A cursor from a mirror that is further ahead must not move backward.
-        next: HistoryCursor(next).max(cursor),
-    }))
+    caller.read_store(read_page).await?
 }

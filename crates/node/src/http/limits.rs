@@ -1,6 +1,6 @@
 //! The resources that a node's clients share.
 
-use super::{count_cores, fair_limit::FairLimit, read_pool::ReadPool};
+use super::{Throttle, fair_limit::FairLimit, read_pool::ReadPool};
 
 const MAX_QUEUED_READS: usize = 2_048;
 const MAX_STREAMS: usize = 256;
@@ -16,22 +16,20 @@ pub(super) struct ClientLimits {
     pub streams: FairLimit,
     pub read_ahead: FairLimit,
     pub queued_reads: FairLimit,
-    /// One worker per core, which leaves the protocol tasks their share of the processors and the disk,
-    /// and one that the busiest client cannot take.
+    /// One worker per HTTP thread, and one that the busiest client cannot take.
     pub read_pool: ReadPool,
 }
 
 impl ClientLimits {
-    pub fn new() -> Self {
-        let core_count = count_cores();
+    pub fn new(thread_count: usize, throttle: Throttle) -> Self {
         Self {
             body_bytes: FairLimit::new(MAX_TOTAL_BODY_BYTES),
             reply_bytes: FairLimit::new(MAX_TOTAL_REPLY_BYTES),
             streams: FairLimit::new(MAX_STREAMS),
             // One client gets half, which with a stream's own read occupies every core.
-            read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(core_count - 1)),
+            read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(thread_count - 1)),
             queued_reads: FairLimit::new(MAX_QUEUED_READS),
-            read_pool: ReadPool::new(core_count + 1),
+            read_pool: ReadPool::new(thread_count + 1, throttle),
         }
     }
 }

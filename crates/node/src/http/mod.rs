@@ -7,6 +7,8 @@ mod caller;
 mod checkpoints;
 mod client_input;
 mod consistency;
+mod drain;
+mod encoded_json;
 mod error;
 mod extract;
 mod fair_limit;
@@ -21,11 +23,12 @@ mod state;
 mod status;
 mod stream;
 mod submission;
+mod throttle;
 mod timestamps;
 mod updates;
 mod waiting;
 
-use std::{num::NonZero, sync::Arc, thread::available_parallelism};
+use std::sync::Arc;
 
 use axum::{
     Json, Router,
@@ -34,12 +37,13 @@ use axum::{
     middleware::{from_fn_with_state, map_response_with_state},
     routing::get,
 };
+pub use drain::HttpDrain;
 use quorumsync_client::api::{ErrorCode, MAX_UPDATES_PER_REQUEST};
 use quorumsync_transport::Transport;
 use quorumsync_types::MAX_UPDATE_BYTES;
 pub(crate) use server::HttpServer;
 pub(crate) use state::StorageMonitors;
-use tokio::sync::watch;
+pub(crate) use throttle::Throttle;
 use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::{
     router::{OpenApiRouter, UtoipaMethodRouterExt},
@@ -53,7 +57,7 @@ use self::{
     middleware::{limit_body, limit_reply},
     state::{ApiState, AuthorityState},
 };
-use crate::{NodeContext, access::AccessPolicy, authority::AuthorityHandle, sync::SyncHandle};
+use crate::{NodeContext, authority::AuthorityHandle, sync::SyncHandle};
 
 /// Holds the largest batch of the largest updates in Base64.
 const MAX_BODY_BYTES: usize = MAX_UPDATES_PER_REQUEST * MAX_UPDATE_BYTES * 3 / 2;
@@ -65,7 +69,7 @@ pub(crate) fn create_router(
     storage: StorageMonitors,
     sync: SyncHandle,
     authority: Option<AuthorityHandle>,
-    access_policy: watch::Receiver<AccessPolicy>,
+    server: &HttpServer,
 ) -> Router {
     let state = Arc::new(ApiState {
         context,
@@ -73,8 +77,9 @@ pub(crate) fn create_router(
         storage,
         sync,
         authority: authority.clone(),
-        access_policy,
-        limits: ClientLimits::new(),
+        access_policy: server.access_policy.clone(),
+        drain: server.drain.clone(),
+        limits: ClientLimits::new(server.thread_count, server.throttle.clone()),
     });
     let body_limit = from_fn_with_state(state.clone(), limit_body);
     let role_routes = match authority {
@@ -110,10 +115,6 @@ pub(crate) fn create_router(
         .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(state)
-}
-
-pub(crate) fn count_cores() -> usize {
-    available_parallelism().map_or(1, NonZero::get)
 }
 
 async fn reject_route(uri: Uri) -> HttpError {

@@ -7,7 +7,7 @@ use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
-use super::limits::ClientLimits;
+use super::{HttpDrain, limits::ClientLimits};
 use crate::{
     NodeContext, access::AccessPolicy, archive::ArchiveHandle, authority::AuthorityHandle,
     disk_space::DiskSpaceMonitor, sync::SyncHandle,
@@ -20,6 +20,7 @@ pub(super) struct ApiState {
     pub sync: SyncHandle,
     pub authority: Option<AuthorityHandle>,
     pub access_policy: watch::Receiver<AccessPolicy>,
+    pub drain: HttpDrain,
     pub limits: ClientLimits,
 }
 

@@ -9,6 +9,7 @@ use quorumsync_types::{Problem, ProblemKind, read_unix_ms};
 
 use super::{
     caller::Caller,
+    encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
 };
 use crate::{
@@ -65,7 +66,7 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
     path = "/v1/evidence",
     responses((status = 200, body = EvidenceReply), (status = "default", body = ApiError)),
 )]
-pub(super) async fn get_evidence(caller: Caller) -> HttpResult<Json<EvidenceReply>> {
+pub(super) async fn get_evidence(caller: Caller) -> HttpResult<EncodedJson> {
     let (ledger_id, store) = (caller.context.eras.ledger_id(), caller.context.evidence.clone());
     let to_record = move |StoredEvidence { path, evidence }| EvidenceRecord {
         offender: evidence.offender(),
@@ -73,14 +74,14 @@ pub(super) async fn get_evidence(caller: Caller) -> HttpResult<Json<EvidenceRepl
         path,
         content: Base64(evidence.encode_file(ledger_id).into()),
     };
-    let reply = caller.read_store(move |_| {
+    let reply = caller.read_reply(move |_| {
         Ok(EvidenceReply {
             ledger_id,
             evidence: store.list_evidence().into_iter().map(to_record).collect(),
             incidents: store.list_incidents(),
         })
     });
-    reply.await.map(Json)
+    reply.await
 }
 
 /// Succeeds while the process serves requests.

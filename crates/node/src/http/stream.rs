@@ -11,8 +11,8 @@ use axum::{Extension, body::Body, http::header::CONTENT_TYPE, response::IntoResp
 use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use quorumsync_client::api::{
-    ApiError, Base64, CheckpointUpdates, Consistency, ConsistencyLabel, ReadContext, StreamEvent,
-    StreamQuery,
+    ApiError, Base64, CheckpointUpdates, Consistency, ConsistencyLabel, ErrorCode, ReadContext,
+    StreamEvent, StreamQuery,
 };
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{AccountId, CheckpointNumber};
@@ -20,8 +20,14 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    caller::Caller, client_input::ClientInput, consistency::CONSISTENCY_TIMEOUT, error::HttpResult,
-    extract::Query, fair_limit::Permit, proxy_headers::NO_BUFFERING, updates::create_record,
+    caller::Caller,
+    client_input::ClientInput,
+    consistency::CONSISTENCY_TIMEOUT,
+    error::{HttpError, HttpResult},
+    extract::Query,
+    fair_limit::Permit,
+    proxy_headers::NO_BUFFERING,
+    updates::create_record,
 };
 
 /// If the next checkpoint is not stored and read within this time, the stream ends with `behind`.
@@ -61,7 +67,11 @@ pub(super) async fn stream_checkpoints(
     let cursor = LineCursor { source, next: first.next(), read_ahead: VecDeque::new() };
     let later_lines = stream::unfold(Some(cursor), async |cursor| {
         let mut cursor = cursor?;
-        Some(match cursor.take_line().await {
+        let drain = cursor.source.caller.drain.started.clone();
+        let line = drain.run_until_cancelled(cursor.take_line()).await.unwrap_or_else(|| {
+            Err(HttpError::new(ErrorCode::Unavailable, "this node is stopping"))
+        });
+        Some(match line {
             Ok(line) => (line, Some(cursor)),
             Err(error) => (encode_line(&StreamEvent::Error(error.0)), None),
         })
@@ -168,5 +178,5 @@ impl EventSource {
 fn encode_line(event: &StreamEvent) -> Bytes {
     let mut line = serde_json::to_vec(event).expect("every map in an event has string keys");
     line.push(b'\n');
-    line.into()
+    line.into_boxed_slice().into()
 }

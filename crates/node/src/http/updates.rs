@@ -1,6 +1,5 @@
 //! The update status route.
 
-use axum::Json;
 use quorumsync_client::api::{
     ApiError, Base64, Consistency, ReadContext, ReadQuery, UpdateRecord, UpdateReply, UpdateStatus,
 };
@@ -9,6 +8,7 @@ use quorumsync_types::UpdateId;
 
 use super::{
     caller::Caller,
+    encoded_json::EncodedJson,
     error::HttpResult,
     extract::{Path, Query},
 };
@@ -32,7 +32,7 @@ pub(super) async fn get_update(
     caller: Caller,
     Path(id): Path<UpdateId>,
     Query(query): Query<ReadQuery>,
-) -> HttpResult<Json<UpdateReply>> {
+) -> HttpResult<EncodedJson> {
     let consistency = query.to_consistency()?;
     let genesis_ms = caller.context.genesis.timestamp_ms;
     if id.expires_at_ms <= genesis_ms {
@@ -42,7 +42,7 @@ pub(super) async fn get_update(
         return Err(ApiError::invalid_field("id", detail).into());
     }
     caller.wait_for_consistency(consistency).await?;
-    caller.read_store(move |store| read_update(store, id, consistency, query.proof)).await.map(Json)
+    caller.read_reply(move |store| read_update(store, id, consistency, query.proof)).await
 }
 
 pub(super) fn create_record(saved: &SavedUpdate) -> UpdateRecord {
