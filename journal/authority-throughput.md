@@ -14,31 +14,31 @@ loaded AMD EPYC, so compare within a column.
 | `ed25519-zebra`, singly | 43.1 | 31.4 |
 | its batch of 64, as intake used | 20.8 | 19.5 |
 | its batch of 256, as commitments used | 17.6 | 16.6 |
-| **eight lanes** (`crates/ed25519`) | **6.5** | **7.6** |
+| eight lanes, each signature alone | 6.5 | 7.6 |
+| **eight lanes, in combinations of 16** (`crates/ed25519`) | **3.7**, beside 6.0 and 16.6 for the two rows above | |
 
-The second run was slower throughout: against the lanes, the batch of 256 costs 2.7 times as much with AVX2 and 2.2 times with AVX-512.
+The second run was slower throughout: against the lanes alone, the batch of 256 costs 2.7 times as much with AVX2 and 2.2 times with AVX-512.
 
 - **The AVX-512 back end** was the plan. It speeds up only the point additions. The two square roots per signature stay scalar, and were
   already 19% of an authority's profile. It also needs `--cfg` in `RUSTFLAGS`, which an exported variable silently replaces.
 - **`ed25519-simd`** does what we need, but refuses to compile unless the whole program requires AVX-512.
 - **Eight lanes** won. One signature takes each 64-bit lane through decompression and a radix-16 double multiplication. It needs no
-  build option, and each signature gets its own verdict, so an invalid one spoils no batch. Other CPUs keep the batch of `ed25519-zebra`.
+  build option. Other CPUs keep the batch of `ed25519-zebra`.
+- **Combinations** came second. Doublings were 45% of the lanes' time, and a random linear combination of the 16 signatures in a lane shares
+  them. If one fails, its 128 signatures are checked alone, at 10 us each in all instead of 6. Only isolated clients and suspect authorities pay that.
 
-The price is 450 lines of curve arithmetic of our own, on which validity depends. What limits the risk:
+The price is 550 lines of curve arithmetic of our own, on which validity depends. What limits the risk:
 
 - It handles only public data, and never signs.
 - `ed25519-zebra` confirms each rejection, so the lanes alone can refuse nothing.
 - A false acceptance needs a wrong result to be exactly the identity, with z not zero. Every field operation restores one bound on its
   limbs, so no caller has to track them. A test compares each with big integers on extreme limbs.
 - Tests compare its unconfirmed verdicts with the reference on every flipped bit, all mixed orders, all 14 x 14 encodings of small
-  order with their neighbors, and the largest scalars. They cover the lanes only on a CPU that has them.
+  order with their neighbors, the largest scalars, and errors that would cancel without the weights. They cover the lanes only on a CPU that has them.
 - The intrinsics are safe functions. The one `unsafe` call follows the detection of the CPU's features.
 
 The first version took 12.3 us beside a batch of 24.5. `array::map` did not inline closures that have target features, and plain loops
 gave 9.5. LLVM then turned the shifts that multiply by 19 into pairs of 32-bit multiplications, so they are now one `vpmullq`.
-
-**Not built.** Doublings are 45% of the lanes' time. A random linear combination would share them and halve the additions, which should save
-about half. It would bring back batches that fail as a whole.
 
 ## Intake
 
@@ -54,6 +54,7 @@ are many. Skipping isolated clients with `FairQueue::pop_if` would visit each of
 | change | share of the profile before |
 |---|---|
 | Update digests and signing digests are hashed 16 at a time | 4.9% |
+| Payers' keys are prefetched before admission looks them up | 0.8% |
 | The stream's pending updates are in a hash set, not a B-tree of bodies | 0.6% |
 | The table of recent updates hashes with `foldhash`, not SipHash | 0.3% |
 

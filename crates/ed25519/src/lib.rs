@@ -33,7 +33,8 @@ pub fn is_batch_valid(items: &[SignedMessage]) -> bool {
     is_random_combination_valid(items)
 }
 
-/// Returns the indexes of the invalid `items`, in ascending order.
+/// Returns the indexes of the invalid `items`, in ascending order. One of those makes the check of
+/// its neighbors about three times as slow.
 pub fn find_invalid(items: &[SignedMessage]) -> Vec<usize> {
     #[cfg(target_arch = "x86_64")]
     if let Some(rejected) = lanes::iter_rejected(items) {
@@ -42,7 +43,6 @@ pub fn find_invalid(items: &[SignedMessage]) -> Vec<usize> {
     find_invalid_by_reference(items)
 }
 
-/// One invalid item makes this about three times as slow.
 fn find_invalid_by_reference(items: &[SignedMessage]) -> Vec<usize> {
     if is_random_combination_valid(items) {
         return Vec::new();

@@ -12,8 +12,10 @@ fn compare_with_reference(items: &[SignedMessage]) -> usize {
     let expected = Vec::from_iter((0..items.len()).filter(|&index| !items[index].is_valid()));
     // Unconfirmed, so that a wrong rejection shows too.
     #[cfg(target_arch = "x86_64")]
-    if let Some(rejected) = lanes::iter_rejected(items) {
-        assert_eq!(Vec::from_iter(rejected), expected);
+    if let Some(find_valid_lanes) = lanes::detect_verifier() {
+        assert_eq!(Vec::from_iter(lanes::iter_rejected(items).unwrap()), expected);
+        let valid = Vec::from_iter(items.iter().copied().filter(SignedMessage::is_valid));
+        assert_eq!(find_valid_lanes(&valid), u8::MAX);
     }
     assert_eq!(find_invalid(items), expected);
     assert_eq!(find_invalid_by_reference(items), expected);
@@ -47,6 +49,43 @@ fn invalid_signature_is_found_at_each_index_of_each_batch_size() {
             let mut items = items.clone();
             items[index].message[0] ^= 1;
             assert_eq!(compare_with_reference(&items), count - 1);
+        }
+    }
+}
+
+#[test]
+fn invalid_signatures_cannot_cancel_each_other() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(4);
+    let valid = Vec::from_iter((0..24).map(|_| sign_message(rng, [0, 0])));
+    for indexes in [[0, 1], [0, 8], [8, 16], [9, 10]] {
+        let mut items = valid.clone();
+        for (index, error) in indexes.into_iter().zip([Scalar::ONE, -Scalar::ONE]) {
+            let response = &mut items[index].signature.as_chunks_mut().0[1];
+            *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+        }
+        assert_eq!(compare_with_reference(&items), 22);
+    }
+}
+
+#[test]
+fn each_invalid_encoding_fails_a_batch_of_valid_signatures() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(5);
+    let valid = Vec::from_iter((0..130).map(|_| sign_message(rng, [0, 0])));
+    // No point has y = 2.
+    let (no_point, identity) = (Scalar::from(2_u8).to_bytes(), EIGHT_TORSION[0].compress().0);
+    let mut order = (-Scalar::ONE).to_bytes();
+    order[0] += 1;
+    for [key, nonce_point, response] in
+        [[no_point, identity, [0; 32]], [identity, no_point, [0; 32]], [identity, identity, order]]
+    {
+        for index in [0, 13, 127, 129] {
+            let mut items = valid.clone();
+            items[index] = SignedMessage {
+                key,
+                message: [0; 32],
+                signature: join_halves(nonce_point, response),
+            };
+            assert_eq!(compare_with_reference(&items), 129);
         }
     }
 }

@@ -108,6 +108,11 @@ fn select_lowest_digest(group: &[(UpdateId, Update)]) -> Option<&Update> {
 pub struct AdmissionView(pub(crate) Arc<RwLock<Admission>>);
 
 impl AdmissionView {
+    /// Starts to load the keys of the payers of `ids` into the cache.
+    pub fn prefetch_keys(&self, ids: &[UpdateId]) {
+        self.0.read().prefetch_keys(ids);
+    }
+
     /// Returns `None` if `account` does not exist.
     pub fn get_key(&self, account: AccountId) -> Option<PublicKey> {
         self.0.read().get_key(account).copied()

@@ -60,6 +60,8 @@ impl CommitmentCheck {
         verdicts
             .extend(suspects.into_iter().flat_map(|received| check_batch(once(received), eras)));
         for updates in verdicts.iter_mut().filter_map(|(_, verdict)| verdict.as_mut().ok()) {
+            let ids = Vec::from_iter(updates.iter().map(|checked| checked.update.id()));
+            admission.prefetch_keys(&ids);
             updates.retain(|checked| check_admission(&checked.update, admission) == Ok(true));
         }
         Completion::CommitmentsChecked(CheckedCommitments(verdicts))

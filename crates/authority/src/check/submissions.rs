@@ -28,6 +28,7 @@ impl SubmissionCheck {
     pub fn run(self, eras: &EraTable, admission: &AdmissionView) -> Completion {
         let Self { reservation, is_stale, updates } = self;
         let views = Vec::from_iter(updates.iter().map(|(_, update)| update.view()));
+        admission.prefetch_keys(&Vec::from_iter(views.iter().map(|view| view.id)));
         let checks = UpdateView::create_signature_checks(&views, eras.ledger_id());
         let digests = UpdateDigest::compute_all(updates.iter().map(|(_, update)| update));
         let invalid_indexes = find_invalid_signatures(&checks);

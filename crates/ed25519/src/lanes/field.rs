@@ -305,7 +305,7 @@ mod tests {
     #[test]
     #[allow(unsafe_code)]
     fn operations_are_exact_and_keep_the_invariant_for_extreme_limbs() {
-        if crate::lanes::is_supported() {
+        if crate::lanes::detect_verifier().is_some() {
             // SAFETY: the CPU has the function's target features.
             unsafe { compare_with_integers() }
         }

@@ -1,135 +1,88 @@
-//! Verifies eight signatures at once, one in each lane of AVX-512 IFMA.
+//! Verifies signatures in the eight lanes of AVX-512 IFMA.
 //!
-//! Each lane evaluates the equation of ZIP 215 for its own signature, so there is no randomness, and
-//! an invalid signature does not affect the others. All inputs are public.
+//! Item i of a batch takes lane i % 8. Each lane checks a random linear combination of its items'
+//! ZIP 215 equations, which shares their doublings. All inputs are public.
 
 mod field;
 mod point;
+mod sum;
 
-use std::{arch::x86_64::*, array, sync::OnceLock};
+use std::array;
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::Scalar;
 use sha2::{Digest, Sha512};
 
 use self::{
-    field::{LaneMask, broadcast_word, load_words},
-    point::{Addend, Point},
+    field::LaneMask,
+    point::Point,
+    sum::{Term, subtract_base_from_sum},
 };
 use crate::SignedMessage;
 
 const LANE_COUNT: usize = 8;
+/// Each item needs 2.5 KiB of tables, which should stay in the L2 cache.
+const MAX_BATCH_SIZE: usize = 128;
 
-fn is_supported() -> bool {
-    is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma")
+/// Returns [`find_valid_lanes`] if this CPU can run it.
+#[allow(unsafe_code)]
+pub(crate) fn detect_verifier() -> Option<fn(&[SignedMessage]) -> LaneMask> {
+    (is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma"))
+        // SAFETY: the CPU has the function's target features, which is all that the call requires.
+        .then_some(|items| unsafe { find_valid_lanes(items) })
 }
 
-/// Lazily yields the indexes of the invalid `items`, or returns `None` on a CPU without the lanes.
-#[allow(unsafe_code)]
+/// Lazily yields the indexes of the invalid `items` in ascending order, or returns `None` on a CPU
+/// without the lanes.
 pub(crate) fn iter_rejected(items: &[SignedMessage]) -> Option<impl Iterator<Item = usize>> {
-    if !is_supported() {
-        return None;
-    }
-    let verdicts = items.chunks(LANE_COUNT).flat_map(|group| {
-        let padded = array::from_fn(|lane| &group[lane % group.len()]);
-        // SAFETY: the CPU has the function's target features, which is all that the call requires.
-        let valid_lanes = unsafe { find_valid_lanes(padded) };
-        (0..group.len()).map(move |lane| valid_lanes >> lane & 1 == 1)
+    let find_valid_lanes = detect_verifier()?;
+    let verdicts = items.chunks(MAX_BATCH_SIZE).flat_map(move |batch| {
+        let is_valid = batch.len() > LANE_COUNT && find_valid_lanes(batch) == LaneMask::MAX;
+        batch.chunks(LANE_COUNT).flat_map(move |group| {
+            let valid_lanes = if is_valid { LaneMask::MAX } else { find_valid_lanes(group) };
+            (0..group.len()).map(move |lane| valid_lanes >> lane & 1 == 1)
+        })
     });
     Some(verdicts.enumerate().filter_map(|(index, is_valid)| (!is_valid).then_some(index)))
 }
 
-/// Returns the lanes in which \[8\](\[s\]B - \[k\]A - R) is the identity, and all encodings are valid.
+/// Returns the lanes in which all encodings are valid, and the sum of \[z\](\[k\]A + R - \[s\]B) has
+/// small order.
+///
+/// The weight z is 1 for the first item of a lane, so the verdicts on up to eight items are exact.
+/// The other weights are random, and hide an invalid item with a probability of at most 2^-128.
 #[target_feature(enable = "avx512dq,avx512ifma")]
-fn find_valid_lanes(items: [&SignedMessage; LANE_COUNT]) -> LaneMask {
-    let get_half = |item: &SignedMessage, index: usize| item.signature.as_chunks::<32>().0[index];
-    let (keys, valid_keys) = Point::decompress(items.map(|item| item.key));
-    let (nonces, valid_nonces) = Point::decompress(items.map(|item| get_half(item, 0)));
-    let responses = items.map(|item| Scalar::from_canonical_bytes(get_half(item, 1)).into_option());
-    let valid_responses =
-        (0..LANE_COUNT).fold(0, |mask, lane| mask | u8::from(responses[lane].is_some()) << lane);
-    let challenges = items.map(|item| {
-        let hasher = Sha512::new().chain_update(get_half(item, 0)).chain_update(item.key);
-        Scalar::from_bytes_mod_order_wide(&hasher.chain_update(item.message).finalize().into())
-    });
-    let sum = compute_key_minus_base(challenges, keys, responses.map(Option::unwrap_or_default));
-    sum.add(&nonces.to_addend()).find_small_order_lanes()
-        & valid_keys
-        & valid_nonces
-        & valid_responses
-}
-
-/// Returns \[`key_factors`\]`keys` - \[`base_factors`\]B, with one run of doublings for both.
-#[target_feature(enable = "avx512dq,avx512ifma")]
-fn compute_key_minus_base(
-    key_factors: [Scalar; LANE_COUNT],
-    keys: Point,
-    base_factors: [Scalar; LANE_COUNT],
-) -> Point {
-    // Lane i holds [i + 1]B.
-    static BASE_MULTIPLES: OnceLock<Addend> = OnceLock::new();
-    let base_multiples = BASE_MULTIPLES.get_or_init(|| {
-        let encode_multiple =
-            |lane| EdwardsPoint::mul_base(&Scalar::from(lane as u64 + 1)).compress().0;
-        Point::decompress(array::from_fn(encode_multiple)).0.to_addend()
-    });
-    // Entry i holds [i + 1]A of each lane.
-    let (mut key_multiples, mut multiple) = ([keys.to_addend(); 8], keys);
-    for index in 1..8 {
-        multiple = multiple.add(&key_multiples[0]);
-        key_multiples[index] = multiple.to_addend();
-    }
-    let (key_digits, base_digits) =
-        (SignedDigits::new(key_factors), SignedDigits::new(base_factors));
-    let mut sum = Point::create_identity();
-    for position in (0..64).rev() {
-        let (magnitudes, negative_lanes) = key_digits.get_digits(position);
-        let mut addend = Addend::create_identity();
-        for (magnitude, multiple) in (1..).zip(&key_multiples) {
-            addend.replace_lanes(
-                _mm512_cmpeq_epi64_mask(magnitudes, broadcast_word(magnitude)),
-                multiple,
-            );
-        }
-        sum = sum.multiply_by_16().add(&addend.negate_lanes(negative_lanes));
-
-        let (magnitudes, negative_lanes) = base_digits.get_digits(position);
-        let mut addend =
-            base_multiples.permute_lanes(_mm512_sub_epi64(magnitudes, broadcast_word(1)));
-        addend.replace_lanes(
-            _mm512_testn_epi64_mask(magnitudes, magnitudes),
-            &Addend::create_identity(),
-        );
-        sum = sum.add(&addend.negate_lanes(!negative_lanes));
-    }
-    sum
-}
-
-/// Scalars in base 16 with the digits -8 to 7. It holds scalar + 0x88...8, whose nibbles are those
-/// digits + 8. A scalar is below 2^253, so that sum fits.
-struct SignedDigits([__m512i; 4]);
-
-impl SignedDigits {
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn new(scalars: [Scalar; LANE_COUNT]) -> Self {
-        Self(load_words(scalars.map(|scalar| {
-            let (mut bytes, mut carry) = (scalar.to_bytes(), false);
-            for word in bytes.as_chunks_mut().0 {
-                let sum;
-                (sum, carry) = u64::from_le_bytes(*word).carrying_add(0x8888_8888_8888_8888, carry);
-                *word = sum.to_le_bytes();
+fn find_valid_lanes(items: &[SignedMessage]) -> LaneMask {
+    let mut terms = Vec::with_capacity(2 * items.len().div_ceil(LANE_COUNT));
+    let (mut valid_lanes, mut base_factors) = (LaneMask::MAX, [Scalar::ZERO; LANE_COUNT]);
+    for group in items.chunks(LANE_COUNT) {
+        let group: [_; LANE_COUNT] = array::from_fn(|lane| &group[lane % group.len()]);
+        let weights = group.map(|_| match terms.is_empty() {
+            true => Scalar::ONE,
+            false => Scalar::from(rand::random::<u128>()),
+        });
+        for (lane, item) in group.into_iter().enumerate() {
+            match Scalar::from_canonical_bytes(get_half(item, 1)).into_option() {
+                Some(response) => base_factors[lane] += weights[lane] * response,
+                None => valid_lanes &= !(1 << lane),
             }
-            bytes
-        })))
+        }
+        let (keys, valid_keys) = Point::decompress(group.map(|item| item.key));
+        let (nonces, valid_nonces) = Point::decompress(group.map(|item| get_half(item, 0)));
+        valid_lanes &= valid_keys & valid_nonces;
+        let key_factors = array::from_fn(|lane| weights[lane] * compute_challenge(group[lane]));
+        terms.push(Term::new(key_factors, keys));
+        terms.push(Term::new(weights, nonces));
     }
+    valid_lanes & subtract_base_from_sum(&terms, base_factors).find_small_order_lanes()
+}
 
-    /// Returns the magnitudes of the digits with the weight 16^`position`, and the negative lanes.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    #[inline]
-    fn get_digits(&self, position: usize) -> (__m512i, LaneMask) {
-        let shifted =
-            _mm512_srlv_epi64(self.0[position / 16], broadcast_word(position as u64 % 16 * 4));
-        let digits =
-            _mm512_sub_epi64(_mm512_and_si512(shifted, broadcast_word(15)), broadcast_word(8));
-        (_mm512_abs_epi64(digits), _mm512_cmplt_epi64_mask(digits, _mm512_setzero_si512()))
-    }
+/// Half 0 of a signature is R, and half 1 is s.
+fn get_half(item: &SignedMessage, index: usize) -> [u8; 32] {
+    item.signature.as_chunks().0[index]
+}
+
+/// Returns k.
+fn compute_challenge(item: &SignedMessage) -> Scalar {
+    let hash = Sha512::digest([get_half(item, 0), item.key, item.message].as_flattened());
+    Scalar::from_bytes_mod_order_wide(&hash.into())
 }
