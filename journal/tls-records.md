@@ -6,6 +6,8 @@ that a herd on 1 Gbit/s links does not need. The parent of the commit that adds 
 
     cargo run --release --example throughput -- 262144 3000
 
+(The example has since gained a third argument and another output; see [transport-cpu.md](transport-cpu.md).)
+
 This gives the CPU time of both sides on one thread, kernel included. The figures are from a development build with the
 transport at `opt-level = 3`, on an AMD EPYC virtual machine with AVX-512 and no instruction counters. Each is the median
 and range of five alternating runs, in ns per byte.

@@ -31,6 +31,10 @@ impl MemoryBudget {
         Self { byte_count: limit_bytes.saturating_sub(account_count * BYTES_PER_ACCOUNT) }
     }
 
+    pub fn get_byte_count(self) -> u64 {
+        self.byte_count
+    }
+
     /// Returns `preferred_bytes`, or less if that exceeds a fifth of the budget.
     pub fn fit_buffer(self, preferred_bytes: usize) -> usize {
         preferred_bytes.min((self.byte_count / 5).max(MIN_BUFFER_BYTES) as usize)

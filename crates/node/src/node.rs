@@ -226,7 +226,7 @@ impl Node {
             (Some(handle), task.left_future())
         } else {
             drop(authority_events);
-            genesis_keys::start_loading(&context);
+            genesis_keys::start_loading(&context, memory);
             (None, pending().right_future())
         };
         let (archive, archive_task) =

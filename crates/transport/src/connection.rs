@@ -26,11 +26,15 @@ use crate::{
     overhead::OverheadLimit,
     packing::MessagePacker,
     processes::PeerProcess,
+    read_threshold::ExpectingReader,
     transport::Endpoint,
 };
 
 /// Frames of about this total size share TLS records and system calls.
 const WRITE_BATCH_BYTES: usize = 1 << 20;
+
+/// One system call takes at most this many encrypted bytes, which is more than a chunk.
+const TLS_BUFFER_BYTES: usize = 272 << 10;
 
 /// Waking a thread costs about a tenth of the work on this many bytes.
 const HANDOFF_BYTES: usize = 1 << 20;
@@ -80,10 +84,15 @@ async fn exchange_frames(
     mut stream: Stream,
 ) -> Result<Infallible, ConnectionError> {
     stream.get_mut().0.configure_for_lane(link.lane)?;
+    match &mut stream {
+        Stream::Client(client) => client.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
+        Stream::Server(server) => server.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
+    }
     let socket_bytes = stream.get_ref().0.read_counter.clone();
     let reporter = ArrivalReporter::new(link, &*endpoint.inbound, socket_bytes.clone());
+    let expected_bytes = stream.get_ref().0.read_threshold.expected_bytes.clone();
     let (reader, writer) = tokio::io::split(&mut stream);
-    let reader = OverheadLimit::new(reader, socket_bytes);
+    let reader = OverheadLimit::new(ExpectingReader { reader, expected_bytes }, socket_bytes);
     let Err(error) = tokio::select! {
         result = receive_messages(endpoint, link, connection, reader, reporter) => result,
         result = send_frames(&endpoint.packer, link, connection, writer) => Ok(result?),

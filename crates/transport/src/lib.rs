@@ -24,6 +24,7 @@ mod overhead;
 mod packing;
 mod peer_table;
 mod processes;
+mod read_threshold;
 mod resolver;
 #[cfg(target_os = "linux")]
 mod send_buffer;

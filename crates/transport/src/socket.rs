@@ -19,7 +19,7 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
 };
 
-use crate::liveness::StallDetector;
+use crate::{liveness::StallDetector, read_threshold::ReadThreshold};
 
 /// Sufficient for all mirrors, or all clients, to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -53,6 +53,7 @@ pub(crate) struct Socket {
     read_size: usize,
     /// `None` during the handshake, which has its own timeout.
     stall_detector: Option<StallDetector>,
+    pub read_threshold: ReadThreshold,
     /// Each read after the handshake adds its bytes.
     pub read_counter: Arc<AtomicUsize>,
 }
@@ -65,6 +66,7 @@ impl Socket {
             read_buffer: BytesMut::new(),
             read_size: READ_BUFFER_BYTES,
             stall_detector: None,
+            read_threshold: ReadThreshold::new(),
             read_counter: Arc::default(),
         })
     }
@@ -102,7 +104,8 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { stream, read_buffer, read_size, stall_detector, read_counter } = &mut *self;
+        let Self { stream, read_buffer, read_size, stall_detector, read_threshold, read_counter } =
+            &mut *self;
         let Some(stall_detector) = stall_detector else {
             return Pin::new(stream).poll_read(context, output);
         };
@@ -116,8 +119,10 @@ impl AsyncRead for Socket {
             };
             if result.is_pending() {
                 *read_buffer = BytesMut::new();
+                read_threshold.wait_for_bytes(context, stream)?;
             }
             let byte_count = ready!(stall_detector.check_read(context, result))?;
+            read_threshold.record_read();
             read_counter.fetch_add(byte_count, Ordering::Relaxed);
         }
         let byte_count = output.remaining().min(read_buffer.len());

@@ -6,6 +6,7 @@ use tokio::{io::AsyncWriteExt, net::TcpStream};
 
 use super::*;
 use crate::{
+    ARRIVAL_REPORT_INTERVAL, STALL_TIMEOUT,
     frame::{Frame, read_body, read_length},
     handshake::{Authenticator, Stream},
 };
@@ -40,6 +41,44 @@ async fn frames_survive_any_split_into_records() {
             assert_eq!(server.receive_envelope().await.message, *expected);
         }
     }
+}
+
+async fn write_piece(stream: &mut Stream, piece: &[u8], pause: Duration) {
+    stream.write_all(piece).await.unwrap();
+    stream.flush().await.unwrap();
+    tokio::time::sleep(pause).await;
+}
+
+#[tokio::test]
+async fn large_frame_is_delivered_with_its_last_byte() {
+    let (mut server, mut stream) = connect_client().await;
+    let (expected, mut delays) = (create_message(100_000), Vec::new());
+    let bytes = Frame::encode(&expected).as_slices().concat();
+    for split_offset in (1..bytes.len()).step_by(7_001) {
+        write_piece(&mut stream, &bytes[..split_offset], Duration::from_millis(2)).await;
+        write_piece(&mut stream, &bytes[split_offset..], Duration::ZERO).await;
+        let sent_at = std::time::Instant::now();
+        assert_eq!(server.receive_envelope().await.message, expected);
+        delays.push(sent_at.elapsed());
+    }
+    delays.sort();
+    assert!(delays[delays.len() / 2] < ARRIVAL_REPORT_INTERVAL / 2, "{delays:?}");
+}
+
+#[tokio::test]
+async fn large_frame_that_trickles_is_reported_and_stalls_only_when_it_stops() {
+    let (mut server, mut stream) = connect_client().await;
+    let bytes = Frame::encode(&create_message(200_000)).as_slices().concat();
+    let mut reported_byte_count = 0;
+    for piece in bytes.chunks(100).take(100) {
+        write_piece(&mut stream, piece, STALL_TIMEOUT / 80).await;
+        while let Ok(event) = server.events.try_recv() {
+            let NetworkEvent::Receiving { byte_count, .. } = event else { panic!("{event:?}") };
+            reported_byte_count += byte_count;
+        }
+    }
+    assert!(reported_byte_count > 8_000, "{reported_byte_count}");
+    assert!(matches!(server.receive_event().await, NetworkEvent::Disconnected { .. }));
 }
 
 #[tokio::test]
