@@ -1,5 +1,5 @@
-//! Overlaps operations on many files. A long history has hundreds of thousands, and each operation
-//! mostly waits for the device.
+//! Overlaps operations on many files or chunks. A long history has hundreds of thousands, and each
+//! operation mostly waits for the device.
 
 use std::thread;
 

@@ -4,7 +4,12 @@
 //! head it also writes the chunks, which saves a hand-off. A backlog of chunks goes to concurrent
 //! [`Job::WriteChunks`] instead, which wait for none of that.
 
-use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Range,
+    time::Duration,
+};
 
 use quorumsync_types::{
     BLOCK_SIZE, Bottleneck, CheckpointHeader, CheckpointNumber, ChunkPosition, Outcome, Snapshot,
@@ -31,7 +36,8 @@ pub(crate) struct StoreQueue {
     byte_limit: usize,
     written_bytes: Meter,
 
-    write_job_count: usize,
+    /// When the running write jobs started, assuming that they complete in that order.
+    write_start_times: VecDeque<Duration>,
     writing_bytes: usize,
     /// When the queued chunks are written, however few they are.
     write_at: Option<Duration>,
@@ -79,7 +85,7 @@ impl StoreQueue {
             max_byte_limit: usize::MAX,
             byte_limit: TUNING.min_store_queue_bytes,
             written_bytes: Meter::new(TUNING.short_period),
-            write_job_count: 0,
+            write_start_times: VecDeque::new(),
             writing_bytes: 0,
             write_at: None,
             appended_through: CheckpointNumber::GENESIS,
@@ -159,7 +165,7 @@ impl StoreQueue {
 
     /// Takes back the chunks that `report` rejects.
     pub fn handle_write_report(&mut self, now: Duration, report: &mut WriteReport) {
-        self.write_job_count -= 1;
+        self.write_start_times.pop_front();
         self.writing_bytes -= report.byte_count;
         self.has_unexecuted = true;
         self.record_times(now, report.times);
@@ -239,8 +245,10 @@ impl StoreQueue {
     /// Starts the jobs that are due, and returns when the next one is.
     pub fn advance(&mut self, state: &State, events: &mut Events) -> Option<Duration> {
         let now = state.now();
+        let start_times =
+            [self.running_job.as_ref().map(|job| &job.started_at), self.write_start_times.front()];
         self.is_job_overdue =
-            self.running_job.as_ref().is_some_and(|job| job.started_at + TUNING.short_period < now);
+            start_times.into_iter().flatten().any(|&time| time + TUNING.slow_job_time < now);
         if now < self.retry_at {
             return Some(self.retry_at);
         }
@@ -251,7 +259,9 @@ impl StoreQueue {
             get_position_after(stored_through)..get_position_after(last.max(stored_through));
         self.start_write_jobs(state, events, &backlog);
         let excluded = Some(backlog).filter(|_| state.progress.is_lagging());
-        if self.running_job.is_none() && (self.snapshot.is_none() || self.write_job_count == 0) {
+        if self.running_job.is_none()
+            && (self.snapshot.is_none() || self.write_start_times.is_empty())
+        {
             self.start_store_job(now, events, excluded);
         }
         let is_idle = self.running_job.is_none();
@@ -269,8 +279,8 @@ impl StoreQueue {
         while self.chunks.range(backlog.clone()).next().is_some() {
             let write_at = *self.write_at.get_or_insert(state.now() + TUNING.write_delay);
             let is_due = self.queued_bytes >= TUNING.min_write_bytes
-                || (write_at <= state.now() && self.write_job_count == 0);
-            if !is_due || self.write_job_count == TUNING.max_write_jobs {
+                || (write_at <= state.now() && self.write_start_times.is_empty());
+            if !is_due || self.write_start_times.len() == TUNING.max_write_jobs {
                 return;
             }
             let chunks = self.chunks.extract_if(backlog.clone(), |_, _| true);
@@ -278,7 +288,7 @@ impl StoreQueue {
             let byte_count = self.measure_chunks(&chunks);
             self.queued_bytes -= byte_count;
             self.writing_bytes += byte_count;
-            self.write_job_count += 1;
+            self.write_start_times.push_back(state.now());
             self.write_at = None;
             events.start_job(Job::WriteChunks(ChunkBatch { chunks, byte_count }));
         }

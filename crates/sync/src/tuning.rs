@@ -134,6 +134,8 @@ pub(crate) struct Tuning {
     /// Replaces `commit_interval` while execution is further behind than `feed_horizon`.
     pub bulk_commit_interval: Duration,
     pub maintenance_interval: Duration,
+    /// The store counts as the bottleneck while a job has run for this long.
+    pub slow_job_time: Duration,
 }
 
 const fn from_ms(milliseconds: u64) -> Duration {
@@ -207,4 +209,5 @@ pub(crate) const TUNING: Tuning = Tuning {
     commit_interval: from_ms(500),
     bulk_commit_interval: from_ms(3_000),
     maintenance_interval: from_ms(1_000),
+    slow_job_time: from_ms(1_000),
 };

@@ -36,7 +36,7 @@ const KIND: FileKind = *b"QSCH";
 /// A chunk belongs to the 64 MiB segment in which it starts, and may extend past its end.
 const BLOCKS_PER_SEGMENT: u64 = 16_384;
 const MIN_FULL_SEGMENT_BYTES: u64 = (1 + BLOCKS_PER_SEGMENT) * BLOCK_SIZE as u64;
-/// Bounds the bounce buffer of one write. This divides a segment.
+/// Bounds the buffer of one write or read. This divides a segment.
 const MAX_WRITE_BLOCKS: u64 = 4096;
 
 const SEAL_KIND: FileKind = *b"QSCS";
@@ -312,12 +312,9 @@ impl ChunkLog {
         self.pending.lock().insert(position);
     }
 
-    /// Returns the chunk of `slot` if an earlier process wrote it, and then holds it as pending.
-    pub(super) fn recover_chunk(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
-        if slot.get_file_offset() >= self.get_initial_length(slot.get_segment())? {
-            return Ok(None);
-        }
-        Ok(self.read_uncached(slot)?.inspect(|_| self.mark_pending(slot.position)))
+    /// Tells whether an earlier process may have written `slot`. What it wrote is then durable.
+    pub(super) fn adopt_slot(&self, slot: &ChunkSlot) -> Result<bool> {
+        Ok(slot.get_file_offset() < self.get_initial_length(slot.get_segment())?)
     }
 
     /// On the first call for `segment`, also syncs what a crashed process left unsynced in it.
@@ -359,11 +356,29 @@ impl ChunkLog {
         Ok(is_intact.then(|| ServedChunk { digest, checksum, bytes: bytes.into() }))
     }
 
-    /// Tells whether the device holds the chunk of `slot`. It neither uses nor fills the page cache.
-    pub(super) fn verify_on_device(&self, slot: &ChunkSlot) -> Result<bool> {
-        let (path, length) = (format_path(slot.get_segment()), slot.descriptor.byte_count as usize);
-        let bytes = self.directory.read_from_device(&path, slot.get_file_offset(), length)?;
-        Ok(bytes.is_some_and(|bytes| ChunkDigest::compute(&bytes) == slot.descriptor.digest))
+    /// Returns those of the `slots`, each of which is continued by the next, whose chunks the device
+    /// does not hold. It neither uses nor fills the page cache.
+    pub(super) fn find_damaged(&self, slots: &[ChunkSlot]) -> Result<Vec<ChunkPosition>> {
+        let (Some(first), Some(last)) = (slots.first(), slots.last()) else {
+            return Ok(Vec::new());
+        };
+        let get_range = |slot: &ChunkSlot| {
+            let start = (slot.start_block - first.start_block) as usize * BLOCK_SIZE;
+            start..start + slot.descriptor.byte_count as usize
+        };
+        let (path, length) = (format_path(first.get_segment()), get_range(last).end);
+        let bytes = self.directory.read_from_device(&path, first.get_file_offset(), length)?;
+        let mut damaged = Vec::new();
+        for slot in slots {
+            let is_intact = match &bytes {
+                Some(bytes) => {
+                    ChunkDigest::compute(&bytes[get_range(slot)]) == slot.descriptor.digest
+                }
+                None => slots.len() > 1 && self.find_damaged(&[*slot])?.is_empty(),
+            };
+            damaged.extend((!is_intact).then_some(slot.position));
+        }
+        Ok(damaged)
     }
 
     fn read_bytes(&self, slot: &ChunkSlot, trailer_length: usize) -> Result<Option<Vec<u8>>> {

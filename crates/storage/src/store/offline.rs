@@ -132,7 +132,7 @@ impl OfflineStore {
                 return Err(StorageError::Pruned { through });
             }
         };
-        Ok((replay.header, replay.state))
+        Ok((replay.header, Arc::unwrap_or_clone(replay.state)))
     }
 
     /// Like [`Self::load_snapshot`], but recomputes the state of the base if no snapshot with a
@@ -143,7 +143,7 @@ impl OfflineStore {
                 Err(StorageError::Pruned { through: self.pruned_through })
             }
             Err(error @ StorageError::Pruned { .. }) => match self.recompute_base() {
-                Ok(Some(replay)) => Ok((replay.header, replay.state)),
+                Ok(Some(replay)) => Ok((replay.header, Arc::unwrap_or_clone(replay.state))),
                 Ok(None) | Err(StorageError::Unavailable { .. }) => Err(error),
                 Err(error) => Err(error),
             },

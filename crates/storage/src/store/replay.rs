@@ -26,7 +26,8 @@ pub(super) fn get_replay_cost(header: &CheckpointHeader) -> u64 {
 pub(super) struct Replay {
     /// The last executed checkpoint.
     pub(super) header: CheckpointHeader,
-    pub(super) state: LedgerState,
+    /// A start shares it with the readers, which leaves the copy to the first execution.
+    pub(super) state: Arc<LedgerState>,
     /// The consecutive checkpoints, ending at `header`, that will form the next run.
     pub(super) batch: Vec<Arc<ExecutedCheckpoint>>,
     cost_before_batch: u64,
@@ -34,6 +35,7 @@ pub(super) struct Replay {
 
 impl Replay {
     pub(super) fn new(header: CheckpointHeader, state: LedgerState) -> Self {
+        let state = Arc::new(state);
         Self { header, state, batch: Vec::new(), cost_before_batch: get_replay_cost(&header) }
     }
 
@@ -42,7 +44,8 @@ impl Replay {
         header: CheckpointHeader,
         chunks: &[Arc<DecodedUpdates>],
     ) -> Result<()> {
-        let effects = self.state.execute_decoded(&self.header, &header, chunks)?;
+        let effects =
+            Arc::make_mut(&mut self.state).execute_decoded(&self.header, &header, chunks)?;
         let CheckpointHeader { number, timestamp_ms, .. } = header;
         self.batch.push(Arc::new(ExecutedCheckpoint { number, timestamp_ms, effects }));
         self.header = header;
@@ -61,7 +64,7 @@ impl Replay {
 
     /// Checks the state root, which confirms the runs written so far, and makes them durable.
     pub(super) fn install_runs(&mut self, run_files: &RunFiles) -> Result<()> {
-        self.state.check_state_root(&self.header)?;
+        Arc::make_mut(&mut self.state).check_state_root(&self.header)?;
         run_files.install_runs(self.header.number)
     }
 

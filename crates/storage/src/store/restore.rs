@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorumsync_ledger::CheckpointBuilder;
+use quorumsync_ledger::{CheckpointBuilder, LedgerState};
 use quorumsync_types::{CheckpointHeader, PublicKey, UpdateId};
 
 use super::{StoreReader, damage::MAX_REPORT_COUNT};
@@ -19,7 +19,7 @@ impl StoreReader {
     ) -> Result<CheckpointBuilder> {
         let (header, state) = {
             let published = self.shared.published.read();
-            (published.index.header, published.state.clone())
+            (published.index.header, LedgerState::clone(&published.state))
         };
         let mut builder =
             CheckpointBuilder::from_state(&self.shared.genesis, genesis_keys, header, state);

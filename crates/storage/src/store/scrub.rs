@@ -142,10 +142,13 @@ fn verify_checkpoint(
         *certified_through = proof.map_or(number, |proof| proof.certificate.header.number);
     }
     let mut byte_count = MIN_READ_BYTES.max(manifest_byte_count as u64);
-    for slot in ChunkSlot::list_slots(&entry.manifest) {
+    let slots = Vec::from_iter(ChunkSlot::list_slots(&entry.manifest));
+    for slot in &slots {
         byte_count += MIN_READ_BYTES.max(slot.descriptor.byte_count.into());
-        if !shared.chunks.verify_on_device(&slot)? {
-            reader.report_missing(Damage::Chunk(slot.position));
+    }
+    for adjacent in slots.chunk_by(ChunkSlot::is_continued_by) {
+        for position in shared.chunks.find_damaged(adjacent)? {
+            reader.report_missing(Damage::Chunk(position));
         }
     }
     Ok(byte_count)

@@ -19,7 +19,7 @@ use crate::{
 /// The ledger at `stored_through`. The writer executes on its own copy of the state, so it holds
 /// the lock only to copy changed balances, never during hashing or I/O.
 pub(in crate::store) struct Published {
-    pub state: LedgerState,
+    pub state: Arc<LedgerState>,
     pub index: Arc<IndexView>,
 }
 

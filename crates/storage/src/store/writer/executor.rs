@@ -153,11 +153,11 @@ impl Executor {
             Some(editor) => editor.lock_published(),
             None => shared.published.lock_for_new_checkpoints(),
         };
+        let published_state = Arc::make_mut(&mut published.state);
         match batch.len().checked_sub(unpublished_count) {
-            Some(first) => published
-                .state
+            Some(first) => published_state
                 .copy_changes(state, batch[first..].iter().map(|checkpoint| &checkpoint.effects)),
-            None => published.state.copy_all(state),
+            None => published_state.copy_all(state),
         }
         published.index = Arc::new(index);
         drop(published);

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use quorumsync_types::{ChunkPosition, Manifest, VerifiedChunk, VerifiedWindow};
+use quorumsync_types::{VerifiedChunk, VerifiedWindow};
 
 use super::unexecuted::UnexecutedChunks;
 use crate::{
     StorageError,
     error::Result,
     file_system::BounceBuffer,
+    parallel::filter_in_parallel,
     store::{
         Damage, StoreReader, base_state::restore_base_header, chunk_log::ChunkSlot,
         completeness::check_certificates,
@@ -49,9 +50,12 @@ impl LogWriter {
             if number > self.unexecuted.get_executed_through()
                 && (was_damaged || number > previous_through)
             {
+                self.recover_chunks(ChunkSlot::list_slots(manifest))?;
                 // The caller never learned which chunks a damaged manifest lacks.
-                for position in self.recover_chunks(manifest)?.into_iter().filter(|_| was_damaged) {
-                    self.reader.report_missing(Damage::Chunk(position));
+                for (position, _) in manifest.positions() {
+                    if was_damaged && !self.reader.has_chunk(position) {
+                        self.reader.report_missing(Damage::Chunk(position));
+                    }
                 }
             }
         }
@@ -101,17 +105,19 @@ impl LogWriter {
         })
     }
 
-    /// Adopts the chunks of `manifest` that an earlier process wrote, and returns the others.
-    pub(super) fn recover_chunks(&self, manifest: &Manifest) -> Result<Vec<ChunkPosition>> {
-        let mut missing = Vec::new();
-        for slot in ChunkSlot::list_slots(manifest) {
-            if !self.reader.has_chunk(slot.position) {
-                match self.reader.shared.chunks.recover_chunk(&slot)? {
-                    Some(chunk) => self.unexecuted.insert_chunk(&chunk)?,
-                    None => missing.push(slot.position),
-                }
+    /// Adopts the chunks of `slots` that an earlier process wrote, with concurrent reads.
+    pub(super) fn recover_chunks(&self, slots: impl IntoIterator<Item = ChunkSlot>) -> Result<()> {
+        let (chunks, mut candidates) = (&self.reader.shared.chunks, Vec::new());
+        for slot in slots {
+            if !self.reader.has_chunk(slot.position) && chunks.adopt_slot(&slot)? {
+                candidates.push(slot);
             }
         }
-        Ok(missing)
+        let recovered = filter_in_parallel(&candidates, |slot| {
+            let Some(chunk) = chunks.read_uncached(slot)? else { return Ok(false) };
+            self.unexecuted.insert_chunk(&chunk).map(|()| true)
+        })?;
+        recovered.into_iter().for_each(|slot| chunks.mark_pending(slot.position));
+        Ok(())
     }
 }

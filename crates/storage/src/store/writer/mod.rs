@@ -16,13 +16,16 @@ use quorumsync_types::{
 
 use self::{committer::Committer, executor::Executor, maintenance::Maintenance};
 use super::{
-    StoreFlusher, StoreReader, base_state::restore_base_header, commit_marker::CommitMarker,
-    pruning, replay::Replay, skip, stateless,
+    StoreFlusher, StoreReader, base_state::restore_base_header, chunk_log::ChunkSlot,
+    commit_marker::CommitMarker, pruning, replay::Replay, skip, stateless,
 };
 use crate::{
     StorageError,
     error::{Result, skip_unavailable},
 };
+
+/// The chunks that a start reads concurrently before it executes them.
+const CHUNKS_PER_RECOVERY_STEP: usize = 128;
 
 /// Adds verified manifests and chunks to a store, and publishes complete checkpoints.
 ///
@@ -57,14 +60,18 @@ impl StoreWriter {
     pub(super) fn recover(&mut self) -> Result<()> {
         restore_base_header(&self.reader)?;
         self.maintenance.reclaim_space()?;
-        let first = self.executor.get_header().number.next();
-        for number in first.0..=self.reader.get_manifests_through().0 {
-            if let Some(entry) = skip_unavailable(self.reader.read_entry(CheckpointNumber(number)))?
-            {
-                self.log_writer.recover_chunks(&entry.manifest)?;
+        let (first, last) =
+            (self.executor.get_header().number.next(), self.reader.get_manifests_through());
+        let mut slots = Vec::new();
+        for number in (first.0..=last.0).map(CheckpointNumber) {
+            if let Some(entry) = skip_unavailable(self.reader.read_entry(number))? {
+                slots.extend(ChunkSlot::list_slots(&entry.manifest));
             }
-            self.executor.execute_complete_checkpoints()?;
-            self.commit_while(|writer| writer.executor.is_waiting_for_commit())?;
+            if slots.len() >= CHUNKS_PER_RECOVERY_STEP || number == last {
+                self.log_writer.recover_chunks(slots.drain(..))?;
+                self.executor.execute_complete_checkpoints()?;
+                self.commit_while(|writer| writer.executor.is_waiting_for_commit())?;
+            }
         }
         self.commit_while(Self::has_uncommitted)?;
         self.executor.is_recovering = false;
