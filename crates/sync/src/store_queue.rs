@@ -61,6 +61,7 @@ pub(crate) struct StoreQueue {
     commit_at: Option<Duration>,
     /// The latest time to which the commit is postponed while the replica is far behind.
     bulk_commit_at: Option<Duration>,
+    first_write_at: Option<Duration>,
     maintenance_at: Duration,
     /// Whether the check of the history continues as soon as no write waits.
     has_idle_maintenance: bool,
@@ -100,6 +101,7 @@ impl StoreQueue {
             retry_at: Duration::ZERO,
             commit_at: None,
             bulk_commit_at: None,
+            first_write_at: None,
             maintenance_at: Duration::ZERO,
             has_idle_maintenance: false,
         }
@@ -214,14 +216,17 @@ impl StoreQueue {
     }
 
     /// Each commit costs a state root, and nobody can read from a replica that is far behind. There,
-    /// a commit waits while execution continues, up to `bulk_commit_interval`.
+    /// a commit waits while execution continues, up to `bulk_commit_interval`. The wait doubles after a
+    /// start, so that a replica that keeps losing power keeps half of its work.
     fn schedule_commit(&mut self, state: &State, report: &StoreReport) {
         let (now, progress) = (state.now(), &state.progress);
         if report.is_commit_due {
             self.commit_at = Some(now);
         } else if report.has_uncommitted {
             let regular_at = now + TUNING.commit_interval;
-            let bulk_at = *self.bulk_commit_at.get_or_insert(now + TUNING.bulk_commit_interval);
+            let age = now - *self.first_write_at.get_or_insert(now);
+            let bulk_interval = age.clamp(TUNING.commit_interval, TUNING.bulk_commit_interval);
+            let bulk_at = *self.bulk_commit_at.get_or_insert(now + bulk_interval);
             let commit_at = self.commit_at.get_or_insert(regular_at);
             if report.executed_through.0 + TUNING.feed_horizon < progress.target.0 {
                 *commit_at = regular_at.min(bulk_at);
