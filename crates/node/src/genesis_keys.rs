@@ -22,11 +22,17 @@ pub(crate) fn start_loading(context: &NodeContext, memory: MemoryBudget) {
     let (path, genesis) = (context.settings.accounts.clone(), context.genesis.clone());
     let codec = context.codec.clone();
     // The runtime's shutdown would wait for one of its own threads.
-    thread::spawn(move || match files::read_genesis_keys(&path, &genesis) {
-        Ok(keys) => {
-            codec.set_genesis_keys(Arc::new(keys));
-            tracing::info!(account_count, "loaded the genesis keys");
+    thread::spawn(move || {
+        #[cfg(target_os = "linux")]
+        crate::process_limits::lower_thread_priority();
+        match files::read_genesis_keys(&path, &genesis) {
+            Ok(keys) => {
+                codec.set_genesis_keys(Arc::new(keys));
+                tracing::info!(account_count, "loaded the genesis keys");
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot load the genesis keys, so peers send them")
+            }
         }
-        Err(error) => tracing::warn!(%error, "cannot load the genesis keys, so peers send them"),
     });
 }

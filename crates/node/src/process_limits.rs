@@ -14,6 +14,16 @@ pub(crate) fn limit_huge_pages(account_count: u64) {
     }
 }
 
+/// Leaves the calling thread little more than the CPU time that no other wants.
+#[cfg(target_os = "linux")]
+pub(crate) fn lower_thread_priority() {
+    const MAX_NICE_VALUE: i32 = 19;
+    let thread = Some(rustix::thread::gettid());
+    if let Err(error) = rustix::process::setpriority_process(thread, MAX_NICE_VALUE) {
+        tracing::debug!(%error, "cannot lower the thread's priority");
+    }
+}
+
 /// Raises the soft limit on open files to the hard limit, and returns the limit in force.
 pub fn raise_open_file_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;

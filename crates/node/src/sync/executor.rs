@@ -82,7 +82,7 @@ impl SyncExecutor {
                 Completion::ChunksWritten(write_chunk_batch(&self.log_writer, &self.store, batch)?)
             }
             Job::Serve(ticket, request) => {
-                let reply = Message::Sync(self.responder.build_reply(request)?);
+                let reply = Message::Sync(self.responder.build_reply(ticket.peer, request)?);
                 Completion::Served { ticket, byte_count: encoded_len(&reply), reply }
             }
             Job::CacheUpdates(header, payload) => {

@@ -1,6 +1,7 @@
 //! The sync task, which both roles run: a [`quorumsync_sync::SyncMachine`], the [`SyncExecutor`]
 //! that does its disk work, and a driver that connects them to the network and the clock.
 
+mod chunk_encoder;
 mod claims;
 mod conflicts;
 mod driver;

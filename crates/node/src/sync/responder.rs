@@ -3,7 +3,7 @@
 //! A claim is signed only for a digest that this node verified against a certificate,
 //! so a damaged disk yields a refusal and never evidence against this node.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -18,7 +18,7 @@ use quorumsync_types::{
 };
 use quorumsync_wire::Codec;
 
-use super::skip_recoverable;
+use super::{chunk_encoder::ChunkEncoder, skip_recoverable};
 
 /// A recent checkpoint with its updates hashed, which all of its reconciliations share.
 struct HashedCheckpoint {
@@ -45,7 +45,7 @@ pub(super) struct Responder {
     store: StoreReader,
     evidence: EvidenceStore,
     identity: Arc<Identity>,
-    codec: Codec,
+    encoder: ChunkEncoder,
     /// Holds every checkpoint that may be reconciled, so requests cannot force repeated hashing.
     recent_checkpoints: Mutex<CheckpointCache>,
 }
@@ -57,11 +57,16 @@ impl Responder {
         identity: Arc<Identity>,
         codec: Codec,
     ) -> Self {
-        Self { store, evidence, identity, codec, recent_checkpoints: Mutex::default() }
+        let encoder = ChunkEncoder::new(codec);
+        Self { store, evidence, identity, encoder, recent_checkpoints: Mutex::default() }
     }
 
-    pub fn build_reply(&self, request: DataRequest) -> Result<SyncMessage, StorageError> {
-        let reply = skip_recoverable(self.read_reply(&request))?;
+    pub fn build_reply(
+        &self,
+        peer: NodeId,
+        request: DataRequest,
+    ) -> Result<SyncMessage, StorageError> {
+        let reply = skip_recoverable(self.read_reply(peer, &request))?;
         Ok(reply.flatten().unwrap_or(SyncMessage::Refusal(request)))
     }
 
@@ -75,7 +80,11 @@ impl Responder {
         cache.insert(header.number, Arc::new(HashedCheckpoint::new(header, updates)));
     }
 
-    fn read_reply(&self, request: &DataRequest) -> Result<Option<SyncMessage>, StorageError> {
+    fn read_reply(
+        &self,
+        peer: NodeId,
+        request: &DataRequest,
+    ) -> Result<Option<SyncMessage>, StorageError> {
         Ok(match *request {
             DataRequest::Window { first, length } => self
                 .store
@@ -84,7 +93,7 @@ impl Responder {
             DataRequest::Chunk(position) => self
                 .store
                 .read_chunk_for_peer(position)?
-                .map(|chunk| self.sign_chunk(position, chunk)),
+                .map(|chunk| self.sign_chunk(peer, position, chunk)),
             DataRequest::Sketch { checkpoint, cell_count } => {
                 let cell_count = CellCount::new(cell_count as usize).ok();
                 self.load_checkpoint(checkpoint)?
@@ -117,10 +126,10 @@ impl Responder {
         })
     }
 
-    fn sign_chunk(&self, position: ChunkPosition, chunk: ServedChunk) -> SyncMessage {
+    fn sign_chunk(&self, peer: NodeId, position: ChunkPosition, chunk: ServedChunk) -> SyncMessage {
         let ServedChunk { digest, checksum, bytes } = chunk;
         let claim = SignedClaim::new(DataClaim::Chunk { position, digest }, &self.identity);
-        let bytes = self.codec.encode_chunk(&bytes);
+        let bytes = self.encoder.encode_chunk(Instant::now(), peer, bytes);
         SyncMessage::Chunk(Box::new(ChunkReply { position, claim, checksum, bytes }))
     }
 
