@@ -1,4 +1,4 @@
-//! Mock authorities. They answer probes and list the source mirror, and serve no data.
+//! Mock authorities. They answer probes and list the mirrors, and serve no data.
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -9,13 +9,17 @@ use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{
     CheckpointNumber, Contact, Holdings, Message, MirrorId, NetworkEvent, PollReply, SyncMessage,
 };
+use rand::seq::IndexedRandom;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+const SAMPLE_SIZE: usize = 32;
 
 /// What every mock authority says.
 #[derive(Clone)]
 pub(super) struct MockAuthority {
     pub height: CheckpointNumber,
-    pub source: (MirrorId, Contact),
+    /// The authorities are in the zone of the first.
+    pub mirrors: Vec<(MirrorId, Contact)>,
 }
 
 /// The leases of the queued events bound the channel.
@@ -63,11 +67,11 @@ impl MockAuthority {
                 return Some(Message::ProbeReply { nonce, height: self.height });
             }
             Message::Sync(SyncMessage::PeersRequest { .. }) => {
-                SyncMessage::Peers(vec![self.source.clone()])
+                SyncMessage::Peers(self.mirrors.sample(&mut rand::rng(), SAMPLE_SIZE).cloned().collect())
             }
             Message::Sync(SyncMessage::Poll { .. }) => SyncMessage::PollReply(PollReply {
                 head: None,
-                zone: self.source.1.zone.clone(),
+                zone: self.mirrors[0].1.zone.clone(),
                 holdings: Holdings::default(),
                 offenders: Vec::new(),
             }),

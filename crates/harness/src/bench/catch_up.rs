@@ -19,8 +19,8 @@ use super::reads::{check_other_reads, compute_p99_ms, time_as_of_reads, time_upd
 use crate::disk::{copy_directory, list_files};
 use crate::host::child::find_product_binary;
 
-const AUTHORITY_COUNT: u16 = 40;
-const SOURCE: MirrorId = MirrorId(0);
+pub(super) const AUTHORITY_COUNT: u16 = 40;
+pub(super) const SOURCE: MirrorId = MirrorId(0);
 const REPLICA: MirrorId = MirrorId(1);
 
 #[derive(Debug, clap::Args)]
@@ -130,7 +130,7 @@ fn set_up_network(layout: &Layout, history: &History) -> Result<ReservedPorts> {
     let height = history.expected.latest.checkpoint;
     let contact = Contact { address: source.get_advertised_address(), zone: source.zone.clone() };
     let addresses =
-        MockAuthority { height, source: (SOURCE, contact) }.start_committee(layout.ledger())?;
+        MockAuthority { height, mirrors: vec![(SOURCE, contact)] }.start_committee(layout.ledger())?;
     for (id, settings) in [(SOURCE, source), (REPLICA, replica)] {
         layout.write_node(
             id.into(),
@@ -214,7 +214,7 @@ async fn run_beside_replica(layout: &Layout, command: &str) -> Result<()> {
 }
 
 /// Both mirrors share one disk, so an uncached source would compete with the replica's writes.
-fn load_page_cache(directory: &Path) -> Result<()> {
+pub(super) fn load_page_cache(directory: &Path) -> Result<()> {
     for path in list_files(directory)? {
         io::copy(&mut fs::File::open(path)?, &mut io::sink())?;
     }

@@ -10,13 +10,14 @@ use quorumsync::testnet::Layout;
 use quorumsync_client::api::{Amount, BalancesReply, Consistency, ErrorCode};
 use quorumsync_client::{ClientError, NodeClient};
 use quorumsync_node::Settings;
-use quorumsync_types::NodeId;
+use quorumsync_types::{NodeId, SyncStatus};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::history::ExpectedAnswers;
 use crate::host::child::{ChildProcess, create_child_command, find_product_binary};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// CPUs that this process may use, written like `0-3,6`.
@@ -81,6 +82,18 @@ impl Mirror {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
         self.started_at.elapsed()
+    }
+
+    /// Returns the first status in which checkpoint `number` is stored.
+    pub(super) async fn wait_until_stored(&mut self, number: u64) -> Result<SyncStatus> {
+        while self.is_running_in_time() {
+            let status = self.client.get_status().await?.sync;
+            if status.stored_through.0 >= number {
+                return Ok(status);
+            }
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+        bail!("the mirror exited or timed out before it stored checkpoint {number}")
     }
 
     fn is_running_in_time(&mut self) -> bool {

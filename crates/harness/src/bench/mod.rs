@@ -2,6 +2,7 @@
 
 mod authorities;
 mod catch_up;
+mod catch_up_herd;
 pub mod herd;
 mod history;
 mod leaders;
@@ -19,6 +20,8 @@ pub enum Benchmark {
     Leaders(leaders::LeadersArguments),
     /// Time a new mirror, syncing from one other mirror, until its first right `current` answer.
     CatchUp(CatchUpArguments),
+    /// Time new mirrors that sync together, and report the CPU time of each.
+    CatchUpHerd(catch_up_herd::CatchUpHerdArguments),
     /// Simulate mirrors that return together from an outage, on virtual time.
     Herd(herd::HerdArguments),
     /// Compare an IBLT, a digest list and chunks over the size of a mirror's gap.
@@ -30,6 +33,9 @@ pub fn run_benchmark(benchmark: &Benchmark) -> Result<()> {
     match benchmark {
         Benchmark::Leaders(arguments) => leaders::run_leaders(arguments),
         Benchmark::CatchUp(arguments) => runtime.block_on(catch_up::run_catch_up(arguments)),
+        Benchmark::CatchUpHerd(arguments) => {
+            tokio::runtime::Runtime::new()?.block_on(catch_up_herd::run_catch_up_herd(arguments))
+        }
         Benchmark::Herd(arguments) => herd::run_herd(arguments),
         // The source and the proxy run in this process, and must not wait for each other.
         Benchmark::Reconcile(arguments) => {
