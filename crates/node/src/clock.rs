@@ -15,6 +15,10 @@ pub fn read_thread_cpu_time() -> Duration {
     read_duration(ClockId::ThreadCPUTime)
 }
 
+pub fn read_process_cpu_time() -> Duration {
+    read_duration(ClockId::ProcessCPUTime)
+}
+
 fn read_duration(clock: ClockId) -> Duration {
     let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)

@@ -40,6 +40,12 @@ impl Clock {
         (wait_time * WAKE_UPS_PER_ROUND_TRIP).min(TUNING.feed_timeout)
     }
 
+    /// Tells whether this process waits for a core: it has just resumed, or its timers are late.
+    pub fn is_starved(&self) -> bool {
+        !self.resumed_at.is_zero() && self.now() < self.resumed_at + TUNING.tick
+            || self.mean_lateness > 2 * TIMER_TOLERANCE
+    }
+
     pub fn now(&self) -> Duration {
         self.reading.monotonic - self.paused_time
     }

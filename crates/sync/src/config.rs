@@ -17,11 +17,18 @@ pub struct SyncConfig {
     pub static_peers: Vec<(MirrorId, String)>,
     /// Caps the replies to data requests of all peers together.
     pub served_bytes_per_second: Option<NonZeroU64>,
+    /// Limits the received chunks that are kept in memory for other replicas.
+    pub chunk_cache_bytes: usize,
     /// Must differ at each start, because probe nonces derive from it.
     pub seed: [u8; 32],
     pub update_padding: UpdatePadding,
     /// Encodes and decodes the payloads of chunk replies.
     pub codec: Codec,
+}
+
+impl SyncConfig {
+    /// About two seconds of a 1 Gbit/s link.
+    pub const DEFAULT_CHUNK_CACHE_BYTES: usize = 256 << 20;
 }
 
 /// The bytes that each update takes on links, on disks and in memory beyond its encoding. Only a

@@ -32,6 +32,9 @@ pub(crate) struct Progress {
     pub pruned_through: CheckpointNumber,
     /// The last checkpoint that is executed and durable.
     pub stored: CheckpointHeader,
+    /// All chunks through this checkpoint are announced. A store that is far behind commits only every few
+    /// seconds, so `stored` says little about what a herd's member has.
+    pub announced_through: CheckpointNumber,
     /// The snapshot to which the store is about to skip.
     pub snapshot: Option<CheckpointHeader>,
     /// The last checkpoint whose manifest is verified, with no gap after [`Self::get_base`].
@@ -65,6 +68,7 @@ impl Progress {
         Self {
             pruned_through: CheckpointNumber::GENESIS,
             stored,
+            announced_through: stored.number,
             snapshot: None,
             verified: stored,
             target: stored.number,
@@ -87,10 +91,20 @@ impl Progress {
         self.snapshot.as_ref().unwrap_or(&self.stored)
     }
 
+    /// Returns the checkpoint through which peers may request every chunk that is not pruned.
+    pub fn get_advertised_height(&self) -> CheckpointNumber {
+        self.announced_through.max(self.stored.number)
+    }
+
+    /// Returns the checkpoint after which chunks have yet to arrive.
+    pub fn get_download_base(&self) -> CheckpointNumber {
+        self.announced_through.max(self.get_base().number)
+    }
+
     /// Forgets the verified manifests, and continues after `snapshot` or else after `stored`.
     pub fn restart_from(&mut self, snapshot: Option<CheckpointHeader>) {
         self.snapshot = snapshot.filter(|header| header.number > self.stored.number);
-        self.verified = self.stored;
+        (self.verified, self.announced_through) = (self.stored, self.stored.number);
         self.record_verified(*self.get_base());
     }
 

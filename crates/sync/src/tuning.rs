@@ -37,10 +37,14 @@ pub(crate) struct Tuning {
     pub reorder_window_bytes: u64,
     /// The same in chunks or in manifests, which bounds the bookkeeping.
     pub reorder_window_length: usize,
+    /// A herd's member requests chunks only this far beyond its first gap.
+    pub herd_lookahead_bytes: u64,
     /// A pipeline holds two round trips and this much more of its delivery rate.
     pub download_queue_time: Duration,
     /// Bounds all bytes in flight, in each direction.
     pub pipeline_bytes: RangeInclusive<u64>,
+    /// A pipeline of more bytes is deep: its link is fast enough for the cost of each message to matter.
+    pub deep_pipeline_bytes: u64,
     /// Every request and feed frame counts as this many bytes at least.
     pub min_cost_bytes: u64,
     /// A source outside the zone must be this many times faster to be preferred; an authority twice that.
@@ -159,8 +163,10 @@ pub(crate) const TUNING: Tuning = Tuning {
 
     reorder_window_bytes: 1 << 30,
     reorder_window_length: 4096,
+    herd_lookahead_bytes: 384 << 20,
     download_queue_time: from_ms(400),
     pipeline_bytes: 1 << 20..=96 << 20,
+    deep_pipeline_bytes: 8 << 20,
     min_cost_bytes: 16 << 10,
     remote_cost_factor: 4.0,
     rarity_sample_count: 3,

@@ -66,9 +66,9 @@ impl MockAuthority {
             Message::Probe { nonce } => {
                 return Some(Message::ProbeReply { nonce, height: self.height });
             }
-            Message::Sync(SyncMessage::PeersRequest { .. }) => {
-                SyncMessage::Peers(self.mirrors.sample(&mut rand::rng(), SAMPLE_SIZE).cloned().collect())
-            }
+            Message::Sync(SyncMessage::PeersRequest { .. }) => SyncMessage::Peers(
+                self.mirrors.sample(&mut rand::rng(), SAMPLE_SIZE).cloned().collect(),
+            ),
             Message::Sync(SyncMessage::Poll { .. }) => SyncMessage::PollReply(PollReply {
                 head: None,
                 zone: self.mirrors[0].1.zone.clone(),

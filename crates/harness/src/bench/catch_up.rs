@@ -129,8 +129,8 @@ fn set_up_network(layout: &Layout, history: &History) -> Result<ReservedPorts> {
     let source = Settings { data_directory: path::absolute(&history.source_directory)?, ..source };
     let height = history.expected.latest.checkpoint;
     let contact = Contact { address: source.get_advertised_address(), zone: source.zone.clone() };
-    let addresses =
-        MockAuthority { height, mirrors: vec![(SOURCE, contact)] }.start_committee(layout.ledger())?;
+    let addresses = MockAuthority { height, mirrors: vec![(SOURCE, contact)] }
+        .start_committee(layout.ledger())?;
     for (id, settings) in [(SOURCE, source), (REPLICA, replica)] {
         layout.write_node(
             id.into(),

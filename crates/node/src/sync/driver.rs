@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use quorumsync_storage::{StorageError, StoreWriter};
 use quorumsync_sync::{Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine};
 use quorumsync_transport::Outbound;
@@ -9,17 +10,21 @@ use quorumsync_types::{Contact, DataRequest, Lease};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::JoinSet,
+    time::Interval,
 };
 
-use super::{SyncExecutor, SyncHandle, store_tasks::StoreTasks};
+use super::{SyncExecutor, SyncHandle, cpu_load::CpuLoad, store_tasks::StoreTasks};
 use crate::{
     EventReceiver, NodeContext, NodeError,
     clock::{read_clock, sleep_until},
+    memory_budget::MemoryBudget,
     task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
 };
 
 /// Waking a thread costs about as much as reading a cached chunk, so reads share a task.
 const CHUNK_READS_PER_TASK: usize = 4;
+/// Bounds the accumulated inputs that are handled between two advances.
+const MAX_INPUT_BATCH_COUNT: usize = 32;
 
 /// Creates the sync task. The future runs until storage fails.
 pub fn start(
@@ -56,6 +61,8 @@ pub fn start(
         ticket_sender,
         sent_tickets,
         jobs: JoinSet::new(),
+        status_timer: create_status_timer(),
+        cpu_load: CpuLoad::new(read_clock().monotonic),
     };
     (handle, driver.run())
 }
@@ -78,6 +85,8 @@ fn create_config(context: &NodeContext) -> SyncConfig {
             .map(|peer| (peer.id, peer.address.clone()))
             .collect(),
         served_bytes_per_second: settings.sync.get_served_bytes_per_second(),
+        chunk_cache_bytes: MemoryBudget::measure(context.genesis.account_count)
+            .fit_buffer(SyncConfig::DEFAULT_CHUNK_CACHE_BYTES),
         seed: rand::random(),
         codec: context.codec.clone(),
     }
@@ -94,49 +103,74 @@ struct Driver {
     ticket_sender: UnboundedSender<ReplyTicket>,
     sent_tickets: UnboundedReceiver<ReplyTicket>,
     jobs: JoinSet<Result<Vec<Completion>, StorageError>>,
+    status_timer: Interval,
+    cpu_load: CpuLoad,
 }
 
 impl Driver {
     async fn run(mut self) -> Result<(), NodeError> {
-        let (mut events, mut tickets) = (Vec::new(), Vec::new());
-        let mut status_timer = create_status_timer();
         loop {
             self.advance_machine();
-            let machine = &mut self.machine;
-            tokio::select! {
-                () = self.events.receive_batch(&mut events) => {
-                    let now = read_clock();
-                    events.drain(..).for_each(|event| machine.handle_event(now, event));
+            if let Some(batch_end) = self.machine.get_batch_end() {
+                sleep_until(batch_end).await;
+                for _ in 0..MAX_INPUT_BATCH_COUNT {
+                    let Some(result) = self.handle_inputs().now_or_never() else { break };
+                    result?;
                 }
-                Some((command, _lease)) = self.commands.recv() => {
-                    machine.handle_command(read_clock(), command);
+            } else {
+                let deadline = self.machine.get_deadline();
+                tokio::select! {
+                    result = self.handle_inputs() => result?,
+                    () = sleep_until(deadline) => {}
                 }
-                command = self.handle.receive_probe_request() => machine.handle_command(read_clock(), command),
-                _ = self.sent_tickets.recv_many(&mut tickets, MAX_EVENT_BATCH) => {
-                    let now = read_clock();
-                    for ticket in tickets.drain(..) {
-                        machine.handle_completion(now, Completion::Sent(ticket));
-                    }
-                }
-                Some(result) = self.jobs.join_next() => {
-                    for completion in propagate_panic(result).await? {
-                        machine.handle_completion(read_clock(), completion);
-                    }
-                }
-                completion = self.store_tasks.receive_completion() => {
-                    machine.handle_completion(read_clock(), completion?);
-                }
-                _ = status_timer.tick() => self.handle.publish_status(machine.get_status()),
-                () = sleep_until(machine.get_deadline()) => {}
             }
         }
+    }
+
+    /// Waits for inputs of one kind, and passes them to the machine. It is cancel safe.
+    async fn handle_inputs(&mut self) -> Result<(), NodeError> {
+        let (machine, mut events, mut tickets) = (&mut self.machine, Vec::new(), Vec::new());
+        tokio::select! {
+            () = self.events.receive_batch(&mut events) => {
+                let now = read_clock();
+                events.into_iter().for_each(|event| machine.handle_event(now, event));
+                self.cpu_load.busy_time += read_clock().monotonic - now.monotonic;
+            }
+            Some((command, _lease)) = self.commands.recv() => {
+                machine.handle_command(read_clock(), command);
+            }
+            command = self.handle.receive_probe_request() => machine.handle_command(read_clock(), command),
+            _ = self.sent_tickets.recv_many(&mut tickets, MAX_EVENT_BATCH) => {
+                let now = read_clock();
+                for ticket in tickets {
+                    machine.handle_completion(now, Completion::Sent(ticket));
+                }
+            }
+            Some(result) = self.jobs.join_next() => {
+                for completion in propagate_panic(result).await? {
+                    machine.handle_completion(read_clock(), completion);
+                }
+            }
+            completion = self.store_tasks.receive_completion() => {
+                machine.handle_completion(read_clock(), completion?);
+            }
+            _ = self.status_timer.tick() => {
+                if let Some(share) = self.cpu_load.end_period(read_clock().monotonic) {
+                    machine.set_cpu_load(share);
+                }
+                self.handle.publish_status(machine.get_status());
+            }
+        }
+        Ok(())
     }
 
     fn advance_machine(&mut self) {
         // A relay forwards a certificate before it spends milliseconds on the checkpoint.
         self.perform_actions();
-        self.machine.advance(read_clock());
+        let now = read_clock();
+        self.machine.advance(now);
         self.perform_actions();
+        self.cpu_load.busy_time += read_clock().monotonic - now.monotonic;
         self.handle.publish_progress(&self.machine);
     }
 

@@ -4,6 +4,7 @@
 mod chunk_encoder;
 mod claims;
 mod conflicts;
+mod cpu_load;
 mod driver;
 mod executor;
 mod expiring_watch;

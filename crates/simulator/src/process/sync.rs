@@ -132,7 +132,7 @@ impl SyncTask {
     /// Advances only when the real driver would, so that a missing deadline shows as a stall.
     fn get_advance_time(&self) -> Duration {
         let time = if self.has_new_input { Duration::ZERO } else { self.machine.get_deadline() };
-        time.max(self.next_advance_time)
+        time.max(self.next_advance_time).max(self.machine.get_batch_end().unwrap_or_default())
     }
 
     /// Alternates between batches of inputs and advances, until the task is busy or has no work.
@@ -326,6 +326,7 @@ fn create_config(
         contact: Contact { address: host.node.to_string(), zone: format!("zone-{}", host.zone) },
         static_peers: Vec::new(),
         served_bytes_per_second: host.served_bytes_per_second,
+        chunk_cache_bytes: SyncConfig::DEFAULT_CHUNK_CACHE_BYTES,
         seed: environment.scheduler.rng.random(),
         update_padding: Default::default(),
         // Simulated updates have constant memos, whose compression would take the load off the links.

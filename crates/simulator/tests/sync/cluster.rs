@@ -201,6 +201,12 @@ impl Cluster {
         self.simulation.apply_fault(action).unwrap();
     }
 
+    pub fn set_max_cpu_wait(&mut self, id: NodeId, duration: Duration) {
+        let action =
+            FaultAction::Host(self.get_host_index(id), HostAction::SetMaxCpuWait(duration));
+        self.simulation.apply_fault(action).unwrap();
+    }
+
     /// Stops the node but keeps its host reachable, so that a test can send messages in its name.
     pub fn impersonate_node(&mut self, id: NodeId) {
         self.stop_node(id);

@@ -235,6 +235,36 @@ fn mirror_that_keeps_losing_power_keeps_half_of_its_progress() {
 }
 
 #[test]
+fn status_names_the_cpu_while_the_process_waits_for_cores() {
+    let mut cluster = Cluster::start(6, 7, 1);
+    cluster.stop_node(LAGGING);
+    cluster.create_history(60, 800);
+    cluster.get_replica(LAGGING).downlink_bytes_per_second = Some(1_000_000);
+    cluster.start_node(LAGGING);
+    for (max_wait_ms, expected) in [(40, Bottleneck::Cpu), (0, Bottleneck::Link)] {
+        cluster.set_max_cpu_wait(LAGGING, max_wait_ms * MILLISECOND);
+        cluster.run_for(8 * SECOND);
+        assert_eq!(cluster.get_status(LAGGING).bottleneck, Some(expected));
+    }
+}
+
+#[test]
+fn mirror_with_a_hung_disk_uploads_the_chunks_that_it_has_verified() {
+    let mut cluster = Cluster::start(8, 4, 2);
+    (0..2).for_each(|id| cluster.stop_node(mirror(id)));
+    cluster.create_history(200, 100);
+    (0..4)
+        .for_each(|index| cluster.get_replica(authority(index)).uplink_bytes_per_second = 500_000);
+    (0..2).for_each(|id| cluster.start_node(mirror(id)));
+    cluster.stall_disk(mirror(0), 60 * SECOND);
+    cluster.wait_until_current(mirror(1), 30 * SECOND);
+    let (status, counters) = (cluster.get_status(mirror(0)), cluster.get_counters(mirror(1)));
+    assert_eq!(status.stored_through.0, 0);
+    assert!(4 * status.counters.bytes_served > counters.update_bytes, "{status:?}, {counters:?}");
+    assert_eq!(counters.incidents, 0);
+}
+
+#[test]
 fn herd_takes_few_copies_from_the_authorities() {
     let mut cluster = Cluster::start(7, 4, 12);
     (0..12).for_each(|id| cluster.stop_node(mirror(id)));

@@ -107,3 +107,13 @@ pub(crate) fn is_snapshot_part(position: ChunkPosition) -> bool {
 pub(super) fn get_checkpoint(position: ChunkPosition) -> CheckpointNumber {
     CheckpointNumber(position.checkpoint.0 & !SNAPSHOT_FLAGS.0)
 }
+
+/// A run is this many adjacent chunks, aligned within their checkpoint. On a fast link its requests, its
+/// replies and its acknowledgement each share one write.
+pub(super) const RUN_LENGTH: u32 = 4;
+
+/// Lists the run that includes `position`.
+pub(crate) fn list_run(position: ChunkPosition) -> impl Iterator<Item = ChunkPosition> {
+    let first = position.index - position.index % RUN_LENGTH;
+    (first..=first + (RUN_LENGTH - 1)).map(move |index| ChunkPosition { index, ..position })
+}

@@ -34,12 +34,13 @@ mod windows;
 
 use std::time::Duration;
 
-pub(crate) use item::{Item, Key, is_snapshot_part, locate_snapshot_part};
+pub(crate) use item::{Item, Key, is_snapshot_part, list_run, locate_snapshot_part};
 pub(crate) use log_cache::LogCache;
 pub(crate) use missing::MissingChunks;
 pub(crate) use picker::DownloadLimit;
 use quorumsync_types::{
-    ChunkPosition, ChunkReply, DataRequest, IncidentKind, Lane, NodeId, VerifiedChunk,
+    CheckpointNumber, ChunkPosition, ChunkReply, DataRequest, IncidentKind, Lane, NodeId,
+    VerifiedChunk,
 };
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -82,6 +83,8 @@ pub(crate) struct Fetcher {
     next_audit_at: Duration,
     audited_at: Duration,
     link_probes: LinkProbes,
+    /// The requests of a bulk download are reviewed no earlier than this.
+    next_review_at: Duration,
 }
 
 impl Fetcher {
@@ -96,6 +99,7 @@ impl Fetcher {
             next_audit_at: Duration::ZERO,
             audited_at: Duration::ZERO,
             link_probes: LinkProbes::default(),
+            next_review_at: Duration::ZERO,
         }
     }
 
@@ -109,10 +113,18 @@ impl Fetcher {
     ) -> Option<Duration> {
         let action_count = events.actions.len();
         self.move_window_cursors(windows);
-        let review = self.review_requests(state, events);
-        if accepts_chunks {
-            self.take_over_requests(state, events);
-        }
+        let review = if state.now() < self.next_review_at {
+            Some(self.next_review_at)
+        } else {
+            // A review visits each of hundreds of requests, and no timeout is shorter than the margin.
+            let interval = TUNING.timeout_margin / 5 * self.requests.is_bulk_download(state).into();
+            self.next_review_at = state.now() + interval;
+            let deadline = self.review_requests(state, events);
+            if accepts_chunks {
+                self.take_over_requests(state, events);
+            }
+            deadline
+        };
         let [new, damaged] =
             [0, 1].map(|index| self.request_window(state, events, index, windows[index]));
         let import = accepts_chunks
@@ -127,6 +139,17 @@ impl Fetcher {
         let first_timeout =
             (events.actions.len() > action_count).then(|| state.now() + TUNING.timeout_margin);
         find_next_deadline(state.now(), [new, damaged, review, import, first_timeout])
+    }
+
+    /// Returns how long the machine's inputs may accumulate: the time for one run of a bulk download. That
+    /// is a small part of the pipeline and of what the transport buffers.
+    pub fn compute_batch_interval(&self, state: &State) -> Duration {
+        let run_bytes = u64::from(item::RUN_LENGTH) * source::REQUEST_UNIT_BYTES;
+        let interval = self.requests.link().estimate_duration(run_bytes).unwrap_or_default();
+        // Timers cannot keep a shorter interval, and a link that fast fills a batch without one.
+        let is_useful =
+            self.requests.is_bulk_download(state) && interval >= Duration::from_millis(2);
+        interval.min(TUNING.live_delay_target / 4) * is_useful.into()
     }
 
     pub fn get_in_flight_bytes(&self) -> u64 {
@@ -195,6 +218,23 @@ impl Fetcher {
     /// A mirror that starts among busy peers may never fill its downlink, but most links are symmetric.
     pub fn observe_uplink(&mut self, estimator: &Estimator, now: Duration) {
         self.picker.record_link_depth(estimator, now);
+    }
+
+    pub fn is_bulk_download(&self, state: &State) -> bool {
+        self.requests.is_bulk_download(state)
+    }
+
+    pub fn is_pipeline_deep(&self) -> bool {
+        self.requests.is_pipeline_deep()
+    }
+
+    /// Tells whether checkpoint `number` is too far beyond the first gap of a herd's member. Members that
+    /// fetch the same range can upload to each other from memory, and execute what they have received.
+    pub fn is_beyond_lookahead(&self, state: &State, number: CheckpointNumber) -> bool {
+        let progress = &state.progress;
+        let distance = number.previous().0.saturating_sub(progress.get_download_base().0);
+        self.picker.is_in_herd(state)
+            && progress.estimate_bytes(distance) > TUNING.herd_lookahead_bytes
     }
 
     pub fn is_link_limited(&self) -> bool {

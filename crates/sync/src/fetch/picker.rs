@@ -13,7 +13,7 @@ use strum::EnumCount;
 
 use super::{
     Key, MissingChunks,
-    item::get_checkpoint,
+    item::{RUN_LENGTH, get_checkpoint, list_run},
     requests::RequestTable,
     source::{Class, REQUEST_UNIT_BYTES, Source, is_far},
 };
@@ -86,6 +86,8 @@ struct Round<'a> {
     sources: Vec<(&'a Peer, Class)>,
     /// See [`Picker::compute_boost`].
     boost_bytes: u64,
+    /// While imports are assigned, the chunks that no cheaper class offers.
+    imports: Option<ChunkSet>,
 }
 
 impl Picker {
@@ -138,7 +140,8 @@ impl Picker {
         }
         self.record_link_depth(requests.link(), now);
         let boost_bytes = self.compute_boost(state, requests);
-        let mut round = Round { state, events, requests, missing, sources, boost_bytes };
+        let mut round =
+            Round { state, events, requests, missing, sources, boost_bytes, imports: None };
         round.requests.min_link_bytes = round.compute_min_link_bytes();
         if now < self.next_import_at {
             self.request_offered_chunks(&mut round);
@@ -147,10 +150,11 @@ impl Picker {
         let deadline = self.request_imports(&mut round, Class::Authority, |_| true);
         self.request_offered_chunks(&mut round);
         let link_use = round.measure_link_use();
-        if state.progress.is_lagging() && link_use < 0.75 {
+        let min_link_use = if round.requests.is_bulk_download(state) { 0.95 } else { 0.75 };
+        if state.progress.is_lagging() && link_use < min_link_use {
             // Busy sources must not leave the link idle while a mirror of the next class could fill it.
             // A deep pipeline still fills the link at two thirds, and so needs no other zone.
-            let is_deep = round.requests.compute_link_limit() > 8 * TUNING.pipeline_bytes.start();
+            let is_deep = round.requests.is_pipeline_deep();
             let last_class =
                 if is_deep && link_use > 2.0 / 3.0 { Class::Seed } else { Class::Remote };
             self.request_imports(&mut round, last_class, Source::has_capacity);
@@ -161,7 +165,7 @@ impl Picker {
         deadline
     }
 
-    fn is_in_herd(&self, state: &State) -> bool {
+    pub fn is_in_herd(&self, state: &State) -> bool {
         state.progress.mode == Mode::CatchingUp && self.importers[Class::Remote as usize].count > 1
     }
 
@@ -196,18 +200,19 @@ impl Picker {
             if imports.is_empty() {
                 continue;
             }
+            round.imports = Some(imports);
             self.assign_chunks(
                 round,
                 |other| other == class,
                 |picker, round, peer, _| {
-                    let available = view_available(&imports, peer);
+                    let available = view_available(round.get_candidates(), peer);
                     let (position, due_at) =
                         round.choose_import(peer, available, importers, &mut picker.rng)?;
                     deadline = find_next_deadline(now, [deadline, Some(due_at)]);
-                    (due_at <= now).then(|| imports.remove(position))?;
-                    Some(position)
+                    (due_at <= now).then_some(position)
                 },
             );
+            imports = round.imports.take().unwrap_or_default();
         }
         deadline
     }
@@ -256,10 +261,8 @@ impl Picker {
             let (peer, class) = round.sources[index];
             if self.has_budget(round, class)
                 && let Some(position) = choose_chunk(self, round, peer, class)
-                && round.requests.get((Key::Chunk(position), peer.id)).is_none()
-                && let Some(item) = round.missing.mark_requested(position)
+                && round.request_run(peer, position)
             {
-                round.requests.send_request(round.state, round.events, peer, item);
                 let unrequested = round.missing.unrequested();
                 let has_work = |entry: &Reverse<(_, _, usize)>| {
                     view_available(unrequested, round.sources[entry.0.2].0).find_oldest().is_some()
@@ -315,6 +318,29 @@ impl Picker {
 }
 
 impl Round<'_> {
+    fn get_candidates(&self) -> &ChunkSet {
+        self.imports.as_ref().unwrap_or(self.missing.unrequested())
+    }
+
+    /// Requests `position`, and in a bulk download the other candidates of its run. A run may exceed the
+    /// limits, so that the next one waits until there is space for all of it. Returns whether it requested any.
+    fn request_run(&mut self, peer: &Peer, position: ChunkPosition) -> bool {
+        let is_run = self.requests.is_bulk_download(self.state);
+        let mut has_requested = false;
+        for position in list_run(position).filter(|&other| is_run || other == position) {
+            if self.get_candidates().contains(position)
+                && peer.has_chunk(position)
+                && self.requests.get((Key::Chunk(position), peer.id)).is_none()
+                && let Some(item) = self.missing.mark_requested(position)
+            {
+                self.imports.iter_mut().for_each(|imports| imports.remove(position));
+                self.requests.send_request(self.state, self.events, peer, item);
+                has_requested = true;
+            }
+        }
+        has_requested
+    }
+
     /// A first burst must keep pace with the ledger.
     fn compute_min_link_bytes(&self) -> u64 {
         let (progress, queue_time) = (&self.state.progress, TUNING.download_queue_time);
@@ -357,8 +383,7 @@ impl Round<'_> {
         let is_importer = |peer: &Peer| {
             // A peer that skips to a snapshot reports that as pruned.
             let lag = progress
-                .stored
-                .number
+                .get_advertised_height()
                 .0
                 .saturating_sub(peer.stored_through.max(peer.pruned_through).0);
             peer.stored_through < newest
@@ -415,7 +440,9 @@ impl Round<'_> {
         if importers.count == 1 {
             return Some((available.find_oldest()?, Duration::ZERO));
         }
-        let scan_length = 4 * importers.count as usize;
+        // All chunks of a run have one owner.
+        let shard_length = if self.requests.is_bulk_download(self.state) { RUN_LENGTH } else { 1 };
+        let scan_length = 4 * importers.count as usize * shard_length as usize;
         let start_count = available.count_positions().saturating_sub(scan_length);
         let start = (rng.random::<f64>().powi(2) * start_count as f64) as usize;
         // A step lets the previous importers obtain the chunk and advertise it.
@@ -427,10 +454,11 @@ impl Round<'_> {
         let is_link_underused = self.measure_link_use() < 0.75;
         let candidates = available.list_positions(start).take(scan_length).filter_map(|position| {
             // The prime exceeds any number of importers, so consecutive checkpoints reach every rank.
-            let index = get_checkpoint(position).0 * 101 + u64::from(position.index);
+            let index = get_checkpoint(position).0 * 101 + u64::from(position.index / shard_length);
             let step_count = importers.count_steps(index);
-            let distance =
-                get_checkpoint(position).0.saturating_sub(self.state.progress.get_base().number.0);
+            let distance = get_checkpoint(position)
+                .0
+                .saturating_sub(self.state.progress.get_download_base().0);
             // A chunk far ahead is left to its first importers while the link has other work.
             if step_count > 1 && !is_link_underused && is_far(2 * distance, &self.state.progress) {
                 return None;

@@ -18,6 +18,7 @@ use crate::{
     estimator::{Estimator, Sample, Transfer},
     events::{Event, Events},
     peers::Peer,
+    progress::Mode,
     state::State,
     tuning::TUNING,
 };
@@ -167,6 +168,16 @@ impl RequestTable {
             .compute_depth(TUNING.download_queue_time)
             .max(self.min_link_bytes)
             .clamp(*bounds.start(), *bounds.end())
+    }
+
+    /// Tells whether this replica is far behind on a fast link. It then requests runs and handles its
+    /// inputs in batches, since no read or feed waits for it.
+    pub fn is_bulk_download(&self, state: &State) -> bool {
+        state.progress.mode == Mode::CatchingUp && self.is_pipeline_deep()
+    }
+
+    pub fn is_pipeline_deep(&self) -> bool {
+        self.compute_link_limit() > TUNING.deep_pipeline_bytes
     }
 
     pub fn has_link_capacity(&self) -> bool {

@@ -296,10 +296,12 @@ impl SnapshotDownload {
         matches!(self.phase, Phase::CollectingOffers | Phase::Downloading)
     }
 
-    /// Returns the reply to `request` if it names a verified part or cached log data.
+    /// Returns the reply to `request` if it names a verified part or cached manifests.
     pub fn serve_request(&mut self, state: &State, request: &DataRequest) -> Option<SyncMessage> {
-        let DataRequest::SnapshotPart { checkpoint, part } = *request else {
-            return self.log.serve_request(request, &state.config.identity);
+        let (checkpoint, part) = match *request {
+            DataRequest::SnapshotPart { checkpoint, part } => (checkpoint, part),
+            DataRequest::Window { first, .. } => return self.log.serve_window(first),
+            _ => return None,
         };
         let bytes = self.candidates.get(&checkpoint)?.assembler.get_part(part)?.clone();
         if self.phase == Phase::Complete {

@@ -32,7 +32,7 @@ pub(super) enum Class {
 
 impl Class {
     pub fn new(peer: &Peer, progress: &Progress) -> Self {
-        let lead = peer.stored_through.0.saturating_sub(progress.get_base().number.0);
+        let lead = peer.stored_through.0.saturating_sub(progress.get_download_base().0);
         if peer.id.is_authority() {
             Self::Authority
         } else if !peer.is_in_zone {

@@ -28,6 +28,7 @@ pub(super) fn create_state(parts: &[SnapshotPart]) -> State {
         contact: Contact { address: String::new(), zone: String::new() },
         static_peers: Vec::new(),
         served_bytes_per_second: None,
+        chunk_cache_bytes: SyncConfig::DEFAULT_CHUNK_CACHE_BYTES,
         seed: [0; 32],
         codec: Default::default(),
     };

@@ -51,6 +51,7 @@ impl SyncMachine {
         let checkpoints =
             checkpoints.filter(|checkpoint| checkpoint.manifest().header.number >= next);
         self.backlog.extend(checkpoints.map(|checkpoint| (checkpoint, now)));
+        self.advertiser.add_window(window);
         if let Some(cache) = self.get_log_cache() {
             cache.add_window(window);
         }
@@ -89,10 +90,6 @@ impl SyncMachine {
         for chunk in chunks {
             let is_repair = chunk.position().checkpoint <= self.state.progress.stored.number;
             self.events.counters.chunks_repaired += u64::from(is_repair);
-            if let Some(cache) = self.get_log_cache() {
-                cache.add_chunk(&chunk);
-                self.advertiser.add_cached_chunk(chunk.position());
-            }
             self.store_queue.push_chunk(chunk);
         }
     }
@@ -107,11 +104,12 @@ impl SyncMachine {
     pub(super) fn handle_write_report(&mut self, mut report: WriteReport) {
         self.store_queue.handle_write_report(self.state.now(), &mut report);
         let stored_through = self.state.progress.stored.number;
+        self.uploads.cache.record_writes(&report.held_chunks, stored_through, self.state.now());
         for position in
             report.held_chunks.into_iter().filter(|held| held.checkpoint > stored_through)
         {
             self.fetcher.remove_chunk(&mut self.events, position);
-            self.advertiser.add_cached_chunk(position);
+            self.advertiser.announce_chunk(position);
         }
     }
 
@@ -127,6 +125,11 @@ impl SyncMachine {
         }
         self.state.progress.record_stored(report.stored);
         self.advertiser.handle_report(&report);
+        self.uploads.cache.record_writes(
+            &report.held_chunks,
+            report.stored.number,
+            self.state.now(),
+        );
         self.set_pruned_through(report.pruned_through);
         self.repairer.damaged_item_count = report.damaged_item_count;
         self.set_history_complete(report.is_history_complete);
@@ -357,6 +360,7 @@ impl SyncMachine {
         let stored = self.state.progress.get_base();
         header.number <= stored.number.next()
             || (!self.store_queue.is_full()
+                && !self.fetcher.is_beyond_lookahead(&self.state, header.number)
                 && self.store_queue.has_space_through(header, stored)
                 && header.cumulative_byte_count - stored.cumulative_byte_count
                     <= TUNING.reorder_window_bytes

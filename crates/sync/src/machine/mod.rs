@@ -53,6 +53,10 @@ pub struct SyncMachine {
     state: State,
     events: Events,
     timers: Timers,
+    /// The scheduling time until which inputs and timers wait for the next advance.
+    batch_end: Option<Duration>,
+    /// See [`Self::set_cpu_load`].
+    cpu_load: f64,
     rng: ChaCha8Rng,
     freshness: Freshness,
 
@@ -97,6 +101,8 @@ impl SyncMachine {
         let mut machine = Self {
             events: Events::default(),
             timers: Timers::default(),
+            batch_end: None,
+            cpu_load: 0.0,
             rng: fork_rng(),
             freshness: Freshness::new(config.eras.get_committee().size(), fork_rng()),
             directory: Directory::new(fork_rng()),
@@ -245,6 +251,8 @@ impl SyncMachine {
         let deadline = self.store_queue.advance(&self.state, &mut self.events);
         self.timers.set_deadline(Timer::Store, deadline);
         self.apply_events();
+        let interval = self.fetcher.compute_batch_interval(&self.state);
+        self.batch_end = (!interval.is_zero()).then(|| self.state.now() + interval);
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -253,12 +261,22 @@ impl SyncMachine {
 
     /// Returns the monotonic time of the next [`Self::advance`] if no input arrives before it.
     pub fn get_deadline(&self) -> Duration {
-        self.timers.get_next_deadline().saturating_add(self.state.clock.paused_time)
+        self.find_next_deadline().saturating_add(self.state.clock.paused_time)
+    }
+
+    /// Returns a monotonic time until which the driver should let inputs accumulate. Each wake-up costs
+    /// more CPU time than most inputs do.
+    pub fn get_batch_end(&self) -> Option<Duration> {
+        Some(self.batch_end? + self.state.clock.paused_time)
+    }
+
+    fn find_next_deadline(&self) -> Duration {
+        self.timers.get_next_deadline().max(self.batch_end.unwrap_or_default())
     }
 
     fn set_time(&mut self, now: Now) {
         self.freshness.record_interval(self.state.clock.reading, now);
-        self.state.clock.set_reading(now, self.timers.get_next_deadline());
+        self.state.clock.set_reading(now, self.find_next_deadline());
     }
 
     fn set_monotonic_deadline(&mut self, timer: Timer, deadline: Option<Duration>) {
@@ -359,23 +377,30 @@ impl SyncMachine {
     }
 
     fn advance_uploads(&mut self) {
+        self.state.progress.announced_through =
+            self.advertiser.find_announced_height(&self.state.progress);
         self.fetcher.observe_uplink(self.uploads.estimator(), self.state.now());
         let live_peers = self.list_live_peers();
         let (state, events) = (&self.state, &mut self.events);
         self.relay.record_uplink_rate(self.uploads.take_reply_rate(), state.now());
         self.timers.set_deadline(Timer::Relay, self.relay.advance(state, events));
-        let deadline = self.advertiser.advance(state, events, self.relay.create_offer(state));
+        let deadline = self.advertiser.advance(
+            state,
+            events,
+            self.relay.create_offer(state),
+            self.fetcher.is_bulk_download(state),
+        );
         self.timers.set_deadline(Timer::Advertisement, deadline);
-        // A node whose own disk or CPU holds it back uploads less.
-        let window_share = 1.0 - self.store_queue.measure_occupancy();
+        self.uploads
+            .cache
+            .evict_unneeded(state.now(), |position| self.advertiser.is_needed(state, position));
         self.uploads.is_uplink_narrow = self.relay.is_uplink_narrow(state);
         self.uploads.limit_min_rate(
             state,
             self.relay.get_uplink_rate(state.now()),
             self.relay.child_count() > 0,
         );
-        let (requests, mut deadline) =
-            self.uploads.advance(state, events, live_peers, window_share);
+        let (requests, mut deadline) = self.uploads.advance(state, events, live_peers);
         for (ticket, request) in requests {
             match self
                 .snapshot

@@ -159,7 +159,7 @@ impl SyncMachine {
                             .for_each(|position| peer.extra_chunks.insert(position));
                     }
                 }
-                SnapshotEvent::Verified(position) => self.advertiser.add_cached_chunk(position),
+                SnapshotEvent::Verified(position) => self.advertiser.announce_chunk(position),
                 SnapshotEvent::Complete(snapshot, windows) => {
                     self.store_queue.push_snapshot(snapshot);
                     windows.into_iter().for_each(|window| self.store_queue.push_window(window));

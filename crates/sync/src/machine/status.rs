@@ -9,6 +9,9 @@ use quorumsync_types::{
 use super::SyncMachine;
 use crate::{state::State, tuning::TUNING};
 
+/// Threads that wait for each other leave the rest of the CPU idle.
+const MAX_CPU_LOAD: f64 = 0.8;
+
 impl SyncMachine {
     pub fn get_stored_through(&self) -> CheckpointNumber {
         self.state.progress.stored.number
@@ -102,18 +105,25 @@ impl SyncMachine {
         }
     }
 
+    /// Takes the share of its CPU capacity that the node uses, from 0 to 1. It only names the bottleneck.
+    pub fn set_cpu_load(&mut self, share: f64) {
+        self.cpu_load = share;
+    }
+
+    /// A lack of CPU time also fills the store's queue, delays polls and limits the pipeline, so it is
+    /// ruled out first.
     fn find_bottleneck(&self) -> Bottleneck {
-        let resumed_at = self.state.clock.resumed_at;
-        let is_starved_of_cpu =
-            !resumed_at.is_zero() && self.state.now() < resumed_at + TUNING.tick;
+        let is_short_of_cpu = self.cpu_load > MAX_CPU_LOAD || self.state.clock.is_starved();
+        if is_short_of_cpu && !self.store_queue.is_disk_full() {
+            return Bottleneck::Cpu;
+        }
         let has_shared_queue = self.state.peers.estimate_link_delay() > TUNING.live_delay_target
             && self.state.list_usable_peers().nth(2).is_some();
         let is_link_full = self.fetcher.is_link_limited()
             || has_shared_queue
             || self.feed_delay.is_link_narrow(&self.state);
         let network = if is_link_full { Bottleneck::Link } else { Bottleneck::Peers };
-        let other = if is_starved_of_cpu { Bottleneck::Cpu } else { network };
-        self.store_queue.find_bottleneck().unwrap_or(other)
+        self.store_queue.find_bottleneck().unwrap_or(network)
     }
 
     /// Tells whether some peers are ahead, and all of those have pruned the next checkpoint.

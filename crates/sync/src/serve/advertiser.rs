@@ -1,10 +1,23 @@
 //! Tells polling and following peers what this replica can serve.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
-use quorumsync_types::{CheckpointNumber, ChunkPosition, FeedOffer, Holdings, NodeId, SyncMessage};
+use quorumsync_types::{
+    CheckpointNumber, ChunkPosition, FeedOffer, Holdings, NodeId, SyncMessage, VerifiedWindow,
+};
 
-use crate::{StoreReport, events::Events, fetch::is_snapshot_part, state::State, tuning::TUNING};
+use crate::{
+    StoreReport,
+    events::Events,
+    fetch::is_snapshot_part,
+    progress::{Mode, Progress, is_recent},
+    state::State,
+    tuning::TUNING,
+};
 
 #[derive(Debug, Default)]
 pub(crate) struct Advertiser {
@@ -12,7 +25,9 @@ pub(crate) struct Advertiser {
     manifests_through: CheckpointNumber,
     /// Chunks beyond `stored_through` that followers know of.
     announced_chunks: BTreeSet<ChunkPosition>,
-    new_chunks: Vec<ChunkPosition>,
+    new_chunks: BTreeSet<ChunkPosition>,
+    /// Of the verified checkpoints that are not stored.
+    chunk_counts: BTreeMap<CheckpointNumber, usize>,
     /// The `stored_through`, the `manifests_through` if lagging, and the feed offer of the last push.
     pushed: (CheckpointNumber, Option<CheckpointNumber>, Option<FeedOffer>),
     next_push_at: Duration,
@@ -21,6 +36,12 @@ pub(crate) struct Advertiser {
 impl Advertiser {
     pub fn followers(&self) -> &BTreeSet<NodeId> {
         &self.followers
+    }
+
+    /// Tells whether a follower may lack the chunk at `position`.
+    pub fn is_needed(&self, state: &State, position: ChunkPosition) -> bool {
+        let mut followers = self.followers.iter().map(|&id| state.peers.get(id));
+        followers.any(|peer| peer.is_none_or(|peer| !peer.has_chunk(position)))
     }
 
     /// Returns the holdings for the reply. A new follower gets every chunk that others know of.
@@ -47,14 +68,40 @@ impl Advertiser {
     pub fn handle_report(&mut self, report: &StoreReport) {
         let first_unstored = ChunkPosition { checkpoint: report.stored.number.next(), index: 0 };
         self.manifests_through = report.manifests_through;
+        self.chunk_counts = self.chunk_counts.split_off(&first_unstored.checkpoint);
         self.announced_chunks = self.announced_chunks.split_off(&first_unstored);
-        self.new_chunks.extend(&report.held_chunks);
-        self.new_chunks.retain(|position| *position >= first_unstored);
+        self.new_chunks = self.new_chunks.split_off(&first_unstored);
+        let held = report.held_chunks.iter().filter(|&&position| position >= first_unstored);
+        held.for_each(|&position| self.announce_chunk(position));
     }
 
-    /// Announces a chunk or a snapshot part that is served from memory.
-    pub fn add_cached_chunk(&mut self, position: ChunkPosition) {
-        self.new_chunks.push(position);
+    pub fn add_window(&mut self, window: &VerifiedWindow) {
+        let manifests = window.manifests().iter();
+        self.chunk_counts
+            .extend(manifests.map(|manifest| (manifest.header.number, manifest.chunks.len())));
+    }
+
+    /// Returns the new [`Progress::announced_through`]. It excludes recent checkpoints, whose height peers
+    /// take as an offer of sketches.
+    pub fn find_announced_height(&self, progress: &Progress) -> CheckpointNumber {
+        if progress.mode != Mode::CatchingUp {
+            return progress.announced_through;
+        }
+        let numbers = (progress.get_download_base().next().0..).map(CheckpointNumber);
+        let complete = numbers.take_while(|&checkpoint| {
+            let [first, last] = [0, u32::MAX].map(|index| ChunkPosition { checkpoint, index });
+            let chunk_count = self.announced_chunks.range(first..=last).count();
+            !is_recent(checkpoint, progress.target)
+                && self.chunk_counts.get(&checkpoint) == Some(&chunk_count)
+        });
+        complete.last().unwrap_or(progress.announced_through)
+    }
+
+    /// Announces a chunk or a snapshot part that can be served, unless followers know of it.
+    pub fn announce_chunk(&mut self, position: ChunkPosition) {
+        if !self.announced_chunks.contains(&position) {
+            self.new_chunks.insert(position);
+        }
     }
 
     pub fn remove_snapshot_parts(&mut self) {
@@ -62,27 +109,31 @@ impl Advertiser {
         self.new_chunks.retain(|&position| !is_snapshot_part(position));
     }
 
-    /// Pushes any change, or returns when it may.
+    /// Pushes any change, or returns when it may. During a bulk download, pushes would otherwise outnumber
+    /// all other messages.
     pub fn advance(
         &mut self,
         state: &State,
         events: &mut Events,
         feed_offer: Option<FeedOffer>,
+        is_bulk_download: bool,
     ) -> Option<Duration> {
         let manifests_through =
             state.progress.is_lagging().then(|| self.get_manifest_range(state).1);
-        let current = (state.progress.stored.number, manifests_through, feed_offer);
+        let current = (state.progress.get_advertised_height(), manifests_through, feed_offer);
         if current == self.pushed && self.new_chunks.is_empty() {
             return None;
         } else if state.now() < self.next_push_at {
             return Some(self.next_push_at);
         }
-        let interval = TUNING.push_interval_per_follower * self.followers.len() as u32;
+        let interval = TUNING.push_interval_per_follower
+            * self.followers.len() as u32
+            * if is_bulk_download { 2 } else { 1 };
         // A lagging replica's holdings change all the time, and each push costs every follower CPU time.
         let interval = interval.clamp(TUNING.timeout_margin / 10, TUNING.timeout_margin)
             + state.estimate_jitter() * u32::from(state.progress.is_lagging());
         (self.pushed, self.next_push_at) = (current, state.now() + interval);
-        let new_chunks = mem::take(&mut self.new_chunks);
+        let new_chunks = Vec::from_iter(mem::take(&mut self.new_chunks));
         self.announced_chunks.extend(&new_chunks);
         let message = SyncMessage::Holdings(self.describe_holdings(state, feed_offer, new_chunks));
         events.multicast_message(self.followers.iter().copied().collect(), message);
@@ -95,7 +146,7 @@ impl Advertiser {
         feed_offer: Option<FeedOffer>,
         new_chunks: Vec<ChunkPosition>,
     ) -> Holdings {
-        let stored_through = state.progress.stored.number;
+        let stored_through = state.progress.get_advertised_height();
         let (pruned_through, manifests_through) = self.get_manifest_range(state);
         Holdings { pruned_through, stored_through, manifests_through, feed_offer, new_chunks }
     }

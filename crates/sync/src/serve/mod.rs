@@ -1,6 +1,7 @@
 //! What a replica does for other replicas, within limits that are kept per authenticated identity.
 
 mod advertiser;
+mod chunk_cache;
 mod client;
 mod corrections;
 mod ingress;

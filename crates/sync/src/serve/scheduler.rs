@@ -1,4 +1,4 @@
-//! The one upload scheduler: it decides which request is read from disk and answered next.
+//! The one upload scheduler: it decides which request is answered next, from memory or from disk.
 //!
 //! Requests share the upload window by weighted fair queueing. The corrections of feed children bypass
 //! it, and precede all but a minimum rate of the others, which holds even when the window is closed.
@@ -14,11 +14,12 @@ use quorumsync_types::{
 };
 use rand_chacha::ChaCha8Rng;
 
-use super::{FlowId, client::Client, window::UploadWindow};
+use super::{FlowId, chunk_cache::ChunkCache, client::Client, window::UploadWindow};
 use crate::{
     Action, ReplyTicket, SyncConfig,
     estimator::Estimator,
     events::Events,
+    fetch::list_run,
     progress::{Progress, is_recent},
     state::State,
     timers::find_next_deadline,
@@ -27,6 +28,7 @@ use crate::{
 
 #[derive(Debug)]
 pub(crate) struct UploadScheduler {
+    pub cache: ChunkCache,
     live_queue: FairQueue<FlowId, DataRequest>,
     queue: FairQueue<FlowId, DataRequest>,
     /// At most one entry per certified identity.
@@ -47,14 +49,13 @@ pub(crate) struct UploadScheduler {
     min_rate_due_at: Duration,
     /// When the replies for which reads wait will have used up their exemption from the window.
     exempt_until: Duration,
-    /// The share of the window, and of that exemption, that this node's own store allows.
-    window_share: f64,
 }
 
 impl UploadScheduler {
     pub fn new(config: &SyncConfig, rng: ChaCha8Rng) -> Self {
         let limits = FairQueueLimits { max_items: TUNING.max_queued_requests, max_cost: u64::MAX };
         Self {
+            cache: ChunkCache::new(config.chunk_cache_bytes as u64),
             live_queue: FairQueue::new(limits),
             queue: FairQueue::new(limits),
             clients: BTreeMap::new(),
@@ -67,7 +68,6 @@ impl UploadScheduler {
             stream_rate_limit: TUNING.unmeasured_min_rate,
             min_rate_due_at: Duration::ZERO,
             exempt_until: Duration::ZERO,
-            window_share: 1.0,
         }
     }
 
@@ -138,11 +138,10 @@ impl UploadScheduler {
         let is_exempt = is_recent(number, progress.target)
             && !state.is_authority()
             && !self.is_uplink_narrow
-            && !self.window.has_capacity(self.window_share)
+            && !self.window.has_capacity(1.0)
             && self.exempt_until < now + TUNING.feed_timeout;
         if is_exempt {
-            let rate =
-                (self.window_share * progress.get_ledger_rate()).max(self.compute_min_rate(state));
+            let rate = progress.get_ledger_rate().max(self.compute_min_rate(state));
             let duration = compute_duration(estimate_reply_bytes(request, progress), rate);
             self.exempt_until = self.exempt_until.max(now) + duration;
         }
@@ -210,22 +209,25 @@ impl UploadScheduler {
         self.window.live_delay.forget_base_latency();
     }
 
-    /// Returns the requests to answer now, and the next deadline. Replies yield to the live traffic with
-    /// `live_peers`, and use `window_share` of the window.
+    /// Sends the cached replies that are due. Returns the other requests to answer now, and the next
+    /// deadline. Replies yield to the live traffic with `live_peers`.
     pub fn advance(
         &mut self,
         state: &State,
         events: &mut Events,
         live_peers: Vec<NodeId>,
-        window_share: f64,
     ) -> (Vec<(ReplyTicket, DataRequest)>, Option<Duration>) {
         let (now, mut started) = (state.clock.reading.monotonic, Vec::new());
-        self.window_share = window_share;
         let mut deadline = self.window.advance(state, events, live_peers);
-        while self.running_job_count < TUNING.max_running_reads
-            && let Some((flow, request, is_paced)) =
-                self.dequeue_request(state, window_share, &mut deadline)
+        let mut run = None;
+        while let Some((flow, request, is_paced)) = run
+            .and_then(|run| self.continue_run(state, run))
+            .or_else(|| self.dequeue_request(state, &mut deadline))
         {
+            run = match request {
+                DataRequest::Chunk(position) if is_paced => Some((flow, position)),
+                _ => None,
+            };
             let cost = estimate_reply_bytes(&request, &state.progress);
             self.running_job_count += 1;
             if let Some(budget) = &mut self.budget {
@@ -245,8 +247,19 @@ impl UploadScheduler {
                     + compute_duration(cost, self.compute_min_rate(state));
             }
             let FlowId { peer, lane } = flow;
-            started.push((ReplyTicket { peer, lane, cost, is_paced, is_min_rate }, request));
+            let ticket = ReplyTicket { peer, lane, cost, is_paced, is_min_rate };
+            if let DataRequest::Chunk(position) = request
+                && let Some((reply, byte_count)) =
+                    self.cache.build_reply(position, &state.config.identity)
+            {
+                let reply = Message::Sync(SyncMessage::Chunk(Box::new(reply)));
+                self.handle_served(state, events, (ticket, reply), byte_count);
+            } else {
+                started.push((ticket, request));
+            }
         }
+        // The request for an acknowledgement then shares a write with the cached replies.
+        deadline = deadline.into_iter().chain(self.window.request_acks(state, events)).min();
         let is_limited = self.is_feed_starved()
             || self.window.count_in_flight() >= self.window.live_delay.get_limit();
         if state.is_authority() && is_limited && !self.queue.is_empty() {
@@ -304,20 +317,41 @@ impl UploadScheduler {
         if state.is_authority() { rate } else { rate / 2.0 }
     }
 
+    /// Dequeues the next request of `flow` if it continues the run of `position`, and the uplink is fast.
+    /// An authority serves no runs, since the bound for catching up rests on its equal shares.
+    fn continue_run(
+        &mut self,
+        state: &State,
+        (flow, position): (FlowId, ChunkPosition),
+    ) -> Option<(FlowId, DataRequest, bool)> {
+        let client = &self.clients[&flow.peer];
+        if state.is_authority()
+            || self.budget.is_some()
+            || !self.window.is_deep()
+            || client.history.is_flooding(state.now())
+            || client.get_quota_time() > state.now()
+        {
+            return None;
+        }
+        let (_, request) = self.queue.pop_if(|&other, request| {
+            other == flow && matches!(*request, DataRequest::Chunk(next) if next > position && list_run(position).any(|member| member == next))
+        })?;
+        Some((flow, request, true))
+    }
+
     /// Returns the next request that may start, and whether it is paced. Otherwise lowers `deadline` to
     /// when one may.
     fn dequeue_request(
         &mut self,
         state: &State,
-        window_share: f64,
         deadline: &mut Option<Duration>,
     ) -> Option<(FlowId, DataRequest, bool)> {
         let now = state.now();
-        let spare_at = self.window.find_spare_time(window_share);
+        let spare_at = self.window.find_spare_time();
         if !self.queue.is_empty() {
             *deadline = find_next_deadline(now, [*deadline, spare_at]);
         }
-        let has_capacity = self.window.has_capacity(window_share) && !self.is_feed_starved()
+        let has_capacity = self.window.has_capacity(1.0) && !self.is_feed_starved()
             || spare_at.is_some_and(|time| time <= now);
         let (flow_count, min_rate) = (self.queue.count_senders(), self.compute_min_rate(state));
         let budget_at = self.budget.as_ref().map_or(Duration::ZERO, TokenBucket::ready_at);
@@ -348,6 +382,11 @@ impl UploadScheduler {
                 self.unsent_bytes.get(&id).is_none_or(|&bytes| bytes < MAX_WINDOW_BYTES as u64);
             has_space.then(|| paced_at.max(budget_at).max(client.get_quota_time()))
         };
+        // A slow disk must not delay the replies that are in memory.
+        let may_start = |request: &DataRequest| {
+            self.running_job_count < TUNING.max_running_reads
+                || matches!(*request, DataRequest::Chunk(position) if self.cache.contains(position))
+        };
         let mut queues = [(&mut self.live_queue, false), (&mut self.queue, true)];
         if min_rate_due_at <= now {
             queues.reverse();
@@ -359,8 +398,9 @@ impl UploadScheduler {
                 *deadline = find_next_deadline(now, [*deadline, Some(earliest)]);
                 return None;
             }
-            let (flow, request) = queue.pop_if(|&flow, _| {
-                let start_time = find_start_time(flow, is_paced);
+            let (flow, request) = queue.pop_if(|&flow, request| {
+                let start_time =
+                    may_start(request).then(|| find_start_time(flow, is_paced)).flatten();
                 *deadline = find_next_deadline(now, [*deadline, start_time]);
                 start_time.is_some_and(|time| time <= now)
             })?;

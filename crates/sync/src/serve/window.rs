@@ -111,13 +111,17 @@ impl UploadWindow {
         (self.count_in_flight() as f64) < share * self.compute_limit(&self.live_delay) as f64
     }
 
-    /// Returns when a reply may start although the feed children allow none, within `share` of the window.
-    pub fn find_spare_time(&self, share: f64) -> Option<Duration> {
+    pub fn is_deep(&self) -> bool {
+        self.compute_limit(&self.live_delay) > TUNING.deep_pipeline_bytes
+    }
+
+    /// Returns when a reply may start although the feed children allow none.
+    pub fn find_spare_time(&self) -> Option<Duration> {
         if self.spare_uplink.is_bursting() {
             return Some(Duration::ZERO);
         }
-        let limit = share * self.compute_limit(&self.committee_delay) as f64;
-        self.spare_uplink.get_due_time().filter(|_| (self.count_in_flight() as f64) < limit)
+        let limit = self.compute_limit(&self.committee_delay);
+        self.spare_uplink.get_due_time().filter(|_| self.count_in_flight() < limit)
     }
 
     /// Reserves the estimated size of a reply whose job starts.
@@ -236,7 +240,11 @@ impl UploadWindow {
         measured.min(TUNING.max_round_trip) + state.estimate_jitter()
     }
 
-    fn request_acks(&mut self, state: &State, events: &mut Events) {
+    /// Asks for one acknowledgement of each flow's new replies. Returns the earliest time at which one may
+    /// be overdue.
+    pub fn request_acks(&mut self, state: &State, events: &mut Events) -> Option<Duration> {
+        let deadline =
+            (!self.unmarked_bytes.is_empty()).then(|| state.now() + TUNING.timeout_margin);
         let is_demand_limited = self.has_capacity(0.5);
         for (flow, (byte_count, payload)) in mem::take(&mut self.unmarked_bytes) {
             let nonce = self.rng.next_u64();
@@ -253,6 +261,7 @@ impl UploadWindow {
                 is_overdue: false,
             });
         }
+        deadline
     }
 
     fn take_batch(&mut self, is_match: impl Fn(&Batch) -> bool) -> Option<Batch> {

@@ -108,6 +108,8 @@ pub enum HerdCase {
     Snapshot,
     /// A third of the mirrors have half the link rate, and a third twice the rate.
     MixedLinks,
+    /// A tenth of the mirrors have a fifteenth of the cores, too little for their links.
+    SlowCpus,
     /// A third of the mirrors of every zone lose power midway.
     SourcesDie,
     /// One mirror returns.
@@ -239,6 +241,9 @@ impl HerdCase {
             _ => Some(Duration::ZERO),
         };
         let mut plan = create_host(size, MirrorId(index).into(), is_faulty, zone, link_rate);
+        if self == Self::SlowCpus && zone == HERD_ZONE && index % 10 == 9 {
+            plan.cpu_cores = Some(size.cores / 15.0);
+        }
         plan.storage.start_from_snapshot = self == Self::Snapshot && returns_at.is_some();
         HerdHost {
             plan,
