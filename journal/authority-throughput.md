@@ -25,7 +25,7 @@ The second run was slower throughout: against the lanes alone, the batch of 256 
 - **Eight lanes** won. One signature takes each 64-bit lane through decompression and a radix-16 double multiplication. It needs no
   build option. Other CPUs keep the batch of `ed25519-zebra`.
 - **Combinations** came second. Doublings were 45% of the lanes' time, and a random linear combination of the 16 signatures in a lane shares
-  them. If one fails, its 128 signatures are checked alone, at 10 us each in all instead of 6. Only isolated clients and suspect authorities pay that.
+  them. If one fails, its 128 signatures are checked alone, at 10 us each in all instead of 6. A sender can cause that only until it is isolated or suspect.
 
 The price is 550 lines of curve arithmetic of our own, on which validity depends. What limits the risk:
 
@@ -48,6 +48,10 @@ Parallel checks alone would make junk worse: only accepted updates are charged t
 instead of one. Hence isolation (docs/protocol.md). It counts duplicates and wrong keys too, because their signatures are valid and cost as much.
 Rejected: refusing such a client with 429, which punishes an exchange for one bad user; and a batch per client, which loses batching when clients
 are many. Skipping isolated clients with `FairQueue::pop_if` would visit each of them for every dequeued update, so `drain_if` keeps a cursor.
+
+The first version gave all isolated clients one core and batches of 256. It passed `invalid-updates.toml` on the development machine, and saved
+only 24,900 updates/s of 45,000 on a quiet 32-core one. The scenario's only client is always isolated, and with 2% invalid signatures every batch
+fails. Without the lanes that costs 61 us per update, so one core is too little. Isolated clients now get a quarter of the cores, and batches of 8.
 
 ## The rest
 

@@ -2,7 +2,7 @@
 //!
 //! Only updates that enter the stream count against its rate, so nothing else bounds the checks that
 //! a client can waste. Such a client is *isolated* for a time: its updates share no signature batch
-//! with those of other clients, and all isolated clients together have one check running at a time.
+//! with those of other clients, and all isolated clients together get a quarter of the cores.
 
 use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
@@ -14,6 +14,7 @@ const INVALID_SIGNATURE_PENALTY: Duration = Duration::from_millis(100);
 /// several times as long as the check.
 const WASTED_CHECK_PENALTY: Duration = Duration::from_micros(200);
 const MAX_ISOLATION: Duration = Duration::from_secs(10);
+const ISOLATED_CORE_DIVISOR: usize = 4;
 
 /// What a running check holds until it completes.
 #[derive(Clone, Copy, Debug)]
@@ -24,9 +25,8 @@ pub(crate) struct Reservation {
 }
 
 pub(crate) struct CheckSlots {
-    /// For the clients that are not isolated.
-    free_count: usize,
-    is_isolated_slot_free: bool,
+    /// For the clients that are not isolated, and for those that are.
+    free_counts: [usize; 2],
     reserved_cost: Cost,
     /// Bounded by the clients that wasted a check within [`MAX_ISOLATION`].
     isolation_end_times: BTreeMap<ClientId, Duration>,
@@ -35,8 +35,7 @@ pub(crate) struct CheckSlots {
 impl CheckSlots {
     pub fn new(core_count: NonZeroUsize) -> Self {
         Self {
-            free_count: core_count.get(),
-            is_isolated_slot_free: true,
+            free_counts: [core_count.get(), core_count.get().div_ceil(ISOLATED_CORE_DIVISOR)],
             reserved_cost: Cost::default(),
             isolation_end_times: BTreeMap::new(),
         }
@@ -47,7 +46,7 @@ impl CheckSlots {
     }
 
     pub fn has_free_slot(&self, is_isolated: bool) -> bool {
-        if is_isolated { self.is_isolated_slot_free } else { self.free_count > 0 }
+        self.free_counts[usize::from(is_isolated)] > 0
     }
 
     /// The sum over all running checks.
@@ -57,18 +56,12 @@ impl CheckSlots {
 
     /// Requires [`Self::has_free_slot`].
     pub fn reserve_slot(&mut self, Reservation { is_isolated, cost }: Reservation) {
-        match is_isolated {
-            true => self.is_isolated_slot_free = false,
-            false => self.free_count -= 1,
-        }
+        self.free_counts[usize::from(is_isolated)] -= 1;
         self.reserved_cost = self.reserved_cost + cost;
     }
 
     pub fn release_slot(&mut self, Reservation { is_isolated, cost }: Reservation) {
-        match is_isolated {
-            true => self.is_isolated_slot_free = true,
-            false => self.free_count += 1,
-        }
+        self.free_counts[usize::from(is_isolated)] += 1;
         self.reserved_cost = self.reserved_cost - cost;
     }
 

@@ -6,6 +6,9 @@ use quorumsync_types::{EraTable, Update, UpdateDigest, UpdateView, find_invalid_
 use super::{CheckedUpdate, check_admission};
 use crate::{Completion, Rejection, check_slots::Reservation, intake::ResultSlot};
 
+/// A batch of an isolated client is likely to fail, which wastes little at this size.
+const ISOLATED_BATCH_SIZE: usize = 8;
+
 /// Updates from clients whose signatures and keys need checking.
 #[derive(Debug)]
 pub struct SubmissionCheck {
@@ -31,7 +34,14 @@ impl SubmissionCheck {
         admission.prefetch_keys(&Vec::from_iter(views.iter().map(|view| view.id)));
         let checks = UpdateView::create_signature_checks(&views, eras.ledger_id());
         let digests = UpdateDigest::compute_all(updates.iter().map(|(_, update)| update));
-        let invalid_indexes = find_invalid_signatures(&checks);
+        let batch_size = if reservation.is_isolated { ISOLATED_BATCH_SIZE } else { usize::MAX };
+        let invalid_indexes = Vec::from_iter(checks.chunks(batch_size).enumerate().flat_map(
+            |(batch_index, batch)| {
+                find_invalid_signatures(batch)
+                    .into_iter()
+                    .map(move |index| batch_index * batch_size + index)
+            },
+        ));
         let verdicts = updates.into_iter().enumerate().map(|(index, (slot, update))| {
             let is_new = match check_admission(&update, admission) {
                 _ if invalid_indexes.contains(&index) => Err(Rejection::InvalidSignature),

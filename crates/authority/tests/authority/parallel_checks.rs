@@ -45,7 +45,7 @@ fn running_checks_together_stay_within_the_stream_rate() {
 }
 
 #[test]
-fn clients_that_waste_checks_share_one_core_and_delay_no_other_client() {
+fn clients_that_waste_checks_share_one_of_four_cores_and_delay_no_other_client() {
     for has_valid_signature in [false, true] {
         let mut node = create_node(100_000);
         let junk = match has_valid_signature {
@@ -72,6 +72,20 @@ fn clients_that_waste_checks_share_one_core_and_delay_no_other_client() {
             collect_actions!(node, Action::AnswerSubmission(id, results) => (*id, results.clone()));
         assert_eq!(answers.last(), Some(&(id, vec![Ok(()); 10])));
     }
+}
+
+#[test]
+fn isolated_client_gets_a_verdict_on_each_update() {
+    let mut node = Node::with_peers(Peers::with_stream_rate(4, 100_000));
+    let forged = node.peers.create_forged_update();
+    let mut updates = node.peers.create_updates(30);
+    let mut expected = vec![Ok(()); 30];
+    for index in [0, 11, 12, 29] {
+        (updates[index], expected[index]) = (forged.clone(), Err(Rejection::InvalidSignature));
+    }
+    node.submit_updates(1, &[forged]);
+    let id = node.submit_updates(1, &updates);
+    assert_eq!(node.wait_for_results(id), expected);
 }
 
 #[test]
