@@ -3,7 +3,7 @@ ARCHIVE := quorumsync-$(VERSION)-$(shell uname -m)-linux
 VENV := target/venv
 SEAWEEDFS := target/seaweedfs
 
-.PHONY: attacks build demo dist lint test test-docs test-s3
+.PHONY: attacks build build-tests demo dist lint test test-docs test-s3
 
 build:
 	cargo build --locked --workspace --release
@@ -23,6 +23,10 @@ lint:
 	cargo clippy --locked --workspace --all-targets -- --deny warnings
 	for bug in planted-bugs/*.patch; do patch --dry-run --force --silent -p1 <$$bug || exit; done
 
+# The binaries and the tests, with the same features as in `make test`.
+build-tests:
+	cargo build --locked --workspace --bins --tests
+
 # Property tests repeat exactly; pass another seed to explore.
 test: export PROPTEST_RNG_SEED ?= 1
 test:
@@ -34,10 +38,9 @@ $(VENV)/installed: tests/requirements.txt examples/requirements.txt
 	touch $@
 
 # Tests docs/, examples/, deploy/ and the OpenAPI document against real nodes.
-# Needs Python 3.11 with venv, curl, jq, openssl and prometheus. `--tests` reuses the build of `make test`.
+# Needs Python 3.11 with venv, curl, jq, openssl and prometheus.
 test-docs: export PATH := $(abspath $(VENV)/bin):$(abspath target/debug):$(PATH)
-test-docs: $(VENV)/installed
-	cargo build --locked --workspace --bins --tests
+test-docs: $(VENV)/installed build-tests
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
 	$(VENV)/bin/mypy --strict examples tests

@@ -154,3 +154,17 @@ harness's only `unsafe` code; a locked file would cost three system calls per li
 
 We first allowed for 64 connections from a mirror to others. With 300 mirrors and 10 authorities on a starved machine,
 three processes held 30,000 to 36,000 descriptors, and ran out when the cluster began to reconnect. The estimate is now 160.
+
+## CI took 21 minutes
+
+Each test ran once as its own process, on a loaded 32-core machine. All Rust tests together need about 1,500 s of CPU, which is
+under a minute of that machine. The rest was waiting in sequence:
+
+| step | time | change |
+|---|---|---|
+| clippy, the Python environment, and the build of the tests | not timed apart; the environment takes 28 s | all three at once, clippy in its own target directory |
+| scenarios on real processes | about 20 s each at up to one core, two at a time; the suite's tests add up to 483 s | one for every four cores: 42 s for the suite |
+| the Python tests | 300 s at 0.85 cores | with 16 cores or more, beside the Rust tests, which run at a lower priority |
+
+With up to 11 cores, the tests run as before. cargo-nextest would also overlap the test binaries, but a fresh clone lacks it, and it would put
+simulations that take every core beside tests with real-time limits.

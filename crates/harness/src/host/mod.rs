@@ -1,7 +1,7 @@
 //! The nodes of one machine: their files, their processes, their proxy and their faults.
 
 pub mod child;
-mod contention;
+pub mod contention;
 mod cores;
 mod counter_sum;
 pub mod counters;

@@ -15,7 +15,7 @@ use crate::scenario::SCENARIO_DIRECTORY;
 const SMALL_SCENARIO: &str = "name = 'small'\ncluster = {authorities = 4, mirrors = 1}\n";
 
 #[track_caller]
-fn wait_until(condition: impl Fn() -> bool) {
+pub fn wait_until(condition: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while !condition() {
         assert!(Instant::now() < deadline, "the condition is still false after the timeout");

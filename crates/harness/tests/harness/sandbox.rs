@@ -3,13 +3,19 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
+use std::thread::available_parallelism;
 
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// A cluster needs about half a core, and more of them at once would starve a small machine.
-static CLUSTER_PERMITS: Semaphore = Semaphore::const_new(2);
+/// A cluster needs up to a core on average, and more in bursts.
+const CORES_PER_CLUSTER: usize = 4;
+
+static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new((available_parallelism().unwrap().get() / CORES_PER_CLUSTER).max(2))
+});
 
 /// A directory for one test.
 pub struct Sandbox {

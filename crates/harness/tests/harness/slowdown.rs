@@ -1,10 +1,15 @@
 //! Slow disks and stolen cores.
 
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use quorumsync_harness::host::contention::Contention;
 use quorumsync_harness::slow_disk::SlowDisk;
+use rustix::thread::sched_getcpu;
 
+use crate::run::wait_until;
 use crate::sandbox::Sandbox;
 
 #[test]
@@ -26,6 +31,26 @@ fn fsync_waits_for_the_bytes_before_it_and_for_its_own_delay() {
     assert!((busy_s - 0.3).abs() < 1e-6, "{busy_s}");
     disk.set_speed(None, None).unwrap();
     assert_eq!(write_megabyte().1, busy_s);
+}
+
+#[test]
+fn contention_takes_at_most_its_share_of_a_core() {
+    let (stolen_ns, start) = (Arc::<AtomicU64>::default(), Instant::now());
+    let _contention = Contention::start(&[sched_getcpu()], 0.25, 1, &stolen_ns).unwrap();
+    let read_stolen_s = || stolen_ns.load(Ordering::Relaxed) as f64 / 1e9;
+    wait_until(|| read_stolen_s() >= 0.5);
+    let share = read_stolen_s() / start.elapsed().as_secs_f64();
+    assert!(share < 0.35, "{share}");
+}
+
+#[test]
+fn more_cores_than_the_host_has_are_refused() {
+    let scenario = "name = 'large'
+        duration_s = 1
+        cluster = {authorities = 1, mirrors = 2}
+        machine = [{mirrors = 'all', cores = 1024}]";
+    let output = Sandbox::new().run_harness(scenario, 2);
+    assert!(output.contains("machine.cores = 1024 for mirror-0 exceeds"), "{output}");
 }
 
 #[test]
