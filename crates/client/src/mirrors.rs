@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
 use parking_lot::Mutex;
 use quorumsync_types::{AccountId, CheckpointNumber, EraTable, UpdateId};
 use reqwest::Url;
@@ -11,14 +14,15 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     ClientError, NodeClient,
     api::{
-        ApiError, BalancesReply, Consistency, ErrorCode, HistoryQuery, HistoryReply, ReadContext,
-        ReadQuery, UpdateReply,
+        ApiError, BalancesReply, Consistency, ErrorCode, HistoryQuery, HistoryReply,
+        MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery, UpdateReply,
     },
 };
 
 /// How long a read waits before it also asks the second mirror. Each later one follows after half
 /// the previous delay, so all are asked within twice this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
+const MAX_PARALLEL_BATCHES: usize = 8;
 
 /// A client of several mirrors of one ledger. Clones share their connections and their state.
 ///
@@ -60,27 +64,34 @@ impl MirrorClient {
         Self { mirrors: mirrors.into(), state: Arc::new(Mutex::new(state)) }
     }
 
-    /// See [`NodeClient::get_balances`].
+    /// Like [`NodeClient::get_balances`], for any number of accounts.
     pub async fn get_balances(
         &self,
         accounts: &[AccountId],
         consistency: Consistency,
     ) -> Result<BalancesReply, ClientError> {
-        let read = |mirror, consistency| NodeClient::get_balances(mirror, accounts, consistency);
-        self.read_monotonically(consistency, false, read, |reply| &reply.context).await
+        read_in_batches(accounts, consistency, |accounts, consistency| {
+            let read = move |mirror, query| NodeClient::get_balances(mirror, accounts, query);
+            self.read_monotonically(consistency, false, read, |reply| &reply.context)
+        })
+        .await
     }
 
-    /// See [`NodeClient::get_verified_balances`].
+    /// Like [`NodeClient::get_verified_balances`], for any number of accounts. Beyond those of one
+    /// request, the result has no `proof`, since each request had its own.
     pub async fn get_verified_balances(
         &self,
         accounts: &[AccountId],
         consistency: Consistency,
         eras: &EraTable,
     ) -> Result<BalancesReply, ClientError> {
-        let read = |mirror, consistency| {
-            NodeClient::get_verified_balances(mirror, accounts, consistency, eras)
-        };
-        self.read_monotonically(consistency, true, read, |reply| &reply.context).await
+        read_in_batches(accounts, consistency, |accounts, consistency| {
+            let read = move |mirror, consistency| {
+                NodeClient::get_verified_balances(mirror, accounts, consistency, eras)
+            };
+            self.read_monotonically(consistency, true, read, |reply| &reply.context)
+        })
+        .await
     }
 
     /// See [`NodeClient::get_update`].
@@ -219,4 +230,22 @@ impl MirrorClient {
             _ => tracing::debug!(url = %mirror.url(), ?error, "a read from a mirror failed"),
         }
     }
+}
+
+/// Reads the first batch of `accounts` with `consistency`, and the others at that reply's checkpoint.
+async fn read_in_batches<'a, F: Future<Output = Result<BalancesReply, ClientError>>>(
+    accounts: &'a [AccountId],
+    consistency: Consistency,
+    read_batch: impl Fn(&'a [AccountId], Consistency) -> F,
+) -> Result<BalancesReply, ClientError> {
+    let mut batches = accounts.chunks(MAX_ACCOUNTS_PER_REQUEST);
+    let mut reply = read_batch(batches.next().unwrap_or_default(), consistency).await?;
+    let as_of = Consistency::AsOf(reply.context.checkpoint);
+    let reads = Vec::from_iter(batches.map(|batch| read_batch(batch, as_of)));
+    let mut later_replies = stream::iter(reads).buffered(MAX_PARALLEL_BATCHES);
+    while let Some(later) = later_replies.try_next().await? {
+        reply.balances.extend(later.balances);
+        reply.proof = None;
+    }
+    Ok(reply)
 }

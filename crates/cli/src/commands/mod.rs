@@ -14,14 +14,14 @@ mod submit;
 mod testnet;
 mod verify;
 
-use std::io::Write;
+use std::{io::Write, ops::RangeInclusive};
 
 use anyhow::Result;
 use clap::Subcommand;
 use futures::FutureExt;
 pub use node::get_exit_code;
 use quorumsync_node::HttpDrain;
-use quorumsync_types::{AccountId, UpdateId};
+use quorumsync_types::UpdateId;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::block_in_place;
 
@@ -33,9 +33,9 @@ pub enum Command {
     Submit(submit::Arguments),
     /// Read balances from a mirror
     Balance {
-        /// Account numbers, which are all read at one checkpoint
-        #[arg(required = true)]
-        accounts: Vec<AccountId>,
+        /// Account numbers, or ranges such as 0-99999, which are all read at one checkpoint
+        #[arg(required = true, value_parser = read::parse_account_range)]
+        accounts: Vec<RangeInclusive<u64>>,
         #[command(flatten)]
         options: read::Options,
     },

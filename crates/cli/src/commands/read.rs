@@ -1,12 +1,13 @@
 //! `balance` and `update`.
 
 use std::{
-    io::{Write, stdout},
+    io::{BufWriter, Write, stdout},
+    ops::RangeInclusive,
     path::PathBuf,
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorumsync_client::{
     MirrorClient, Url,
     api::{Consistency, ConsistencyLabel, OperationRecord, ReadContext, UpdateStatus},
@@ -18,6 +19,16 @@ use serde_json::Value;
 
 use super::print_json;
 use crate::node_url::NodeUrlParser;
+
+/// Bounds the memory of `balance` to about 1 GiB without `--json`.
+const MAX_ACCOUNTS: usize = 1 << 24;
+
+pub fn parse_account_range(text: &str) -> Result<RangeInclusive<u64>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let range = first.parse()?..=last.parse()?;
+    ensure!(!range.is_empty(), "the range ends before it starts");
+    Ok(range)
+}
 
 #[derive(clap::Args)]
 pub struct Mirrors {
@@ -71,7 +82,10 @@ pub struct Options {
 }
 
 impl Options {
-    pub async fn print_balances(self, accounts: &[AccountId]) -> Result<()> {
+    pub async fn print_balances(self, ranges: &[RangeInclusive<u64>]) -> Result<()> {
+        let numbers = ranges.iter().cloned().flatten().take(MAX_ACCOUNTS + 1);
+        let accounts = &Vec::from_iter(numbers.map(AccountId));
+        ensure!(accounts.len() <= MAX_ACCOUNTS, "the ranges hold over {MAX_ACCOUNTS} accounts");
         let (mirrors, consistency) = (self.mirrors.connect()?, self.get_consistency());
         let reply = match self.load_eras()? {
             Some(eras) => mirrors.get_verified_balances(accounts, consistency, &eras).await?,
@@ -81,6 +95,7 @@ impl Options {
             return print_json(&self.convert_to_json(&reply, &reply.context)?);
         }
         self.print_context(&reply.context)?;
+        let mut output = BufWriter::new(stdout());
         for entry in reply.balances {
             let balance = entry.balance.with_context(|| {
                 format!(
@@ -88,9 +103,9 @@ impl Options {
                     entry.account, reply.context.checkpoint
                 )
             })?;
-            writeln!(stdout(), "account {}: {}", entry.account, balance.0)?;
+            writeln!(output, "account {}: {}", entry.account, balance.0)?;
         }
-        Ok(())
+        Ok(output.flush()?)
     }
 
     pub async fn print_update(self, id: UpdateId) -> Result<()> {

@@ -22,6 +22,7 @@ mod hung_reads;
 mod incomplete_copy;
 mod legacy_root;
 mod partition;
+mod past_balances;
 mod paused_mirror;
 mod peer_connections;
 mod processes;

@@ -63,20 +63,11 @@ async fn read_balances(
     encode_reply: impl FnOnce(BalancesReply) -> HttpResult<EncodedJson> + Send + 'static,
 ) -> HttpResult<EncodedJson> {
     let consistency = query.to_consistency()?;
-    if query.proof && query.as_of.is_some() {
-        return Err(ApiError::invalid_field(
-            "as_of",
-            "a past balance has no proof, since a mirror keeps only the latest state tree",
-        )
-        .into());
+    if query.proof && consistency == Consistency::AsOf(CheckpointNumber::GENESIS) {
+        let detail = "0 is genesis, which has no certificate; its accounts file holds the balances";
+        return Err(ApiError::invalid_field("as_of", detail).into());
     }
     caller.wait_for_consistency(consistency).await?;
-    let past = match consistency {
-        Consistency::AsOf(number) => {
-            Some(read_balances_as_of(caller, number, accounts.clone()).await?)
-        }
-        _ => None,
-    };
     let create_reply = move |store: &StoreReader, accounts: Vec<_>, read: Balances, proof| {
         let to_entry = |(account, balance): (AccountId, Option<u64>)| AccountBalance {
             account,
@@ -90,15 +81,29 @@ async fn read_balances(
         })
     };
     if query.proof {
-        // The store has no certificate of genesis, or of the snapshot that it started from.
-        let oldest = caller.context.store.get_pruned_through().next();
-        caller.wait_for_consistency(Consistency::AtLeast(oldest)).await?;
+        let past_state = if let Consistency::AsOf(number) = consistency {
+            Some(caller.read_past_state(number).await?)
+        } else {
+            // The store has no certificate of genesis, or of the snapshot that it started from.
+            let oldest = caller.context.store.get_pruned_through().next();
+            caller.wait_for_consistency(Consistency::AtLeast(oldest)).await?;
+            None
+        };
         let prove_balances = move |store: &StoreReader| {
-            let (read, proof) = store.prove_balances(&accounts)?;
+            let (read, proof) = match past_state {
+                Some(state) => state.prove_balances(&accounts),
+                None => store.prove_balances(&accounts)?,
+            };
             Ok(create_reply(store, accounts, read, Some(proof)))
         };
         return caller.read_store(prove_balances).await?;
     }
+    let past = match consistency {
+        Consistency::AsOf(number) => {
+            Some(read_balances_as_of(caller, number, accounts.clone()).await?)
+        }
+        _ => None,
+    };
     let is_inline = accounts.len() <= MAX_INLINE_BALANCES;
     let read_reply = move |store: &StoreReader| {
         let read = past.unwrap_or_else(|| store.get_balances(&accounts));

@@ -8,7 +8,8 @@ use axum::{
 };
 use bytes::Bytes;
 use quorumsync_client::api::{ApiError, ErrorCode};
-use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_storage::{PastState, StorageError, StoreReader};
+use quorumsync_types::CheckpointNumber;
 use serde::Serialize;
 
 use super::{
@@ -17,6 +18,7 @@ use super::{
     error::{HttpError, HttpResult},
     fair_limit::{ClientConnection, FairLimit, Permit},
     limits::MAX_TOTAL_REPLY_BYTES,
+    read_pool::ReadPool,
     state::ApiState,
 };
 
@@ -85,10 +87,27 @@ impl Caller {
         &self,
         read: impl FnOnce(&StoreReader) -> Result<T, StorageError> + Send + 'static,
     ) -> HttpResult<T> {
-        let limits = &self.limits;
-        let permit = self.acquire_permit(&limits.queued_reads, 1, "disk reads")?;
+        self.read_in_pool(&self.limits.read_pool, read).await
+    }
+
+    /// A build outlasts the timeout of its request, so a repeated request finds the state.
+    pub async fn read_past_state(&self, number: CheckpointNumber) -> HttpResult<Arc<PastState>> {
+        if let Some(state) = self.past_states.find_state(number) {
+            return Ok(state);
+        }
+        let states = self.past_states.clone();
+        let build_state = move |store: &StoreReader| states.find_or_build_state(store, number);
+        self.read_in_pool(&self.limits.past_state_pool, build_state).await
+    }
+
+    async fn read_in_pool<T: Send + 'static>(
+        &self,
+        pool: &ReadPool,
+        read: impl FnOnce(&StoreReader) -> Result<T, StorageError> + Send + 'static,
+    ) -> HttpResult<T> {
+        let permit = self.acquire_permit(&self.limits.queued_reads, 1, "disk reads")?;
         let store = self.context.store.clone();
-        let task = limits.read_pool.run_read(self.connection.client, READ_TIMEOUT, move || {
+        let task = pool.run_read(self.connection.client, READ_TIMEOUT, move || {
             let _permit = permit;
             read(&store)
         });

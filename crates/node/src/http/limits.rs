@@ -18,6 +18,8 @@ pub(super) struct ClientLimits {
     pub queued_reads: FairLimit,
     /// One worker per HTTP thread, and one that the busiest client cannot take.
     pub read_pool: ReadPool,
+    /// One worker, since each past state takes as much memory as the latest.
+    pub past_state_pool: ReadPool,
 }
 
 impl ClientLimits {
@@ -29,7 +31,8 @@ impl ClientLimits {
             // One client gets half, which with a stream's own read occupies every core.
             read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(thread_count - 1)),
             queued_reads: FairLimit::new(MAX_QUEUED_READS),
-            read_pool: ReadPool::new(thread_count + 1, throttle),
+            read_pool: ReadPool::new(thread_count + 1, throttle.clone()),
+            past_state_pool: ReadPool::new(1, throttle),
         }
     }
 }

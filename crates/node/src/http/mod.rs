@@ -16,6 +16,7 @@ mod history;
 mod limits;
 mod metrics;
 mod middleware;
+mod past_states;
 mod proxy_headers;
 mod read_pool;
 mod server;
@@ -55,6 +56,7 @@ use self::{
     error::HttpError,
     limits::ClientLimits,
     middleware::{limit_body, limit_reply},
+    past_states::PastStates,
     state::{ApiState, AuthorityState},
 };
 use crate::{NodeContext, authority::AuthorityHandle, sync::SyncHandle};
@@ -78,6 +80,7 @@ pub(crate) fn create_router(
         sync,
         authority: authority.clone(),
         access_policy: server.access_policy.clone(),
+        past_states: PastStates::default(),
         drain: server.drain.clone(),
         limits: ClientLimits::new(server.thread_count, server.throttle.clone()),
     });

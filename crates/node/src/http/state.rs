@@ -7,7 +7,7 @@ use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
-use super::{HttpDrain, limits::ClientLimits};
+use super::{HttpDrain, limits::ClientLimits, past_states::PastStates};
 use crate::{
     NodeContext, access::AccessPolicy, archive::ArchiveHandle, authority::AuthorityHandle,
     disk_space::DiskSpaceMonitor, sync::SyncHandle,
@@ -21,6 +21,7 @@ pub(super) struct ApiState {
     pub authority: Option<AuthorityHandle>,
     pub access_policy: watch::Receiver<AccessPolicy>,
     pub drain: HttpDrain,
+    pub past_states: PastStates,
     pub limits: ClientLimits,
 }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::extract::State;
 use bytes::Bytes;
 use quorumsync_authority::Rejection;
 use quorumsync_client::api::{
@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     caller::Caller,
+    encoded_json::EncodedJson,
     error::HttpResult,
     extract::{JsonBody, Query},
 };
@@ -40,7 +41,7 @@ pub(super) async fn post_updates(
     State(authority): State<AuthorityHandle>,
     Query(query): Query<SubmitQuery>,
     JsonBody(request): JsonBody<SubmitRequest>,
-) -> HttpResult<Json<SubmitReply>> {
+) -> HttpResult<EncodedJson> {
     let bodies: Vec<Bytes> = request.updates.into_iter().map(|update| update.0).collect();
     if bodies.is_empty() {
         return Err(ApiError::invalid_field(
@@ -67,7 +68,12 @@ pub(super) async fn post_updates(
         searched_through = result?;
     }
     caller.check_not_forked()?;
-    submission.into_reply(&caller).await.map(Json)
+    let reply = submission.into_reply(&caller).await?;
+    // Only proofs make a reply large, and a refusal must not wait for a worker.
+    if reply.proofs.is_empty() {
+        return Ok(EncodedJson::new(&reply));
+    }
+    caller.read_reply(|_| Ok(reply)).await
 }
 
 /// The progress of one request.

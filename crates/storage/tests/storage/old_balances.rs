@@ -69,6 +69,29 @@ fn assert_balances_match(node: &Node<'_>, number: u64, accounts: &[AccountId]) {
     assert_eq!((read.header.number.0, read.balances), (number, expected));
 }
 
+#[test]
+fn balances_are_proven_at_every_checkpoint() {
+    let history = History::generate(1, SHAPE);
+    let accounts = list_accounts(&history);
+    // With the larger runs, checkpoints lie within runs and in the index in memory.
+    for run_bytes in [RUN_BYTES, 9 * RUN_BYTES] {
+        let disk = MemoryFileSystem::new(1);
+        let directory = open_directory(&disk, history.ledger.eras.ledger_id()).unwrap();
+        let mut node = Node::open_with_run_bytes(&directory, &history, run_bytes).unwrap();
+        node.sync_all().unwrap();
+        let last = node.reader.get_stored_through();
+        for number in 1..=last.0 {
+            let state = node.reader.read_past_state(CheckpointNumber(number)).unwrap();
+            let (read, proof) = state.prove_balances(&accounts);
+            let expected = get_expected_balances(&history, number, &accounts);
+            assert_eq!((read.header.number.0, &read.balances), (number, &expected));
+            assert_eq!(proof.verify(&history.ledger.eras, &accounts), Ok((read.header, expected)));
+        }
+        let result = node.reader.read_past_state(last.next());
+        assert!(matches!(result, Err(StorageError::NotStored { .. })));
+    }
+}
+
 /// Includes accounts that are opened later or never.
 fn list_accounts(history: &History) -> Vec<AccountId> {
     (0..=history.balances.last().unwrap().len() as u64).map(AccountId).collect()

@@ -1,0 +1,91 @@
+//! The whole state at an earlier checkpoint, from which its balances are proven.
+
+use quorumsync_ledger::LedgerState;
+use quorumsync_types::{
+    AccountId, BalanceProof, CheckpointHeader, CheckpointNumber, CheckpointProof, PublicKey,
+};
+
+use super::{Balances, StoreReader};
+use crate::{StorageError, error::Result};
+
+/// The balances that are copied under one lock, which a commit may be waiting for.
+const BALANCES_PER_COPY: usize = 1 << 18;
+
+/// A state that matches its certified root. It takes as much memory as the latest state.
+pub struct PastState {
+    checkpoint: CheckpointProof,
+    state: LedgerState,
+}
+
+impl PastState {
+    pub fn header(&self) -> &CheckpointHeader {
+        self.checkpoint.get_header()
+    }
+
+    pub fn prove_balances(&self, accounts: &[AccountId]) -> (Balances, BalanceProof) {
+        let balances = accounts.iter().map(|&account| self.state.get_balance(account)).collect();
+        let proof = self.state.open_balances(accounts).into_proof(self.checkpoint.clone());
+        (Balances { header: *self.header(), balances }, proof)
+    }
+}
+
+impl StoreReader {
+    /// Rebuilds the state at the stored checkpoint `number` from a later snapshot or the latest
+    /// state, with the index runs of up to two history intervals. A legacy root proves no balance, and
+    /// is [`StorageError::Unavailable`].
+    pub fn read_past_state(&self, number: CheckpointNumber) -> Result<PastState> {
+        if number > self.get_stored_through() {
+            return Err(StorageError::NotStored { part: "balances", number });
+        }
+        let checkpoint = self.prove_checkpoint(number)?;
+        let (header, shared) = (checkpoint.get_header(), &*self.shared);
+        let opened_count = (header.account_count - shared.genesis.account_count) as usize;
+        let file =
+            shared.snapshots.find_search_end(number, &self.get_stored_header(), shared.options);
+        let snapshot = file.map(|file| shared.snapshots.load_newest(number..=file.header.number));
+        let snapshot = snapshot.transpose()?.flatten();
+        let snapshot_number = snapshot.as_ref().map(|snapshot| snapshot.header.number);
+        let (mut balances, opened_keys) = match snapshot {
+            Some(snapshot) => (
+                snapshot.state.get_balances()[..header.account_count as usize].to_vec(),
+                snapshot.state.get_opened_keys()[..opened_count].to_vec(),
+            ),
+            None => self.copy_latest_columns(header.account_count as usize, opened_count),
+        };
+
+        // Taken after the copy, so that it covers every change that the copy has seen.
+        let index = self.get_index();
+        index.check_retained(number.next())?;
+        let copied_through = snapshot_number.unwrap_or(index.header.number);
+        let is_reverted = |other| number < other && other <= copied_through;
+        for executed in index.recent.iter().rev().filter(|executed| is_reverted(executed.number)) {
+            for posting in executed.effects.postings.iter().rev() {
+                if let Some(balance) = balances.get_mut(posting.account.0 as usize) {
+                    *balance = posting.balance_before;
+                }
+            }
+        }
+        let runs = index.get_runs_from(number.next()).iter().rev();
+        for run in runs.filter(|run| run.span.first <= copied_through) {
+            let target = run.span.first.previous().max(number);
+            shared.run_files.revert_balances(run, target, &mut balances)?;
+        }
+        let state = LedgerState::from_columns(&shared.genesis, header, balances, opened_keys)
+            .map_err(|_| StorageError::Unavailable { part: "state root", number })?;
+        Ok(PastState { checkpoint, state })
+    }
+
+    /// Returns prefixes of the columns. Their parts may be of different checkpoints.
+    fn copy_latest_columns(
+        &self,
+        account_count: usize,
+        opened_count: usize,
+    ) -> (Vec<u64>, Vec<PublicKey>) {
+        let mut balances = Vec::with_capacity(account_count);
+        while balances.len() < account_count {
+            let range = balances.len()..account_count.min(balances.len() + BALANCES_PER_COPY);
+            balances.extend_from_slice(&self.shared.published.read().state.get_balances()[range]);
+        }
+        (balances, self.shared.published.read().state.get_opened_keys()[..opened_count].to_vec())
+    }
+}
