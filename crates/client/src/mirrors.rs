@@ -28,7 +28,7 @@ const MAX_PARALLEL_BATCHES: usize = 8;
 ///
 /// A read goes to the mirror that answered last, at first the first one. When that fails, lies or
 /// is slow, the read also goes to the next, and the first valid answer wins. It fails only if every
-/// mirror does. Except with `as_of`, no answer is at an earlier checkpoint than one that this client
+/// mirror does. Except with `as_of` and `at`, no answer is at an earlier checkpoint than one that this client
 /// returned before the read began. For verified reads only verified answers count.
 #[derive(Clone, Debug)]
 pub struct MirrorClient {
@@ -172,7 +172,7 @@ impl MirrorClient {
         get_context: fn(&T) -> &ReadContext,
     ) -> Result<T, ClientError> {
         let watermark = match (consistency, &*self.state.lock()) {
-            (Consistency::AsOf(_), _) => CheckpointNumber::GENESIS,
+            (Consistency::AsOf(_) | Consistency::At(_), _) => CheckpointNumber::GENESIS,
             (_, state) if is_verified => state.verified_watermark,
             (_, state) => state.watermark,
         };

@@ -35,13 +35,13 @@ impl NodeClient {
         reply.verify(eras)?;
         let has_accounts = reply.balances.iter().map(|entry| &entry.account).eq(accounts);
         require_match(has_accounts, "the request", reply.context.checkpoint)?;
-        check_consistency(&reply.context, consistency)?;
+        self.verify_consistency(&reply.context, consistency, eras).await?;
         check_age(&reply.context, consistency, sent_at_ms)?;
         Ok(reply)
     }
 
     /// Like [`Self::get_update`], but verifies the reply's checkpoint and status: a saved update
-    /// with its outcome, and the absence of any other from every checkpoint that could admit it.
+    /// with its outcome and any opened account, and the absence of any other from every checkpoint that could admit it.
     /// That takes a few KiB for each checkpoint of the ledger's `max_ttl_ms`.
     ///
     /// No proof covers freshness. `saved` and `expired` are final, and `not_found` has the limit on
@@ -56,15 +56,25 @@ impl NodeClient {
         let reply = self.get_update(id, consistency.with_proof()).await?;
         let context = &reply.context;
         eras.check_ledger_id(context.ledger_id)?;
-        check_consistency(context, consistency)?;
+        self.verify_consistency(context, consistency, eras).await?;
         if reply.status == UpdateStatus::Saved || reply.update.is_some() || reply.proof.is_some() {
             let update = reply.verify(eras)?;
             require_match(update.id == id, "the request", context.checkpoint)?;
             if update.checkpoint != context.checkpoint {
                 self.verify_context(context, eras).await?;
             }
+            let opened_account = match update.is_applied_opening() {
+                true => Some(self.find_opened_account(id, update.checkpoint, eras).await?),
+                false => None,
+            };
+            require_match(
+                reply.opened_account == opened_account,
+                "opened_account",
+                update.checkpoint,
+            )?;
             return Ok(reply);
         }
+        require_match(reply.opened_account.is_none(), "opened_account", context.checkpoint)?;
         if id.expires_at_ms <= eras.genesis_header().timestamp_ms {
             let detail = format!("update {id} expired before this ledger began");
             return Err(InvalidData::malformed("status", detail).into());
@@ -89,6 +99,27 @@ impl NodeClient {
         let manifest = self.get_checkpoint(number).await?.verify(eras)?;
         require_match(manifest.header.number == number, "the request", manifest.header.number)?;
         Ok(manifest)
+    }
+
+    /// The caller verifies `context` itself.
+    async fn verify_consistency(
+        &self,
+        context: &ReadContext,
+        consistency: Consistency,
+        eras: &EraTable,
+    ) -> Result<(), ClientError> {
+        let is_in_range = match consistency {
+            Consistency::Current | Consistency::Bounded(_) => true,
+            Consistency::AtLeast(number) => context.checkpoint >= number,
+            Consistency::AsOf(number) => context.checkpoint == number,
+            Consistency::At(time) => {
+                let next = CheckpointNumber(context.checkpoint.0.saturating_add(1));
+                let next_ms = self.get_verified_manifest(next, eras).await?.header.timestamp_ms;
+                (context.timestamp_ms..next_ms).contains(&time.0)
+            }
+        };
+        let is_valid = is_in_range && context.consistency == consistency.label();
+        Ok(require_match(is_valid, "the requested consistency", context.checkpoint)?)
     }
 
     async fn verify_context(
@@ -127,16 +158,6 @@ impl NodeClient {
     }
 }
 
-fn check_consistency(context: &ReadContext, consistency: Consistency) -> Result<(), InvalidData> {
-    let is_in_range = match consistency {
-        Consistency::Current | Consistency::Bounded(_) => true,
-        Consistency::AtLeast(number) => context.checkpoint >= number,
-        Consistency::AsOf(number) => context.checkpoint == number,
-    };
-    let has_label = context.consistency == consistency.label();
-    require_match(is_in_range && has_label, "the requested consistency", context.checkpoint)
-}
-
 fn check_age(
     context: &ReadContext,
     consistency: Consistency,
@@ -145,7 +166,7 @@ fn check_age(
     let max_age = match consistency {
         Consistency::Current => MAX_CHECKPOINT_AGE,
         Consistency::Bounded(max_staleness) => max_staleness.saturating_add(MAX_CHECKPOINT_AGE),
-        Consistency::AtLeast(_) | Consistency::AsOf(_) => return Ok(()),
+        Consistency::AtLeast(_) | Consistency::AsOf(_) | Consistency::At(_) => return Ok(()),
     };
     let age = Duration::from_millis(sent_at_ms.saturating_sub(context.timestamp_ms));
     if age <= max_age {

@@ -36,8 +36,13 @@ async fn read_update(
     };
     let checkpoint = create_checkpoint_reply(&ledger, header, Vec::new());
     let context = ReadContext::new(&checkpoint.header, consistency.label());
-    let mut reply =
-        UpdateReply { context, status: UpdateStatus::Expired, update: None, proof: None };
+    let mut reply = UpdateReply {
+        context,
+        status: UpdateStatus::Expired,
+        update: None,
+        opened_account: None,
+        proof: None,
+    };
     alter_reply(&mut reply);
     let router = Router::new()
         .route("/v1/updates/{id}", get(Json(reply)))
@@ -204,4 +209,26 @@ async fn a_stream_line_must_prove_its_checkpoint_and_without_a_filter_list_all_i
     };
     line.verify(&ledger.eras).unwrap();
     assert_rejected(read_line(encode_line(line)).await);
+}
+
+#[tokio::test]
+async fn a_balance_at_a_time_must_be_of_the_last_checkpoint_until_then() {
+    let ledger = create_ledger();
+    let reply = create_balances_reply(&ledger, NUMBER, TIMESTAMP_MS, Consistency::AsOf(NUMBER));
+    let next_header = CheckpointHeader {
+        number: NUMBER.next(),
+        timestamp_ms: TIMESTAMP_MS + 250,
+        ..ledger.genesis.to_header()
+    };
+    let next = create_checkpoint_reply(&ledger, next_header, Vec::new());
+    let router = Router::new().route("/v1/balances", post(Json(reply)));
+    let mirror = start_mirror(router.route("/v1/checkpoints/2", get(Json(next)))).await;
+    let read_at = async |time_ms| {
+        let consistency = Consistency::At(Timestamp(time_ms));
+        mirror.get_verified_balances(&[AccountId(0)], consistency, &ledger.eras).await
+    };
+    read_at(TIMESTAMP_MS).await.unwrap();
+    read_at(TIMESTAMP_MS + 249).await.unwrap();
+    assert_rejected(read_at(TIMESTAMP_MS - 1).await);
+    assert_rejected(read_at(TIMESTAMP_MS + 250).await);
 }

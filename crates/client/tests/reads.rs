@@ -66,7 +66,7 @@ async fn expiry_from_a_mirror_of_another_ledger_is_rejected() {
     };
     let checkpoint = create_checkpoint_reply(&ledger, header, Vec::new());
     let context = ReadContext::new(&checkpoint.header, ConsistencyLabel::Current);
-    let reply = UpdateReply { context, status, update: None, proof: None };
+    let reply = UpdateReply { context, status, update: None, opened_account: None, proof: None };
     let router = Router::new()
         .route("/v1/updates/{id}", get(Json(reply)))
         .route("/v1/updates/{id}/absence", get(Json(create_absence_reply(&checkpoint))));

@@ -10,10 +10,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use quorumsync_client::{
     MirrorClient, Url,
-    api::{Consistency, ConsistencyLabel, OperationRecord, ReadContext, UpdateStatus},
+    api::{Consistency, ConsistencyLabel, ReadContext, Timestamp, UpdateStatus},
 };
 use quorumsync_node::files::read_genesis;
-use quorumsync_types::{AccountId, CheckpointNumber, EraTable, Outcome, UpdateId, read_unix_ms};
+use quorumsync_types::{AccountId, CheckpointNumber, EraTable, UpdateId, read_unix_ms};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -69,6 +69,9 @@ pub struct Options {
     /// Read at exactly this checkpoint
     #[arg(long, group = "consistency", value_name = "CHECKPOINT")]
     as_of: Option<CheckpointNumber>,
+    /// Read at the last checkpoint until this time, such as 2027-03-31T23:59:59.999Z
+    #[arg(long, group = "consistency", value_name = "TIME")]
+    at: Option<Timestamp>,
     /// Verify against genesis that the answer holds at its checkpoint; that this is the latest one
     /// stays the mirror's word
     #[arg(long, requires = "genesis")]
@@ -115,24 +118,8 @@ impl Options {
             Some(eras) => mirrors.get_verified_update(id, consistency, eras).await?,
             None => mirrors.get_update(id, consistency).await?,
         };
-        let find_account = async {
-            let (Some(eras), Some(update)) = (&eras, &reply.update) else {
-                return Ok(None);
-            };
-            let (OperationRecord::OpenAccount { .. }, Outcome::Applied) =
-                (update.operation, update.outcome)
-            else {
-                return Ok(None);
-            };
-            let number = update.checkpoint;
-            mirrors.read_any(|mirror| mirror.find_opened_account(id, number, eras)).await.map(Some)
-        };
         if self.json {
-            let mut output = self.convert_to_json(&reply, &reply.context)?;
-            if let Some(account) = find_account.await? {
-                output["opened_account"] = account.0.into();
-            }
-            return print_json(&output);
+            return print_json(&self.convert_to_json(&reply, &reply.context)?);
         }
         self.print_context(&reply.context)?;
         let suffix = if self.verify { " (verified)" } else { "" };
@@ -153,7 +140,7 @@ impl Options {
             update.checkpoint,
             update.outcome
         )?;
-        if let Some(account) = find_account.await? {
+        if let Some(account) = reply.opened_account {
             writeln!(stdout(), "opened account {account}")?;
         }
         Ok(())
@@ -163,6 +150,7 @@ impl Options {
         (self.max_staleness.map(Consistency::Bounded))
             .or(self.at_least.map(Consistency::AtLeast))
             .or(self.as_of.map(Consistency::AsOf))
+            .or(self.at.map(Consistency::At))
             .unwrap_or_default()
     }
 

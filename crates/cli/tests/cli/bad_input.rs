@@ -28,6 +28,11 @@ async fn bad_requests_and_frames_get_errors_and_do_not_affect_valid_updates() {
     for (request, status, expected) in [
         (get("v1/accounts/-1/balance"), 400, "-1"),
         (get("v1/accounts/1/balance?as_of=x"), 400, "as_of"),
+        (get("v1/accounts/1/balance?as_of=1800000000"), 400, "give a time as `at`"),
+        (get("v1/accounts/1/balance?as_of=1800000000000"), 400, "give a time as `at`"),
+        (get("v1/accounts/1/balance?at=2027-03-31"), 400, "2027-03-31T23:59:59Z"),
+        (get("v1/accounts/1/balance?at=1800000000"), 400, "precedes this ledger's genesis"),
+        (get("v1/accounts/1/history?order=newest"), 400, "expected `asc` or `desc`"),
         (get("v1/accounts/1/balance?asof=1"), 400, "unknown field `asof`"),
         (get("v1/accounts/1/balance?as_of=1&at_least=1"), 400, "exclude each other"),
         (get("v1/accounts/100/balance?at_least=1"), 404, "account 100 does not exist"),

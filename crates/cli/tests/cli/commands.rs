@@ -88,6 +88,8 @@ async fn opened_accounts_are_reported_with_their_numbers() {
     }
     let output = cluster.run_read(&format!("update {} --verify --json", receipts[0].id));
     assert!(output.contains(r#""opened_account": 100"#), "{output}");
+    let output = cluster.run_read(&format!("update {}", receipts[1].id));
+    assert!(output.ends_with("applied\nopened account 101\n"), "{output}");
     assert!(read_update(ids[3]).ends_with("(verified): not_registrar\n"));
     assert!(read_update(UpdateId { nonce: 9, ..first_id }).contains("not found (verified)"));
     let output =

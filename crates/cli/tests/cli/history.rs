@@ -1,3 +1,5 @@
+use std::time::{Duration, UNIX_EPOCH};
+
 use quorumsync_client::{Subscription, api::*};
 use quorumsync_types::{testing::INITIAL_BALANCE, *};
 
@@ -40,6 +42,31 @@ async fn history_pages_and_the_stream_list_the_same_updates_once() {
         expected
     );
     assert_eq!(retry_while_behind(|| mirror.get_history(account, query)).await.entries, []);
+
+    let mut query = HistoryQuery { cursor: None, order: Some(HistoryOrder::Desc), ..query };
+    for (index, entry) in entries.iter().enumerate().rev() {
+        let page = retry_while_behind(|| mirror.get_history(account, query)).await;
+        assert_eq!((&page.entries[..], page.has_more), (std::slice::from_ref(entry), index > 0));
+        query.cursor = Some(page.next);
+    }
+
+    let (first, eras) = (&entries[0], &cluster.ledger.eras);
+    let read_at = async |time_ms| {
+        let (accounts, consistency) = ([account], Consistency::At(Timestamp(time_ms)));
+        let read = || mirror.get_verified_balances(&accounts, consistency, eras);
+        retry_while_behind(read).await.context.checkpoint
+    };
+    assert_eq!(read_at(first.timestamp_ms).await, first.update.checkpoint);
+    let last_entry = entries.last().unwrap();
+    assert_eq!(read_at(last_entry.timestamp_ms - 1).await, last_entry.update.checkpoint.previous());
+    assert!(read_at(read_unix_ms()).await >= last);
+    let time = UNIX_EPOCH + Duration::from_millis(first.timestamp_ms);
+    let time = humantime::format_rfc3339_millis(time);
+    let output = cluster.run_read(&format!("balance {account} --at {time} --verify"));
+    assert!(
+        output.ends_with(&format!("{time}\naccount 2: {}\n", INITIAL_BALANCE + 10)),
+        "{output}"
+    );
 
     let query = StreamQuery { from: 1, accounts: Some(AccountList(vec![account])), proof: true };
     let mut subscription = Subscription::new(mirror, cluster.ledger.eras.clone(), query);

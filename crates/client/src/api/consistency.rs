@@ -8,7 +8,7 @@ use quorumsync_types::{
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::ApiError;
+use super::{ApiError, Timestamp};
 
 /// The condition under which a mirror may answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub enum Consistency {
     AtLeast(CheckpointNumber),
     /// The answer is that of exactly this checkpoint.
     AsOf(CheckpointNumber),
+    /// The answer is that of the last checkpoint whose certified time is not after this one.
+    At(Timestamp),
 }
 
 impl Consistency {
@@ -30,7 +32,7 @@ impl Consistency {
             Self::Current => ConsistencyLabel::Current,
             Self::Bounded(_) => ConsistencyLabel::Bounded,
             Self::AtLeast(_) => ConsistencyLabel::AtLeast,
-            Self::AsOf(_) => ConsistencyLabel::AsOf,
+            Self::AsOf(_) | Self::At(_) => ConsistencyLabel::AsOf,
         }
     }
 
@@ -52,7 +54,7 @@ pub enum ConsistencyLabel {
     AsOf,
 }
 
-/// The query parameters of a read. With none of the first three, the read is `current`.
+/// The query parameters of a read. With none of the first four, the read is `current`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -63,6 +65,9 @@ pub struct ReadQuery {
     pub at_least: Option<u64>,
     /// Answer at exactly this checkpoint.
     pub as_of: Option<u64>,
+    /// Answer at the last checkpoint whose certified time is not after this one.
+    #[param(inline)]
+    pub at: Option<Timestamp>,
     /// Add a proof that verifies against genesis.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub proof: bool,
@@ -70,16 +75,18 @@ pub struct ReadQuery {
 
 impl ReadQuery {
     pub fn to_consistency(self) -> Result<Consistency, ApiError> {
-        match (self.max_staleness_ms, self.at_least, self.as_of) {
-            (None, None, None) => Ok(Consistency::Current),
-            (Some(milliseconds), None, None) => {
-                Ok(Consistency::Bounded(Duration::from_millis(milliseconds)))
-            }
-            (None, Some(number), None) => Ok(Consistency::AtLeast(CheckpointNumber(number))),
-            (None, None, Some(number)) => Ok(Consistency::AsOf(CheckpointNumber(number))),
+        let conditions = [
+            self.max_staleness_ms.map(Duration::from_millis).map(Consistency::Bounded),
+            self.at_least.map(CheckpointNumber).map(Consistency::AtLeast),
+            self.as_of.map(CheckpointNumber).map(Consistency::AsOf),
+            self.at.map(Consistency::At),
+        ];
+        let mut conditions = conditions.into_iter().flatten();
+        match (conditions.next(), conditions.next()) {
+            (condition, None) => Ok(condition.unwrap_or_default()),
             _ => Err(ApiError::invalid_field(
                 "query",
-                "max_staleness_ms, at_least and as_of exclude each other",
+                "max_staleness_ms, at_least, as_of and at exclude each other",
             )),
         }
     }
@@ -95,6 +102,7 @@ impl From<Consistency> for ReadQuery {
             }
             Consistency::AtLeast(number) => query.at_least = Some(number.0),
             Consistency::AsOf(number) => query.as_of = Some(number.0),
+            Consistency::At(time) => query.at = Some(time),
         }
         query
     }

@@ -15,9 +15,12 @@ pub const MAX_HISTORY_LIMIT: usize = 1_000;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct HistoryQuery {
-    /// The `next` of an earlier page, or `<checkpoint>-0`. By default the page starts at genesis.
+    /// The `next` of an earlier page, or `<checkpoint>-0`. By default the page starts at genesis, or
+    /// with `desc` at the newest entry.
     #[param(inline)]
     pub cursor: Option<HistoryCursor>,
+    #[param(inline)]
+    pub order: Option<HistoryOrder>,
     /// The most entries to return.
     #[param(minimum = 1, maximum = 1000, default = 100)]
     pub limit: Option<usize>,
@@ -25,6 +28,16 @@ pub struct HistoryQuery {
     pub max_staleness_ms: Option<u64>,
     /// Accept an answer at this checkpoint or any later one.
     pub at_least: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryOrder {
+    /// Oldest first, from the cursor on.
+    #[default]
+    Asc,
+    /// Newest first, from just before the cursor.
+    Desc,
 }
 
 impl HistoryQuery {
@@ -74,7 +87,7 @@ impl TryFrom<String> for HistoryCursor {
     }
 }
 
-/// Part of an account's history, oldest first.
+/// Part of an account's history, in the requested order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryReply {
     #[serde(flatten)]
@@ -82,7 +95,7 @@ pub struct HistoryReply {
     pub account: AccountId,
     /// The work for one page is bounded, so a page can be short although `has_more` is set.
     pub entries: Vec<HistoryRecord>,
-    /// False once the history is complete through the reply's checkpoint.
+    /// False once the history is complete through the reply's checkpoint, or with `desc` back to genesis.
     pub has_more: bool,
     /// Where to continue, now or later.
     pub next: HistoryCursor,
@@ -93,5 +106,7 @@ pub struct HistoryReply {
 pub struct HistoryRecord {
     #[serde(flatten)]
     pub update: UpdateRecord,
+    /// The certified time of the update's checkpoint.
+    pub timestamp_ms: u64,
     pub balance_after: Amount,
 }

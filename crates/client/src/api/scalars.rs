@@ -1,5 +1,7 @@
 //! Values that JSON carries as strings.
 
+use std::{str::FromStr, time::UNIX_EPOCH};
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -24,6 +26,43 @@ impl TryFrom<String> for Amount {
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         text.parse().map(Self)
+    }
+}
+
+/// A time in UTC such as `2027-03-31T23:59:59.999Z`, or milliseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String)]
+pub struct Timestamp(pub u64);
+
+impl FromStr for Timestamp {
+    type Err = InvalidData;
+
+    fn from_str(text: &str) -> Result<Self, InvalidData> {
+        let parse_date = || {
+            let time = humantime::parse_rfc3339(text).ok()?;
+            time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok()
+        };
+        text.parse().ok().or_else(parse_date).map(Self).ok_or_else(|| {
+            let detail = format!(
+                "{text:?} is neither like 2027-03-31T23:59:59Z nor milliseconds since 1970"
+            );
+            InvalidData::malformed("time", detail)
+        })
+    }
+}
+
+impl From<Timestamp> for String {
+    fn from(time: Timestamp) -> Self {
+        time.0.to_string()
+    }
+}
+
+impl TryFrom<String> for Timestamp {
+    type Error = InvalidData;
+
+    fn try_from(text: String) -> Result<Self, InvalidData> {
+        text.parse()
     }
 }
 

@@ -48,6 +48,13 @@ impl UpdateRecord {
             memo: Base64(Bytes::copy_from_slice(update.memo)),
         }
     }
+
+    pub fn is_applied_opening(&self) -> bool {
+        matches!(
+            (self.operation, self.outcome),
+            (OperationRecord::OpenAccount { .. }, Outcome::Applied)
+        )
+    }
 }
 
 /// What became of an update ID, as of the reply's checkpoint.
@@ -69,6 +76,9 @@ pub struct UpdateReply {
     /// Present when `status` is `saved`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub update: Option<UpdateRecord>,
+    /// The account that an applied `open_account` created. `proof` does not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_account: Option<AccountId>,
     /// An encoded `InclusionProof`. Only a saved update has one; see [`AbsenceReply`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,

@@ -23,6 +23,7 @@ pub(super) fn check_answer(checker: &Checker, query: &Query) -> Option<String> {
             frontier.get_checkpoint_before(query.sent_s - max_staleness.as_secs_f64())
         }
         Consistency::AtLeast(number) | Consistency::AsOf(number) => number,
+        Consistency::At(_) => unreachable!("no scenario reads at a time"),
     };
     let is_exact = matches!(query.consistency, Consistency::AsOf(_));
     let problem = if answer.checkpoint < required || (is_exact && answer.checkpoint != required) {

@@ -47,7 +47,7 @@ pub async fn fetch_history_page(
 ) -> AnswerResult {
     let ReadQuery { max_staleness_ms, at_least, .. } = consistency.into();
     let (cursor, limit) = (Some(cursor), Some(HISTORY_PAGE_LIMIT));
-    let query = HistoryQuery { cursor, limit, max_staleness_ms, at_least };
+    let query = HistoryQuery { cursor, limit, max_staleness_ms, at_least, order: None };
     let reply = mirror.get_history(account, query).await?;
     let updates = (reply.entries.iter())
         .map(|entry| convert_update(&entry.update, Some(entry.balance_after.0)))

@@ -62,10 +62,14 @@ async fn read_balances(
     query: ReadQuery,
     encode_reply: impl FnOnce(BalancesReply) -> HttpResult<EncodedJson> + Send + 'static,
 ) -> HttpResult<EncodedJson> {
-    let consistency = query.to_consistency()?;
+    let consistency = caller.resolve_consistency(query).await?;
     if query.proof && consistency == Consistency::AsOf(CheckpointNumber::GENESIS) {
-        let detail = "0 is genesis, which has no certificate; its accounts file holds the balances";
-        return Err(ApiError::invalid_field("as_of", detail).into());
+        let detail = "checkpoint 0 is genesis, which has no proof; see its accounts file";
+        return Err(ApiError::invalid_field(
+            if query.at.is_some() { "at" } else { "as_of" },
+            detail,
+        )
+        .into());
     }
     caller.wait_for_consistency(consistency).await?;
     let create_reply = move |store: &StoreReader, accounts: Vec<_>, read: Balances, proof| {

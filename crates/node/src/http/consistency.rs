@@ -42,6 +42,14 @@ impl ApiState {
                 Consistency::AtLeast(number) | Consistency::AsOf(number) => {
                     self.sync.wait_for_watermark(number).await
                 }
+                // Only a later checkpoint shows which one is the last until `time`.
+                Consistency::At(time) => loop {
+                    let header = self.context.store.get_stored_header();
+                    if header.timestamp_ms > time.0 {
+                        break self.sync.wait_for_watermark(header.number).await;
+                    }
+                    self.sync.wait_until_stored(header.number.next()).await;
+                },
             }
         };
         tokio::time::timeout(CONSISTENCY_TIMEOUT, wait).await.map(drop).map_err(|_| {
@@ -49,6 +57,8 @@ impl ApiState {
                 (Some(cause), _) => self.create_behind_error(cause),
                 (None, Consistency::AtLeast(number) | Consistency::AsOf(number)) => self
                     .create_behind_error(format!("it is not complete through checkpoint {number}")),
+                (None, Consistency::At(time)) => self
+                    .create_behind_error(format!("its certified time has not passed {}", time.0)),
                 (None, _) => self.create_behind_error("no freshness probe was satisfied in time"),
             }
         })

@@ -1,11 +1,11 @@
 //! The account history route.
 
 use quorumsync_client::api::{
-    Amount, ApiError, HistoryCursor, HistoryQuery, HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT,
-    ReadContext,
+    Amount, ApiError, Consistency, HistoryCursor, HistoryOrder, HistoryQuery, HistoryRecord,
+    HistoryReply, MAX_HISTORY_LIMIT, ReadContext,
 };
-use quorumsync_storage::{HistoryEntry, StoreReader, UpdateLocation};
-use quorumsync_types::AccountId;
+use quorumsync_storage::{StoreReader, UpdateLocation};
+use quorumsync_types::{AccountId, CheckpointNumber};
 
 use super::{
     caller::Caller,
@@ -29,8 +29,8 @@ pub(super) async fn get_history(
     Path(account): Path<AccountId>,
     Query(query): Query<HistoryQuery>,
 ) -> HttpResult<EncodedJson> {
-    let HistoryQuery { cursor, limit, .. } = query;
-    let (cursor, limit) = (cursor.unwrap_or_default(), limit.unwrap_or(DEFAULT_LIMIT));
+    let HistoryQuery { cursor, limit, order, .. } = query;
+    let (order, limit) = (order.unwrap_or_default(), limit.unwrap_or(DEFAULT_LIMIT));
     if !(1..=MAX_HISTORY_LIMIT).contains(&limit) {
         return Err(ApiError::invalid_field(
             "limit",
@@ -41,26 +41,46 @@ pub(super) async fn get_history(
     let consistency = query.to_consistency()?;
     caller.wait_for_consistency(consistency).await?;
 
-    let (checkpoint, index) = cursor.0;
+    if let (HistoryOrder::Desc, Some(HistoryCursor((checkpoint, index)))) = (order, cursor) {
+        // A mirror that lags behind the cursor would skip the entries in between.
+        let newest = CheckpointNumber(checkpoint.0.saturating_sub(u64::from(index == 0)));
+        caller.wait_for_consistency(Consistency::AtLeast(newest)).await?;
+    }
+    let location =
+        cursor.map(|HistoryCursor((checkpoint, index))| UpdateLocation { checkpoint, index });
     let read_page = move |store: &StoreReader| {
-        let page = store.read_history(account, UpdateLocation { checkpoint, index }, limit)?;
+        let page = match order {
+            HistoryOrder::Asc => {
+                store.read_history(account, location.unwrap_or_default(), limit)?
+            }
+            HistoryOrder::Desc => store.read_history_before(account, location, limit)?,
+        };
         if account.0 >= page.header.account_count {
             return Ok(Err(HttpError::from_unknown_account(account, page.header.number)));
         }
-        let next =
-            page.next.map_or((page.header.number.next(), 0), |next| (next.checkpoint, next.index));
-        let to_record = |entry: &HistoryEntry| HistoryRecord {
-            update: create_record(&entry.saved),
-            balance_after: Amount(entry.balance_after),
+        let next = page.next.map(|next| HistoryCursor((next.checkpoint, next.index)));
+        let next = match order {
+            // A cursor from a mirror that is further ahead must not move backward.
+            HistoryOrder::Asc => (next.unwrap_or(HistoryCursor((page.header.number.next(), 0))))
+                .max(cursor.unwrap_or_default()),
+            HistoryOrder::Desc => next.unwrap_or_default(),
         };
+        let mut entries = Vec::new();
+        for group in page.entries.chunk_by(|a, b| a.saved.checkpoint == b.saved.checkpoint) {
+            let timestamp_ms = store.read_header(group[0].saved.checkpoint)?.timestamp_ms;
+            entries.extend(group.iter().map(|entry| HistoryRecord {
+                update: create_record(&entry.saved),
+                timestamp_ms,
+                balance_after: Amount(entry.balance_after),
+            }));
+        }
         Ok(Ok(EncodedJson::new(&HistoryReply {
             context: ReadContext::new(&page.header, consistency.label())
                 .with_pruned_through(store.get_pruned_through()),
             account,
-            entries: page.entries.iter().map(to_record).collect(),
+            entries,
             has_more: page.next.is_some(),
-            // A cursor from a mirror that is further ahead must not move backward.
-            next: HistoryCursor(next).max(cursor),
+            next,
         })))
     };
     caller.read_store(read_page).await?

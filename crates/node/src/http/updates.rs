@@ -4,7 +4,7 @@ use quorumsync_client::api::{
     ApiError, Base64, Consistency, ReadContext, ReadQuery, UpdateRecord, UpdateReply, UpdateStatus,
 };
 use quorumsync_storage::{SavedUpdate, StorageError, StoreReader};
-use quorumsync_types::UpdateId;
+use quorumsync_types::{AccountId, Operation, UpdateId};
 
 use super::{
     caller::Caller,
@@ -33,7 +33,7 @@ pub(super) async fn get_update(
     Path(id): Path<UpdateId>,
     Query(query): Query<ReadQuery>,
 ) -> HttpResult<EncodedJson> {
-    let consistency = query.to_consistency()?;
+    let consistency = caller.resolve_consistency(query).await?;
     let genesis_ms = caller.context.genesis.timestamp_ms;
     if id.expires_at_ms <= genesis_ms {
         let detail = format!(
@@ -70,14 +70,39 @@ fn read_update(
         } else {
             UpdateStatus::NotFound
         };
-        return Ok(UpdateReply { context, status, update: None, proof: None });
+        return Ok(UpdateReply {
+            context,
+            status,
+            update: None,
+            opened_account: None,
+            proof: None,
+        });
     };
     let proof =
         with_proof.then(|| store.prove_inclusion(saved.checkpoint, &[saved.index])).transpose()?;
+    let record = create_record(&saved);
+    let opened_account =
+        record.is_applied_opening().then(|| find_opened_account(store, &saved)).transpose()?;
     Ok(UpdateReply {
         context,
         status: UpdateStatus::Saved,
-        update: Some(create_record(&saved)),
+        update: Some(record),
+        opened_account,
         proof: proof.as_ref().map(Base64::from_value),
     })
+}
+
+/// The payer is the registrar, so each of its openings from `saved` on appended one account.
+fn find_opened_account(
+    store: &StoreReader,
+    saved: &SavedUpdate,
+) -> Result<AccountId, StorageError> {
+    let updates = store.read_updates(saved.checkpoint, Some(&[saved.update.id().payer].into()))?;
+    let later_openings = updates.iter().filter(|other| {
+        other.index >= saved.index
+            && matches!(other.update.view().operation, Operation::OpenAccount { .. })
+    });
+    Ok(AccountId(
+        store.read_header(saved.checkpoint)?.account_count - later_openings.count() as u64,
+    ))
 }

@@ -13,8 +13,10 @@ use quorumsync_types::{
 };
 
 use super::{
-    Balances, Shared, StoreReader, UpdateLocation, UpdateLookup, chunk_log::ChunkSlot,
-    index::IndexView, snapshot::SnapshotFile,
+    Balances, Shared, StoreReader, UpdateLocation, UpdateLookup,
+    chunk_log::ChunkSlot,
+    index::{AccountPosting, IndexView},
+    snapshot::SnapshotFile,
 };
 use crate::{
     StorageError,
@@ -55,12 +57,12 @@ pub struct HistoryEntry {
     pub balance_after: u64,
 }
 
-/// Part of an account's history, oldest first.
+/// Part of an account's history.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryPage {
     pub header: CheckpointHeader,
     pub entries: Vec<HistoryEntry>,
-    /// Where the next page starts; `None` if the history is complete through `header`.
+    /// Where the next page starts; `None` if there are no more entries through `header`.
     pub next: Option<UpdateLocation>,
 }
 
@@ -260,20 +262,47 @@ impl StoreReader {
     ) -> Result<HistoryPage> {
         let index = self.get_index();
         index.check_retained(start.checkpoint)?;
+        let find_postings =
+            |limit| index.find_postings(&self.shared.run_files, account, start, limit);
+        self.read_page(&index, account, limit, find_postings, |location| location)
+    }
+
+    /// Like [`Self::read_history`], but newest first: the entries before `end`, or else the latest.
+    pub fn read_history_before(
+        &self,
+        account: AccountId,
+        end: Option<UpdateLocation>,
+        limit: usize,
+    ) -> Result<HistoryPage> {
+        let index = self.get_index();
+        let start_of = |checkpoint| UpdateLocation { checkpoint, index: 0 };
+        if end.is_some_and(|end| end <= start_of(index.base.number.next())) {
+            index.check_retained(index.base.number)?;
+        }
+        let end = end.unwrap_or(start_of(index.header.number.next()));
+        let find_postings =
+            |limit| index.find_postings_before(&self.shared.run_files, account, end, limit);
+        self.read_page(&index, account, limit, find_postings, UpdateLocation::next)
+    }
+
+    /// `to_cursor` returns the [`HistoryPage::next`] with which a page begins at a given update.
+    fn read_page(
+        &self,
+        index: &IndexView,
+        account: AccountId,
+        limit: usize,
+        find_postings: impl FnOnce(usize) -> Result<(Vec<AccountPosting>, Option<UpdateLocation>)>,
+        to_cursor: fn(UpdateLocation) -> UpdateLocation,
+    ) -> Result<HistoryPage> {
         let mut page = HistoryPage { header: index.header, entries: Vec::new(), next: None };
         if account.0 >= index.header.account_count {
             return Ok(page);
         }
-        let (postings, next) = index.find_postings(
-            &self.shared.run_files,
-            account,
-            start,
-            limit.min(MAX_ENTRIES_PER_PAGE),
-        )?;
-        let mut cursor = UpdateCursor::new(self, &index);
+        let (postings, next) = find_postings(limit.min(MAX_ENTRIES_PER_PAGE))?;
+        let mut cursor = UpdateCursor::new(self, index);
         for posting in postings {
             if cursor.chunk_read_count == MAX_CHUNKS_PER_PAGE {
-                return Ok(HistoryPage { next: Some(posting.location), ..page });
+                return Ok(HistoryPage { next: Some(to_cursor(posting.location)), ..page });
             }
             let saved = cursor.read_update(posting.location)?;
             let balance_after = saved.compute_balance_after(account, posting.balance_before);
@@ -318,7 +347,7 @@ pub(super) fn find_update_slot(manifest: &Manifest, index: u32) -> Result<(Chunk
     Ok((slot, index - slot.descriptor.first_update_index))
 }
 
-/// Reads updates at ascending locations, and keeps the checkpoint and the chunk of the last one.
+/// Reads updates at ascending or descending locations, and keeps the checkpoint and the chunk of the last one.
 struct UpdateCursor<'a> {
     reader: &'a StoreReader,
     index: &'a IndexView,

@@ -128,7 +128,32 @@ impl Oracle<'_> {
             *owner == account && (self.base.next()..=self.through).contains(&entry.saved.checkpoint)
         });
         let expected: Vec<_> = entries.map(|(_, entry)| entry.clone()).collect();
-        self.compare(self.read_all_pages(account, 1 + expected.len() / 4), expected);
+        let (limit, reversed) = (1 + expected.len() / 4, expected.iter().rev().cloned().collect());
+        self.compare(self.read_all_pages(account, limit), expected);
+        self.compare(self.read_all_pages_backward(account, limit), reversed);
+    }
+
+    fn read_all_pages_backward(
+        &self,
+        account: AccountId,
+        limit: usize,
+    ) -> Result<Vec<HistoryEntry>> {
+        let (mut entries, mut end) = (Vec::new(), None);
+        let oldest = UpdateLocation { checkpoint: self.base.next(), index: 0 };
+        loop {
+            let page = self.reader.read_history_before(account, end, limit)?;
+            assert!(page.entries.len() <= limit);
+            entries.extend(page.entries);
+            end = page.next;
+            if end.is_none() {
+                return Ok(entries);
+            }
+            if end == Some(oldest) {
+                let result = self.reader.read_history_before(account, end, limit);
+                assert!(matches!(result, Err(StorageError::Pruned { .. })), "{result:?}");
+                return Ok(entries);
+            }
+        }
     }
 
     fn read_all_pages(&self, account: AccountId, limit: usize) -> Result<Vec<HistoryEntry>> {

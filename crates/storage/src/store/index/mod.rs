@@ -34,6 +34,13 @@ pub struct UpdateLocation {
     pub index: u32,
 }
 
+impl UpdateLocation {
+    /// Returns the lowest location after this one, which need not hold an update.
+    pub(super) fn next(self) -> Self {
+        Self { index: self.index + 1, ..self }
+    }
+}
+
 /// An ID to search for.
 #[derive(Clone, Copy, Debug)]
 pub struct UpdateLookup {
@@ -165,6 +172,38 @@ impl IndexView {
         Ok((postings, next))
     }
 
+    /// Returns the last `limit` postings of `account` before `end`, newest first, and the `end` with
+    /// which to continue unless there are no more. Pruned history may hold more.
+    pub(super) fn find_postings_before(
+        &self,
+        run_files: &RunFiles,
+        account: AccountId,
+        end: UpdateLocation,
+        limit: usize,
+    ) -> Result<(Vec<AccountPosting>, Option<UpdateLocation>)> {
+        let recent = self.recent.iter().rev().filter(|executed| executed.number <= end.checkpoint);
+        let recent = recent.flat_map(|executed| executed.find_postings(account).rev());
+        let mut postings =
+            Vec::from_iter(recent.filter(|posting| posting.location < end).take(limit + 1));
+        let runs = &self.runs[..self.runs.partition_point(|run| run.span.first <= end.checkpoint)];
+        let mut unsearched = self.base.number;
+        for (run_count, run) in runs.iter().rev().enumerate() {
+            if postings.len() > limit || run_count == MAX_RUNS_PER_PAGE {
+                unsearched = run.span.last;
+                break;
+            }
+            let run = run_files.open_run(run)?;
+            postings.extend(run.find_postings_before(account, end, limit + 1 - postings.len())?);
+        }
+        let next = match postings.get(limit) {
+            Some(posting) => Some(posting.location.next()),
+            None => (unsearched != CheckpointNumber::GENESIS)
+                .then(|| UpdateLocation { checkpoint: unsearched.next(), index: 0 }),
+        };
+        postings.truncate(limit);
+        Ok((postings, next))
+    }
+
     /// Returns pairs of a location and an index into `lookups`, among which is every saved one of
     /// them. Runs hold hashes of IDs, so the caller compares each with the update in the log.
     pub(super) fn find_candidates(
@@ -256,7 +295,7 @@ impl ExecutedCheckpoint {
         Some(UpdateLocation { checkpoint: self.number, index: index as u32 })
     }
 
-    fn find_postings(&self, account: AccountId) -> impl Iterator<Item = AccountPosting> {
+    fn find_postings(&self, account: AccountId) -> impl DoubleEndedIterator<Item = AccountPosting> {
         self.effects.postings.iter().filter(move |posting| posting.account == account).map(
             |posting| AccountPosting {
                 location: UpdateLocation { checkpoint: self.number, index: posting.update_index },

@@ -170,19 +170,50 @@ impl OpenRun<'_> {
         start: UpdateLocation,
         limit: usize,
     ) -> Result<Vec<AccountPosting>> {
-        let start_sequence = if start.checkpoint < self.run.span.first {
-            0
-        } else {
-            let sequences = self.get_sequences(start.checkpoint);
-            sequences.end.min(sequences.start + start.index as usize)
-        };
-        let keys = make_key(account.0, start_sequence as u64)..make_key(account.0, MAX_SEQUENCE);
-        let rows = self.read_rows(&self.metadata.postings, keys, limit)?;
+        let keys =
+            make_key(account.0, self.find_sequence(start))..make_key(account.0, MAX_SEQUENCE);
+        Ok(self.convert_postings(self.read_rows(&self.metadata.postings, keys, limit)?))
+    }
+
+    /// Returns the last `limit` postings of the existing `account` before `end`, newest first.
+    pub(super) fn find_postings_before(
+        &self,
+        account: AccountId,
+        end: UpdateLocation,
+        limit: usize,
+    ) -> Result<Vec<AccountPosting>> {
+        let keys = make_key(account.0, 0)..make_key(account.0, self.find_sequence(end));
+        let (section, mut rows) = (&self.metadata.postings, Vec::new());
+        for block in section.find_key_blocks(&keys).rev() {
+            let words: Vec<u64> =
+                bytemuck::pod_collect_to_vec(&self.read_blocks(section, block..block + 1)?);
+            let matching = words.as_chunks().0.iter().rev().filter(|[key, _]| keys.contains(key));
+            rows.extend(matching.take(limit - rows.len()));
+            if rows.len() == limit {
+                break;
+            }
+        }
+        Ok(self.convert_postings(rows))
+    }
+
+    /// Returns the sequence of the run's first update at or after `location`.
+    fn find_sequence(&self, location: UpdateLocation) -> u64 {
+        if location.checkpoint < self.run.span.first {
+            return 0;
+        }
+        if location.checkpoint > self.run.span.last {
+            return MAX_SEQUENCE;
+        }
+        let sequences = self.get_sequences(location.checkpoint);
+        sequences.end.min(sequences.start + location.index as usize) as u64
+    }
+
+    fn convert_postings(&self, rows: Vec<[u64; 2]>) -> Vec<AccountPosting> {
         let to_posting = |[key, balance_before]: [u64; 2]| AccountPosting {
             location: self.locate_key(key),
             balance_before,
         };
-        Ok(rows.into_iter().map(to_posting).collect())
+        rows.into_iter().map(to_posting).collect()
     }
 
     /// See [`super::IndexView::find_update_indexes`].
