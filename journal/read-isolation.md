@@ -51,6 +51,13 @@ After SIGTERM the protocol tasks run on, since a receipt or a `current` read nee
 lose a request that the kernel holds and no thread has seen, so for 250 ms the server works as before, but each reply closes its
 connection. Of 40 reads and 40 submissions in flight, all now get a reply.
 
+## The cost of light reading
+
+A mirror with 10 million accounts used 0.121 cores to follow a load of 20,000 updates/s. With 123 `bounded` reads a second it used 0.145
+and 0.150, and with 89 `current` ones 0.163 and 0.170, probes included. That is 0.2 ms for a read that takes 0.02 ms under full load.
+In the profile, hyper, axum and serde together have 3.8% of the samples and no function over 0.2%, so there is no hot spot to remove.
+We attribute the rest to waking an idle thread with cold caches, and changed nothing.
+
 ## What remains
 
 The event loops still parse request bodies and write to sockets in arrival order. Authorities are not throttled.

@@ -1,0 +1,40 @@
+# Proving any set of balances at one checkpoint
+
+## Problem
+
+A mirror keeps only the latest state tree, and a request holds 1,000 accounts. 100,000 proven balances so spanned a dozen
+checkpoints and did not add up to the supply, and a past balance had no proof at all.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| One large request at the latest state | Holds the lock that commits need, and proves nothing about the past. |
+| Rehash only the leaves that changed since the checkpoint | Cheaper for a few seconds back, but after a minute of load most leaves have changed. |
+| Keep old trees | Costs every mirror memory and time at every checkpoint, for a rare read. |
+| **Rebuild the whole state on demand, and keep it briefly** | Chosen, and the only one built. |
+
+The index stores each balance before its update, so reverting its postings turns any later state into the earlier one. That also holds
+for a copy whose parts are of different checkpoints, so the latest balances are copied 2 MiB at a time and no commit waits for more.
+The certified root checks the result. Builds have a fair queue with one worker, which bounds their memory; the proofs then come
+from the ordinary queue.
+
+## Measurement
+
+10 million accounts under a load of 20,000 updates/s, 308 checkpoints, one run on a 32-core machine at a load average of about 50.
+
+| Read | Time |
+|---|---|
+| First proof 1, 154 and 303 checkpoints back | 352, 411 and 76 ms |
+| The next proof at each | 1.4, 1.0 and 1.6 ms |
+| `balance 0-99999 --verify` | 0.17 s |
+| `balance 0-9999999 --verify`, whose sum was the supply | 12.6 s |
+| A balance with `at`; a history page in either order | 2.7 ms; 1.4 to 2.1 ms |
+
+The oldest checkpoint was the fastest. We guess that the first two paid for fresh pages, and the third reused a freed state. The
+mirror's memory rose from 590 to 760 MiB, and was back within 50 s of the last read.
+
+## What remains
+
+Three clients at different checkpoints evict each other's states. A checkpoint that is a whole history interval from its snapshot was
+not timed. The client verifies a certificate for each 1,000 balances, on one thread. History pages still have no proof.
