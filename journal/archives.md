@@ -45,3 +45,32 @@ an audit of a running node could not tell from a loss.
 A missing object must be found before anything rests on it. What rests on an archive is pruning, and `archived_through` is null and the limit 0
 until the listing has ended. A mirror's watermark states that its local store is complete after its base, and no read uses the archive. If the watermark waited, an
 outage of one bucket service would stop the reads of every mirror that restarts. Once reads of old history use an archive, they must wait for `archived_through`.
+
+## Authorities that prune
+
+Reading the authority's uses of its store found four that assumed all history. Only the last would have shown under a steady load.
+
+| Use | What went wrong | Change |
+|---|---|---|
+| The duplicate filter is rebuilt from manifests until one has expired | After a halt, all earlier history expires at once, and that manifest is the pruned base. No authority could then restart until new checkpoints existed, which needs a quorum of them. | The scan ends at an expired base. |
+| The builder follows the store | During a catch-up the store can be a retention period ahead, and prune what the builder needs next. | The pruning limit is at most `built_through`. |
+| A submission looks up expired updates | One stale update failed its whole batch with 410. | It gets the result `pruned` alone. Clients do not count that as an expiry. |
+| Peers' requests share eight disk reads | A bucket takes 30 ms or more per read, and a hung one would hold all eight. | Archive reads have 32 slots of their own. |
+
+An authority always advertises all history, and refuses what its archive cannot supply, as it does for a damaged disk. Advertising the archive's gaps would
+need a set of ranges in every holdings message, to save one refused request.
+
+Not built: a refill from peers. The sync machine repairs only what the store holds, so a gap in a pruned range needs a copy from another archive.
+
+## Measurements
+
+Release build, on a 32-core machine that other work loaded to 35 to 80 runnable threads, so wall times are noisy. All nodes and archives shared one disk.
+
+| Case | Result |
+|---|---|
+| A backlog of 470 MB, cold cache, three runs | 240, 279 and 263 MB/s, which is 465,000 updates/s of 512 bytes or more. `dd` with fsync wrote 227 MB/s just afterwards, so the disk is the limit. |
+| CPU time of a mirror at 20,000 updates/s, with and without an archive in the same run | 9.4 and 8.0, 9.6 and 9.2, 9.0 and 7.6 µs per update |
+| Its peak memory | 348 and 192 MiB |
+| Its visibility p99 | 1,524 and 1,439, 1,132 and 1,115, 1,076 and 1,151 ms. Three runs without any archive had 1,019 to 1,140 ms. The noise hides an effect of 10%. |
+| A live load of 150,000 updates/s | Not reached: one authority and the load generator saved 29,000 a second on that machine. |
+| `scenarios/archive.toml`, development build | 400,478 receipts held. Four emptied mirrors fetched 156 MB in 2.9 s. Healthy authorities ended with 85 MB of data, and the two whose archives were damaged with 232 MB. |

@@ -18,7 +18,9 @@ pub enum ArchiveError {
     Damaged { url: String, detail: String },
     #[error("no segment of {url} holds checkpoint {number}")]
     MissingCheckpoint { url: String, number: CheckpointNumber },
-    #[error("{url} holds another checkpoint {number} than this node; use an empty archive")]
+    #[error(
+        "{url} holds another checkpoint {number} than this node; move that chain out of the archive"
+    )]
     ConflictingCheckpoint { url: String, number: CheckpointNumber },
     #[error("{url} belongs to ledger {found}, but genesis is ledger {expected}")]
     WrongLedger { url: String, expected: LedgerId, found: LedgerId },

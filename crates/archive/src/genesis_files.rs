@@ -29,7 +29,8 @@ pub(crate) fn write_genesis_files(
         |error| ArchiveError::AccountsFile { path: accounts_path.display().to_string(), error };
     let mut file = File::open(accounts_path).map_err(describe_error)?;
     // A damaged file must not replace an intact copy.
-    (GenesisAccounts::read(genesis, &file).and_then(|_| file.rewind())).map_err(describe_error)?;
+    (GenesisAccounts::check_file(genesis, &file).and_then(|()| file.rewind()))
+        .map_err(describe_error)?;
     for index in 0.. {
         let mut part = Vec::new();
         if (&file).take(PART_BYTES).read_to_end(&mut part).map_err(describe_error)? == 0 {

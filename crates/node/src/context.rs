@@ -7,7 +7,7 @@ use quorumsync_transport::Outbound;
 use quorumsync_types::{EraTable, Genesis, Identity};
 use quorumsync_wire::Codec;
 
-use crate::Settings;
+use crate::{Settings, archive::ArchiveSource};
 
 /// A running node's identity, storage and network.
 pub struct NodeContext {
@@ -18,6 +18,8 @@ pub struct NodeContext {
     pub codec: Codec,
     pub directory: DataDirectory,
     pub store: StoreReader,
+    /// Only on an authority with an archive.
+    pub archive_source: Option<Arc<ArchiveSource>>,
     pub evidence: EvidenceStore,
     /// Knows the address of every authority.
     pub outbound: Arc<dyn Outbound>,

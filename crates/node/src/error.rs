@@ -17,7 +17,8 @@ pub enum NodeError {
     OpenFileLimit { limit: usize, required: usize },
     #[error(
         "data_directory {} holds no history before checkpoint {oldest_checkpoint}, but an \
-         authority keeps all history; start it on an empty directory or an unpruned copy",
+         authority keeps all history; start it on an empty directory or an unpruned copy, or \
+         with the [archive] that holds the rest",
         path.display()
     )]
     PrunedHistory { path: PathBuf, oldest_checkpoint: CheckpointNumber },

@@ -23,7 +23,8 @@ use tokio::{
 use crate::{
     Middleware, NodeContext, NodeError, Settings,
     access::{AccessPolicy, PolicyReloader},
-    archive, authority,
+    archive::{self, ArchiveSource},
+    authority,
     descriptor_budget::DescriptorBudget,
     disk_space::DiskSpaceMonitor,
     event_queues::create_event_queues,
@@ -63,6 +64,11 @@ impl Node {
             return files::access_file(settings_path, || {
                 Err(InvalidData::malformed("authority_addresses", detail).into())
             });
+        }
+        if settings.certificate.is_none() {
+            files::access_file(settings_path, || {
+                Ok(settings.storage.check_authority_retention(eras.max_ttl_ms())?)
+            })?;
         }
         let identity = load_identity(&settings, &eras)?;
         Ok(Self {
@@ -136,6 +142,9 @@ impl Node {
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
         let access_policy = AccessPolicy::load(&self.settings, &self.eras)?;
         let archive_objects = archive::open_objects(&self.settings)?;
+        let archive_source = (archive_objects.clone())
+            .filter(|_| self.identity.node_id().is_authority())
+            .map(|objects| Arc::new(ArchiveSource::new(objects, &self)));
         let max_open_files = process_limits::raise_open_file_limit();
         let descriptors =
             DescriptorBudget::new(max_open_files, self.eras.get_committee().size(), thread_count)?;
@@ -217,6 +226,7 @@ impl Node {
             codec,
             directory,
             store,
+            archive_source,
             evidence,
             outbound,
         });
@@ -229,8 +239,10 @@ impl Node {
             genesis_keys::start_loading(&context, memory);
             (None, pending().right_future())
         };
-        let (archive, archive_task) =
-            archive_objects.map(|objects| archive::start(&context, objects)).transpose()?.unzip();
+        let (archive, archive_task) = archive_objects
+            .map(|objects| archive::start(&context, objects, authority.clone()))
+            .transpose()?
+            .unzip();
         let (disk_space, disk_space_task) =
             DiskSpaceMonitor::start(context.settings.data_directory.clone())?;
         let reload_task = {

@@ -15,7 +15,9 @@ pub(crate) fn check_data_directory(
     EvidenceStore::check_directory(directory)?;
     if node.identity.node_id().is_authority() {
         authority::check_logs(directory)?;
-        if let Some(oldest_checkpoint) = pruned_through.to_oldest_held() {
+        if let Some(oldest_checkpoint) = pruned_through.to_oldest_held()
+            && node.settings.archive.is_none()
+        {
             let path = node.settings.data_directory.clone();
             return Err(NodeError::PrunedHistory { path, oldest_checkpoint });
         }

@@ -11,7 +11,7 @@ const INDEX_RUN_KIB_RANGE: RangeInclusive<u64> = 64..=1 << 20;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct StorageSettings {
-    /// A mirror prunes history that is older than this, in certified time. The default keeps all.
+    /// History that is older than this, in certified time, is pruned. The default keeps all.
     pub retention_s: Option<NonZeroU32>,
     /// A mirror with an empty data directory starts from a peer's snapshot, without earlier history.
     /// With `retention_s`, so does a mirror that was down for longer than that.
@@ -28,9 +28,10 @@ impl Default for StorageSettings {
 }
 
 impl StorageSettings {
-    pub(crate) fn validate(&self, is_mirror: bool) -> Result<(), InvalidData> {
-        if !is_mirror && (self.retention_s.is_some() || self.start_from_snapshot) {
-            let detail = "an authority keeps every saved update, so it cannot set retention_s or start_from_snapshot";
+    pub(crate) fn validate(&self, is_mirror: bool, has_archive: bool) -> Result<(), InvalidData> {
+        if !is_mirror && (self.retention_s.is_some() && !has_archive || self.start_from_snapshot) {
+            let detail = "an authority keeps every saved update, so it cannot set retention_s \
+                          without an [archive], nor start_from_snapshot";
             return Err(InvalidData::malformed("storage", detail));
         }
         if !INDEX_RUN_KIB_RANGE.contains(&self.index_run_kib) {
@@ -38,6 +39,21 @@ impl StorageSettings {
             return Err(InvalidData::malformed("storage.index_run_kib", detail));
         }
         Ok(())
+    }
+
+    /// An authority's duplicate filter needs `max_ttl_ms` of the log, and its answer to an update
+    /// that is resent after its expiry as much again.
+    pub(crate) fn check_authority_retention(&self, max_ttl_ms: u64) -> Result<(), InvalidData> {
+        let min_retention_s = (2 * max_ttl_ms).div_ceil(1_000);
+        match self.retention_s {
+            Some(retention_s) if u64::from(retention_s.get()) < min_retention_s => {
+                let detail = format!(
+                    "{retention_s} is below {min_retention_s}: an authority keeps twice max_ttl_ms"
+                );
+                Err(InvalidData::malformed("storage.retention_s", detail))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn to_options(&self) -> StoreOptions {

@@ -54,6 +54,8 @@ pub struct ReplyTicket {
     pub(crate) is_paced: bool,
     /// Whether the reply counts toward the minimum rate.
     pub(crate) is_min_rate: bool,
+    /// Whether the reply comes from the archive, which can take far longer than the disk.
+    pub is_archive_read: bool,
 }
 
 /// Work that needs the disk. Each job yields exactly one [`Completion`].

@@ -81,6 +81,8 @@ pub(crate) struct Tuning {
     /// The requests that one peer may have queued on one lane.
     pub max_queued_requests: usize,
     pub max_running_reads: usize,
+    /// Besides those, so that a slow archive delays no other reply.
+    pub max_running_archive_reads: usize,
     /// A peer gets this many copies of the ledger per `quota_period`, and then one stream's rate.
     pub quota_copy_count: u64,
     pub quota_period: Duration,
@@ -185,6 +187,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     unmeasured_min_rate: 640e3,
     max_queued_requests: 512,
     max_running_reads: 8,
+    max_running_archive_reads: 32,
     quota_copy_count: 3,
     quota_period: from_ms(600_000),
     flood_threshold: 2.5,

@@ -46,6 +46,7 @@ impl Domain {
     pub const BALANCES: Self = Self::new("balances");
     pub const CHUNK: Self = Self::new("chunk");
     pub const CHUNK_LIST: Self = Self::new("chunk-list");
+    pub const KEYS: Self = Self::new("keys");
     pub const OUTCOMES: Self = Self::new("outcomes");
     pub const UPDATE: Self = Self::new("update");
 

@@ -148,6 +148,21 @@ impl GenesisAccounts {
         Ok(Self { balances, keys: Self::read_keys(genesis, reader)? })
     }
 
+    /// Verifies what [`Self::read`] does, without holding a column in memory.
+    pub fn check_file(genesis: &Genesis, mut reader: impl Read) -> io::Result<()> {
+        check_ledger_id(genesis, &mut reader)?;
+        let mut check_column = |field, mut hasher: blake3::Hasher, item_bytes, expected: Digest| {
+            hasher.update_reader((&mut reader).take(genesis.account_count * item_bytes as u64))?;
+            crate::require_match(hasher.finalize() == expected.0, field, CheckpointNumber::GENESIS)
+                .map_err(io::Error::other)
+        };
+        let (balances_hasher, mut keys_hasher) =
+            (Domain::BALANCES.create_hasher(), Domain::KEYS.create_hasher());
+        keys_hasher.update(&Digest::default().0);
+        check_column("balance column", balances_hasher, size_of::<u64>(), genesis.balances_root)?;
+        check_column("key column", keys_hasher, size_of::<PublicKey>(), genesis.keys_digest)
+    }
+
     /// Returns the offset of the key column in the file.
     pub fn locate_keys(genesis: &Genesis) -> u64 {
         size_of::<LedgerId>() as u64 + genesis.account_count * size_of::<u64>() as u64
@@ -162,13 +177,17 @@ impl GenesisAccounts {
 
     /// Reads the balance column alone and verifies it against `genesis`.
     pub fn read_balances(genesis: &Genesis, mut reader: impl Read) -> io::Result<Vec<u64>> {
-        let mut ledger_id = LedgerId::default();
-        read_field(&mut reader, "ledger ID", &mut ledger_id.0)?;
-        genesis.to_era_table().check_ledger_id(ledger_id).map_err(io::Error::other)?;
+        check_ledger_id(genesis, &mut reader)?;
         read_column(genesis, reader, "balance column", |balances| {
             compute_balances_root(balances) == genesis.balances_root
         })
     }
+}
+
+fn check_ledger_id(genesis: &Genesis, reader: &mut impl Read) -> io::Result<()> {
+    let mut ledger_id = LedgerId::default();
+    read_field(reader, "ledger ID", &mut ledger_id.0)?;
+    genesis.to_era_table().check_ledger_id(ledger_id).map_err(io::Error::other)
 }
 
 fn read_field(reader: &mut impl Read, field: &str, buffer: &mut [u8]) -> io::Result<()> {

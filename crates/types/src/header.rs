@@ -77,7 +77,7 @@ pub fn compute_balances_root(balances: &[u64]) -> Digest {
 /// Adds one link to the hash chain of account keys. The first link follows the zero digest and holds
 /// all genesis keys; each opened account adds a link with its own key.
 pub fn extend_keys_digest(previous: Digest, keys: &[PublicKey]) -> Digest {
-    let mut hasher = const { Domain::new("keys") }.create_hasher();
+    let mut hasher = Domain::KEYS.create_hasher();
     Digest(hasher.update(&previous.0).update(bytemuck::cast_slice(keys)).finalize().into())
 }
 

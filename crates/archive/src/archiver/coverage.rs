@@ -8,8 +8,8 @@ use std::{
 use quorumsync_types::CheckpointNumber;
 use rangemap::RangeSet;
 
+use super::Context;
 use crate::{
-    Objects,
     error::Result,
     layout::{ListedSegment, SEGMENT_DIRECTORY, SegmentName, get_group_range},
 };
@@ -27,15 +27,16 @@ pub(super) struct Coverage {
     unread: BTreeSet<SegmentName>,
     /// Objects that failed verification. A replacement is another object.
     damaged: BTreeSet<ListedSegment>,
-    /// The end of the newest segment, whether intact or not.
+    /// The end of the newest segment, whether intact or not; at least the base of the store.
     written_through: CheckpointNumber,
     pub newest_timestamp_ms: Option<u64>,
 }
 
 impl Coverage {
     /// Lists every segment. Those that an earlier process may not have verified start as unread.
-    pub fn load(objects: &Objects, genesis_timestamp_ms: u64) -> Result<Self> {
-        let (mut coverage, mut newest) = (Self::default(), Vec::new());
+    pub fn load(Context { objects, store, options, .. }: &Context) -> Result<Self> {
+        let mut coverage = Self { written_through: store.get_pruned_through(), ..Self::default() };
+        let mut newest = Vec::new();
         for group in objects.list_groups(SEGMENT_DIRECTORY)? {
             for ListedSegment { name, .. } in objects.list_segments(group)? {
                 coverage.held.insert(name.to_range());
@@ -44,7 +45,7 @@ impl Coverage {
             }
             newest.drain(..newest.len().saturating_sub(MAX_UNREAD_COUNT));
         }
-        coverage.newest_timestamp_ms = newest.is_empty().then_some(genesis_timestamp_ms);
+        coverage.newest_timestamp_ms = newest.is_empty().then_some(options.genesis.timestamp_ms);
         let mut noted = objects.list_damage_notes()?;
         noted.retain(|name| coverage.held.overlaps(&name.to_range()));
         newest.into_iter().chain(noted).for_each(|name| coverage.add_unread(name));
@@ -70,6 +71,10 @@ impl Coverage {
 
     pub fn may_write(&self) -> bool {
         self.unread.len() < MAX_UNREAD_COUNT
+    }
+
+    pub fn is_held(&self, number: CheckpointNumber) -> bool {
+        self.held.contains(&number.0)
     }
 
     pub fn is_damaged(&self, listed: ListedSegment) -> bool {

@@ -6,6 +6,7 @@
 mod coverage;
 mod plan;
 mod refill;
+mod retry;
 mod scrub;
 mod snapshots;
 
@@ -21,7 +22,7 @@ use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{ArchiveCounters, CheckpointNumber, EraTable, Genesis, NodeId};
 
 use self::{
-    coverage::Coverage, plan::find_sealed_segment, refill::Refill, scrub::Scrub,
+    coverage::Coverage, plan::find_sealed_segment, refill::Refill, retry::Retry, scrub::Scrub,
     snapshots::SnapshotSchedule,
 };
 use crate::{
@@ -59,6 +60,8 @@ pub struct ArchiveProgress {
     pub newest_timestamp_ms: Option<u64>,
     /// The missing or damaged checkpoints before the newest segment, oldest first.
     pub gaps: Vec<RangeInclusive<CheckpointNumber>>,
+    /// The error of the first task whose last attempt failed.
+    pub failure: Option<String>,
     pub counters: ArchiveCounters,
 }
 
@@ -67,6 +70,8 @@ pub struct Archiver {
     /// `None` until the archive is listed, and again when its marker is not this node's.
     state: Option<State>,
     counters: ArchiveCounters,
+    /// Of the access to the archive, and then of each task of a step.
+    retries: [Retry; 7],
 }
 
 struct Context {
@@ -82,8 +87,6 @@ struct State {
     scrub: Scrub,
     snapshots: SnapshotSchedule,
     has_genesis_files: bool,
-    /// Whether the last check of the marker succeeded.
-    is_reachable: bool,
     next_marker_check_at: Instant,
 }
 
@@ -100,108 +103,113 @@ impl Archiver {
     pub fn new(objects: Objects, store: StoreReader, options: ArchiverOptions) -> Self {
         let marker = Marker::new(options.eras.ledger_id(), options.owner);
         let context = Context { objects, store, options, marker };
-        Self { context, state: None, counters: ArchiveCounters::default() }
+        Self {
+            context,
+            state: None,
+            counters: ArchiveCounters::default(),
+            retries: Default::default(),
+        }
     }
 
     /// Does a bounded amount of work, and returns whether more is due at once. Call it again within
-    /// about a second in any case, also after an error.
-    pub fn run_step(&mut self, now: Instant) -> Result<bool> {
-        let result = self.run_tasks(now);
-        self.counters.failures += u64::from(result.is_err());
-        result
+    /// about a second in any case.
+    pub fn run_step(&mut self, now: Instant) -> bool {
+        let Self { context, state, counters, retries } = self;
+        let [access, extension, refill, expiry, scrub, snapshots, genesis_files] = retries;
+        let delay = context.get_check_interval();
+        let is_accessible = access.run_task(now, delay, || context.check_access(state, now));
+        let Some(state) = state.as_mut().filter(|_| is_accessible) else { return false };
+        let mut step = Step { context, coverage: &mut state.coverage, counters, now };
+        // Each task runs whatever became of the others: a full archive can still be verified.
+        extension.run_task(now, delay, || step.extend_archive())
+            | refill.run_task(now, delay, || state.refill.run_step(&mut step))
+            | expiry.run_task(now, delay, || step.verify_expired_segment())
+            | scrub.run_task(now, delay, || state.scrub.run_step(&mut step))
+            | snapshots.run_task(now, delay, || state.snapshots.run_step(&mut step))
+            | genesis_files.run_task(now, delay, || {
+                if !state.has_genesis_files {
+                    let ArchiverOptions { genesis, accounts_path, .. } = &context.options;
+                    write_genesis_files(&context.objects, genesis, accounts_path)?;
+                    state.has_genesis_files = true;
+                }
+                Ok(false)
+            })
+    }
+
+    /// Makes the scrub continue at checkpoint `number`, which a reader found missing or damaged.
+    pub fn scrub_next(&mut self, number: CheckpointNumber) {
+        if let Some(State { coverage, scrub, .. }) = &mut self.state
+            && coverage.is_held(number)
+        {
+            scrub.move_to(number);
+        }
     }
 
     pub fn get_progress(&self) -> ArchiveProgress {
-        let progress = ArchiveProgress { counters: self.counters, ..ArchiveProgress::default() };
-        let Some(State { coverage, is_reachable, .. }) = &self.state else { return progress };
-        let base = self.context.store.get_pruned_through();
+        let failures = self.retries.iter().map(|retry| retry.failure_count).sum();
+        let progress = ArchiveProgress {
+            failure: self.retries.iter().find_map(Retry::get_error).map(ToString::to_string),
+            counters: ArchiveCounters { failures, ..self.counters },
+            ..ArchiveProgress::default()
+        };
+        let Some(State { coverage, .. }) = &self.state else { return progress };
+        let [access, ..] = &self.retries;
         ArchiveProgress {
             archived_through: Some(coverage.get_archived_through()),
-            pruning_limit: match is_reachable {
-                true => coverage.get_verified_through(base),
-                false => CheckpointNumber::GENESIS,
+            pruning_limit: match access.get_error() {
+                None => coverage.get_verified_through(self.context.store.get_pruned_through()),
+                Some(_) => CheckpointNumber::GENESIS,
             },
             newest_timestamp_ms: coverage.newest_timestamp_ms,
             gaps: coverage.list_gaps(),
             ..progress
         }
     }
-
-    fn run_tasks(&mut self, now: Instant) -> Result<bool> {
-        let Self { context, state: slot, counters } = self;
-        let Some(state) = slot else {
-            *slot = Some(State::load(context, now)?);
-            return Ok(true);
-        };
-        let next_segment = context.find_next_segment(&state.coverage);
-        if matches!(next_segment, Ok(Some(_))) || now >= state.next_marker_check_at {
-            let result = context.marker.check_owner(&context.objects);
-            state.is_reachable = result.is_ok();
-            match result {
-                Ok(()) => state.next_marker_check_at = now + context.get_check_interval(),
-                Err(error @ ArchiveError::Unavailable { .. }) => {
-                    state.next_marker_check_at = now;
-                    return Err(error);
-                }
-                Err(error) => {
-                    *slot = None;
-                    return Err(error);
-                }
-            }
-        }
-        let mut step = Step { context, coverage: &mut state.coverage, counters, now };
-        // Each task runs whatever became of the others: a full archive can still be verified.
-        let results = [
-            step.extend_archive(next_segment),
-            state.refill.run_step(&mut step),
-            step.verify_expired_segment(),
-            state.scrub.run_step(&mut step),
-            state.snapshots.run_step(&mut step),
-            match state.has_genesis_files {
-                true => Ok(false),
-                false => context.write_genesis_files().inspect(|_| state.has_genesis_files = true),
-            },
-        ];
-        results.into_iter().try_fold(false, |has_more, result| Ok(has_more | result?))
-    }
 }
 
 impl State {
     fn load(context: &Context, now: Instant) -> Result<Self> {
         context.marker.claim_archive(&context.objects)?;
-        let coverage = Coverage::load(&context.objects, context.options.genesis.timestamp_ms)?;
+        let coverage = Coverage::load(context)?;
         Ok(Self {
             refill: Refill::new(now),
             scrub: Scrub::new(&coverage, now),
             snapshots: SnapshotSchedule::load(context, now)?,
             coverage,
             has_genesis_files: false,
-            is_reachable: true,
             next_marker_check_at: now + context.get_check_interval(),
         })
     }
 }
 
 impl Context {
-    /// Returns the time between two looks at what others may have done to the archive.
+    /// Returns the time between two attempts of a task that fails, or that polls for changes.
     fn get_check_interval(&self) -> Duration {
         self.options.interval.min(Duration::from_secs(10))
     }
 
-    fn find_next_segment(&self, coverage: &Coverage) -> Result<Option<SegmentName>> {
-        let first = coverage.get_written_through().max(self.store.get_pruned_through()).next();
-        find_sealed_segment(&self.store, self.options.interval, first)
-    }
-
-    fn write_genesis_files(&self) -> Result<bool> {
-        let ArchiverOptions { genesis, accounts_path, .. } = &self.options;
-        write_genesis_files(&self.objects, genesis, accounts_path).map(|()| false)
+    /// Lists the archive, or checks its marker if that is due. Returns `true` unless it fails.
+    fn check_access(&self, slot: &mut Option<State>, now: Instant) -> Result<bool> {
+        match slot {
+            None => *slot = Some(State::load(self, now)?),
+            Some(state) if now < state.next_marker_check_at => {}
+            Some(state) => match self.marker.check_owner(&self.objects) {
+                Ok(()) => state.next_marker_check_at = now + self.get_check_interval(),
+                Err(error) => {
+                    slot.take_if(|_| !matches!(error, ArchiveError::Unavailable { .. }));
+                    return Err(error);
+                }
+            },
+        }
+        Ok(true)
     }
 
     /// Returns the length of the segment.
     fn write_segment(&self, name: SegmentName, is_replacement: bool) -> Result<u64> {
         let (path, payload) = (name.format_path(), encode_segment(&self.store, name)?);
         let byte_count = payload.content_length() as u64;
+        // The volume may have been unmounted, or the archive given to another node.
+        self.marker.check_owner(&self.objects)?;
         match is_replacement {
             true => self.objects.replace_object(&path, payload)?,
             false => self.objects.create_object(&path, payload)?,
@@ -236,14 +244,19 @@ impl Context {
 }
 
 impl Step<'_> {
-    /// Writes `next_segment` while it reads back the oldest unread segment. Writes stay in order, and
+    /// Writes the next segment while it reads back the oldest unread segment. Writes stay in order, and
     /// wait for reads, so that a crash leaves no gap and at most two unread segments.
-    fn extend_archive(&mut self, next_segment: Result<Option<SegmentName>>) -> Result<bool> {
+    fn extend_archive(&mut self) -> Result<bool> {
         let context = self.context;
         // A node that syncs again cannot compare a segment with its own chain any earlier.
         let unread = (self.coverage.get_oldest_unread())
             .filter(|name| name.last <= context.store.get_stored_through());
-        let next_segment = next_segment.map(|name| name.filter(|_| self.coverage.may_write()));
+        let first =
+            self.coverage.get_written_through().max(context.store.get_pruned_through()).next();
+        let next_segment = match self.coverage.may_write() {
+            true => find_sealed_segment(&context.store, context.options.interval, first),
+            false => Ok(None),
+        };
         let (written, verified) = thread::scope(|scope| {
             let reader = unread.map(|name| scope.spawn(move || context.verify_named_segment(name)));
             let written = next_segment.and_then(|name| {

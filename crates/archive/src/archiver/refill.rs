@@ -98,7 +98,6 @@ impl Step<'_> {
     }
 
     fn write_and_verify(&mut self, name: SegmentName, is_replacement: bool) -> Result<bool> {
-        self.context.marker.check_owner(&self.context.objects)?;
         self.counters.record_segment(self.context.write_segment(name, is_replacement)?);
         let (listed, result) = self.context.verify_named_segment(name);
         self.record_verification(name, listed, result).map(|()| true)

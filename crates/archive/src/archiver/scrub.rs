@@ -37,6 +37,10 @@ impl Scrub {
         }
     }
 
+    pub fn move_to(&mut self, number: CheckpointNumber) {
+        (self.next_group, self.next_number) = (get_group(number), number);
+    }
+
     /// Never has more work at once.
     pub fn run_step(&mut self, step: &mut Step) -> Result<bool> {
         let last = step.coverage.get_written_through().min(step.context.store.get_stored_through());

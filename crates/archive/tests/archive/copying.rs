@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use quorumsync_archive::{ArchiveError, Location, Objects, S3Options};
+use quorumsync_archive::{Location, Objects, S3Options};
 use quorumsync_types::{testing::TestLedger, *};
 use tempfile::TempDir;
 
@@ -16,7 +16,7 @@ fn directory_holds_every_sealed_checkpoint_a_snapshot_and_the_genesis_files() {
         (Objects::new(&location.unwrap()).unwrap(), directory.path().join("archive"));
     let mut node = Node::create(&objects, None);
     node.store_chain(&CHAIN, LAST).unwrap();
-    let error = node.run_for_seconds(1).unwrap_err().to_string();
+    let error = node.run_for_seconds(1).unwrap_err();
     assert_eq!(error, format!("{}/ does not exist", path.display()));
 
     fs::create_dir(&path).unwrap();
@@ -101,7 +101,7 @@ fn archive_of_another_node_ledger_or_version_is_refused_and_unchanged() {
         bucket.write_bytes("archive.json", marker.replace(original, replacement).into());
         let paths = bucket.list_paths("");
         node.store_chain(&CHAIN, LAST).unwrap();
-        let error = node.run_for_seconds(3).unwrap_err().to_string();
+        let error = node.run_for_seconds(3).unwrap_err();
         assert!(error.contains(expected), "{error}");
         assert_eq!((bucket.list_paths(""), node.get_pruned_through()), (paths, 0));
     }
@@ -112,9 +112,9 @@ fn archive_of_another_chain_is_neither_overwritten_nor_a_reason_to_prune() {
     let (_, objects) = create_archive();
     Node::create_archived(&objects, None);
     let mut node = Node::create(&objects, RETENTION_MS);
-    node.store_chain(&Chain::generate(1), LAST).unwrap();
+    node.store_chain(&Chain::generate(1, LAST), LAST).unwrap();
     let error = node.run_for_seconds(20).unwrap_err();
-    assert!(matches!(error, ArchiveError::ConflictingCheckpoint { .. }), "{error}");
+    assert!(error.contains("holds another checkpoint"), "{error}");
     assert_eq!(node.get_pruned_through(), 0);
     CHAIN.compare_archive(&objects, LAST_SEALED).unwrap();
 }

@@ -78,10 +78,25 @@ fn start_replaces_damaged_genesis_files_unless_its_own_accounts_file_is_damaged(
     node.run_for_seconds(1).unwrap();
     assert_eq!(paths.map(|path| bucket.read_bytes(path)), originals);
 
-    std::fs::write(&node.options.accounts_path, &originals[1][..100]).unwrap();
-    let error = node.restart().unwrap().run_for_seconds(1).unwrap_err().to_string();
-    assert!(error.contains("cannot read the accounts file"), "{error}");
-    assert_eq!(paths.map(|path| bucket.read_bytes(path)), originals);
+    for length in [10, 100, originals[1].len() - 1] {
+        std::fs::write(&node.options.accounts_path, &originals[1][..length]).unwrap();
+        node = node.restart().unwrap();
+        let error = node.run_for_seconds(1).unwrap_err();
+        assert!(error.contains("cannot read the accounts file"), "{error}");
+        assert_eq!(paths.map(|path| bucket.read_bytes(path)), originals);
+    }
+}
+
+#[test]
+fn failing_task_does_not_slow_the_segments() {
+    let mut node = Node::create(&create_archive().1, None);
+    std::fs::write(&node.options.accounts_path, b"").unwrap();
+    node.store_chain(&CHAIN, LAST).unwrap();
+    node.run_for_seconds(1).unwrap_err();
+    assert_eq!(
+        (node.get_archived_through(), node.get_progress().counters.failures),
+        (Some(LAST_SEALED), 1)
+    );
 }
 
 #[test]
@@ -144,6 +159,8 @@ fn emptied_archive_gets_what_the_store_still_holds_and_stops_pruning() {
     );
     lost.iter().for_each(|(_, path)| bucket.remove_object(path));
     node.run_for_seconds(1).unwrap_err();
+    node.run_for_seconds(1).unwrap();
+    assert_eq!(node.get_progress().gaps, [to_numbers(1, pruned_through)]);
     node.store_chain(&CHAIN, LAST).unwrap();
     node.run_for_seconds(3).unwrap();
     assert_eq!(node.get_progress().gaps, [to_numbers(1, pruned_through)]);

@@ -21,7 +21,7 @@ fn failed_archive_stops_pruning_until_it_recovers() {
         bucket.set_fault(fault);
         node.store_chain(&CHAIN, LAST).unwrap();
         for _ in 0..2 {
-            let error = node.run_for_seconds(3).unwrap_err().to_string();
+            let error = node.run_for_seconds(3).unwrap_err();
             assert!(error.contains(expected), "{error}");
             assert!(node.get_pruned_through() <= 11, "{fault:?}");
             node = node.restart().unwrap();
@@ -46,6 +46,7 @@ fn check_recovery(node: Node, objects: &quorumsync_archive::Objects) {
     let mut node = node.restart().unwrap();
     assert!(node.store.get_stored_through() >= stored_through);
     CHAIN.compare_archive(objects, node.get_pruned_through()).unwrap();
+    restore_builder(&node);
     node.store_chain(&CHAIN, LAST).unwrap();
     node.run_for_seconds(3).unwrap();
     let progress = node.get_progress();

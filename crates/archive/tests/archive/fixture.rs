@@ -27,7 +27,7 @@ pub const RETENTION_MS: Option<u64> = Some(2_000);
 /// Windows do not end where segments do.
 const WINDOW_LENGTH: u64 = 6;
 
-pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::generate(0));
+pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::generate(0, LAST));
 
 pub struct Chain {
     pub ledger: TestLedger,
@@ -35,12 +35,15 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Chains with different `nonce`s are forks of one ledger.
-    pub fn generate(nonce: u64) -> Self {
+    /// Chains with different `nonce`s are forks of one ledger. The ledger halts for a minute after
+    /// checkpoint `halt_number`.
+    pub fn generate(nonce: u64, halt_number: u64) -> Self {
         let parameters = Parameters { max_ttl_ms: 1_000, ..Parameters::default() };
         let ledger = TestLedger::with_parameters(1, 1, 100, parameters).unwrap();
         let create_cut = |number: u64| {
-            let timestamp_ms = ledger.genesis.timestamp_ms + 250 * number;
+            let timestamp_ms = ledger.genesis.timestamp_ms
+                + 250 * number
+                + 60_000 * u64::from(number > halt_number);
             let sign_update = |payer| {
                 let id =
                     UpdateId { expires_at_ms: timestamp_ms + 500, payer: AccountId(payer), nonce };
@@ -105,6 +108,12 @@ pub fn format_segment_path(first: u64, last: u64) -> String {
 
 pub fn to_numbers(first: u64, last: u64) -> RangeInclusive<CheckpointNumber> {
     CheckpointNumber(first)..=CheckpointNumber(last)
+}
+
+/// Does what an authority does with its store at a start.
+pub fn restore_builder(node: &Node) {
+    let builder = node.store.restore_builder(CHAIN.ledger.create_accounts().keys, |_| None);
+    assert_eq!(*builder.unwrap().get_header(), node.store.get_stored_header());
 }
 
 pub struct Node {
@@ -192,22 +201,19 @@ impl Node {
     }
 
     /// Runs one step of the archiver and one of the store, as a node's threads do.
-    pub fn run_step(&mut self) -> Result<bool, ArchiveError> {
-        let result = self.archiver.run_step(self.now);
+    pub fn run_step(&mut self) -> Result<bool, StorageError> {
+        let has_more = self.archiver.run_step(self.now);
         self.store.set_pruning_limit(self.get_progress().pruning_limit);
-        self.writer.run_maintenance()?;
-        result
+        self.writer.run_maintenance().map(|_| has_more)
     }
 
-    /// Continues after errors, and returns that of the last second.
-    pub fn run_for_seconds(&mut self, second_count: usize) -> Result<(), ArchiveError> {
-        let mut run_second = || {
+    /// Returns an error of the store, or the failure that the archiver reports at the end.
+    pub fn run_for_seconds(&mut self, second_count: usize) -> Result<(), String> {
+        for _ in 0..second_count {
             self.now += Duration::from_secs(1);
-            while self.run_step()? {}
-            Ok(())
-        };
-        (1..second_count).for_each(|_| drop(run_second()));
-        run_second()
+            while self.run_step().map_err(|error| error.to_string())? {}
+        }
+        self.get_progress().failure.map_or(Ok(()), Err)
     }
 
     pub fn get_progress(&self) -> ArchiveProgress {

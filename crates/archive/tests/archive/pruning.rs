@@ -58,3 +58,16 @@ fn pruned_store_without_a_state_is_refused_instead_of_emptied() {
     assert!(matches!(node.restart(), Err(StorageError::StateLost { .. })));
     assert!(!disk.list_directory("chunks").unwrap().is_empty());
 }
+
+#[test]
+fn builder_is_restored_when_everything_before_a_halt_is_pruned() {
+    let mut has_pruned_through_halt = false;
+    for halt_number in 30..LAST - 3 {
+        let mut node = Node::create(&create_archive().1, RETENTION_MS);
+        node.store_chain(&Chain::generate(0, halt_number), LAST).unwrap();
+        node.run_for_seconds(3).unwrap();
+        has_pruned_through_halt |= node.get_pruned_through() == halt_number;
+        restore_builder(&node.restart().unwrap());
+    }
+    assert!(has_pruned_through_halt);
+}

@@ -34,7 +34,7 @@ pub fn create_archive_settings(url: &str) -> ArchiveSettings {
 }
 
 /// Returns the path of the archive, which does not exist yet.
-fn add_directory_archive(processes: &NodeProcesses, node: NodeId) -> PathBuf {
+pub fn add_directory_archive(processes: &NodeProcesses, node: NodeId) -> PathBuf {
     let archive = create_archive_settings("archive");
     edit_settings(processes, node, |settings| settings.archive = Some(archive));
     processes.layout.get_node_directory(node).join("archive")

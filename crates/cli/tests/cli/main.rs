@@ -28,6 +28,7 @@ mod peer_connections;
 mod processes;
 mod proxied_committee;
 mod proxy_headers;
+mod pruned_authorities;
 mod reads;
 mod recovery;
 mod refused_start;

@@ -57,7 +57,7 @@ pub enum ErrorCode {
     Unauthorized,
     NotFound,
     MethodNotAllowed,
-    /// The answer depends on history that this mirror does not hold.
+    /// The answer depends on history that this node does not hold.
     Pruned,
     TooLarge,
     RateLimited,

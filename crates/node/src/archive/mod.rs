@@ -1,6 +1,7 @@
 //! The archive task: a thread that runs an [`Archiver`], and publishes its progress.
 
 mod settings;
+mod source;
 
 use std::{
     sync::Arc,
@@ -11,26 +12,21 @@ use parking_lot::Mutex;
 use quorumsync_archive::{ArchiveProgress, Archiver, ArchiverOptions, Objects};
 use quorumsync_types::{ArchiveStatus, CheckpointHeader, Problem, ProblemKind};
 pub use settings::ArchiveSettings;
+pub use source::ArchiveSource;
 
-use crate::{NodeContext, NodeError, Settings, files::access_file, task::spawn_periodic_thread};
+use crate::{
+    NodeContext, NodeError, Settings, authority::AuthorityHandle, files::access_file,
+    task::spawn_periodic_thread,
+};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
-const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 const MAX_DESCRIBED_GAP_COUNT: usize = 4;
 
-/// Reads the archiver's last report. It does no I/O.
+/// Reads the archiver's progress. It does no I/O.
 #[derive(Clone)]
 pub(crate) struct ArchiveHandle {
     url: String,
-    report: Arc<Mutex<Report>>,
-}
-
-#[derive(Default)]
-struct Report {
-    progress: ArchiveProgress,
-    /// Why the last step failed.
-    failure: Option<String>,
+    progress: Arc<Mutex<ArchiveProgress>>,
 }
 
 /// Fails if the `[archive]` table is invalid, but not if the archive is down.
@@ -44,10 +40,11 @@ pub(crate) fn open_objects(settings: &Settings) -> Result<Option<Objects>, NodeE
 pub(crate) fn start(
     context: &Arc<NodeContext>,
     objects: Objects,
+    authority: Option<AuthorityHandle>,
 ) -> Result<(ArchiveHandle, impl Future<Output = Result<(), NodeError>> + use<>), NodeError> {
     let NodeContext { settings, genesis, eras, identity, store, .. } = &**context;
     let archive = settings.archive.as_ref().expect("the settings name the archive");
-    let handle = ArchiveHandle { url: objects.get_url().into(), report: Arc::default() };
+    let handle = ArchiveHandle { url: objects.get_url().into(), progress: Arc::default() };
     let options = ArchiverOptions {
         genesis: genesis.clone(),
         eras: eras.clone(),
@@ -58,37 +55,31 @@ pub(crate) fn start(
         scrub_bytes_per_second: u64::from(archive.scrub_mbit_s.get()) * 1_000_000 / 8,
     };
     let mut archiver = Archiver::new(objects, store.clone(), options);
-    let (report, store, mut retry_interval) =
-        (handle.report.clone(), store.clone(), Duration::ZERO);
+    let (published, store, source) =
+        (handle.progress.clone(), store.clone(), context.archive_source.clone());
     let task = spawn_periodic_thread("archive", move || {
-        let result = archiver.run_step(Instant::now());
-        let (progress, failure) =
-            (archiver.get_progress(), result.as_ref().err().map(ToString::to_string));
-        store.set_pruning_limit(progress.pruning_limit);
-        let previous = std::mem::replace(&mut *report.lock(), Report { progress, failure });
-        match result {
-            Ok(has_more) => {
-                if previous.failure.is_some() {
-                    tracing::info!("archiving has resumed");
-                }
-                retry_interval = Duration::ZERO;
-                if has_more { Duration::ZERO } else { IDLE_INTERVAL }
-            }
-            Err(error) => {
-                if previous.failure.is_none() {
-                    tracing::warn!(%error, "archiving has failed");
-                }
-                retry_interval = (2 * retry_interval).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
-                retry_interval
-            }
+        if let Some(number) = source.as_ref().and_then(|source| source.take_lost_number()) {
+            archiver.scrub_next(number);
         }
+        let has_more = archiver.run_step(Instant::now());
+        let progress = archiver.get_progress();
+        // An authority that catches up replays the store into its builder, which may be far behind.
+        let built_through = authority.iter().map(|handle| handle.get_status().built_through);
+        store.set_pruning_limit(built_through.fold(progress.pruning_limit, Ord::min));
+        let previous = std::mem::replace(&mut *published.lock(), progress.clone());
+        match (previous.failure, progress.failure) {
+            (None, Some(error)) => tracing::warn!(%error, "archiving has failed"),
+            (Some(_), None) => tracing::info!("archiving has resumed"),
+            _ => {}
+        }
+        if has_more { Duration::ZERO } else { IDLE_INTERVAL }
     })?;
     Ok((handle, task))
 }
 
 impl ArchiveHandle {
     pub fn get_status(&self, stored: &CheckpointHeader) -> ArchiveStatus {
-        let progress = &self.report.lock().progress;
+        let progress = self.progress.lock();
         let gap_lengths = progress.gaps.iter().map(|gap| gap.end().next().0 - gap.start().0);
         ArchiveStatus {
             url: self.url.clone(),
@@ -101,7 +92,7 @@ impl ArchiveHandle {
     }
 
     pub fn list_problems(&self) -> Vec<Problem> {
-        let Report { progress: ArchiveProgress { gaps, .. }, failure } = &*self.report.lock();
+        let ArchiveProgress { gaps, failure, .. } = &*self.progress.lock();
         let mut problems = Vec::from_iter(
             failure.iter().map(|text| Problem::new(ProblemKind::ArchiveFailed, text)),
         );

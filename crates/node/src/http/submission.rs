@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     caller::Caller,
     encoded_json::EncodedJson,
-    error::HttpResult,
+    error::{HttpError, HttpResult},
     extract::{JsonBody, Query},
 };
 use crate::authority::AuthorityHandle;
@@ -113,9 +113,31 @@ impl Submission {
     async fn find_saved_updates(&mut self, caller: &Caller) -> HttpResult<CheckpointNumber> {
         let stored_through = caller.context.store.get_stored_through();
         for group in std::mem::take(&mut self.unsaved).chunks(MAX_LOOKUPS_PER_READ) {
-            self.search_group(caller, group).await?;
+            match self.search_group(caller, group).await {
+                Err(HttpError(error)) if error.code == ErrorCode::Pruned => {
+                    self.search_separately(caller, group).await?
+                }
+                result => result?,
+            }
         }
         Ok(stored_through)
+    }
+
+    /// Only an update that a pruned checkpoint could hold gets the result `pruned`.
+    async fn search_separately(
+        &mut self,
+        caller: &Caller,
+        group: &[(usize, UpdateLookup)],
+    ) -> HttpResult<()> {
+        for &(index, lookup) in group {
+            match self.search_group(caller, &[(index, lookup)]).await {
+                Err(HttpError(error)) if error.code == ErrorCode::Pruned => {
+                    self.results[index] = SubmitResult::Rejected { error }
+                }
+                result => result?,
+            }
+        }
+        Ok(())
     }
 
     async fn search_group(

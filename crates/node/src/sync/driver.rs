@@ -34,13 +34,14 @@ pub fn start(
 ) -> (SyncHandle, impl Future<Output = Result<(), NodeError>> + use<>) {
     let flusher = writer.get_flusher();
     let (store, evidence) = (context.store.clone(), context.evidence.clone());
-    let (executor, mut machine) = SyncExecutor::create_with_machine(
+    let (mut executor, mut machine) = SyncExecutor::create_with_machine(
         create_config(context),
         writer,
         store,
         evidence,
         read_clock(),
     );
+    executor.set_archive_source(context.archive_source.clone());
     if context.settings.storage.start_from_snapshot {
         let retention_s = context.settings.storage.retention_s;
         let retention = retention_s.map(|seconds| Duration::from_secs(seconds.get().into()));
@@ -178,9 +179,12 @@ impl Driver {
         let mut chunk_reads = Vec::new();
         while let Some(action) = self.machine.poll_action() {
             match action {
-                Action::Execute(job @ Job::Serve(_, DataRequest::Chunk(_))) => {
-                    chunk_reads.push(job)
-                }
+                Action::Execute(
+                    job @ Job::Serve(
+                        ReplyTicket { is_archive_read: false, .. },
+                        DataRequest::Chunk(_),
+                    ),
+                ) => chunk_reads.push(job),
                 action => self.perform_action(action),
             }
         }

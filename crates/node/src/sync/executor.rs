@@ -18,7 +18,7 @@ use super::{
     skip_recoverable,
     writer::{write_batch, write_chunk_batch},
 };
-use crate::newest_certificate::read_newest_certificate;
+use crate::{archive::ArchiveSource, newest_certificate::read_newest_certificate};
 
 /// Bounds the manifests that one damage list keeps in memory.
 const MAX_WINDOWS_PER_DAMAGE_LIST: usize = 4;
@@ -66,6 +66,10 @@ impl SyncExecutor {
             machine.handle_command(now, Command::ReportEvidence(proof.evidence));
         }
         (Self { writer: Mutex::new(writer), log_writer, store, evidence, eras, responder }, machine)
+    }
+
+    pub(super) fn set_archive_source(&mut self, source: Option<Arc<ArchiveSource>>) {
+        self.responder.archive_source = source;
     }
 
     /// Fails only if the node must stop.

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use quorumsync_archive::ArchiveReader;
 use quorumsync_iblt::{CellCount, HashKey};
 use quorumsync_storage::{EvidenceStore, ServedChunk, StorageError, StoreReader};
 use quorumsync_sync::{
@@ -19,6 +20,7 @@ use quorumsync_types::{
 use quorumsync_wire::Codec;
 
 use super::{chunk_encoder::ChunkEncoder, skip_recoverable};
+use crate::archive::ArchiveSource;
 
 /// A recent checkpoint with its updates hashed, which all of its reconciliations share.
 struct HashedCheckpoint {
@@ -43,6 +45,7 @@ type CheckpointCache = BTreeMap<CheckpointNumber, Arc<HashedCheckpoint>>;
 
 pub(super) struct Responder {
     store: StoreReader,
+    pub archive_source: Option<Arc<ArchiveSource>>,
     evidence: EvidenceStore,
     identity: Arc<Identity>,
     encoder: ChunkEncoder,
@@ -58,7 +61,14 @@ impl Responder {
         codec: Codec,
     ) -> Self {
         let encoder = ChunkEncoder::new(codec);
-        Self { store, evidence, identity, encoder, recent_checkpoints: Mutex::default() }
+        Self {
+            store,
+            archive_source: None,
+            evidence,
+            identity,
+            encoder,
+            recent_checkpoints: Mutex::default(),
+        }
     }
 
     pub fn build_reply(
@@ -66,8 +76,11 @@ impl Responder {
         peer: NodeId,
         request: DataRequest,
     ) -> Result<SyncMessage, StorageError> {
-        let reply = skip_recoverable(self.read_reply(peer, &request))?;
-        Ok(reply.flatten().unwrap_or(SyncMessage::Refusal(request)))
+        let reply = match self.read_reply(peer, &request) {
+            Err(StorageError::Pruned { .. }) => self.read_archived_reply(peer, &request),
+            result => skip_recoverable(result)?.flatten(),
+        };
+        Ok(reply.unwrap_or(SyncMessage::Refusal(request)))
     }
 
     pub fn cache_updates(&self, header: &CheckpointHeader, payload: Payload) {
@@ -124,6 +137,22 @@ impl Responder {
                 .read_snapshot_part(checkpoint, part)?
                 .map(|bytes| SyncMessage::SnapshotPart { checkpoint, part, bytes: bytes.into() }),
         })
+    }
+
+    fn read_archived_reply(&self, peer: NodeId, request: &DataRequest) -> Option<SyncMessage> {
+        let checkpoint = request.get_history_checkpoint()?;
+        let read_reply = |archive: &ArchiveReader| {
+            Ok(match *request {
+                DataRequest::Chunk(position) => (archive.read_chunk(position)?)
+                    .map(|chunk| self.sign_chunk(peer, position, chunk.into())),
+                DataRequest::Outcomes { .. } => Some(SyncMessage::Outcomes {
+                    checkpoint,
+                    outcomes: archive.read_outcomes(checkpoint)?,
+                }),
+                _ => Some(SyncMessage::Window(Box::new(archive.read_window(checkpoint)?))),
+            })
+        };
+        self.archive_source.as_ref()?.read_checkpoint(checkpoint, read_reply)?
     }
 
     fn sign_chunk(&self, peer: NodeId, position: ChunkPosition, chunk: ServedChunk) -> SyncMessage {

@@ -92,13 +92,17 @@ impl StoreReader {
         header: &CheckpointHeader,
     ) -> impl Iterator<Item = Result<Arc<Manifest>>> {
         let max_ttl_ms = self.shared.genesis.parameters.max_ttl_ms;
-        let is_expired = move |manifest: &Arc<Manifest>| {
-            manifest.header.timestamp_ms.saturating_add(max_ttl_ms) <= header.timestamp_ms
+        let is_expired = move |earlier: &CheckpointHeader| {
+            earlier.timestamp_ms.saturating_add(max_ttl_ms) <= header.timestamp_ms
         };
-        (1..=header.number.0)
+        // After a halt of the ledger, the newest expired checkpoint can be the base.
+        let expired_base = self.get_index().require_base_header().ok().filter(is_expired);
+        (expired_base.map_or(1, |base| base.number.next().0)..=header.number.0)
             .rev()
             .map(|number| self.require_manifest(CheckpointNumber(number)))
-            .take_while(move |result| !result.as_ref().is_ok_and(is_expired))
+            .take_while(move |result| {
+                !result.as_ref().is_ok_and(|manifest| is_expired(&manifest.header))
+            })
     }
 
     /// Finds the stored chunk at `chunk_index`, modulo the number of stored chunks, by binary search

@@ -29,7 +29,7 @@ mod source;
 #[cfg(test)]
 mod source_tests;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod windows;
 
 use std::time::Duration;

@@ -18,7 +18,7 @@ use crate::{
 pub(super) const NUMBER: CheckpointNumber = CheckpointNumber(1);
 
 /// Every peer offers all `parts`.
-pub(super) fn create_state(parts: &[SnapshotPart]) -> State {
+pub(crate) fn create_state(parts: &[SnapshotPart]) -> State {
     let (ledger, now) = (TestLedger::new(1, 4, 2), Duration::ZERO);
     let config = SyncConfig {
         update_padding: Default::default(),

@@ -156,6 +156,10 @@ impl Advertiser {
         let progress = &state.progress;
         match &progress.snapshot {
             Some(snapshot) => (snapshot.number, progress.verified.number),
+            // An authority serves what it has pruned from its archive.
+            None if state.is_authority() => {
+                (CheckpointNumber::GENESIS, self.manifests_through.max(progress.stored.number))
+            }
             None => (progress.pruned_through, self.manifests_through.max(progress.stored.number)),
         }
     }

@@ -8,9 +8,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
-    ChunkPosition, DataRequest, FairQueue, FairQueueLimits, Lane, MAX_CHUNK_BYTES,
-    MAX_UPDATE_BYTES, MAX_WINDOW_BYTES, MAX_WINDOW_MANIFESTS, Message, NodeId, SyncMessage,
-    TokenBucket,
+    CheckpointNumber, ChunkPosition, DataRequest, FairQueue, FairQueueLimits, Lane,
+    MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, MAX_WINDOW_BYTES, MAX_WINDOW_MANIFESTS, Message, NodeId,
+    SyncMessage, TokenBucket,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -33,7 +33,8 @@ pub(crate) struct UploadScheduler {
     queue: FairQueue<FlowId, DataRequest>,
     /// At most one entry per certified identity.
     clients: BTreeMap<NodeId, Client>,
-    running_job_count: usize,
+    /// The running reads of the disk, and of the archive.
+    running_job_counts: [usize; 2],
     /// The estimated bytes of each flow's replies that are in a job or a send queue.
     unsent_bytes: BTreeMap<FlowId, u64>,
     /// The paced part of those that is in a job.
@@ -59,7 +60,7 @@ impl UploadScheduler {
             live_queue: FairQueue::new(limits),
             queue: FairQueue::new(limits),
             clients: BTreeMap::new(),
-            running_job_count: 0,
+            running_job_counts: [0; 2],
             unsent_bytes: BTreeMap::new(),
             reading_bytes: BTreeMap::new(),
             budget: config.served_bytes_per_second.map(|rate| create_budget(rate.get())),
@@ -229,7 +230,8 @@ impl UploadScheduler {
                 _ => None,
             };
             let cost = estimate_reply_bytes(&request, &state.progress);
-            self.running_job_count += 1;
+            let is_archive_read = is_archive_read(state, &request);
+            self.running_job_counts[usize::from(is_archive_read)] += 1;
             if let Some(budget) = &mut self.budget {
                 budget.charge(now, cost);
             }
@@ -247,7 +249,7 @@ impl UploadScheduler {
                     + compute_duration(cost, self.compute_min_rate(state));
             }
             let FlowId { peer, lane } = flow;
-            let ticket = ReplyTicket { peer, lane, cost, is_paced, is_min_rate };
+            let ticket = ReplyTicket { peer, lane, cost, is_paced, is_min_rate, is_archive_read };
             if let DataRequest::Chunk(position) = request
                 && let Some((reply, byte_count)) =
                     self.cache.build_reply(position, &state.config.identity)
@@ -276,7 +278,7 @@ impl UploadScheduler {
         (ticket, reply): (ReplyTicket, Message),
         byte_count: u64,
     ) {
-        self.running_job_count -= 1;
+        self.running_job_counts[usize::from(ticket.is_archive_read)] -= 1;
         events.counters.bytes_served += byte_count;
         let now = state.clock.reading.monotonic;
         let (flow, cost) = (ticket.get_flow(), byte_count.max(TUNING.min_cost_bytes / 4));
@@ -384,7 +386,9 @@ impl UploadScheduler {
         };
         // A slow disk must not delay the replies that are in memory.
         let may_start = |request: &DataRequest| {
-            self.running_job_count < TUNING.max_running_reads
+            let limits = [TUNING.max_running_reads, TUNING.max_running_archive_reads];
+            let index = usize::from(is_archive_read(state, request));
+            self.running_job_counts[index] < limits[index]
                 || matches!(*request, DataRequest::Chunk(position) if self.cache.contains(position))
         };
         let mut queues = [(&mut self.live_queue, false), (&mut self.queue, true)];
@@ -413,6 +417,12 @@ impl ReplyTicket {
     fn get_flow(&self) -> FlowId {
         FlowId { peer: self.peer, lane: self.lane }
     }
+}
+
+fn is_archive_read(state: &State, request: &DataRequest) -> bool {
+    let archived = CheckpointNumber(1)..=state.progress.pruned_through;
+    state.is_authority()
+        && request.get_history_checkpoint().is_some_and(|number| archived.contains(&number))
 }
 
 /// A bucket passes its burst and one further reply beyond `bytes_per_second`. Together they take at
@@ -458,7 +468,34 @@ fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use quorumsync_types::{AuthorityIndex, MirrorId, testing::TestLedger};
+    use rand::SeedableRng;
+
     use super::*;
+    use crate::fetch::tests::create_state;
+
+    #[test]
+    fn hung_archive_reads_leave_the_disk_reads_free() {
+        let (mut state, mut events) = (create_state(&[]), Events::default());
+        state.config.identity = TestLedger::new(1, 4, 2).derive_identity(AuthorityIndex(0)).into();
+        state.progress.pruned_through = CheckpointNumber(100);
+        let mut scheduler = UploadScheduler::new(&state.config, ChaCha8Rng::seed_from_u64(0));
+        // The last ten ask for the first checkpoint on disk.
+        for id in 0..110 {
+            let request =
+                DataRequest::Window { first: CheckpointNumber(101.min(id + 1).into()), length: 1 };
+            let peer = MirrorId(id).into();
+            assert!(scheduler.enqueue_request(&state, &mut events, (peer, false), request));
+        }
+        let mut counts = [0, 0];
+        for _ in 0..1000 {
+            state.clock.reading.monotonic += Duration::from_millis(10);
+            for (ticket, _) in scheduler.advance(&state, &mut events, Vec::new()).0 {
+                counts[usize::from(ticket.is_archive_read)] += 1;
+            }
+        }
+        assert_eq!(counts, [TUNING.max_running_reads, TUNING.max_running_archive_reads]);
+    }
 
     #[test]
     fn idle_ledger_and_unused_uplink_leave_a_minimum_rate() {

@@ -252,6 +252,16 @@ impl DataRequest {
     /// The most updates of a checkpoint whose digest list is served.
     pub const MAX_LISTED_DIGESTS: usize = 1 << 17;
 
+    /// Returns the checkpoint of a request that an archive could answer.
+    pub fn get_history_checkpoint(&self) -> Option<CheckpointNumber> {
+        match *self {
+            Self::Window { first: checkpoint, .. }
+            | Self::Chunk(ChunkPosition { checkpoint, .. })
+            | Self::Outcomes { checkpoint } => Some(checkpoint),
+            _ => None,
+        }
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Window { .. }

@@ -76,6 +76,7 @@ impl Source {
         let outbound = filter.clone();
         let context = NodeContext {
             settings,
+            archive_source: None,
             genesis,
             eras,
             identity,

@@ -1,0 +1,57 @@
+//! Answers peers' requests for pruned checkpoints from the archive.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quorumsync_archive::{ArchiveError, ArchiveReader, Objects};
+use quorumsync_types::CheckpointNumber;
+
+use crate::Node;
+
+/// A peer has asked another source long before this.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// After the archive has failed to answer, requests are refused at once for this long.
+const FAILURE_PAUSE: Duration = Duration::from_secs(5);
+
+pub struct ArchiveSource {
+    reader: ArchiveReader,
+    failed_at: Mutex<Option<Instant>>,
+    /// The last checkpoint that a read found missing or damaged.
+    lost_number: Mutex<Option<CheckpointNumber>>,
+}
+
+impl ArchiveSource {
+    pub(crate) fn new(objects: Objects, node: &Node) -> Self {
+        let objects = objects.with_timeout(READ_TIMEOUT);
+        Self {
+            reader: ArchiveReader::new(objects, node.genesis.clone(), node.eras.clone()),
+            failed_at: Mutex::default(),
+            lost_number: Mutex::default(),
+        }
+    }
+
+    /// Returns `None` unless `read` succeeds. It concerns checkpoint `number`.
+    pub(crate) fn read_checkpoint<T>(
+        &self,
+        number: CheckpointNumber,
+        read: impl FnOnce(&ArchiveReader) -> Result<T, ArchiveError>,
+    ) -> Option<T> {
+        let is_paused = self.failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_PAUSE);
+        if is_paused || number == CheckpointNumber::GENESIS {
+            return None;
+        }
+        let record_error = |error: &ArchiveError| {
+            if error.is_data_loss() {
+                *self.lost_number.lock() = Some(number);
+            } else {
+                tracing::debug!(%error, "cannot serve from the archive");
+                *self.failed_at.lock() = Some(Instant::now());
+            }
+        };
+        read(&self.reader).inspect_err(record_error).ok()
+    }
+
+    pub(super) fn take_lost_number(&self) -> Option<CheckpointNumber> {
+        self.lost_number.lock().take()
+    }
+}
