@@ -26,6 +26,8 @@ pub struct LedgerSpec {
 impl LedgerSpec {
     pub fn new(scenario: &Scenario) -> Self {
         let mut parameters = Parameters::with_stream_rate(scenario.get_stream_rate().into());
+        parameters.max_ttl_ms =
+            scenario.cluster.max_ttl_ms.map_or(parameters.max_ttl_ms, u64::from);
         let size_ratio = (scenario.load.get_mean_size() / TYPICAL_UPDATE_SIZE).max(1.0);
         parameters.stream_byte_rate = (parameters.stream_byte_rate as f64 * size_ratio) as u64;
         Self {

@@ -162,6 +162,10 @@ impl Recorder {
             bottleneck: status.sync.bottleneck,
             largest_sketches_failed: counters.largest_sketches_failed,
             unordered_bytes: status.authority.as_ref().map_or(0, |status| status.unordered_bytes),
+            held_checkpoint_count: (stored_through.0).saturating_sub(
+                status.sync.oldest_checkpoint.map_or(0, |oldest| oldest.previous().0),
+            ),
+            archive_lag_ms: status.archive.as_ref().and_then(|archive| archive.lag_ms),
         };
         self.record.lock().statuses.push(sample);
         if let Some(authority) = &status.authority {

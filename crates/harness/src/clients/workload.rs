@@ -66,6 +66,8 @@ pub struct Workload {
     load: Load,
     authority_count: usize,
     start_unix_ms: u64,
+    /// Two thirds of `max_ttl_ms`, as with the defaults.
+    ttl_s: f64,
     rng: ChaCha8Rng,
     arrival_times_s: Peekable<Box<dyn Iterator<Item = f64> + Send>>,
     accounts: AccountDistribution,
@@ -84,6 +86,8 @@ impl Workload {
         Self {
             authority_count: scenario.cluster.authorities.into(),
             start_unix_ms,
+            ttl_s: (scenario.cluster.max_ttl_ms)
+                .map_or(DEFAULT_TTL.as_secs_f64(), |max_ttl_ms| f64::from(max_ttl_ms) / 1500.0),
             rng: create_rng(scenario.seed, "updates"),
             arrival_times_s: arrival_times_s.peekable(),
             accounts: AccountDistribution::from_load(&load),
@@ -128,8 +132,7 @@ impl Workload {
         }
         let [payer, payee] = parties;
         let is_overdraft = rng.random_bool(self.load.overdraft_share);
-        let expires_at_ms =
-            self.start_unix_ms + ((scheduled_s + DEFAULT_TTL.as_secs_f64()) * 1000.0) as u64;
+        let expires_at_ms = self.start_unix_ms + ((scheduled_s + self.ttl_s) * 1000.0) as u64;
         UpdatePlan {
             scheduled_s,
             kind: SubmissionKind::Original,

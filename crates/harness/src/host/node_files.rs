@@ -15,7 +15,7 @@ use crate::disk;
 use crate::ledger_spec::LedgerSpec;
 use crate::power_loss::PowerLoss;
 use crate::random::create_rng;
-use crate::scenario::{Action, FaultEvent, Scenario};
+use crate::scenario::{ARCHIVE_DIRECTORY, Action, FaultEvent, Scenario};
 use crate::slow_disk::SlowDisk;
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
@@ -59,6 +59,9 @@ impl NodeFiles {
         };
         if is_new {
             Node::load(&files.settings_path)?.initialize_in_new_ledger()?;
+            if scenario.get_archive_settings(node).is_some() {
+                fs::create_dir(files.directory.join(ARCHIVE_DIRECTORY))?;
+            }
         }
         if !scenario.is_honest(node) {
             let plan = files.create_byzantine_plan(scenario);
@@ -138,15 +141,29 @@ impl NodeFiles {
     /// Applies the part of `event` that concerns the disk.
     pub fn apply_event(&self, event: &FaultEvent) -> Result<()> {
         let (data, backup) = (&self.data_directory, &self.directory.join("backup"));
+        let [archive, detached] =
+            [ARCHIVE_DIRECTORY, "detached-archive"].map(|name| self.directory.join(name));
         let mut rng = create_rng(self.seed, &format!("{} {event:?}", self.node));
         match event.action {
             Action::WipeDisk => disk::clear_directory(data)?,
             Action::BackupDisk => disk::copy_directory(data, backup)?,
             Action::RestoreDisk => disk::copy_directory(backup, data)?,
-            Action::CorruptDisk => {
-                for path in disk::corrupt_files(data, event.corruption, &mut rng)? {
-                    eprintln!("corrupt_disk: {:?} {}", event.corruption.mode, path.display());
+            Action::CorruptDisk | Action::CorruptArchive => {
+                let segments = &archive.join("segments");
+                let directory = if event.action.affects_archive() { segments } else { data };
+                for path in disk::corrupt_files(directory, event.corruption, &mut rng)? {
+                    eprintln!("{}: {:?} {}", event.action, event.corruption.mode, path.display());
                 }
+            }
+            Action::WipeArchive => disk::clear_directory(&archive)?,
+            // A file takes the directory's name, so that a write in progress cannot create it again.
+            Action::DetachArchive => {
+                fs::rename(&archive, detached)?;
+                File::create_new(archive)?;
+            }
+            Action::AttachArchive => {
+                fs::remove_file(&archive)?;
+                fs::rename(detached, archive)?;
             }
             _ => {}
         }

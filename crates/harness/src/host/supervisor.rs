@@ -58,9 +58,14 @@ impl Supervisor {
                 self.kill_process().await?;
                 self.apply_disk_event(event).await
             }
-            Action::WipeDisk | Action::BackupDisk | Action::RestoreDisk | Action::CorruptDisk => {
-                self.apply_disk_event(event).await
-            }
+            Action::WipeDisk
+            | Action::BackupDisk
+            | Action::RestoreDisk
+            | Action::CorruptDisk
+            | Action::DetachArchive
+            | Action::AttachArchive
+            | Action::WipeArchive
+            | Action::CorruptArchive => self.apply_disk_event(event).await,
             Action::Partition | Action::Heal | Action::StallConnections => Ok(()),
         }
     }

@@ -142,6 +142,7 @@ impl Topology {
                 .map(|(_, peer)| self.get_advertised_address(peer))
                 .collect(),
             storage: scenario.get_storage_settings(node),
+            archive: scenario.get_archive_settings(node),
             ..Settings::default()
         }
     }

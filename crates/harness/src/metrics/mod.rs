@@ -246,6 +246,15 @@ impl<'a> Metrics<'a> {
                 let statuses = self.group_statuses(scope, &scope.authorities).flatten();
                 find_max(statuses.map(|status| status.unordered_bytes as f64 / f64::from(1 << 20)))
             }
+            Metric::AuthorityHeldCheckpointMaxCount => {
+                let statuses = self.group_statuses(scope, &scope.authorities).flatten();
+                find_max(statuses.map(|status| status.held_checkpoint_count as f64))
+            }
+            Metric::ArchiveLagMaxS => {
+                let statuses = (self.group_statuses(scope, &scope.authorities).flatten())
+                    .chain(self.group_statuses(scope, &scope.mirrors).flatten());
+                find_max(statuses.filter_map(|status| Some(status.archive_lag_ms? as f64 / 1000.0)))
+            }
             Metric::ProvenPeerCount => Some(self.count_proven_peers(scope) as f64),
             Metric::MirrorRssMaxMib => resources::compute_max_rss(record, scope, &scope.mirrors),
             Metric::AuthorityRssMaxMib => {

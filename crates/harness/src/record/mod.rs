@@ -129,6 +129,9 @@ pub struct StatusSample {
     pub largest_sketches_failed: u64,
     /// Zero on a mirror.
     pub unordered_bytes: u64,
+    /// The checkpoints on the node's disk.
+    pub held_checkpoint_count: u64,
+    pub archive_lag_ms: Option<u64>,
 }
 
 /// The honest nodes' latest status replies at one time.

@@ -37,6 +37,8 @@ pub enum Metric {
     ProgressGapMaxMs,
     LargestSketchFailureCount,
     AuthorityUnorderedMaxMib,
+    AuthorityHeldCheckpointMaxCount,
+    ArchiveLagMaxS,
     MirrorCpuMeanCores,
     AuthorityCpuMeanCores,
     MirrorEgressMeanMbitS,

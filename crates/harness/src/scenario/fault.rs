@@ -19,12 +19,23 @@ pub enum Action {
     BackupDisk,
     RestoreDisk,
     CorruptDisk,
+    DetachArchive,
+    AttachArchive,
+    WipeArchive,
+    CorruptArchive,
     Partition,
     Heal,
     StallConnections,
 }
 
 impl Action {
+    pub fn affects_archive(self) -> bool {
+        matches!(
+            self,
+            Self::DetachArchive | Self::AttachArchive | Self::WipeArchive | Self::CorruptArchive
+        )
+    }
+
     pub fn starts_outage(self) -> bool {
         matches!(self, Self::Kill | Self::PowerLoss | Self::Pause | Self::Partition)
     }
@@ -43,7 +54,7 @@ pub enum CorruptionMode {
     Delete,
 }
 
-/// The arguments of [`Action::CorruptDisk`].
+/// The arguments of [`Action::CorruptDisk`] and [`Action::CorruptArchive`].
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct Corruption {
     pub mode: CorruptionMode,

@@ -16,7 +16,7 @@ mod validate;
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 
-use quorumsync_node::StorageSettings;
+use quorumsync_node::{ArchiveSettings, StorageSettings};
 use quorumsync_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -115,15 +115,22 @@ struct LinkEntry {
     mbit_s: f64,
 }
 
-/// The storage settings of the selected mirrors, by default all.
+/// The storage settings of the selected nodes, by default all mirrors.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StorageEntry {
+    authorities: Option<Selection>,
     mirrors: Option<Selection>,
     retention_s: Option<NonZeroU32>,
     #[serde(default)]
     start_from_snapshot: bool,
+    index_run_kib: Option<u64>,
+    /// Gives each node an archive in the directory [`ARCHIVE_DIRECTORY`].
+    archive_interval_s: Option<NonZeroU32>,
 }
+
+/// Within a node's directory.
+pub const ARCHIVE_DIRECTORY: &str = "archive";
 
 pub const BYTES_PER_MBIT: f64 = 125_000.0;
 
@@ -186,15 +193,27 @@ impl Scenario {
             .map(|link| link.mbit_s)
     }
 
-    /// The settings of the first `[[storage]]` that selects `node`.
+    /// The first `[[storage]]` that selects `node`.
+    fn find_storage_entry(&self, node: NodeId) -> Option<&StorageEntry> {
+        self.storage.iter().find(|entry| match (&entry.authorities, &entry.mirrors) {
+            (None, None) => !node.is_authority(),
+            (authorities, mirrors) => selection::is_selected(node, authorities, mirrors),
+        })
+    }
+
+    pub fn get_archive_settings(&self, node: NodeId) -> Option<ArchiveSettings> {
+        let interval_s = self.find_storage_entry(node)?.archive_interval_s?;
+        Some(ArchiveSettings { interval_s, ..ArchiveSettings::new(ARCHIVE_DIRECTORY) })
+    }
+
     pub fn get_storage_settings(&self, node: NodeId) -> StorageSettings {
-        let entry = self.storage.iter().find(|entry| {
-            selection::is_selected(node, &None, &entry.mirrors.clone().or(Some(Selection::All)))
-        });
+        let (entry, defaults) = (self.find_storage_entry(node), StorageSettings::default());
         StorageSettings {
             retention_s: entry.and_then(|entry| entry.retention_s),
             start_from_snapshot: entry.is_some_and(|entry| entry.start_from_snapshot),
-            ..StorageSettings::default()
+            index_run_kib: entry
+                .and_then(|entry| entry.index_run_kib)
+                .unwrap_or(defaults.index_run_kib),
         }
     }
 

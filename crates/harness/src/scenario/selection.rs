@@ -11,6 +11,7 @@ pub struct Cluster {
     pub authorities: u16,
     pub mirrors: u32,
     pub stream_rate: Option<u32>,
+    pub max_ttl_ms: Option<u32>,
 }
 
 impl Cluster {

@@ -36,7 +36,8 @@ pub(super) fn validate_fields(scenario: &Scenario) -> Validation {
         open_table(&format!("slowdown[{index}].")).validate_slowdown(slowdown)?;
     }
     for (index, storage) in scenario.storage.iter().enumerate() {
-        open_table(&format!("storage[{index}].")).require_known_nodes(&None, &storage.mirrors)?;
+        open_table(&format!("storage[{index}]."))
+            .require_known_nodes(&storage.authorities, &storage.mirrors)?;
     }
     for (index, fault) in scenario.faults.iter().enumerate() {
         open_table(&format!("fault[{index}].")).validate_fault(fault)?;
@@ -192,8 +193,17 @@ impl Table<'_> {
         if fault.action != Action::Heal {
             self.require_selection(&fault.authorities, &fault.mirrors)?;
         }
-        if fault.action != Action::CorruptDisk {
-            let reason = format!("applies to corrupt_disk only, not to {}", fault.action);
+        if fault.action.affects_archive() {
+            let nodes = self.scenario.cluster.select_nodes(&fault.authorities, &fault.mirrors);
+            let has_archive = |&node| self.scenario.get_archive_settings(node).is_some();
+            let reason = "needs storage.archive_interval_s on every selected node";
+            self.require("action", nodes.iter().all(has_archive), reason)?;
+        }
+        if !matches!(fault.action, Action::CorruptDisk | Action::CorruptArchive) {
+            let reason = format!(
+                "applies to corrupt_disk and corrupt_archive only, not to {}",
+                fault.action
+            );
             self.require("mode", fault.mode.is_none(), &reason)?;
             self.require("count", fault.count.is_none(), &reason)?;
         }

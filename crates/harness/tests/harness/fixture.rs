@@ -83,6 +83,8 @@ impl Fixture {
             bottleneck: None,
             largest_sketches_failed: 0,
             unordered_bytes: 0,
+            held_checkpoint_count: 0,
+            archive_lag_ms: None,
         });
         let last_index = self.record.statuses.len() - 1;
         &mut self.record.statuses[last_index]

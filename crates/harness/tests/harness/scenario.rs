@@ -31,7 +31,10 @@ fn errors_name_the_field_and_the_value() {
         ("fault = [{at_s = 1, action = 'melt'}]", "unknown variant `melt`"),
         ("fault = [{at_s = 1, action = 'kill'}]", "select authorities, mirrors or both"),
         ("fault = [{at_s = 41, action = 'heal'}]", "fault[0].at_s: 41 is outside"),
-        ("fault = [{at_s = 1, action = 'heal', count = 1}]", "applies to corrupt_disk only"),
+        (
+            "fault = [{at_s = 1, action = 'heal', count = 1}]",
+            "applies to corrupt_disk and corrupt_archive only",
+        ),
         ("fault = [{at_s = 1, action = 'kill', mirrors = '2'}]", "index 2 is out of range"),
         ("fault = [{at_s = 1, action = 'kill', mirrors = '1-0'}]", "invalid selection \"1-0\""),
         ("fault = [{at_s = 1, action = 'wipe_disk', mirrors = '1'}]", "mirror-1 is not stopped"),
