@@ -1,9 +1,12 @@
 //! The tables of where the time goes, for records whose figures are known.
 
 use quorumsync_harness::metrics::{Gauge, Phase};
+use quorumsync_harness::random::create_rng;
 use quorumsync_harness::record::*;
 use quorumsync_harness::report::Summary;
-use quorumsync_types::{Bottleneck, CheckpointNumber};
+use quorumsync_harness::scenario::Scenario;
+use quorumsync_types::{Bottleneck, CheckpointNumber, MirrorId};
+use rand::prelude::*;
 
 use crate::fixture::*;
 use crate::metrics::{compute_metric, create_outage, create_report};
@@ -123,4 +126,45 @@ fn summary_shows_how_the_limit_was_counted_and_why_a_mirror_was_last() {
     ] {
         assert!(text.contains(expected), "{expected:?} is not in {text}");
     }
+}
+
+/// No mirror ever becomes current, so the herd's series have nearly the most points of one second.
+#[test]
+fn report_of_600_mirrors_stays_under_20_mb() {
+    let mut fixture = Fixture::new("");
+    let text = "name = 'large'\nduration_s = 200\ncluster = {authorities = 4, mirrors = 600}
+        fault = [{at_s = 1, action = 'restart', mirrors = 'all'}]";
+    fixture.scenario = Scenario::parse(text).unwrap();
+    fixture.record.faults.clone_from(&fixture.scenario.schedule);
+    let mut rng = create_rng(1, "test");
+    for (index, second) in (0..600).flat_map(|index| (0..=200).map(move |second| (index, second))) {
+        let (node, time_s) = (MirrorId(index).into(), f64::from(second));
+        let total = (time_s + rng.random::<f64>()) * 0.7;
+        let byte_count = (total * 1e8) as u64;
+        let usage = ResourceUsage {
+            rss_mib: 1000.0,
+            peak_rss_mib: 1000.0,
+            cpu_s: total,
+            disk_write_bytes: byte_count,
+            egress_bytes: Some(byte_count),
+            ingress_bytes: Some(byte_count),
+            threads: Some(ThreadUsage { run_queue_s: total, ..Default::default() }),
+            machine: MachineUsage {
+                core_count: 3,
+                cpu_s: total,
+                stolen_s: total,
+                core_wait_s: Some(total),
+                disk_busy_s: Some(total),
+            },
+        };
+        fixture.record.resources.push(ResourceSample { node, time_s, usage });
+        let status = fixture.add_status(time_s, None);
+        (status.node, status.received.total) = (node, byte_count);
+        status.bottleneck = Some(Bottleneck::Peers);
+    }
+    let report = create_report(&fixture);
+    let series = report.herds[0].mirrors[599].activity.series.as_ref().unwrap();
+    assert_eq!((series.interval_s, series.rss_mib.len()), (1.0, 199));
+    let size = serde_json::to_string(&report).unwrap().len();
+    assert!(size < 20_000_000, "{size}");
 }
