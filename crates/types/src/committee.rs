@@ -1,5 +1,7 @@
 //! The authorities of an era, and messages that one of them signed.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -12,7 +14,7 @@ use crate::{
 pub struct Committee {
     ledger_id: LedgerId,
     /// Strictly ascending by index.
-    members: Vec<(AuthorityIndex, PublicKey)>,
+    members: Arc<[(AuthorityIndex, PublicKey)]>,
 }
 
 impl Committee {
@@ -50,7 +52,8 @@ impl Committee {
 
     /// Iterates over the members in ascending order.
     pub fn indexes(&self) -> impl Iterator<Item = AuthorityIndex> + Clone + use<> {
-        Vec::from_iter(self.members.iter().map(|&(index, _)| index)).into_iter()
+        let members = self.members.clone();
+        (0..members.len()).map(move |position| members[position].0)
     }
 
     /// Fails unless `index` is a member.

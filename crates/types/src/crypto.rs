@@ -31,8 +31,13 @@ impl SigningDigest {
     /// Like [`Self::new`] for each of `messages`, and several times faster from about 16 messages.
     pub fn compute_all(domain: Domain, ledger_id: LedgerId, messages: &[&[u8]]) -> Vec<Self> {
         let prefixed =
-            Vec::from_iter(messages.iter().map(|&message| [&ledger_id.0, message].concat()));
-        let inputs = Vec::from_iter(prefixed.iter().map(Vec::as_slice));
+            Vec::from_iter(messages.iter().flat_map(|&message| [&ledger_id.0, message])).concat();
+        let mut remaining = &prefixed[..];
+        let inputs = Vec::from_iter(messages.iter().map(|message| {
+            remaining
+                .split_off(..ledger_id.0.len() + message.len())
+                .expect("each message was appended")
+        }));
         quorumsync_batch_hash::hash_messages(domain.key(), &inputs).into_iter().map(Self).collect()
     }
 }

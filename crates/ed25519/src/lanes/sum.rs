@@ -28,13 +28,13 @@ impl Term {
         Self { digits: SignedDigits::new(factors), multiples }
     }
 
-    /// Returns the points times their digits at `position`, unless all of those are zero.
+    /// Adds the points times their digits at `position` to `sum`.
     #[target_feature(enable = "avx512dq,avx512ifma")]
     #[inline]
-    fn select_addend(&self, position: usize) -> Option<Addend> {
+    fn add_to_sum(&self, sum: &mut Point, position: usize) {
         let (magnitudes, negative_lanes) = self.digits.get_digits(position);
         if _mm512_test_epi64_mask(magnitudes, magnitudes) == 0 {
-            return None;
+            return;
         }
         let mut addend = Addend::create_identity();
         for (magnitude, multiple) in (1..).zip(&self.multiples) {
@@ -43,7 +43,7 @@ impl Term {
                 multiple,
             );
         }
-        Some(addend.negate_lanes(negative_lanes))
+        *sum = sum.add(&addend.negate_lanes(negative_lanes));
     }
 }
 
@@ -68,9 +68,7 @@ pub fn subtract_base_from_sum(terms: &[Term], base_factors: [Scalar; LANE_COUNT]
         );
         sum = sum.multiply_by_16().add(&addend.negate_lanes(!negative_lanes));
         for term in terms {
-            if let Some(addend) = term.select_addend(position) {
-                sum = sum.add(&addend);
-            }
+            term.add_to_sum(&mut sum, position);
         }
     }
     sum
