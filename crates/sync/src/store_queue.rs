@@ -1,8 +1,8 @@
 //! Batches verified data for the store, and paces commits and maintenance.
 //!
-//! One [`Job::Store`] at a time appends manifests, executes, commits and does maintenance. Near the
-//! head it also writes the chunks, which saves a hand-off. A backlog of chunks goes to concurrent
-//! [`Job::WriteChunks`] instead, which wait for none of that.
+//! One [`Job::Store`] at a time appends manifests, executes, commits and does maintenance. It also
+//! writes a few chunks, which saves a hand-off. Those of a fast catch-up, and any that pile up, go to
+//! concurrent [`Job::WriteChunks`] instead, which wait for none of that.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -30,11 +30,11 @@ pub(crate) struct StoreQueue {
     /// The size of `windows` and `chunks`.
     queued_bytes: usize,
     update_padding: UpdatePadding,
-    /// The most that [`Self::byte_limit`] may be, as memory allows.
+    /// The largest size of the queue that memory allows.
     pub max_byte_limit: usize,
-    /// Follows the rate at which the store writes, since a longer queue does not help a slow disk.
-    byte_limit: usize,
     written_bytes: Meter,
+    /// The sum of `written_bytes` at the last report.
+    recent_bytes: usize,
 
     /// When the running write jobs started, assuming that they complete in that order.
     write_start_times: VecDeque<Duration>,
@@ -72,6 +72,7 @@ struct RunningJob {
     started_at: Duration,
     /// The last checkpoint of its windows, or genesis.
     last_window_number: CheckpointNumber,
+    chunk_bytes: usize,
 }
 
 impl StoreQueue {
@@ -84,8 +85,8 @@ impl StoreQueue {
             queued_bytes: 0,
             update_padding,
             max_byte_limit: usize::MAX,
-            byte_limit: TUNING.min_store_queue_bytes,
             written_bytes: Meter::new(TUNING.short_period),
+            recent_bytes: 0,
             write_start_times: VecDeque::new(),
             writing_bytes: 0,
             write_at: None,
@@ -113,7 +114,9 @@ impl StoreQueue {
 
     /// Returns the used share of the queue, from 0 to 1.
     pub fn measure_occupancy(&self) -> f64 {
-        let byte_limit = self.byte_limit.min(self.max_byte_limit);
+        // A longer queue does not help a slow disk.
+        let byte_limit =
+            self.recent_bytes.max(TUNING.min_store_queue_bytes).min(self.max_byte_limit);
         ((self.queued_bytes + self.writing_bytes) as f64 / byte_limit as f64).min(1.0)
     }
 
@@ -172,9 +175,7 @@ impl StoreQueue {
         self.has_unexecuted = true;
         self.record_times(now, report.times);
         if report.rejected.is_empty() {
-            self.written_bytes.add_amount(report.byte_count as f64, now);
-            let byte_count = self.written_bytes.get_sum(now) as usize;
-            self.byte_limit = byte_count.max(TUNING.min_store_queue_bytes);
+            self.record_written(now, report.byte_count);
         } else {
             self.record_full_disk(now);
             report.rejected.drain(..).for_each(|chunk| self.push_chunk(chunk));
@@ -195,6 +196,7 @@ impl StoreQueue {
             self.retry_at = now + TUNING.commit_interval;
         } else if let Some(job) = job {
             self.appended_through = self.appended_through.max(job.last_window_number);
+            self.record_written(now, job.chunk_bytes - self.measure_chunks(&chunks));
         }
         self.queued_bytes += count_window_bytes(&windows);
         self.windows.splice(..0, windows);
@@ -227,11 +229,23 @@ impl StoreQueue {
             let age = now - *self.first_write_at.get_or_insert(now);
             let bulk_interval = age.clamp(TUNING.commit_interval, TUNING.bulk_commit_interval);
             let bulk_at = *self.bulk_commit_at.get_or_insert(now + bulk_interval);
+            let is_postponed = self.is_bulk(state)
+                && report.executed_through.0 + TUNING.feed_horizon < progress.target.0;
             let commit_at = self.commit_at.get_or_insert(regular_at);
-            if report.executed_through.0 + TUNING.feed_horizon < progress.target.0 {
+            if is_postponed {
                 *commit_at = regular_at.min(bulk_at);
             }
         }
+    }
+
+    /// Tells whether chunks arrive fast enough that larger batches and rarer commits save CPU time.
+    fn is_bulk(&self, state: &State) -> bool {
+        state.progress.is_lagging() && self.recent_bytes >= TUNING.min_bulk_bytes
+    }
+
+    fn record_written(&mut self, now: Duration, byte_count: usize) {
+        self.written_bytes.add_amount(byte_count as f64, now);
+        self.recent_bytes = self.written_bytes.get_sum(now) as usize;
     }
 
     fn record_full_disk(&mut self, now: Duration) {
@@ -263,7 +277,7 @@ impl StoreQueue {
         let backlog =
             get_position_after(stored_through)..get_position_after(last.max(stored_through));
         self.start_write_jobs(state, events, &backlog);
-        let excluded = Some(backlog).filter(|_| state.progress.is_lagging());
+        let excluded = Some(backlog).filter(|_| self.is_bulk(state));
         if self.running_job.is_none()
             && (self.snapshot.is_none() || self.write_start_times.is_empty())
         {
@@ -327,15 +341,17 @@ impl StoreQueue {
             return;
         }
         // While a backlog is written, even a commit that publishes nothing leaves data uncommitted.
-        if force_commit && excluded.is_some() {
+        if force_commit && (excluded.is_some() || !self.write_start_times.is_empty()) {
             (self.commit_at, self.bulk_commit_at) = (None, None);
         }
-        self.queued_bytes -= self.measure_chunks(&chunks) + count_window_bytes(&self.windows);
+        let chunk_bytes = self.measure_chunks(&chunks);
+        self.queued_bytes -= chunk_bytes + count_window_bytes(&self.windows);
         self.has_unexecuted = false;
         let last_window_number = self.windows.iter().map(VerifiedWindow::last_number).max();
         self.running_job = Some(RunningJob {
             started_at: now,
             last_window_number: last_window_number.unwrap_or_default(),
+            chunk_bytes,
         });
         let writes = StoreWrites {
             snapshot: self.snapshot.take(),
@@ -361,4 +377,60 @@ fn get_position_after(number: CheckpointNumber) -> ChunkPosition {
 
 fn count_window_bytes(windows: &[VerifiedWindow]) -> usize {
     windows.iter().map(|window| encoded_len(window.manifests())).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Action, fetch::tests::create_state};
+
+    const STEP: Duration = Duration::from_millis(100);
+
+    /// Returns the times, in steps, of the commits in 9 s of a catch-up that executes one checkpoint
+    /// of `byte_count` bytes per step.
+    fn list_commit_steps(target: u64, byte_count: usize) -> Vec<u64> {
+        let (mut state, mut events) = (create_state(&[]), Events::default());
+        let mut queue = StoreQueue::new(UpdatePadding::default());
+        state.progress.raise_target(CheckpointNumber(target));
+        let run_step = |step: &u64| {
+            state.clock.reading.monotonic += STEP;
+            queue.record_written(state.now(), byte_count);
+            queue.has_unexecuted = true;
+            queue.advance(&state, &mut events);
+            let Some(Action::Execute(Job::Store(batch))) = events.actions.pop_front() else {
+                panic!("no job in step {step}");
+            };
+            let (executed_through, stored) = (CheckpointNumber(*step), state.progress.stored);
+            let number = if batch.force_commit { executed_through } else { stored.number };
+            let mut report = StoreReport {
+                stored: CheckpointHeader { number, ..stored },
+                executed_through,
+                pruned_through: CheckpointNumber::GENESIS,
+                manifests_through: CheckpointNumber(target),
+                held_chunks: Vec::new(),
+                rejected: StoreWrites::default(),
+                conflicting_checkpoint: None,
+                is_disk_full: false,
+                write_ahead_limit: u64::MAX,
+                has_uncommitted: true,
+                is_commit_due: false,
+                has_more_maintenance: false,
+                damaged_item_count: 0,
+                is_history_complete: true,
+                times: JobTimes::default(),
+            };
+            queue.handle_report(&state, &mut report);
+            state.progress.stored = report.stored;
+            batch.force_commit
+        };
+        (1..=90).filter(run_step).collect()
+    }
+
+    #[test]
+    fn only_a_fast_catch_up_far_from_the_head_postpones_commits() {
+        let regular = Vec::from_iter((6..=90).step_by(5));
+        assert_eq!(list_commit_steps(1000, 1 << 20), regular);
+        assert_eq!(list_commit_steps(80, 12 << 20), regular);
+        assert_eq!(list_commit_steps(1000, 12 << 20), [6, 11, 21, 41, 71]);
+    }
 }

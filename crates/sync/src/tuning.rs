@@ -130,6 +130,8 @@ pub(crate) struct Tuning {
     /// this many bytes if that is more.
     pub min_store_queue_bytes: usize,
     pub max_batch_chunks: usize,
+    /// A catch-up that writes this much per `short_period` batches its writes and postpones commits.
+    pub min_bulk_bytes: usize,
     /// A backlog is written once this many bytes are queued, or after `write_delay`.
     pub min_write_bytes: usize,
     pub write_delay: Duration,
@@ -212,6 +214,7 @@ pub(crate) const TUNING: Tuning = Tuning {
 
     min_store_queue_bytes: 48 << 20,
     max_batch_chunks: 64,
+    min_bulk_bytes: 32 << 20,
     min_write_bytes: 8 << 20,
     write_delay: from_ms(100),
     max_write_jobs: 3,

@@ -201,31 +201,14 @@ fn status_names_the_disk_while_it_writes_a_complete_download() {
     }
 }
 
-/// Returns a cluster in which [`LAGGING`] needs 10 s for a backlog of 1,000 checkpoints.
-fn create_long_backlog(seed: u64) -> Cluster {
-    let mut cluster = Cluster::start(seed, 4, 1);
-    cluster.stop_node(LAGGING);
-    cluster.create_history(1000, 20);
-    cluster.get_replica(LAGGING).downlink_bytes_per_second = Some(1_200_000);
-    cluster.start_node(LAGGING);
-    cluster
-}
-
-#[test]
-fn catch_up_commits_rarely_but_regularly() {
-    let mut cluster = create_long_backlog(8);
-    let mut heights = Vec::from_iter((0..80).map(|_| {
-        cluster.run_for(SECOND / 10);
-        cluster.get_status(LAGGING).stored_through
-    }));
-    heights.dedup();
-    assert!((3..=8).contains(&heights.len()), "stored {heights:?}");
-    cluster.wait_until_current(LAGGING, 5 * SECOND);
-}
-
 #[test]
 fn mirror_that_keeps_losing_power_keeps_half_of_its_progress() {
-    let mut cluster = create_long_backlog(9);
+    let mut cluster = Cluster::start(9, 4, 1);
+    cluster.stop_node(LAGGING);
+    cluster.create_history(1000, 20);
+    // An uninterrupted catch-up takes 10 s.
+    cluster.get_replica(LAGGING).downlink_bytes_per_second = Some(1_200_000);
+    cluster.start_node(LAGGING);
     for _ in 0..8 {
         cluster.run_for(5 * SECOND / 2);
         cluster.stop_node(LAGGING);

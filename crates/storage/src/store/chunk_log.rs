@@ -100,6 +100,10 @@ impl ChunkSlot {
             && self.start_block / MAX_WRITE_BLOCKS == next.start_block / MAX_WRITE_BLOCKS
     }
 
+    fn verify_bytes(&self, bytes: Bytes) -> Option<VerifiedChunk> {
+        VerifiedChunk::new(self.position, &self.descriptor, Chunk::parse(bytes).ok()?).ok()
+    }
+
     fn get_file_offset(&self) -> u64 {
         compute_file_offset(self.start_block)
     }
@@ -386,9 +390,15 @@ impl ChunkLog {
         self.directory.read_range(&format_path(slot.get_segment()), slot.get_file_offset(), length)
     }
 
+    /// Like [`Self::read_uncached`], for a chunk that is read once. It does not fill the page cache.
+    pub(super) fn read_from_device(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
+        let (path, length) = (format_path(slot.get_segment()), slot.descriptor.byte_count as usize);
+        let bytes = self.directory.read_from_device(&path, slot.get_file_offset(), length)?;
+        Ok(bytes.and_then(|bytes| slot.verify_bytes(bytes)))
+    }
+
     pub(super) fn read_uncached(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
-        let chunk = self.read_bytes(slot, 0)?.and_then(|bytes| Chunk::parse(bytes.into()).ok());
-        Ok(chunk.and_then(|chunk| VerifiedChunk::new(slot.position, &slot.descriptor, chunk).ok()))
+        Ok(self.read_bytes(slot, 0)?.and_then(|bytes| slot.verify_bytes(bytes.into())))
     }
 
     pub(super) fn has_unsynced(&self) -> bool {

@@ -114,7 +114,7 @@ impl LogWriter {
             }
         }
         let recovered = filter_in_parallel(&candidates, |slot| {
-            let Some(chunk) = chunks.read_uncached(slot)? else { return Ok(false) };
+            let Some(chunk) = chunks.read_from_device(slot)? else { return Ok(false) };
             self.unexecuted.insert_chunk(&chunk).map(|()| true)
         })?;
         recovered.into_iter().for_each(|slot| chunks.mark_pending(slot.position));
