@@ -74,3 +74,10 @@ Release build, on a 32-core machine that other work loaded to 35 to 80 runnable 
 | Its visibility p99 | 1,524 and 1,439, 1,132 and 1,115, 1,076 and 1,151 ms. Three runs without any archive had 1,019 to 1,140 ms. The noise hides an effect of 10%. |
 | A live load of 150,000 updates/s | Not reached: one authority and the load generator saved 29,000 a second on that machine. |
 | `scenarios/archive.toml`, development build | 400,478 receipts held. Four emptied mirrors fetched 156 MB in 2.9 s. Healthy authorities ended with 85 MB of data, and the two whose archives were damaged with 232 MB. |
+
+## What the format already allows
+
+- A replacement can take `read_snapshot` and the `max_ttl_ms` of segments before it from any archive, and fill its own later: a gap before the base is already reported, and closed by objects that appear.
+- A mirror can use `ArchiveReader` as one more source. Windows, chunks and snapshot parts are the values that peers send.
+- Eras need one more directory of objects, which today's readers ignore. Windows already verify against the era table.
+- A start lists every group, which takes 30,000 requests after five years. Groups are independent, so they can be listed in parallel.

@@ -18,7 +18,7 @@ const MAX_TTL_MS: u64 = 2_000;
 const RETENTION_S: u32 = 4;
 
 /// Returns the nodes, of which the mirror has no archive, and the archive of each authority.
-fn create_processes(authority_count: u16) -> (NodeProcesses, Vec<PathBuf>) {
+pub fn create_processes(authority_count: u16) -> (NodeProcesses, Vec<PathBuf>) {
     let parameters = Parameters { max_ttl_ms: MAX_TTL_MS, ..Parameters::default() };
     let ledger = TestLedger::with_parameters(8, authority_count, 100, parameters).unwrap();
     let processes = NodeProcesses::create(ledger, &[(MIRROR, Default::default())]);
@@ -42,7 +42,7 @@ fn sign_transfer(processes: &NodeProcesses) -> Update {
 }
 
 /// Signs again until an update is saved within its short lifetime.
-async fn save_transfer(processes: &NodeProcesses) -> (Update, CheckpointNumber) {
+pub async fn save_transfer(processes: &NodeProcesses) -> (Update, CheckpointNumber) {
     let urls =
         processes.list_authorities().iter().map(|node| processes.urls[node].clone()).collect();
     let client = Client::new(&processes.layout.ledger().genesis, urls).unwrap();
@@ -57,7 +57,11 @@ async fn save_transfer(processes: &NodeProcesses) -> (Update, CheckpointNumber) 
     panic!("no transfer was saved: {error:?}");
 }
 
-async fn wait_until_pruned(processes: &NodeProcesses, nodes: &[NodeId], number: CheckpointNumber) {
+pub async fn wait_until_pruned(
+    processes: &NodeProcesses,
+    nodes: &[NodeId],
+    number: CheckpointNumber,
+) {
     for node in nodes {
         wait_for_status(&processes.urls[node], |status| {
             status.sync.oldest_checkpoint > Some(number)
@@ -66,7 +70,7 @@ async fn wait_until_pruned(processes: &NodeProcesses, nodes: &[NodeId], number: 
     }
 }
 
-async fn check_mirror_holds(processes: &NodeProcesses, saved: &[(Update, CheckpointNumber)]) {
+pub async fn check_mirror_holds(processes: &NodeProcesses, saved: &[(Update, CheckpointNumber)]) {
     wait_until_ready(&processes.urls[&MIRROR]).await;
     let mirror = processes.connect_to(MIRROR);
     for (update, checkpoint) in saved {

@@ -13,6 +13,7 @@ use tokio::process::{Child, Command};
 use crate::{
     archive::*,
     fixture::{AUTHORITY, MIRROR, wait_for_problem, wait_for_status},
+    pruned_authorities,
 };
 
 /// SeaweedFS, which creates a bucket at the first write of an `Admin`.
@@ -58,6 +59,14 @@ impl Server {
         command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("weed is not on PATH")
     }
 
+    fn create_archive_settings(&self, url: &str) -> ArchiveSettings {
+        ArchiveSettings {
+            endpoint: Some(format!("http://{}", self.address)),
+            credentials: Some(self.write_credentials("writer", "writer-secret")),
+            ..create_archive_settings(url)
+        }
+    }
+
     fn write_credentials(&self, name: &str, secret: &str) -> PathBuf {
         let path = self.directory.path().join(secret);
         let text = format!("access_key_id = {name:?}\nsecret_access_key = {secret:?}\n");
@@ -71,11 +80,7 @@ impl Server {
 async fn bucket_is_written_audited_and_resumed_after_an_outage() {
     let (server, mut processes) = (Server::create(), create_processes());
     let (endpoint, url) = (format!("http://{}", server.address), "s3://history/ledger/authority-0");
-    let archive = ArchiveSettings {
-        endpoint: Some(endpoint.clone()),
-        credentials: Some(server.write_credentials("writer", "writer-secret")),
-        ..create_archive_settings(url)
-    };
+    let archive = server.create_archive_settings(url);
     for node in [AUTHORITY, MIRROR] {
         edit_settings(&processes, node, |settings| settings.archive = Some(archive.clone()));
     }
@@ -111,4 +116,18 @@ async fn bucket_is_written_audited_and_resumed_after_an_outage() {
     processes.start_nodes(&[AUTHORITY]);
     wait_until_archived(&processes, AUTHORITY, last).await;
     compare_audits(&processes, &source, last);
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS, which `make test-s3` installs"]
+async fn pruned_authority_serves_a_new_mirror_from_its_bucket() {
+    let (server, (mut processes, _)) = (Server::create(), pruned_authorities::create_processes(1));
+    let (_process, archive) = (server.start(), server.create_archive_settings("s3://history"));
+    edit_settings(&processes, AUTHORITY, |settings| settings.archive = Some(archive));
+    processes.start_nodes(&[AUTHORITY]);
+    processes.wait_until_active(&[AUTHORITY]).await;
+    let saved = pruned_authorities::save_transfer(&processes).await;
+    pruned_authorities::wait_until_pruned(&processes, &[AUTHORITY], saved.1).await;
+    processes.start_nodes(&[MIRROR]);
+    pruned_authorities::check_mirror_holds(&processes, &[saved]).await;
 }
