@@ -10,7 +10,7 @@ use quorumsync_types::{
 };
 
 use crate::UpdateSet;
-pub use crate::verification::ExpectedChunk;
+pub use crate::verification::{CheckedChunk, ExpectedChunk, VerificationBatch};
 
 /// A request from another task of the same node.
 #[derive(Debug)]
@@ -42,6 +42,8 @@ pub enum Action {
     Disconnect(NodeId),
     /// Runs a blocking job. Jobs may run concurrently and complete in any order.
     Execute(Job),
+    /// Runs a batch on any core, and reports its [`Completion::Verified`].
+    Verify(VerificationBatch),
 }
 
 /// Accounts for one reply from the start of its job until it has left this node.
@@ -99,7 +101,7 @@ pub enum Payload {
     Chunks(Vec<VerifiedChunk>),
 }
 
-/// The result of a [`Job`] or of an [`Action::SendReply`].
+/// The result of a [`Job`], an [`Action::SendReply`] or an [`Action::Verify`].
 #[derive(Debug)]
 pub enum Completion {
     Stored(Box<StoreReport>),
@@ -111,6 +113,7 @@ pub enum Completion {
         byte_count: usize,
     },
     Sent(ReplyTicket),
+    Verified(Vec<CheckedChunk>),
     UpdatesCached(CheckpointNumber),
     DamageListed(DamageList),
     ChunkLocated(Option<ExpectedChunk>),

@@ -1,11 +1,15 @@
 //! Checks of data replies, and the evidence that a failed check yields.
 
+use std::sync::Arc;
+
 use quorumsync_types::{
     CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Credential, EraTable,
-    Evidence, FeedFrame, Manifest, Signed, SignedClaim, Update, UpdateDigest, UpdatesReply,
+    Evidence, FeedFrame, Manifest, NodeId, Signed, SignedClaim, Update, UpdateDigest, UpdatesReply,
     VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 use quorumsync_wire::Codec;
+
+use crate::{Completion, events::DeliveryPath};
 
 /// A reply's content is wrong, which is its sender's fault.
 #[derive(Debug)]
@@ -89,7 +93,7 @@ impl ExpectedChunk {
     }
 
     /// Checks the bytes of `reply`. Its signature is verified only if they are wrong.
-    pub(crate) fn verify_reply(
+    fn verify_reply(
         &self,
         reply: ChunkReply,
         codec: &Codec,
@@ -110,6 +114,46 @@ impl ExpectedChunk {
             };
             WrongData::from_candidate(candidate, eras)
         })
+    }
+}
+
+/// A reply with the chunk that it should hold.
+#[derive(Debug)]
+pub(crate) struct ReceivedChunk {
+    pub peer: NodeId,
+    pub reply: ChunkReply,
+    /// The size of `reply` on the link.
+    pub byte_count: usize,
+    pub expected: ExpectedChunk,
+    pub path: DeliveryPath,
+}
+
+impl ReceivedChunk {
+    pub fn verify(self, codec: &Codec, eras: &EraTable) -> CheckedChunk {
+        let result = self.expected.verify_reply(self.reply.clone(), codec, eras);
+        CheckedChunk { received: self, result }
+    }
+}
+
+/// A reply with the result of its verification.
+#[derive(Debug)]
+pub struct CheckedChunk {
+    pub(crate) received: ReceivedChunk,
+    pub(crate) result: Result<VerifiedChunk, WrongData>,
+}
+
+/// Chunk replies to decode and hash. That takes about a millisecond of CPU time, and never blocks.
+#[derive(Debug)]
+pub struct VerificationBatch {
+    pub(crate) chunks: Vec<ReceivedChunk>,
+    pub(crate) codec: Codec,
+    pub(crate) eras: Arc<EraTable>,
+}
+
+impl VerificationBatch {
+    pub fn run(self) -> Completion {
+        let chunks = self.chunks.into_iter().map(|chunk| chunk.verify(&self.codec, &self.eras));
+        Completion::Verified(chunks.collect())
     }
 }
 

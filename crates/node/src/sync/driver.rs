@@ -213,6 +213,8 @@ impl Driver {
             Action::Multicast(peers, message) => self.outbound.multicast(&peers, message),
             Action::SetAddress(peer, address) => self.outbound.set_address(peer, address),
             Action::Disconnect(peer) => self.outbound.disconnect(peer),
+            // A worker runs a lone batch right after this task, so an idle node wakes no thread for it.
+            Action::Verify(batch) => _ = self.jobs.spawn(async { Ok(vec![batch.run()]) }),
             Action::Execute(job) if StoreTasks::is_store_job(&job) => {
                 self.store_tasks.start_job(job)
             }

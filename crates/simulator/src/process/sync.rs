@@ -207,6 +207,10 @@ impl SyncTask {
                 environment.effects.push(Effect::SetAddress(peer, address))
             }
             Action::Disconnect(peer) => environment.effects.push(Effect::Disconnect(peer)),
+            // Its CPU time was charged with the replies.
+            Action::Verify(batch) => {
+                environment.pass_between_threads(Input::Sync(SyncInput::Complete(batch.run())))
+            }
             Action::Execute(job) => return self.start_job(environment, job),
         }
         Ok(())

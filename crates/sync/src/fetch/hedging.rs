@@ -99,7 +99,9 @@ impl Fetcher {
         unrequested_count: u64,
     ) -> Deadlines {
         let arrival = self.requests.find_arrival((key, peer), request, state.now());
-        if arrival.is_some_and(|arrival| self.requests.arrivals.is_link_bound(arrival)) {
+        if request.is_verifying
+            || arrival.is_some_and(|arrival| self.requests.arrivals.is_link_bound(arrival))
+        {
             return Deadlines::default();
         }
         let [mirror_timeout, authority_timeout] = [false, true]

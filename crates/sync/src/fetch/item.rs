@@ -110,7 +110,7 @@ pub(super) fn get_checkpoint(position: ChunkPosition) -> CheckpointNumber {
 
 /// A run is this many adjacent chunks, aligned within their checkpoint. On a fast link its requests, its
 /// replies and its acknowledgement each share one write.
-pub(super) const RUN_LENGTH: u32 = 4;
+pub(crate) const RUN_LENGTH: u32 = 4;
 
 /// Lists the run that includes `position`.
 pub(crate) fn list_run(position: ChunkPosition) -> impl Iterator<Item = ChunkPosition> {

@@ -34,7 +34,7 @@ mod windows;
 
 use std::time::Duration;
 
-pub(crate) use item::{Item, Key, is_snapshot_part, list_run, locate_snapshot_part};
+pub(crate) use item::{Item, Key, RUN_LENGTH, is_snapshot_part, list_run, locate_snapshot_part};
 pub(crate) use log_cache::LogCache;
 pub(crate) use missing::MissingChunks;
 pub(crate) use picker::DownloadLimit;
@@ -61,10 +61,12 @@ use crate::{
     ExpectedChunk,
     estimator::Estimator,
     events::{DeliveryPath, Event, Events},
+    meter::Meter,
     peers::Peer,
     state::State,
     timers::find_next_deadline,
     tuning::TUNING,
+    verification::{ReceivedChunk, WrongData},
 };
 
 /// The share of a slow link that audits may take, and likewise the duplicates that probe it.
@@ -85,6 +87,8 @@ pub(crate) struct Fetcher {
     link_probes: LinkProbes,
     /// The requests of a bulk download are reviewed no earlier than this.
     next_review_at: Duration,
+    /// The highest recent rate of useful bytes. It only names the bottleneck.
+    peak_rate: Meter,
 }
 
 impl Fetcher {
@@ -100,6 +104,7 @@ impl Fetcher {
             audited_at: Duration::ZERO,
             link_probes: LinkProbes::default(),
             next_review_at: Duration::ZERO,
+            peak_rate: Meter::new(TUNING.long_period),
         }
     }
 
@@ -112,6 +117,7 @@ impl Fetcher {
         accepts_chunks: bool,
     ) -> Option<Duration> {
         let action_count = events.actions.len();
+        self.peak_rate.raise_sum(state.progress.useful_bytes.get_rate(state.now()), state.now());
         self.move_window_cursors(windows);
         let review = if state.now() < self.next_review_at {
             Some(self.next_review_at)
@@ -144,7 +150,7 @@ impl Fetcher {
     /// Returns how long the machine's inputs may accumulate: the time for one run of a bulk download. That
     /// is a small part of the pipeline and of what the transport buffers.
     pub fn compute_batch_interval(&self, state: &State) -> Duration {
-        let run_bytes = u64::from(item::RUN_LENGTH) * source::REQUEST_UNIT_BYTES;
+        let run_bytes = u64::from(RUN_LENGTH) * source::REQUEST_UNIT_BYTES;
         let interval = self.requests.link().estimate_duration(run_bytes).unwrap_or_default();
         // Timers cannot keep a shorter interval, and a link that fast fills a batch without one.
         let is_useful =
@@ -237,8 +243,13 @@ impl Fetcher {
             && progress.estimate_bytes(distance) > TUNING.herd_lookahead_bytes
     }
 
-    pub fn is_link_limited(&self) -> bool {
+    /// Tells whether further requests would only queue: other sources have chunks to offer, or the download
+    /// runs near its peak rate although its sources have each been much faster.
+    pub fn is_link_limited(&self, state: &State) -> bool {
+        let rate = state.progress.useful_bytes.get_rate(state.now());
         self.picker.is_link_limited
+            || rate > 0.8 * self.peak_rate.get_sum(state.now())
+                && self.requests.sum_peak_source_rates() > 2.0 * rate
     }
 
     /// A current mirror needs no chunks, so it asks an authority and a mirror for one anyway, to find a
@@ -281,32 +292,49 @@ impl Fetcher {
             || requests.iter().any(|(id, request)| requests.is_link_bound(id, request, now))
     }
 
-    /// Returns the chunk with its description if it is right and was missing, even if its request
-    /// has expired.
-    pub fn handle_chunk(
-        &mut self,
-        state: &State,
-        events: &mut Events,
+    /// Pairs `reply` with the requested or missing chunk at its position.
+    pub fn match_reply(
+        &self,
         peer: NodeId,
         reply: ChunkReply,
-    ) -> Option<(VerifiedChunk, ExpectedChunk)> {
-        let (position, wire_byte_count) = (reply.position, reply.bytes.len());
+        byte_count: usize,
+    ) -> Option<ReceivedChunk> {
         let requested =
-            self.requests.get((Key::Chunk(position), peer)).map(|request| &request.item);
-        let item = requested.or_else(|| Some(&self.missing.get(position)?.item))?;
+            self.requests.get((Key::Chunk(reply.position), peer)).map(|request| &request.item);
+        let item = requested.or_else(|| Some(&self.missing.get(reply.position)?.item))?;
         let (expected, path) = match item {
             Item::Chunk(expected) => (expected.clone(), DeliveryPath::Range),
             Item::Audit(expected) => (expected.clone(), DeliveryPath::Audit),
             Item::Window(_) | Item::SnapshotPart(..) => return None,
         };
-        let result = expected.verify_reply(reply, &state.config.codec, &state.config.eras);
+        Some(ReceivedChunk { peer, reply, byte_count, expected, path })
+    }
+
+    /// Suspends the deadlines of a request whose reply has arrived, until [`Self::handle_chunk`].
+    pub fn start_verification(&mut self, id: (Key, NodeId)) {
+        self.requests.start_verification(id);
+    }
+
+    pub fn is_verifying(&self, id: (Key, NodeId)) -> bool {
+        self.requests.get(id).is_some_and(|request| request.is_verifying)
+    }
+
+    /// Returns the chunk of `result` if it is right and was missing, even if its request has expired.
+    pub fn handle_chunk(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        &ReceivedChunk { peer, ref reply, path, .. }: &ReceivedChunk,
+        result: Result<VerifiedChunk, WrongData>,
+    ) -> Option<VerifiedChunk> {
+        let (position, wire_byte_count) = (reply.position, reply.bytes.len());
         let byte_count = result.as_ref().map_or(wire_byte_count, |chunk| chunk.bytes().len());
         events.emit(Event::Received { id: peer, path, byte_count });
         events.counters.chunk_wire_bytes += wire_byte_count as u64;
         match result {
             Ok(chunk) => {
                 events.counters.audits_passed += u64::from(matches!(path, DeliveryPath::Audit));
-                self.complete_chunk(state, events, peer, position).then_some((chunk, expected))
+                self.complete_chunk(state, events, peer, position).then_some(chunk)
             }
             Err(fault) => {
                 events.reject_data(peer, fault, position);

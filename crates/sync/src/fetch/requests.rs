@@ -43,6 +43,8 @@ pub(super) struct Request {
     pub phase: Phase,
     /// Whether the source itself has said that it has the item.
     pub is_advertised: bool,
+    /// Whether its reply has arrived, and waits for a core.
+    pub is_verifying: bool,
     /// The round trips that it needs at least, and the length of one when it was sent.
     round_trip_count: u32,
     round_trip: Duration,
@@ -262,6 +264,7 @@ impl RequestTable {
             round_trip_count: 1 + source.count_set_up_round_trips(item.estimate_bytes()),
             round_trip: state.get_round_trip(peer.id),
             max_arrival_bytes: arrived_bytes + source.estimator.get_in_flight_bytes() * 5 / 4,
+            is_verifying: false,
             is_withdrawn: false,
             // The set-up of a new connection says nothing about the link.
             is_demand_limited: is_demand_limited || source.received_bytes == 0,
@@ -271,6 +274,10 @@ impl RequestTable {
         };
         let replaced = self.requests.insert((request.item.to_key(), peer.id), request);
         assert!(replaced.is_none(), "{} has two requests for one item", peer.id);
+    }
+
+    pub fn start_verification(&mut self, id: RequestId) {
+        self.requests.entry(id).and_modify(|request| request.is_verifying = true);
     }
 
     /// Moves a request on to `phase`.
@@ -385,6 +392,16 @@ impl RequestTable {
         let sample = Sample { latency, round_trip: round_trip + set_up_time, is_demand_limited };
         self.link.record_delivery(request.link_transfer, is_measurable.then_some(sample));
         Some(request)
+    }
+
+    /// Returns the bytes per second that the sources in use would deliver if each did as for its fastest
+    /// chunk. Zero unless there are several, since one slow source and a slow link look alike.
+    pub fn sum_peak_source_rates(&self) -> f64 {
+        let active =
+            self.sources.values().filter(|source| source.estimator.get_in_flight_bytes() > 0);
+        let latencies = active.filter_map(|source| source.min_latency);
+        let rates = latencies.map(|latency| REQUEST_UNIT_BYTES as f64 / latency.as_secs_f64());
+        if rates.clone().count() > 2 { rates.sum() } else { 0.0 }
     }
 
     /// Returns a delay that all sources have. One source's least latency could be due to the queue of

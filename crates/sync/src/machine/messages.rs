@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkReply, DataRequest, Envelope, Evidence, FeedFrame, Holdings,
-    IncidentKind, Lane, ManifestWindow, Message, NodeId, PollReply, Signed, SyncMessage,
-    UpdatesReply, VerifiedChunk,
+    CheckpointNumber, DataRequest, Envelope, Evidence, FeedFrame, Holdings, IncidentKind, Lane,
+    ManifestWindow, Message, NodeId, PollReply, Signed, SyncMessage, UpdatesReply,
 };
 
 use super::SyncMachine;
@@ -14,7 +13,6 @@ use crate::{
     fetch::Key,
     live::Summary,
     peers::{Poller, register_with},
-    progress::Mode,
     serve::FlowId,
 };
 
@@ -355,42 +353,6 @@ impl SyncMachine {
             self.store_queue.push_window(window);
         }
         is_requested || is_current
-    }
-
-    fn handle_chunk(&mut self, peer: NodeId, reply: ChunkReply, byte_count: usize) -> bool {
-        let is_requested = self.fetcher.has_request(Key::Chunk(reply.position), peer);
-        let is_late = !is_requested
-            && self.fetcher.missing.contains(reply.position)
-            && self.state.peers.get(peer).is_some_and(|peer| peer.is_usable(self.state.now()));
-        if !is_requested && !is_late {
-            let request = DataRequest::Chunk(reply.position);
-            let was_requested = (self.fetcher)
-                .take_expired_request((Key::Chunk(reply.position), peer), |expired| {
-                    *expired == request
-                });
-            self.late_claims.add_claim(&self.state, peer, reply.claim, was_requested);
-        } else if let Some((chunk, expected)) =
-            self.fetcher.handle_chunk(&self.state, &mut self.events, peer, reply.clone())
-        {
-            self.offer_chunk(reply, &chunk, byte_count);
-            self.accept_chunks(vec![chunk], expected.compute_share());
-        }
-        is_requested || is_late
-    }
-
-    /// Announces a verified chunk before the store has it, if a follower may need it and it fits in memory.
-    /// Near the head, the store keeps pace with a slow link and caches what peers request.
-    fn offer_chunk(&mut self, reply: ChunkReply, chunk: &VerifiedChunk, byte_count: usize) {
-        let (position, state) = (reply.position, &self.state);
-        if position.checkpoint > state.progress.stored.number
-            && (state.progress.mode == Mode::CatchingUp || self.fetcher.is_pipeline_deep())
-            // A faulty peer must not make this replica relay a padded encoding.
-            && reply.bytes.len() <= chunk.bytes().len()
-            && self.advertiser.is_needed(state, position)
-            && self.uploads.cache.add_chunk(reply, chunk.digest(), byte_count as u64)
-        {
-            self.advertiser.announce_chunk(position);
-        }
     }
 
     fn handle_updates(&mut self, peer: NodeId, reply: UpdatesReply) -> bool {

@@ -1,6 +1,7 @@
 //! The machine's inputs and outputs, which it routes to and from its parts.
 
 mod checkpoints;
+mod chunks;
 mod events;
 mod messages;
 mod mirror_sources;
@@ -38,7 +39,7 @@ use crate::{
     store_queue::StoreQueue,
     timers::{Timer, Timers},
     tuning::TUNING,
-    verification::CertifiedCheckpoint,
+    verification::{CertifiedCheckpoint, ReceivedChunk},
 };
 
 /// One replica's side of the sync protocol.
@@ -47,8 +48,8 @@ use crate::{
 /// the driver calls [`Self::advance`] and drains [`Self::poll_action`]. Given the same seed and
 /// inputs, the actions are the same.
 ///
-/// Hashes and signatures are checked inline: a chunk takes tens of microseconds while it is still
-/// in the cache, which is less than handing it to another thread.
+/// Hashes and signatures are checked inline, apart from the chunks of a bulk download. Those can need
+/// more than one core, and go to the driver as [`Action::Verify`].
 pub struct SyncMachine {
     state: State,
     events: Events,
@@ -76,6 +77,8 @@ pub struct SyncMachine {
     /// Verified checkpoints that await admission, in order, each with the time of its verification.
     backlog: VecDeque<(CertifiedCheckpoint, Duration)>,
     fetcher: Fetcher,
+    /// Replies for the next [`Action::Verify`].
+    unverified_chunks: Vec<ReceivedChunk>,
     repairer: Repairer,
     mirror_sources: MirrorSources,
     snapshot_policy: Option<SnapshotPolicy>,
@@ -118,6 +121,7 @@ impl SyncMachine {
             parent_timeout: ParentTimeout::default(),
             backlog: VecDeque::new(),
             fetcher: Fetcher::new(fork_rng()),
+            unverified_chunks: Vec::new(),
             repairer: Repairer::default(),
             mirror_sources: MirrorSources::default(),
             snapshot_policy: None,
@@ -205,6 +209,9 @@ impl SyncMachine {
             Completion::Served { ticket, reply, byte_count } => {
                 self.uploads.handle_served(state, events, (ticket, reply), byte_count as u64);
             }
+            Completion::Verified(chunks) => {
+                chunks.into_iter().for_each(|chunk| self.handle_checked_chunk(chunk))
+            }
             Completion::Sent(ticket) => self.uploads.handle_sent(ticket),
             Completion::UpdatesCached(number) => {
                 self.relay.send_to_children(events, SyncMessage::SketchOffer(number))
@@ -237,6 +244,7 @@ impl SyncMachine {
     /// of a probe, and a later time would make a stale answer look fresh.
     pub fn advance(&mut self, now: Now) {
         self.set_time(now);
+        self.start_verifications();
         self.run_periodic_tasks();
         if self.get_forked_at().is_some() {
             self.relay.set_ancestors(&self.state, &mut self.events, None);

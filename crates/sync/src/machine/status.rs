@@ -119,7 +119,7 @@ impl SyncMachine {
         }
         let has_shared_queue = self.state.peers.estimate_link_delay() > TUNING.live_delay_target
             && self.state.list_usable_peers().nth(2).is_some();
-        let is_link_full = self.fetcher.is_link_limited()
+        let is_link_full = self.fetcher.is_link_limited(&self.state)
             || has_shared_queue
             || self.feed_delay.is_link_narrow(&self.state);
         let network = if is_link_full { Bottleneck::Link } else { Bottleneck::Peers };

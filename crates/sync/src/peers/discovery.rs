@@ -71,6 +71,7 @@ impl Discovery {
         let (now, peer_count) = (state.now(), TUNING.mirror_peer_count);
         let mut chosen = Vec::from_iter(list_chosen_peers(state));
         let mut free_count = peer_count.saturating_sub(chosen.len());
+        let mut extra_count = self.count_missing_herd_peers(state, chosen.len());
         // A peer that is not needed for downloads changes rarely, since that costs handshakes.
         let mut rotation_count = match state.progress.mode {
             Mode::CatchingUp => peer_count / 8,
@@ -90,6 +91,8 @@ impl Discovery {
             let is_in_zone = contact.zone == state.config.contact.zone;
             if free_count > 0 {
                 free_count -= 1;
+            } else if extra_count > 0 && is_in_zone {
+                extra_count -= 1;
             } else if rotation_count > 0
                 && let Some(index) = find_victim(state, &chosen, is_in_zone)
             {
@@ -104,6 +107,17 @@ impl Discovery {
             }
         }
         true
+    }
+
+    /// Busy uplinks are shared by connection, so a herd's member that few others have chosen would download
+    /// slower than the rest. It makes up for those once they have had time to choose.
+    fn count_missing_herd_peers(&self, state: &State, chosen_count: usize) -> usize {
+        let inbound_count = state.peers.iter().filter(|peer| peer.is_inbound).count();
+        let is_due = state.progress.mode == Mode::CatchingUp
+            && self.interval >= TUNING.discovery_interval / 4
+            && inbound_count > 0;
+        let expected_count = TUNING.mirror_peer_count * 7 / 4;
+        if is_due { expected_count.saturating_sub(chosen_count + inbound_count) } else { 0 }
     }
 
     /// Removes the peers that are of no use, and adds `followers` as inbound peers.
@@ -126,6 +140,14 @@ impl Discovery {
             }
         }
         if !is_lagging {
+            // A herd's member may have chosen further peers.
+            let idle =
+                list_chosen_peers(state).filter(|peer| peer.is_in_zone && !is_in_use(peer.id));
+            if list_chosen_peers(state).count() > TUNING.mirror_peer_count
+                && let Some(peer) = idle.choose(&mut self.rng)
+            {
+                events.emit(Event::RemovePeer(peer.id));
+            }
             return;
         }
         let candidates = followers.iter().filter_map(|&id| {

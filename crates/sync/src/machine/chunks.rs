@@ -1,0 +1,88 @@
+//! A chunk reply's way to the store and to other replicas: it is matched with its request, verified,
+//! cached and announced.
+
+use quorumsync_types::{ChunkReply, DataRequest, MAX_CHUNK_BYTES, NodeId, VerifiedChunk};
+
+use super::SyncMachine;
+use crate::{
+    Action, CheckedChunk, VerificationBatch,
+    fetch::{Key, RUN_LENGTH},
+    progress::Mode,
+};
+
+impl SyncMachine {
+    /// Returns whether `reply`, which took `byte_count` bytes on the link, was expected.
+    pub(super) fn handle_chunk(
+        &mut self,
+        peer: NodeId,
+        reply: ChunkReply,
+        byte_count: usize,
+    ) -> bool {
+        let (state, position) = (&self.state, reply.position);
+        let id = (Key::Chunk(position), peer);
+        if self.fetcher.is_verifying(id) {
+            self.late_claims.add_claim(state, peer, reply.claim, false);
+            return false;
+        }
+        let is_requested = self.fetcher.has_request(id.0, peer);
+        let is_late = self.fetcher.missing.contains(position)
+            && state.peers.get(peer).is_some_and(|peer| peer.is_usable(state.now()));
+        if !is_requested && !is_late {
+            let request = DataRequest::Chunk(position);
+            let was_requested = self.fetcher.take_expired_request(id, |other| *other == request);
+            self.late_claims.add_claim(state, peer, reply.claim, was_requested);
+            return false;
+        }
+        // The request stays open during its verification, so the pipeline bounds the waiting replies.
+        let is_deferred = is_requested
+            && self.fetcher.is_bulk_download(state)
+            && reply.bytes.len() <= MAX_CHUNK_BYTES;
+        match self.fetcher.match_reply(peer, reply, byte_count) {
+            Some(chunk) if is_deferred => {
+                self.fetcher.start_verification(id);
+                self.unverified_chunks.push(chunk);
+            }
+            Some(chunk) => {
+                self.handle_checked_chunk(chunk.verify(&state.config.codec, &state.config.eras))
+            }
+            None => {}
+        }
+        true
+    }
+
+    /// Passes the deferred replies to the driver, which spreads them over its cores.
+    pub(super) fn start_verifications(&mut self) {
+        let (config, chunks) = (&self.state.config, &mut self.unverified_chunks);
+        while !chunks.is_empty() {
+            self.events.actions.push_back(Action::Verify(VerificationBatch {
+                chunks: chunks.drain(..chunks.len().min(RUN_LENGTH as usize)).collect(),
+                codec: config.codec.clone(),
+                eras: config.eras.clone(),
+            }));
+        }
+    }
+
+    pub(super) fn handle_checked_chunk(&mut self, checked: CheckedChunk) {
+        let CheckedChunk { received, result } = checked;
+        let (state, events) = (&self.state, &mut self.events);
+        if let Some(chunk) = self.fetcher.handle_chunk(state, events, &received, result) {
+            self.offer_chunk(received.reply, &chunk, received.byte_count);
+            self.accept_chunks(vec![chunk], received.expected.compute_share());
+        }
+    }
+
+    /// Announces a verified chunk before the store has it, if a follower may need it and it fits in memory.
+    /// Near the head, the store keeps pace with a slow link and caches what peers request.
+    fn offer_chunk(&mut self, reply: ChunkReply, chunk: &VerifiedChunk, byte_count: usize) {
+        let (position, state) = (reply.position, &self.state);
+        if position.checkpoint > state.progress.stored.number
+            && (state.progress.mode == Mode::CatchingUp || self.fetcher.is_pipeline_deep())
+            // A faulty peer must not make this replica relay a padded encoding.
+            && reply.bytes.len() <= chunk.bytes().len()
+            && self.advertiser.is_needed(state, position)
+            && self.uploads.cache.add_chunk(reply, chunk.digest(), byte_count as u64)
+        {
+            self.advertiser.announce_chunk(position);
+        }
+    }
+}
