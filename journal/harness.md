@@ -153,7 +153,9 @@ processes now accept from the same ports, and keep each link's next free time in
 harness's only `unsafe` code; a locked file would cost three system calls per link and segment.
 
 We first allowed for 64 connections from a mirror to others. With 300 mirrors and 10 authorities on a starved machine,
-three processes held 30,000 to 36,000 descriptors, and ran out when the cluster began to reconnect. The estimate is now 160.
+three processes held 30,000 to 36,000 descriptors, and ran out when the cluster began to reconnect. The estimate is now 160. With it, 260 mirrors got five processes,
+which held 38,600 descriptors in the last of four samples, and ran for 140 s without an error. That machine was busy with other work, and its mirrors did not stay current in either
+run, so no run of this size has passed yet.
 
 ## CI took 21 minutes
 
