@@ -4,6 +4,26 @@
 check at a time, so one authority accepted 33,000 updates/s. With 2% invalid signatures, four authorities fell from 50,000/s to
 between 24,000 and 32,000. The aim was 25 us, with every signature still checked.
 
+## Result
+
+`scenarios/cpu/authority.toml`: `authority_cpu_mean_cores` / `saved_updates_per_s`, in us per update. "Before" is c8a83d6. "After" also has
+the faster state root, the wire encoding and the store's changes. Every run passed the checker.
+
+| machine | before | after | method |
+|---|---|---|---|
+| AMD EPYC with AVX-512 IFMA, 32 cores, loaded by other work | 43.3, 45.2, 53.3, 120 | **21.5, 22.6, 24.1, 24.9** | alternating, data in memory. The three costliest "before" runs saved only 7,800 to 38,500 updates/s |
+| AMD EPYC (Zen 3) with AVX2 only, 32 cores, quiet | 44.5, 44.8, 46.7 | **39.6, 41.8, 42.1** | alternating. A later build alone took 37.8, 38.4 and 42.1 |
+
+So the aim is met with IFMA, and **missed without it**. Signatures alone cost about 20 us there.
+
+| saved updates/s on the quiet machine | offered and valid | before, one run | after, three runs |
+|---|---|---|---|
+| `overload/one-authority-intake.toml` | 60,000 | 5,400 | 60,500 to 60,800 |
+| `overload/invalid-updates.toml` | 45,000 | 14,000 | 45,100 to 45,200 |
+
+With IFMA the profile is now flat: signatures 25%, the allocator 8%, wake-ups 8%, file writes 8%, JSON and Base64 6%, BLAKE3 5%. JSON
+grows with an authority's share of the clients, and a lone authority needed 34 and 43 us in two runs of earlier builds.
+
 ## Signatures
 
 Microseconds per signature, with 256 distinct keys. Each figure is the least of 150 interleaved rounds on one core of a heavily
@@ -26,6 +46,8 @@ The second run was slower throughout: against the lanes alone, the batch of 256 
   build option. Other CPUs keep the batch of `ed25519-zebra`.
 - **Combinations** came second. Doublings were 45% of the lanes' time, and a random linear combination of the 16 signatures in a lane shares
   them. If one fails, its 128 signatures are checked alone, at 10 us each in all instead of 6. A sender can cause that only until it is isolated or suspect.
+- **Four lanes of AVX2**, with ten limbs of 25.5 bits and the same formulas, lost. An untuned prototype took 33.0 us where the library's batch
+  took 28.4 and the eight lanes 6.5. The estimate had been 40% less than the library. A product needs 100 multiplications for four lanes instead of 50 for eight.
 
 The price is 550 lines of curve arithmetic of our own, on which validity depends. What limits the risk:
 
@@ -50,7 +72,7 @@ Rejected: refusing such a client with 429, which punishes an exchange for one ba
 are many. Skipping isolated clients with `FairQueue::pop_if` would visit each of them for every dequeued update, so `drain_if` keeps a cursor.
 
 The first version gave all isolated clients one core and batches of 256. It passed `invalid-updates.toml` on the development machine, and saved
-only 24,900 updates/s of 45,000 on a quiet 32-core one. The scenario's only client is always isolated, and with 2% invalid signatures every batch
+only 24,900 updates/s of 45,000 on the quiet one. The scenario's only client is always isolated, and with 2% invalid signatures every batch
 fails. Without the lanes that costs 61 us per update, so one core is too little. Isolated clients now get a quarter of the cores, and batches of 8.
 
 ## The rest
