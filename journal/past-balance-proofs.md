@@ -16,8 +16,13 @@ checkpoints and did not add up to the supply, and a past balance had no proof at
 
 The index stores each balance before its update, so reverting its postings turns any later state into the earlier one. That also holds
 for a copy whose parts are of different checkpoints, so the latest balances are copied 2 MiB at a time and no commit waits for more.
-The certified root checks the result. Builds have a fair queue with one worker, which bounds their memory; the proofs then come
-from the ordinary queue.
+The certified root checks the result. Builds have a fair queue with one worker, which also proves the balances of its request. Later
+proofs come from the ordinary queue.
+
+At first a request held its state while it waited in the ordinary queue, and we wrongly took the limit of two states for a bound on memory.
+One client that filled that queue and asked for many checkpoints took a mirror with a million accounts and one HTTP thread from 73 to
+1,804 MiB in 6 s. A read now looks the state up when it runs. In the regression test, whose replies alone have 140 MB, the peak grew by
+633 MiB before (one run) and by 89 to 123 MiB after (four runs).
 
 ## Measurement
 

@@ -1,14 +1,13 @@
 //! Clients that hold a node's buffers or threads.
 
 use std::{
-    fs,
     net::SocketAddr,
     time::{Duration, Instant},
 };
 
 use quorumsync::testnet::Layout;
 use quorumsync_client::api::Consistency;
-use quorumsync_node::{Settings, StorageSettings};
+use quorumsync_node::StorageSettings;
 use quorumsync_types::{testing::TestLedger, *};
 use tempfile::TempDir;
 use tokio::{
@@ -19,7 +18,7 @@ use tokio::{
 
 use crate::fixture::{
     AUTHORITY, Cluster, MIRROR, TIMEOUT, create_node_command, create_transfer, create_update_id,
-    initialize_nodes, retry_while_behind, wait_until_ready,
+    initialize_nodes, limit_to_one_http_thread, retry_while_behind, wait_until_ready,
 };
 
 /// Sends `request`, and reads only the status code of the reply.
@@ -79,10 +78,7 @@ async fn batches_of_proofs_do_not_delay_a_health_check_on_the_same_thread() {
     let nodes = [AUTHORITY, MIRROR];
     let ([_, url], _ports) =
         initialize_nodes(&layout, nodes.map(|node| (node, StorageSettings::default())));
-    let path = layout.get_settings_path(MIRROR);
-    let mut settings = Settings::load(&path).unwrap();
-    settings.http.max_threads = Some(1.try_into().unwrap());
-    fs::write(path, toml::to_string(&settings).unwrap()).unwrap();
+    let settings = limit_to_one_http_thread(&layout);
     let _processes = nodes.map(|node| create_node_command(&layout, node).spawn().unwrap());
     wait_until_ready(&url).await;
 

@@ -1,4 +1,5 @@
 use std::{
+    fs,
     io::{BufRead, BufReader},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
@@ -247,4 +248,13 @@ pub async fn wait_for_problem(url: &Url, kind: ProblemKind) -> String {
         };
         assert!(Instant::now() < deadline, "{part:?} is missing from {text}");
     }
+}
+
+/// Rewrites the settings of [`MIRROR`], and returns them.
+pub fn limit_to_one_http_thread(layout: &Layout) -> Settings {
+    let path = layout.get_settings_path(MIRROR);
+    let mut settings = Settings::load(&path).unwrap();
+    settings.http.max_threads = Some(1.try_into().unwrap());
+    fs::write(path, toml::to_string(&settings).unwrap()).unwrap();
+    settings
 }

@@ -1,12 +1,15 @@
+use std::fs;
+
+use futures::future::join_all;
 use quorumsync::testnet::Layout;
-use quorumsync_client::{Client, MirrorClient, api::*};
+use quorumsync_client::{Client, MirrorClient, NodeClient, api::*};
 use quorumsync_node::StorageSettings;
 use quorumsync_types::{testing::*, *};
 use tempfile::TempDir;
 
 use crate::fixture::{
     AUTHORITY, MIRROR, create_command, create_node_command, create_transfer, create_update_id,
-    initialize_nodes, retry_while_behind, run_command, wait_until_ready,
+    initialize_nodes, limit_to_one_http_thread, retry_while_behind, run_command, wait_until_ready,
 };
 
 const ACCOUNT_COUNT: u64 = 20_500;
@@ -56,4 +59,38 @@ async fn all_balances_are_proven_at_one_checkpoint_while_the_ledger_advances() {
         assert_eq!(lines[ACCOUNT_COUNT as usize..], [expected]);
     }
     assert!(run_balance(CheckpointNumber::GENESIS).unwrap_err().contains("0 is genesis"));
+}
+
+#[tokio::test]
+async fn queued_reads_do_not_keep_evicted_states_in_memory() {
+    let directory = TempDir::new().unwrap();
+    let layout = Layout::create(directory.path(), TestLedger::new(1, 1, 400_000)).unwrap();
+    let nodes = [AUTHORITY, MIRROR];
+    let ([_, url], _ports) =
+        initialize_nodes(&layout, nodes.map(|node| (node, StorageSettings::default())));
+    limit_to_one_http_thread(&layout);
+    let processes = nodes.map(|node| create_node_command(&layout, node).spawn().unwrap());
+    wait_until_ready(&url).await;
+    let mirror = NodeClient::new(url).unwrap();
+    let at_least = Consistency::AtLeast(CheckpointNumber(10));
+    retry_while_behind(|| mirror.get_balance(AccountId(0), at_least)).await;
+    let read_peak_memory_mib = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", processes[1].id().unwrap()));
+        let status = status.unwrap();
+        let mut fields = status.split_whitespace().skip_while(|&field| field != "VmHWM:");
+        fields.nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let initial_mib = read_peak_memory_mib();
+
+    // The batches occupy the read worker, and their replies have 140 MB. The states have 1 GB.
+    let accounts = Vec::from_iter((0..1_000).map(|index| AccountId(index * 399)));
+    let read_batch =
+        |_| retry_while_behind(|| mirror.get_balances(&accounts, at_least.with_proof()));
+    let read_past_balance = |index: u64| {
+        let (mirror, as_of) = (&mirror, Consistency::AsOf(CheckpointNumber(1 + index % 10)));
+        retry_while_behind(move || mirror.get_balance(AccountId(0), as_of.with_proof()))
+    };
+    tokio::join!(join_all((0..100).map(read_batch)), join_all((0..300).map(read_past_balance)));
+    let growth_mib = read_peak_memory_mib() - initial_mib;
+    assert!(growth_mib < 300, "the mirror's peak memory grew by {growth_mib} MiB");
 }

@@ -6,7 +6,7 @@ use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
     Consistency, ReadContext, ReadQuery,
 };
-use quorumsync_storage::{Balances, StoreReader};
+use quorumsync_storage::{Balances, PastState, StoreReader};
 use quorumsync_types::{AccountId, BalanceProof, CheckpointNumber};
 
 use super::{
@@ -85,19 +85,18 @@ async fn read_balances(
         })
     };
     if query.proof {
-        let past_state = if let Consistency::AsOf(number) = consistency {
-            Some(caller.read_past_state(number).await?)
-        } else {
-            // The store has no certificate of genesis, or of the snapshot that it started from.
-            let oldest = caller.context.store.get_pruned_through().next();
-            caller.wait_for_consistency(Consistency::AtLeast(oldest)).await?;
-            None
-        };
-        let prove_balances = move |store: &StoreReader| {
-            let (read, proof) = match past_state {
-                Some(state) => state.prove_balances(&accounts),
-                None => store.prove_balances(&accounts)?,
+        if let Consistency::AsOf(number) = consistency {
+            let prove_balances = move |store: &StoreReader, state: &PastState| {
+                let (read, proof) = state.prove_balances(&accounts);
+                create_reply(store, accounts, read, Some(proof))
             };
+            return caller.read_past_state(number, prove_balances).await?;
+        }
+        // The store has no certificate of genesis, or of the snapshot that it started from.
+        let oldest = caller.context.store.get_pruned_through().next();
+        caller.wait_for_consistency(Consistency::AtLeast(oldest)).await?;
+        let prove_balances = move |store: &StoreReader| {
+            let (read, proof) = store.prove_balances(&accounts)?;
             Ok(create_reply(store, accounts, read, Some(proof)))
         };
         return caller.read_store(prove_balances).await?;

@@ -1,6 +1,10 @@
 //! Charges the resources that a request uses to its client.
 
-use std::{ops::Deref, sync::Arc, time::Duration};
+use std::{
+    ops::{ControlFlow, Deref},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{
     extract::{FromRef, FromRequestParts},
@@ -90,14 +94,30 @@ impl Caller {
         self.read_in_pool(&self.limits.read_pool, read).await
     }
 
+    /// Runs `read` on the state at `number`. Only a running read holds that state, since each queued
+    /// one could keep an evicted state in memory.
+    ///
     /// A build outlasts the timeout of its request, so a repeated request finds the state.
-    pub async fn read_past_state(&self, number: CheckpointNumber) -> HttpResult<Arc<PastState>> {
-        if let Some(state) = self.past_states.find_state(number) {
-            return Ok(state);
-        }
+    pub async fn read_past_state<T: Send + 'static>(
+        &self,
+        number: CheckpointNumber,
+        read: impl FnOnce(&StoreReader, &PastState) -> T + Send + 'static,
+    ) -> HttpResult<T> {
         let states = self.past_states.clone();
-        let build_state = move |store: &StoreReader| states.find_or_build_state(store, number);
-        self.read_in_pool(&self.limits.past_state_pool, build_state).await
+        let read_if_built = move |store: &StoreReader| {
+            Ok(match states.find_state(number) {
+                Some(state) => ControlFlow::Break(read(store, &state)),
+                None => ControlFlow::Continue(move |store: &StoreReader| {
+                    states.find_or_build_state(store, number).map(|state| read(store, &state))
+                }),
+            })
+        };
+        match self.read_store(read_if_built).await? {
+            ControlFlow::Break(result) => Ok(result),
+            ControlFlow::Continue(build_and_read) => {
+                self.read_in_pool(&self.limits.past_state_pool, build_and_read).await
+            }
+        }
     }
 
     async fn read_in_pool<T: Send + 'static>(
