@@ -35,7 +35,8 @@ A mirror that sees 32 cores has 32 event loops and 33 read workers. If it gets o
 While the newest known checkpoint is two ahead of the store, an event loop must hold one mutex to poll a connection, and only two
 workers read. The other threads then sleep, and weigh nothing. The throttle outlasts the lag by 1 s, and four times as long each
 time that the lag returns within 5 s, up to 64 s. A slow fsync so costs a second at one loop's rate, and a lasting overload lets the
-mirror lag briefly once a minute.
+mirror lag briefly once a minute. At first every lag renewed the whole period, so after one overload a slow fsync a minute kept the
+throttle on for ever. A lag under the throttle now extends it only to 1 s after that lag.
 
 A mirror started on 32 cores, was confined to one, and followed 10,000 updates/s. `wrk` ran on 256 connections for 25 s, beside a loop
 of two status requests, a `current` read and a pause of 0.2 s.

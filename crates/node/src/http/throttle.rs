@@ -21,8 +21,8 @@ use crate::{sync::SyncHandle, task::create_status_timer};
 
 /// One unstored checkpoint is normal, since a certificate precedes its fsync.
 const MIN_LAG_CHECKPOINTS: u64 = 2;
-/// For how long the throttle outlasts a lag. The period quadruples if the lag returns within
-/// `RELAPSE_PERIOD`, so that a lag with another cause costs little, and an overload recurs rarely.
+/// For how long a lag starts the throttle. The period quadruples if a lag returns within
+/// `RELAPSE_PERIOD` of its end, so that a lag with another cause costs little, and an overload recurs rarely.
 const MIN_HOLD_PERIOD: Duration = Duration::from_secs(1);
 const MAX_HOLD_PERIOD: Duration = Duration::from_secs(64);
 const RELAPSE_PERIOD: Duration = Duration::from_secs(5);
@@ -82,12 +82,19 @@ impl HoldTimer {
     /// Returns whether the throttle is active at `now`.
     fn update(&mut self, now: Instant, is_lagging: bool) -> bool {
         if is_lagging {
-            self.period = match self.ends_at {
-                Some(end) if now < end => self.period,
-                Some(end) if now < end + RELAPSE_PERIOD => (4 * self.period).min(MAX_HOLD_PERIOD),
-                _ => MIN_HOLD_PERIOD,
+            let end = match self.ends_at {
+                // Throttled reads did not cause this lag, so it does not renew a long period.
+                Some(end) if now < end => end.max(now + MIN_HOLD_PERIOD),
+                end => {
+                    let is_relapse = end.is_some_and(|end| now < end + RELAPSE_PERIOD);
+                    self.period = match is_relapse {
+                        true => (4 * self.period).min(MAX_HOLD_PERIOD),
+                        false => MIN_HOLD_PERIOD,
+                    };
+                    now + self.period
+                }
             };
-            self.ends_at = Some(now + self.period);
+            self.ends_at = Some(end);
         }
         self.ends_at.is_some_and(|end| now < end)
     }
@@ -114,6 +121,18 @@ mod tests {
             (now - started_at).as_secs()
         };
         assert_eq!([0, 1, 1, 4, 1, 5].map(&mut measure_hold_s), [1, 4, 16, 64, 64, 1]);
+    }
+
+    #[test]
+    fn rare_lags_do_not_prolong_the_hold_period_of_an_earlier_overload() {
+        let (mut hold, started_at) = (HoldTimer::default(), Instant::now());
+        let mut update_hold = |time_s: u64| {
+            let is_lagging = [0, 2, 7, 24].contains(&time_s) || time_s.is_multiple_of(50);
+            hold.update(started_at + Duration::from_secs(time_s), is_lagging)
+        };
+        assert!((0..88).map(&mut update_hold).skip(24).all(|is_active| is_active));
+        let active_times_s = Vec::from_iter((88..300).filter(|&time_s| update_hold(time_s)));
+        assert_eq!(active_times_s, [100, 150, 200, 250]);
     }
 
     #[test]
