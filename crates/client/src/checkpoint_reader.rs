@@ -11,7 +11,8 @@ use tokio_util::codec::{AnyDelimiterCodec, Decoder};
 use crate::{
     ClientError, NodeClient,
     api::{
-        AccountList, CheckpointUpdates, OperationRecord, StreamEvent, StreamQuery, UpdateRecord,
+        AccountList, CheckpointUpdates, ConsistencyLabel, OperationRecord, StreamEvent,
+        StreamQuery, UpdateRecord,
     },
     reply::ReplyLimits,
 };
@@ -88,6 +89,8 @@ impl CheckpointReader {
         let number = checkpoint.context.checkpoint;
         self.eras.check_ledger_id(checkpoint.context.ledger_id)?;
         require_match(number.0 == self.query.from, "the stream's position", number)?;
+        let is_as_of = checkpoint.context.consistency == ConsistencyLabel::AsOf;
+        require_match(is_as_of, "the stream's consistency", number)?;
         if let Some(accounts) = &self.query.accounts {
             check_accounts(&checkpoint, accounts)?;
         }

@@ -132,6 +132,27 @@ async fn only_the_status_saved_may_have_an_update_or_a_proof() {
 }
 
 #[tokio::test]
+async fn a_true_absence_may_not_carry_an_update_or_a_proof() {
+    let ledger = create_ledger();
+    let update = create_transfer(&ledger, 0, 1);
+    let record = UpdateRecord::new(update.view(), NUMBER, Outcome::Applied);
+    let proof = Base64::from_value(&prove_updates(&ledger, &[update]));
+    for (status, expires_at_ms) in
+        [(UpdateStatus::Expired, TIMESTAMP_MS), (UpdateStatus::NotFound, TIMESTAMP_MS + 1)]
+    {
+        let read_reply = async |update, proof| {
+            read_update(create_id(expires_at_ms), Consistency::AtLeast(NUMBER), |reply| {
+                (reply.status, reply.update, reply.proof) = (status, update, proof);
+            })
+            .await
+        };
+        assert_eq!(read_reply(None, None).await.unwrap(), status);
+        assert_rejected(read_reply(Some(record.clone()), None).await);
+        assert_rejected(read_reply(None, Some(proof.clone())).await);
+    }
+}
+
+#[tokio::test]
 async fn an_absence_must_have_the_requested_consistency() {
     let id = create_id(TIMESTAMP_MS);
     for consistency in [Consistency::AtLeast(NUMBER.next()), Consistency::AsOf(NUMBER.next())] {
@@ -198,6 +219,8 @@ async fn a_stream_line_must_prove_its_checkpoint_and_without_a_filter_list_all_i
     };
     let encode_line = |line| serde_json::to_string(&StreamEvent::Checkpoint(line)).unwrap() + "\n";
     let empty = read_line(encode_empty_line(&ledger, 7)).await.unwrap();
+    let context = ReadContext { consistency: ConsistencyLabel::Current, ..empty.context };
+    assert_rejected(read_line(encode_line(CheckpointUpdates { context, ..empty.clone() })).await);
     assert_rejected(read_line(encode_line(CheckpointUpdates { proof: None, ..empty })).await);
 
     let mut proof = prove_updates(&ledger, &[create_transfer(&ledger, 0, 1)]);
