@@ -21,6 +21,20 @@ A lagging mirror can satisfy `bounded` below what another has answered. The API 
 `at_least`, so the client repeats such a read as `current`. Verified reads have a watermark of their own: one unverified answer
 at checkpoint 2^64 - 1 would otherwise fail all later ones.
 
+That left unverified reads blocked for ever by one such answer, even after its mirror had died. Without certificates, a client
+cannot tell a false earlier answer from a replayed later one.
+
+| Option | Why not |
+|---|---|
+| Count only certified numbers | Unverified reads have no genesis, and each would cost a certificate. |
+| Forget a mirror's answers when it fails | Then a lagging honest mirror lowers the watermark in an ordinary failover. |
+| Accept any `current` answer at once | A replaying mirror would win against a healthy one. |
+| **Accept another mirror's lower `current` answer after 600 ms, and forget the contradicted claims** | Chosen, and the only one built. |
+
+Among honest mirrors the case never arises. A mirror that lies gains nothing, since it could always put a higher number on an old
+balance. The loss: if the mirror that answered has died and only a replaying one remains, an unverified read returns the replay,
+with a warning. Verified answers, and a mirror's own, still bind.
+
 ## Streams
 
 Silence is not enough to detect a bad mirror. One that sends a line every 375 ms, or every 250 ms but 5 s late, is never silent.
@@ -30,6 +44,9 @@ rejected on paper. The age of a checkpoint alone would open every mirror's strea
 So the client sums its waiting time, less 0.8 of the certified time that it gained, and resets the sum at any checkpoint that is
 under 2 s old. At 500 ms another stream opens. The streams are merged by number until one is live, or for 1 s, and the one that
 delivered last stays. A wrong local clock, or a link below 1.25 times the stream's rate, causes needless races but no wrong line.
+
+The second was at first counted from the newest stream. A dead mirror in the list reopened its stream every 250 ms, so the race
+never ended, and a link of twice the ledger's rate carried 81 lines for 40. It now counts from the second-oldest open stream.
 
 ## Measurement
 

@@ -17,6 +17,7 @@ mod reply;
 mod submit;
 mod subscription;
 mod verified_reads;
+mod watermarks;
 
 pub use error::*;
 pub use mirrors::*;

@@ -17,11 +17,15 @@ use crate::{
         ApiError, BalancesReply, Consistency, ErrorCode, HistoryQuery, HistoryReply,
         MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery, UpdateReply,
     },
+    watermarks::Watermarks,
 };
 
 /// How long a read waits before it also asks the second mirror. Each later one follows after half
 /// the previous delay, so all are asked within twice this time.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// How long a read waits for a mirror that has reached another's unverified answer, before it accepts
+/// a `current` answer below that. All mirrors are asked by then.
+const CONTRADICTION_DELAY: Duration = Duration::from_millis(600);
 const MAX_PARALLEL_BATCHES: usize = 8;
 
 /// A client of several mirrors of one ledger. Clones share their connections and their state.
@@ -29,7 +33,8 @@ const MAX_PARALLEL_BATCHES: usize = 8;
 /// A read goes to the mirror that answered last, at first the first one. When that fails, lies or
 /// is slow, the read also goes to the next, and the first valid answer wins. It fails only if every
 /// mirror does. Except with `as_of` and `at`, no answer is at an earlier checkpoint than one that this client
-/// returned before the read began. For verified reads only verified answers count.
+/// returned before the read began. For verified reads only verified answers count. An unverified
+/// answer stops counting once another mirror's `current` answer is lower, and no mirror reaches it.
 #[derive(Clone, Debug)]
 pub struct MirrorClient {
     mirrors: Arc<[NodeClient]>,
@@ -40,9 +45,7 @@ pub struct MirrorClient {
 struct FailoverState {
     /// Indexes of `mirrors`, in the order in which a read asks them.
     order: Vec<usize>,
-    watermark: CheckpointNumber,
-    /// Separate, since an unverified answer can name a checkpoint that no mirror will ever reach.
-    verified_watermark: CheckpointNumber,
+    watermarks: Watermarks,
 }
 
 impl From<NodeClient> for MirrorClient {
@@ -171,45 +174,48 @@ impl MirrorClient {
         read: impl Fn(&'a NodeClient, Consistency) -> F,
         get_context: fn(&T) -> &ReadContext,
     ) -> Result<T, ClientError> {
-        let watermark = match (consistency, &*self.state.lock()) {
-            (Consistency::AsOf(_) | Consistency::At(_), _) => CheckpointNumber::GENESIS,
-            (_, state) if is_verified => state.verified_watermark,
-            (_, state) => state.watermark,
+        let earlier = &match (consistency, &self.state.lock().watermarks) {
+            (Consistency::AsOf(_) | Consistency::At(_), _) => Watermarks::default(),
+            (_, watermarks) if is_verified => watermarks.without_claims(),
+            (_, watermarks) => watermarks.clone(),
         };
         let consistency = match consistency {
-            Consistency::AtLeast(number) => Consistency::AtLeast(number.max(watermark)),
+            Consistency::AtLeast(number) => Consistency::AtLeast(number.max(earlier.verified)),
             other => other,
         };
-        let read = &read;
+        let (read, watermark, started_at) = (&read, earlier.get_highest(), Instant::now());
         let read_mirror = |mirror| async move {
             let mut reply = read(mirror, consistency).await?;
-            // A mirror may be within the bound and still behind another. No `current` answer is.
-            if get_context(&reply).checkpoint < watermark
-                && matches!(consistency, Consistency::Bounded(_))
-            {
+            // A mirror may meet the condition and still be behind another. No `current` answer is.
+            if get_context(&reply).checkpoint < watermark && consistency != Consistency::Current {
                 reply = read(mirror, Consistency::Current).await?;
             }
-            let number = get_context(&reply).checkpoint;
-            if number < watermark {
+            let (number, minimum) =
+                (get_context(&reply).checkpoint, earlier.get_minimum(mirror.url()));
+            if number < minimum {
                 let message = format!(
                     "the mirror is behind: it answered at checkpoint {number}, \
-                     and an earlier answer was at {watermark}"
+                     and an earlier answer was at {minimum}"
                 );
                 return Err(ApiError::new(ErrorCode::Behind, message).into());
             }
-            Ok(reply)
+            // Either this answer or the earlier one is false. A refusal would not stop a mirror that
+            // lies, since it can name any checkpoint, and would stop an honest one for ever.
+            if number < watermark {
+                sleep_until(started_at + CONTRADICTION_DELAY).await;
+            }
+            Ok((mirror, reply))
         };
-        let reply = self.read_any(read_mirror).await?;
-        self.raise_watermark(get_context(&reply).checkpoint, is_verified);
+        let (mirror, reply) = self.read_any(read_mirror).await?;
+        let number = get_context(&reply).checkpoint;
+        let watermarks = &mut self.state.lock().watermarks;
+        watermarks.discard_contradicted_claims(earlier, number);
+        watermarks.record_answer(mirror.url(), number, is_verified);
         Ok(reply)
     }
 
-    pub(crate) fn raise_watermark(&self, number: CheckpointNumber, is_verified: bool) {
-        let mut state = self.state.lock();
-        state.watermark = state.watermark.max(number);
-        if is_verified {
-            state.verified_watermark = state.verified_watermark.max(number);
-        }
+    pub(crate) fn record_answer(&self, mirror: &Url, number: CheckpointNumber, is_verified: bool) {
+        self.state.lock().watermarks.record_answer(mirror, number, is_verified);
     }
 
     /// Returns the mirrors in the order in which a read would ask them.

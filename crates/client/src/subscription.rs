@@ -65,19 +65,25 @@ impl fmt::Debug for Subscription {
     }
 }
 
+struct OpenStream {
+    mirror: NodeClient,
+    checkpoints: CheckpointStream,
+    opened_at: Instant,
+}
+
 /// Takes each checkpoint from the first stream that has it.
 struct StreamMerger {
     client: MirrorClient,
     eras: Arc<EraTable>,
     /// `from` is the next checkpoint to yield.
     query: StreamQuery,
-    open_streams: Vec<(NodeClient, CheckpointStream)>,
+    /// Oldest first.
+    open_streams: Vec<OpenStream>,
     /// The other mirrors, each with the earliest time to connect to it.
     idle_mirrors: VecDeque<(NodeClient, Instant)>,
     /// The time spent waiting, less what the checkpoints since the last live one made up for.
     lag: Duration,
     last_timestamp_ms: Option<u64>,
-    last_opened_at: Instant,
 }
 
 impl StreamMerger {
@@ -91,7 +97,6 @@ impl StreamMerger {
             open_streams: Vec::new(),
             lag: Duration::ZERO,
             last_timestamp_ms: None,
-            last_opened_at: now,
         }
     }
 
@@ -110,7 +115,8 @@ impl StreamMerger {
         let started_at = Instant::now();
         loop {
             let open_at = self.find_open_time(started_at);
-            let reads = Vec::from_iter(self.open_streams.iter_mut().map(|open| open.1.next()));
+            let reads =
+                Vec::from_iter(self.open_streams.iter_mut().map(|open| open.checkpoints.next()));
             let has_reads = !reads.is_empty();
             let (result, index) = tokio::select! {
                 biased;
@@ -129,7 +135,7 @@ impl StreamMerger {
                     return Ok(checkpoint);
                 }
                 Err(error) => {
-                    let (mirror, _) = self.open_streams.remove(index);
+                    let mirror = self.open_streams.remove(index).mirror;
                     self.client.log_failure(&mirror, &error);
                     if error.is_transient() {
                         self.idle_mirrors.push_back((mirror, Instant::now() + RECONNECT_DELAY));
@@ -160,25 +166,27 @@ impl StreamMerger {
         let checkpoints = stream::unfold(reader, |mut reader| async move {
             Some((reader.read_checkpoint().await, reader))
         });
-        self.open_streams.push((mirror, checkpoints.boxed()));
-        self.last_opened_at = Instant::now();
+        let (checkpoints, opened_at) = (checkpoints.boxed(), Instant::now());
+        self.open_streams.push(OpenStream { mirror, checkpoints, opened_at });
     }
 
     fn record_checkpoint(&mut self, checkpoint: &CheckpointUpdates, index: usize, wait: Duration) {
         let timestamp_ms = checkpoint.context.timestamp_ms;
-        self.client.raise_watermark(checkpoint.context.checkpoint, self.query.proof);
+        let mirror = self.open_streams[index].mirror.url();
+        self.client.record_answer(mirror, checkpoint.context.checkpoint, self.query.proof);
         self.query.from += 1;
         let previous_ms = self.last_timestamp_ms.replace(timestamp_ms).unwrap_or(0);
         let progress = Duration::from_millis(timestamp_ms.saturating_sub(previous_ms));
         self.lag = (self.lag + wait).saturating_sub(progress.mul_f64(CATCH_UP_TIME_FRACTION));
         let is_live = read_unix_ms().saturating_sub(timestamp_ms) < MAX_LIVE_AGE_MS;
-        let has_race_ended =
-            self.open_streams.len() > 1 && self.last_opened_at.elapsed() > MAX_RACE_DURATION;
+        // The newest stream would never be old enough beside a mirror that keeps failing.
+        let has_race_ended = (self.open_streams.get(1))
+            .is_some_and(|second| second.opened_at.elapsed() > MAX_RACE_DURATION);
         if is_live || has_race_ended {
             self.lag = Duration::ZERO;
             self.open_streams.swap(0, index);
             let losers = self.open_streams.drain(1..);
-            self.idle_mirrors.extend(losers.map(|(mirror, _)| (mirror, Instant::now())));
+            self.idle_mirrors.extend(losers.map(|loser| (loser.mirror, Instant::now())));
         }
     }
 }

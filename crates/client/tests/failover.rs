@@ -29,6 +29,11 @@ const MAX_LATENCY: Duration = Duration::from_secs(1);
 const ACCOUNTS: [AccountId; 1] = [AccountId(0)];
 const LATEST: CheckpointNumber = CheckpointNumber(9);
 const INTERVAL_MS: u64 = 250;
+const CONSISTENCIES: [Consistency; 3] = [
+    Consistency::Current,
+    Consistency::Bounded(Duration::from_secs(5)),
+    Consistency::AtLeast(CheckpointNumber(1)),
+];
 
 static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| TestLedger::new(1, 1, 2));
 
@@ -46,6 +51,10 @@ enum Behavior {
     Lies,
     /// Answers all reads from an earlier checkpoint, and repeats a line.
     Replays,
+    /// Answers one read as `Lies` does, and then `Fails`.
+    LiesThenFails,
+    /// Answers one read as `Lies` does, and then `Hangs`.
+    LiesThenHangs,
 }
 
 struct Mirror {
@@ -60,11 +69,18 @@ async fn start_mock(behavior: Behavior, healthy_count: u64, start_ms: u64) -> Mi
     let (read_count, stream_count) = (request_count.clone(), request_count.clone());
     let read_balances = async move |Query(query): Query<ReadQuery>| {
         let consistency = query.to_consistency().unwrap();
-        let is_healthy = read_count.fetch_add(1, SeqCst) < healthy_count;
+        let behavior = match (behavior, read_count.fetch_add(1, SeqCst).checked_sub(healthy_count))
+        {
+            (_, None) => Behavior::Healthy,
+            (Behavior::LiesThenFails | Behavior::LiesThenHangs, Some(0)) => Behavior::Lies,
+            (Behavior::LiesThenFails, _) => Behavior::Fails,
+            (Behavior::LiesThenHangs, _) => Behavior::Hangs,
+            (behavior, _) => behavior,
+        };
         let create_reply =
             |number| create_balances_reply(&LEDGER, number, read_unix_ms(), consistency);
         let mut reply = create_reply(LATEST);
-        match (if is_healthy { Behavior::Healthy } else { behavior }, consistency) {
+        match (behavior, consistency) {
             (Behavior::Fails, _) => return StatusCode::BAD_GATEWAY.into_response(),
             (Behavior::Hangs, _) => pending().await,
             (Behavior::Lags, Consistency::Bounded(_)) | (Behavior::Replays, _) => {
@@ -73,6 +89,10 @@ async fn start_mock(behavior: Behavior, healthy_count: u64, start_ms: u64) -> Mi
             (Behavior::Lies, _) => {
                 reply.balances[0].balance = Some(Amount(6));
                 reply.context.checkpoint = CheckpointNumber(u64::MAX);
+            }
+            (_, Consistency::AtLeast(number)) if number > LATEST => {
+                let error = ApiError::new(ErrorCode::Behind, "no such checkpoint yet");
+                return (StatusCode::SERVICE_UNAVAILABLE, Json(error)).into_response();
             }
             _ => {}
         }
@@ -86,7 +106,7 @@ async fn start_mock(behavior: Behavior, healthy_count: u64, start_ms: u64) -> Mi
             Behavior::Hangs => pending().await,
             Behavior::Lags => delay_ms = 5_000,
             Behavior::Drips => delay_ms = (number - healthy_count) * INTERVAL_MS / 2,
-            Behavior::Lies => number += 1,
+            Behavior::Lies | Behavior::LiesThenFails | Behavior::LiesThenHangs => number += 1,
             Behavior::Replays => number -= 1,
         }
         let timestamp_ms = start_ms + number * INTERVAL_MS;
@@ -126,11 +146,6 @@ fn list_faulty_setups() -> Vec<Vec<Behavior>> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_are_right_fast_and_monotonic_when_mirrors_fail() {
-    let consistencies = [
-        Consistency::Current,
-        Consistency::Bounded(Duration::from_secs(5)),
-        Consistency::AtLeast(CheckpointNumber(1)),
-    ];
     let check_reads = async |behaviors: Vec<Behavior>, consistency| {
         let (client, mirrors) = connect_to_mocks(&behaviors, 2, 0).await;
         for _ in 0..6 {
@@ -145,7 +160,7 @@ async fn reads_are_right_fast_and_monotonic_when_mirrors_fail() {
             assert!(mirrors[0].request_count.load(SeqCst) <= 4, "{behaviors:?} was not demoted");
         }
     };
-    for consistency in consistencies {
+    for consistency in CONSISTENCIES {
         join_all(list_faulty_setups().into_iter().map(|setup| check_reads(setup, consistency)))
             .await;
     }
@@ -166,6 +181,56 @@ async fn unverified_answer_cannot_block_verified_reads() {
     let (client, _) = connect_to_mocks(&[Behavior::Lies, Behavior::Healthy], 0, 0).await;
     client.get_balances(&ACCOUNTS, Consistency::Current).await.unwrap();
     client.get_verified_balances(&ACCOUNTS, Consistency::Current, &LEDGER.eras).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn false_checkpoint_number_cannot_block_unverified_reads() {
+    let check_reads = async |fault, consistency| {
+        let (client, mirrors) = connect_to_mocks(&[fault, Behavior::Healthy], 0, 0).await;
+        let reply = client.get_balances(&ACCOUNTS, consistency).await.unwrap();
+        assert_eq!(reply.context.checkpoint.0, u64::MAX);
+        for _ in 0..4 {
+            let sent_at = Instant::now();
+            let reply = client.get_balances(&ACCOUNTS, consistency).await.unwrap();
+            assert_eq!(reply.context.checkpoint, LATEST, "{fault:?} {consistency:?}");
+            assert!(sent_at.elapsed() < MAX_LATENCY, "{fault:?} {consistency:?}");
+        }
+        assert!(mirrors[0].request_count.load(SeqCst) <= 3, "{fault:?} was not demoted");
+    };
+    let cases = [Behavior::LiesThenFails, Behavior::LiesThenHangs]
+        .into_iter()
+        .flat_map(|fault| CONSISTENCIES.map(|consistency| check_reads(fault, consistency)));
+    join_all(cases).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn earlier_checkpoint_is_refused_after_a_verified_answer_or_one_of_the_same_mirror() {
+    for consistency in CONSISTENCIES {
+        let (client, _) = connect_to_mocks(&[Behavior::Replays], 1, 0).await;
+        client.get_balances(&ACCOUNTS, consistency).await.unwrap();
+        let error = client.get_balances(&ACCOUNTS, consistency).await.unwrap_err();
+        assert_eq!(error.code(), Some(ErrorCode::Behind));
+
+        let (client, _) = connect_to_mocks(&[Behavior::Fails, Behavior::Replays], 1, 0).await;
+        client.get_verified_balances(&ACCOUNTS, consistency, &LEDGER.eras).await.unwrap();
+        client.get_balances(&ACCOUNTS, consistency).await.unwrap_err();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unverified_read_prefers_a_mirror_that_has_reached_the_earlier_answer() {
+    use Behavior::*;
+    let check_reads = async |behaviors: &[Behavior], consistency| {
+        let (client, _) = connect_to_mocks(behaviors, 1, 0).await;
+        for _ in 0..3 {
+            let reply = client.get_balances(&ACCOUNTS, consistency).await.unwrap();
+            assert_eq!(reply.context.checkpoint, LATEST, "{behaviors:?} {consistency:?}");
+        }
+    };
+    let cases = [&[Fails, Replays, Healthy][..], &[Fails, Lags]]
+        .into_iter()
+        .flat_map(|setup| CONSISTENCIES.map(|consistency| check_reads(setup, consistency)));
+    join_all(cases).await;
 }
 
 #[tokio::test]
@@ -212,6 +277,39 @@ async fn stream_that_catches_up_uses_one_mirror() {
         subscription.receive_checkpoint().await.unwrap();
     }
     assert_eq!(mirrors[1].request_count.load(SeqCst), 0);
+}
+
+#[tokio::test]
+async fn failed_mirror_does_not_keep_two_streams_on_a_thin_link() {
+    const LINE_COUNT: u64 = 40;
+    // The link carries twice the ledger's rate, and counts its lines.
+    let link = Arc::new(tokio::sync::Mutex::new(0));
+    let start_linked_mock = async |first_delay_ms| {
+        let link = link.clone();
+        let stream_lines = async move |Query(query): Query<StreamQuery>| {
+            sleep(Duration::from_millis(first_delay_ms)).await;
+            let send_line = move |number| {
+                let link = link.clone();
+                async move {
+                    let mut sent_count = link.lock().await;
+                    sleep(Duration::from_millis(INTERVAL_MS / 2)).await;
+                    *sent_count += 1;
+                    Ok::<_, &str>(encode_empty_line_at(&LEDGER, number, number * INTERVAL_MS))
+                }
+            };
+            Body::from_stream(stream::iter(query.from..).then(send_line))
+        };
+        let router = Router::new().route("/v1/checkpoints/stream", get(stream_lines));
+        start_mirror(router).await.url().clone()
+    };
+    let failed_url = start_mock(Behavior::Fails, 0, 0).await.url;
+    let urls = vec![start_linked_mock(650).await, failed_url, start_linked_mock(150).await];
+    let mut subscription = subscribe(MirrorClient::new(urls).unwrap());
+    for _ in 0..LINE_COUNT {
+        subscription.receive_checkpoint().await.unwrap();
+    }
+    let sent_count = *link.lock().await;
+    assert!(sent_count < LINE_COUNT * 3 / 2, "the link carried {sent_count} lines");
 }
 
 #[tokio::test]
