@@ -10,9 +10,12 @@ use quorumsync_client::{
 use quorumsync_types::{AccountId, ProblemKind, testing::TestLedger};
 use tempfile::TempDir;
 
-use crate::fixture::{
-    AUTHORITY, MIRROR, compile_preload_library, create_node_command, initialize_nodes,
-    retry_while_behind, wait_for_problem, wait_for_status, wait_until_ready,
+use crate::{
+    fixture::{
+        AUTHORITY, MIRROR, compile_preload_library, create_node_command, initialize_nodes,
+        retry_while_behind, wait_for_problem, wait_for_status, wait_until_ready,
+    },
+    processes::NodeProcesses,
 };
 
 #[tokio::test]
@@ -43,6 +46,32 @@ async fn bounded_read_needs_a_new_probe_after_a_pause_that_only_the_wall_clock_s
 
     let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
     retry_while_behind(|| read_balance(1)).await;
+}
+
+#[tokio::test]
+async fn backward_step_of_the_wall_clock_counts_against_the_bound_of_a_read() {
+    let mut processes =
+        NodeProcesses::create(TestLedger::new(5, 1, 100), &[(MIRROR, Default::default())]);
+    processes.initialize_nodes();
+    processes.start_nodes(&[AUTHORITY]);
+    let trigger_path = processes.directory.path().join("clock-step");
+    fs::write(&trigger_path, "").unwrap();
+    let _mirror = create_node_command(&processes.layout, MIRROR)
+        .env("LD_PRELOAD", compile_preload_library("clock_step", processes.directory.path()))
+        .env("CLOCK_STEP_PATH", &trigger_path)
+        .spawn()
+        .unwrap();
+    wait_for_status(&processes.urls[&MIRROR], |status| status.watermark.is_some()).await;
+    let mirror = processes.connect_to(MIRROR);
+    let read_balance = |hour_count| {
+        mirror.get_balance(AccountId(1), Consistency::Bounded(Duration::from_hours(hour_count)))
+    };
+
+    processes.kill_nodes(&[AUTHORITY]).await;
+    read_balance(1).await.unwrap();
+    fs::remove_file(trigger_path).unwrap();
+    assert_eq!(read_balance(1).await.unwrap_err().code(), Some(ErrorCode::Behind));
+    read_balance(25).await.unwrap();
 }
 
 #[tokio::test]
