@@ -1,9 +1,10 @@
 //! Proofs against servers: how they arise, spread and persist.
 
 use quorumsync_types::{
-    CheckpointNumber, DataClaim, Evidence, IncidentKind, Message, NodeId, SignedClaim, SyncMessage,
-    UpdateDigest, UpdatesReply,
+    CheckpointNumber, ChunkDigest, ChunkPosition, ChunkReply, DataClaim, Evidence, IncidentKind,
+    Message, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
 };
+use quorumsync_wire::Codec;
 
 use crate::{Fault, SECOND, authority, cluster::Cluster, mirror};
 
@@ -70,6 +71,33 @@ fn unsigned_garbage_is_an_incident_and_no_proof() {
     assert_eq!(list_proofs(&cluster, mirror(0)), []);
     cluster.get_replica(authority(0)).fault = None;
     cluster.wait_until_current(mirror(0), 5 * SECOND);
+}
+
+#[test]
+fn undecodable_chunk_is_a_proof_only_under_a_false_claim() {
+    for is_claim_true in [false, true] {
+        let mut cluster = Cluster::start(6, 1, 1);
+        cluster.set_fault([authority(0)], Fault::Drip(3 * SECOND));
+        cluster.create_history(1, 10);
+        // The manifest has then arrived, and the chunk is requested.
+        cluster.run_for(5 * SECOND);
+        let position = ChunkPosition { checkpoint: CheckpointNumber(1), index: 0 };
+        let chunk = cluster.get_process(authority(0)).store.read_chunk(position).unwrap().unwrap();
+        let digest = if is_claim_true { chunk.digest() } else { ChunkDigest::default() };
+        let identity = cluster.chain.ledger.derive_identity(authority(0));
+        let claim = SignedClaim::new(DataClaim::Chunk { position, digest }, &identity);
+        let mut bytes = Codec::default().encode_chunk(chunk.bytes());
+        bytes.truncate(bytes.len() / 2);
+        let reply = Box::new(ChunkReply { position, claim, checksum: 0, bytes });
+        cluster.get_replica(authority(0)).fault = None;
+        cluster.send_message(authority(0), mirror(0), Message::Sync(SyncMessage::Chunk(reply)));
+        cluster.run_for(SECOND / 2);
+        let expected = Vec::from_iter((!is_claim_true).then_some((authority(0), "wrong_chunk")));
+        assert_eq!(list_proofs(&cluster, mirror(0)), expected);
+        let is_garbage =
+            cluster.has_incident(mirror(0), authority(0), IncidentKind::UnsignedGarbage);
+        assert_eq!(is_garbage, is_claim_true);
+    }
 }
 
 #[test]
