@@ -24,12 +24,26 @@ Over 4,000 chunks the capped link carried 970 to 981 Mbit/s before, and 974 to 9
 
 - **`SO_RCVLOWAT`** is the rest of the frame less one TLS record, which rustls may already hold, so it never delays a frame. A
   timer lowers it after 100 ms, because arrival reports and the stall detector must see a sender that trickles. No crate in use
-  wraps the option, hence the one `unsafe` call. The kernel here has no `netem`, so its effect on the receive window of a long
-  path was not measured. With an MTU of 1,500 the shaper's own work hid everything else.
+  wraps the option, hence the one `unsafe` call. Unread bytes might slow the growth of the receive window. Over a TUN device with
+  a round trip of 50 ms, a plain BBR socket with this rule got its first 200 chunks in 1.12 to 1.21 s, and 1.13 to 1.19 s without. With an MTU of 1,500 the shaper's own work hid everything else.
   The first version kept the threshold of the first pending read, although tokio-rustls had filled a part of that read's buffer.
   The last frame of a burst then waited for the timer. The benchmark, whose links never idle, did not show it; a test did.
 - **A whole chunk per write** replaces four system calls by one. [tls-records.md](tls-records.md) found no gain from this, with
   both sides on one thread, where a write wakes nobody.
+
+## In a herd
+
+Twenty mirrors on 200 Mbit/s links fetched 440,000 updates, half of them with the threshold switched off, at a load of 60 to 77.
+The median mirror of each half, in us per update for the whole process:
+
+| run | without `SO_RCVLOWAT` | with it |
+|---|---|---|
+| 1 | 4.93 | 4.41 |
+| 2 | 5.09 | 4.49 |
+| 3 | 4.26 | 3.88 |
+
+Both halves took the same time. One tokio worker instead of three, compared in the same way before verification left the sync task,
+saved 9% and 11% (and 22% in a run on a saturated machine). It was not adopted, since it caps a mirror at one core's rate.
 
 ## No gain
 
@@ -44,3 +58,9 @@ Both are within the noise, and were dropped. Small messages get cheaper only by 
 
 rustls's unbuffered interface, as read in version 0.23.49, still copies each decrypted record, so it would save one cached copy of three.
 Kernel TLS is not available on these machines.
+
+## What remains
+
+A received feed frame is decoded into one allocation per update. Freeing and cloning those is roughly 4% of a live mirror's profile.
+Slices of the frame would avoid that, but the feed's pool would then have to count whole frames, or a faulty root could pin
+megabytes with one update.

@@ -67,3 +67,31 @@ make honest peers look wrong, a truncated one would kill the process, and a hung
 - It can send a chunk plain, which then stays plain in the caches downstream: 12% more bytes for the chunks that it seeds.
 - Updates of 4 KiB of zeros expand 60-fold. Budgets count the decoded size. The work per received byte is, by estimate, below
   that of a flood of tiny frames, which was already possible.
+
+## In a cluster
+
+All on one busy 32-core machine, with every answer checked. The share is the harness's: link bytes over update bytes, requests,
+manifests, probes and TLS included.
+
+| herd | share | |
+|---|---|---|
+| 20 mirrors, 200 Mbit/s, 100,000 accounts, random memos | 88.4 to 88.5% in six runs; 91.7% in one on a saturated machine | current after 8.5 to 9.9 s; the floor for whole updates is about 9.3 s |
+| `scenarios/herd/text-memos.toml` | 41.0% | 6.7 s, against a floor of 15.5 s |
+| `scenarios/cpu/herd.toml`: 10 million accounts, a catch-up of 4 s | 92.0% | most of it precedes the load of the keys |
+
+**The keys cost** 305 MiB and one read and hash per start. That took about 1.1 s of CPU time here, nearly all of it the virtual
+machine's first touch of the memory, and ended 4.6 s after the start on separate machines with a cold page cache. The loader runs
+at the lowest priority. Authorities share the copy that admission already held.
+
+**One exception to forwarding.** We first had relays forward every payload as it came. But a chunk that has passed through one mirror
+without keys then stays at 93% in every cache after it, so a few such mirrors, or everybody's first seconds, cost the whole herd.
+A relay with the keys now encodes such a chunk once more, after verifying it. What it forwards is then its own encoding of verified
+bytes, as from its disk, so no promise depends on this.
+
+**Plain on fast links.** On one core of a quiet machine without AVX-512, `bench catch-up` fell to 1.06 million updates/s while every
+chunk was encoded. A source now sends plain chunks to a peer that takes over 2.5 Gbit/s from it. The total rate of a source would be
+the wrong signal, since ten receivers on slow links also add up to that.
+
+Each decoder survived 3.6 million inputs of coverage-guided fuzzing (`fuzz/run 150 chunk_payloads packed_messages`).
+
+Not done: a commitment carries 32 bytes of digest per update, which the receiver could recompute. That is 6.6% of a stream's bytes.

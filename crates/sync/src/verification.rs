@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorumsync_types::{
     CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Credential, EraTable,
     Evidence, FeedFrame, Manifest, NodeId, Signed, SignedClaim, Update, UpdateDigest, UpdatesReply,
@@ -131,7 +132,9 @@ pub(crate) struct ReceivedChunk {
 impl ReceivedChunk {
     pub fn verify(self, codec: &Codec, eras: &EraTable) -> CheckedChunk {
         let result = self.expected.verify_reply(self.reply.clone(), codec, eras);
-        CheckedChunk { received: self, result }
+        let smaller_payload = (result.as_ref().ok())
+            .and_then(|chunk| codec.remove_genesis_keys(&self.reply.bytes, chunk.bytes()));
+        CheckedChunk { received: self, result, smaller_payload }
     }
 }
 
@@ -140,6 +143,8 @@ impl ReceivedChunk {
 pub struct CheckedChunk {
     pub(crate) received: ReceivedChunk,
     pub(crate) result: Result<VerifiedChunk, WrongData>,
+    /// What to relay instead of the received payload.
+    pub(crate) smaller_payload: Option<Bytes>,
 }
 
 /// Chunk replies to decode and hash. That takes about a millisecond of CPU time, and never blocks.

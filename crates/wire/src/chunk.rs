@@ -27,6 +27,19 @@ impl Codec {
         if payload.len() < chunk.len() { payload.into() } else { chunk.clone() }
     }
 
+    /// Returns a smaller payload for `chunk` if `payload`, in which it arrived, spells out genesis keys
+    /// that this codec has. A relay would otherwise pass those keys on to every node after it.
+    pub fn remove_genesis_keys(&self, payload: &[u8], chunk: &Bytes) -> Option<Bytes> {
+        if !self.has_genesis_keys() || !is_column_encoded(payload) || needs_genesis_keys(payload) {
+            return None;
+        }
+        let key_count = self.get_genesis_keys().len() as u64;
+        let has_genesis_payer =
+            parse_updates(chunk)?.iter().any(|update| update.id.payer.0 < key_count);
+        let smaller = has_genesis_payer.then(|| self.encode_chunk(chunk));
+        smaller.filter(|smaller| smaller.len() < payload.len())
+    }
+
     /// Like [`Self::decode_chunk`], for a caller that does not know the size.
     pub fn decode_unsized_chunk(&self, payload: &Bytes) -> Result<Bytes, InvalidData> {
         self.decode_chunk(payload, MAX_CHUNK_BYTES as u32)

@@ -63,9 +63,13 @@ impl SyncMachine {
     }
 
     pub(super) fn handle_checked_chunk(&mut self, checked: CheckedChunk) {
-        let CheckedChunk { received, result } = checked;
+        let CheckedChunk { mut received, result, smaller_payload } = checked;
         let (state, events) = (&self.state, &mut self.events);
         if let Some(chunk) = self.fetcher.handle_chunk(state, events, &received, result) {
+            if let Some(payload) = smaller_payload {
+                received.byte_count -= received.reply.bytes.len() - payload.len();
+                received.reply.bytes = payload;
+            }
             self.offer_chunk(received.reply, &chunk, received.byte_count);
             self.accept_chunks(vec![chunk], received.expected.compute_share());
         }

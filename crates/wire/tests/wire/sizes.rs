@@ -45,3 +45,18 @@ fn a_small_batch_shrinks_almost_as_much_as_a_chunk() {
     let share = codec.encode_message(&message).len() as f64 / (25.0 * 512.0);
     assert!(share < 0.885, "{share}");
 }
+
+#[test]
+fn a_relay_encodes_again_only_to_remove_genesis_keys() {
+    let mut workload = Workload::new(5, 1_000);
+    let (codec, keyless) = (create_codec(&workload.genesis_keys), Codec::default());
+    let chunk = create_chunk(&workload.create_updates(100, MemoKind::Random));
+    let [small, large] = [&codec, &keyless].map(|codec| codec.encode_chunk(&chunk));
+    assert_eq!(codec.remove_genesis_keys(&large, &chunk), Some(small.clone()));
+    let without_payers = create_codec(&Arc::default());
+    for (relay, payload) in
+        [(&codec, &small), (&codec, &chunk), (&keyless, &large), (&without_payers, &large)]
+    {
+        assert_eq!(relay.remove_genesis_keys(payload, &chunk), None);
+    }
+}
