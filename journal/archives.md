@@ -34,6 +34,11 @@ fails when a process finds damage and dies before the repair, or when an operato
 | Verify every segment again just before it is pruned | twice the read traffic: 123 MB/s inbound at 80,000 updates/s, more than 1 Gbit/s carries | rejected |
 | Do that only for segments of an earlier process | the same traffic, for one retention period after a start | chosen |
 
+A verification by this process can also be a retention period old. At first only the scrub's listing, which cycles through all of history and compares
+names, could revoke it. A segment that was truncated meanwhile was pruned, and so was one that a restore from a backup had removed, unless that listing
+happened to reach its group first. So the groups with expired checkpoints have a listing of their own, which compares sizes and modification times, and
+the limit is 0 after an outage until it has run. Bit rot between verification and pruning is still left to the scrub.
+
 Damage to a range that is already pruned would still be forgotten at a restart, until the scrub returned years later. So the node writes an empty
 `damage/` object, and every start verifies the segments that those name. That needs no deletion and no state on the node's disk.
 

@@ -94,13 +94,26 @@ impl ArchiveReader {
     fn read_segment<T>(
         &self,
         number: CheckpointNumber,
-        read: impl FnOnce(&Segment) -> Result<T>,
+        read: impl Fn(&Segment) -> Result<T>,
     ) -> Result<T> {
-        self.load_segment(number).and_then(|segment| read(&segment)).inspect_err(|_| {
-            // A repair may replace the object by one with other offsets.
-            self.segments.remove_items(|segment| segment.name.contains(number));
-            self.listings.remove_items(|listing| find_segment(listing, number).is_some());
-        })
+        let result = self.load_segment(number).and_then(|segment| read(&segment));
+        let Err(error) = result else { return result };
+        // A repair may replace the object by one with other offsets.
+        self.segments.remove_items(|segment| segment.name.contains(number));
+        self.listings.remove_items(|listing| find_segment(listing, number).is_some());
+        if !matches!(error, ArchiveError::Damaged { .. }) {
+            return Err(error);
+        }
+        // A repair from an archive with other segment boundaries leaves the damaged object in place.
+        let listing = self.objects.list_segments(get_group(number))?;
+        for &listed in listing.iter().filter(|listed| listed.name.contains(number)) {
+            let segment = Segment::load(&self.objects, &self.eras, listed);
+            if let Ok((Ok(output), segment)) = segment.map(|segment| (read(&segment), segment)) {
+                self.segments.insert_item(segment);
+                return Ok(output);
+            }
+        }
+        Err(error)
     }
 
     fn load_segment(&self, number: CheckpointNumber) -> Result<Arc<Segment>> {

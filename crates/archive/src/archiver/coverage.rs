@@ -23,6 +23,8 @@ pub(super) struct Coverage {
     held: RangeSet<u64>,
     /// The part of `held` that this process has verified.
     verified: RangeSet<u64>,
+    /// The objects behind `verified`, as far as their checkpoints are still to be pruned.
+    verified_objects: BTreeSet<ListedSegment>,
     /// Segments that await verification. They are neither held nor a gap.
     unread: BTreeSet<SegmentName>,
     /// Objects that failed verification. A replacement is another object.
@@ -95,7 +97,13 @@ impl Coverage {
         self.written_through = self.written_through.max(name.last);
     }
 
-    pub fn add_verified(&mut self, name: SegmentName, timestamp_ms: u64) {
+    pub fn add_verified(
+        &mut self,
+        name: SegmentName,
+        listed: Option<ListedSegment>,
+        timestamp_ms: u64,
+    ) {
+        self.verified_objects.extend(listed);
         self.unread.remove(&name);
         self.damaged.retain(|listed| listed.name != name);
         self.held.insert(name.to_range());
@@ -111,10 +119,21 @@ impl Coverage {
         self.remove_range(name.to_range());
     }
 
-    /// Makes a gap of every checkpoint of `group` that no segment of its `listing` holds.
-    pub fn remove_unlisted(&mut self, group: u64, listing: &[ListedSegment]) {
-        let listed = RangeSet::from_iter(listing.iter().map(|listed| listed.name.to_range()));
-        listed.gaps(&get_group_range(group)).for_each(|gap| self.remove_range(gap));
+    /// Makes a gap of every checkpoint of `group` that no segment of its `listing` holds, and
+    /// revokes the verification of every object whose size or modification time has changed.
+    pub fn apply_listing(&mut self, group: u64, listing: &[ListedSegment]) {
+        let (range, to_range) =
+            (get_group_range(group), |item: &ListedSegment| item.name.to_range());
+        let listed = RangeSet::from_iter(listing.iter().map(to_range));
+        listed.gaps(&range).for_each(|gap| self.remove_range(gap));
+        let unchanged = listing.iter().filter(|item| self.verified_objects.contains(item));
+        let unchanged = RangeSet::from_iter(unchanged.map(to_range));
+        unchanged.gaps(&range).for_each(|gap| self.verified.remove(gap));
+    }
+
+    /// Frees the records of the verified objects that end at or before `number`.
+    pub fn forget_objects_through(&mut self, number: CheckpointNumber) {
+        self.verified_objects.retain(|listed| listed.name.last > number);
     }
 
     fn remove_range(&mut self, range: Range<u64>) {

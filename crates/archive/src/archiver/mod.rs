@@ -4,6 +4,7 @@
 //! store prune only segments that this process has itself read back and verified.
 
 mod coverage;
+mod expiry;
 mod plan;
 mod refill;
 mod retry;
@@ -22,16 +23,15 @@ use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{ArchiveCounters, CheckpointNumber, EraTable, Genesis, NodeId};
 
 use self::{
-    coverage::Coverage, plan::find_sealed_segment, refill::Refill, retry::Retry, scrub::Scrub,
-    snapshots::SnapshotSchedule,
+    coverage::Coverage, expiry::Expiry, plan::find_sealed_segment, refill::Refill, retry::Retry,
+    scrub::Scrub, snapshots::SnapshotSchedule,
 };
 use crate::{
     ArchiveError, Objects,
     error::Result,
     genesis_files::write_genesis_files,
-    layout::{ListedSegment, SegmentName, get_group},
+    layout::{ListedSegment, SegmentName},
     marker::Marker,
-    reader::find_segment,
     segment::{Segment, encode_segment},
 };
 
@@ -83,6 +83,7 @@ struct Context {
 
 struct State {
     coverage: Coverage,
+    expiry: Expiry,
     refill: Refill,
     scrub: Scrub,
     snapshots: SnapshotSchedule,
@@ -123,7 +124,7 @@ impl Archiver {
         // Each task runs whatever became of the others: a full archive can still be verified.
         extension.run_task(now, delay, || step.extend_archive())
             | refill.run_task(now, delay, || state.refill.run_step(&mut step))
-            | expiry.run_task(now, delay, || step.verify_expired_segment())
+            | expiry.run_task(now, delay, || state.expiry.run_step(&mut step))
             | scrub.run_task(now, delay, || state.scrub.run_step(&mut step))
             | snapshots.run_task(now, delay, || state.snapshots.run_step(&mut step))
             | genesis_files.run_task(now, delay, || {
@@ -152,14 +153,12 @@ impl Archiver {
             counters: ArchiveCounters { failures, ..self.counters },
             ..ArchiveProgress::default()
         };
-        let Some(State { coverage, .. }) = &self.state else { return progress };
-        let [access, ..] = &self.retries;
+        let Some(State { coverage, expiry, .. }) = &self.state else { return progress };
+        let verified_through =
+            coverage.get_verified_through(self.context.store.get_pruned_through());
         ArchiveProgress {
             archived_through: Some(coverage.get_archived_through()),
-            pruning_limit: match access.get_error() {
-                None => coverage.get_verified_through(self.context.store.get_pruned_through()),
-                Some(_) => CheckpointNumber::GENESIS,
-            },
+            pruning_limit: verified_through.min(expiry.get_listed_through()),
             newest_timestamp_ms: coverage.newest_timestamp_ms,
             gaps: coverage.list_gaps(),
             ..progress
@@ -172,6 +171,7 @@ impl State {
         context.marker.claim_archive(&context.objects)?;
         let coverage = Coverage::load(context)?;
         Ok(Self {
+            expiry: Expiry::new(),
             refill: Refill::new(now),
             scrub: Scrub::new(&coverage, now),
             snapshots: SnapshotSchedule::load(context, now)?,
@@ -196,6 +196,8 @@ impl Context {
             Some(state) => match self.marker.check_owner(&self.objects) {
                 Ok(()) => state.next_marker_check_at = now + self.get_check_interval(),
                 Err(error) => {
+                    // Pruning waits for a listing, since the archive may return with other content.
+                    state.expiry = Expiry::new();
                     slot.take_if(|_| !matches!(error, ArchiveError::Unavailable { .. }));
                     return Err(error);
                 }
@@ -274,28 +276,6 @@ impl Step<'_> {
         Ok(written?.is_some() || unread.is_some())
     }
 
-    /// Verifies the next segment that the store is to prune, if an earlier process wrote it.
-    fn verify_expired_segment(&mut self) -> Result<bool> {
-        let Context { objects, store, options, .. } = self.context;
-        let Some(retention_ms) = options.retention_ms else { return Ok(false) };
-        let (first, stored) = (
-            self.coverage.get_verified_through(store.get_pruned_through()).next(),
-            store.get_stored_header(),
-        );
-        if !(store.get_pruned_through().next()..=stored.number).contains(&first)
-            || first > self.coverage.get_archived_through()
-            || store.read_header(first)?.timestamp_ms + retention_ms >= stored.timestamp_ms
-        {
-            return Ok(false);
-        }
-        let listing = objects.list_segments(get_group(first))?;
-        self.coverage.remove_unlisted(get_group(first), &listing);
-        match find_segment(&listing, first).filter(|listed| listed.name.last <= stored.number) {
-            Some(listed) => self.verify_segment(listed).map(|()| true),
-            None => Ok(false),
-        }
-    }
-
     fn verify_segment(&mut self, listed: ListedSegment) -> Result<()> {
         self.record_verification(listed.name, Some(listed), self.context.verify_segment(listed))
     }
@@ -309,7 +289,7 @@ impl Step<'_> {
     ) -> Result<()> {
         match result {
             Ok(timestamp_ms) => {
-                self.coverage.add_verified(name, timestamp_ms);
+                self.coverage.add_verified(name, listed, timestamp_ms);
                 self.counters.bytes_verified += listed.map_or(0, |listed| listed.byte_count);
                 Ok(())
             }

@@ -48,7 +48,7 @@ impl Scrub {
             let group = if self.next_group > get_group(last) { 0 } else { self.next_group };
             self.next_group = group + 1;
             self.next_listing_at = step.now + step.context.get_check_interval();
-            step.coverage.remove_unlisted(group, &step.context.objects.list_segments(group)?);
+            step.coverage.apply_listing(group, &step.context.objects.list_segments(group)?);
         }
         if step.now >= self.next_read_at && last != CheckpointNumber::GENESIS {
             if self.next_number > last {

@@ -1,5 +1,7 @@
 //! Objects that are lost or altered.
 
+use std::time::Duration;
+
 use quorumsync_types::CheckpointNumber;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -171,5 +173,23 @@ fn emptied_archive_gets_what_the_store_still_holds_and_stops_pruning() {
     node.run_for_seconds(3).unwrap();
     assert_eq!(node.get_archived_through(), Some(LAST_SEALED));
     assert!(node.get_pruned_through() > pruned_through);
+    CHAIN.compare_archive(&objects, LAST_SEALED).unwrap();
+}
+
+#[test]
+fn reader_uses_an_intact_segment_that_overlaps_a_damaged_one() {
+    let (other_bucket, other_objects) = create_archive();
+    let mut other = Node::create(&other_objects, None);
+    other.options.interval = Duration::from_secs(4);
+    let mut other = other.restart().unwrap();
+    other.store_chain(&CHAIN, LAST).unwrap();
+    other.run_for_seconds(3).unwrap();
+    let (bucket, objects) = create_archive();
+    Node::create_archived(&objects, None);
+    bucket.flip_last_byte(&format_segment_path(1, 3));
+    for path in other_bucket.list_paths("segments") {
+        assert_ne!(path, format_segment_path(1, 3));
+        bucket.write_bytes(&path, other_bucket.read_bytes(&path));
+    }
     CHAIN.compare_archive(&objects, LAST_SEALED).unwrap();
 }

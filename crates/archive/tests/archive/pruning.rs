@@ -71,3 +71,28 @@ fn builder_is_restored_when_everything_before_a_halt_is_pruned() {
     }
     assert!(has_pruned_through_halt);
 }
+
+#[test]
+fn segment_that_changes_after_its_verification_is_written_again_before_pruning() {
+    for has_outage in [false, true] {
+        let (bucket, objects) = create_archive();
+        let mut node = Node::create(&objects, RETENTION_MS);
+        node.store_chain(&CHAIN, 30).unwrap();
+        node.run_for_seconds(3).unwrap();
+        let pruned_through = node.get_pruned_through();
+        assert!(pruned_through < 24, "{pruned_through}");
+        if has_outage {
+            bucket.set_fault(Fault::Down);
+            node.run_for_seconds(1).unwrap_err();
+            node.store_chain(&CHAIN, LAST).unwrap();
+        }
+        // An incomplete restore leaves the owner marker and every name.
+        bucket.write_bytes(&format_segment_path(24, 27), Vec::new());
+        bucket.set_fault(Fault::None);
+        node.run_for_seconds(1).unwrap();
+        node.store_chain(&CHAIN, LAST).unwrap();
+        node.run_for_seconds(10).unwrap();
+        assert!(node.get_pruned_through() >= 27, "has_outage {has_outage}");
+        CHAIN.compare_archive(&objects, LAST_SEALED).unwrap();
+    }
+}
