@@ -72,6 +72,12 @@ impl Location {
         let path = path.and_then(|path| remove_dot_components(&path));
         path.map(Self::Directory).ok_or_else(|| reject_url("is not a local path"))
     }
+
+    /// Tells whether this is `directory`, which is absolute, or below it. It resolves no links.
+    pub fn is_within(&self, directory: &Path) -> bool {
+        let Self::Directory(path) = self else { return false };
+        remove_dot_components(directory).is_some_and(|directory| path.starts_with(directory))
+    }
 }
 
 impl Bucket {

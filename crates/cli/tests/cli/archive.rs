@@ -158,3 +158,17 @@ fn invalid_archive_settings_refuse_the_start() {
         assert!(error.contains(expected) && !error.contains("hunter2"), "{table}: {error}");
     }
 }
+
+#[test]
+fn archive_within_the_data_directory_is_refused_if_the_settings_path_has_dot_components() {
+    let processes = create_processes();
+    edit_settings(&processes, MIRROR, |settings| {
+        settings.archive = Some(create_archive_settings("data/archive"));
+        // A start that accepts the archive fails too, instead of running.
+        settings.accounts = "missing.bin".into();
+    });
+    let directory = processes.layout.get_node_directory(MIRROR);
+    let path = directory.join("..").join(directory.file_name().unwrap()).join("settings.toml");
+    let error = run_command(create_command("mirror --settings").arg(&path)).unwrap_err();
+    assert!(error.contains("is within data_directory"), "{error}");
+}

@@ -69,9 +69,7 @@ impl ArchiveSettings {
             let base_directory = settings.path.parent().unwrap_or(Path::new(""));
             let location = Location::parse(&self.url, base_directory, options)
                 .map_err(|error| format!("in [archive]: {error}"))?;
-            if let Location::Directory(path) = &location
-                && path.starts_with(std::path::absolute(&settings.data_directory)?)
-            {
+            if location.is_within(&std::path::absolute(&settings.data_directory)?) {
                 let detail = format!("{:?} is within data_directory", self.url);
                 return Err(InvalidData::malformed("archive.url", detail).into());
             }
