@@ -86,7 +86,10 @@ at the lowest priority. Authorities share the copy that admission already held.
 **One exception to forwarding.** We first had relays forward every payload as it came. But a chunk that has passed through one mirror
 without keys then stays at 93% in every cache after it, so a few such mirrors, or everybody's first seconds, cost the whole herd.
 A relay with the keys now encodes such a chunk once more, after verifying it. What it forwards is then its own encoding of verified
-bytes, as from its disk, so no promise depends on this.
+bytes, as from its disk, so no promise depends on this. Its gain by itself is unmeasured. `scenarios/cpu/herd.toml` still showed 91.7 and
+91.9%, since on the busy machine its keys arrived 3 to 5 s into a catch-up of under 5 s. With 200 Mbit/s links and half the
+backlog, the keys arrived after 3 to 4 s of 12, and the share was 90.8%. The run on separate machines, with 100 mirrors and 6.1 GB
+each, had 89.0% before this change.
 
 **Plain on fast links.** On one core of a quiet machine without AVX-512, `bench catch-up` fell to 1.06 million updates/s while every
 chunk was encoded. A source now sends plain chunks to a peer that takes over 2.5 Gbit/s from it. The total rate of a source would be
