@@ -83,6 +83,12 @@ impl Coverage {
         self.damaged.contains(&listed)
     }
 
+    /// Returns the damaged object after `previous`, in cyclic order.
+    pub fn find_next_damaged(&self, previous: Option<ListedSegment>) -> Option<ListedSegment> {
+        let next = self.damaged.iter().find(|&&listed| Some(listed) > previous);
+        next.or(self.damaged.first()).copied()
+    }
+
     pub fn list_gaps(&self) -> Vec<RangeInclusive<CheckpointNumber>> {
         let mut covered = self.held.clone();
         covered.extend(self.unread.iter().map(|name| name.to_range()));

@@ -12,11 +12,13 @@ use crate::{
 
 pub(super) struct Refill {
     next_attempt_at: Instant,
+    /// The damaged object that was last read again.
+    last_reread: Option<ListedSegment>,
 }
 
 impl Refill {
     pub fn new(now: Instant) -> Self {
-        Self { next_attempt_at: now }
+        Self { next_attempt_at: now, last_reread: None }
     }
 
     /// Verifies or writes at most one segment.
@@ -39,7 +41,21 @@ impl Refill {
                 return Ok(has_shrunk);
             }
         }
-        Ok(false)
+        self.reread_damaged_segment(step)
+    }
+
+    /// A listing does not show a repair that keeps the size and modification time, as `cp -p` does.
+    fn reread_damaged_segment(&mut self, step: &mut Step) -> Result<bool> {
+        self.last_reread = step.coverage.find_next_damaged(self.last_reread);
+        let Some(listed) = self.last_reread else { return Ok(false) };
+        match step.context.verify_segment(listed) {
+            Err(error) if error.is_data_loss() => Ok(false),
+            result => {
+                step.record_verification(listed.name, Some(listed), result)?;
+                self.next_attempt_at = step.now;
+                Ok(true)
+            }
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Objects that are lost or altered.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
+use quorumsync_archive::{Location, Objects};
 use quorumsync_types::CheckpointNumber;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -192,4 +193,29 @@ fn reader_uses_an_intact_segment_that_overlaps_a_damaged_one() {
         bucket.write_bytes(&path, other_bucket.read_bytes(&path));
     }
     CHAIN.compare_archive(&objects, LAST_SEALED).unwrap();
+}
+
+#[test]
+fn repair_is_found_although_it_keeps_the_size_and_modification_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let objects = Objects::new(&Location::Directory(directory.path().into())).unwrap();
+    let mut node = Node::create_archived(&objects, RETENTION_MS);
+    let path = directory.path().join(format_segment_path(4, 7));
+    let (original, time) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
+    // Like bit rot, and then like `cp -p` from a backup.
+    let overwrite_file = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        fs::File::open(&path).unwrap().set_modified(time).unwrap();
+    };
+    overwrite_file(&vec![0; original.len()]);
+    node.run_for_seconds(12).unwrap();
+    assert_eq!(node.get_progress().gaps, [to_numbers(4, 7)]);
+    // A scrub of a long history takes years to return.
+    node.options.scrub_bytes_per_second = 1;
+    let mut node = node.restart().unwrap();
+    node.run_for_seconds(2).unwrap();
+    assert_eq!(node.get_progress().gaps, [to_numbers(4, 7)]);
+    overwrite_file(&original);
+    node.run_for_seconds(30).unwrap();
+    assert_eq!(node.get_progress().gaps, []);
 }
