@@ -25,8 +25,7 @@ impl Signable for FeedFrame {
 impl FeedFrame {
     /// Returns the digests of the updates of each batch.
     pub fn hash_updates(&self) -> Vec<Vec<UpdateDigest>> {
-        let hash_batch =
-            |batch: &FeedBatch| batch.updates.iter().map(Update::compute_digest).collect();
+        let hash_batch = |batch: &FeedBatch| UpdateDigest::compute_all(&batch.updates);
         self.batches.iter().map(hash_batch).collect()
     }
 
