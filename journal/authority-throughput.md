@@ -59,6 +59,19 @@ The price is 550 lines of curve arithmetic of our own, on which validity depends
   order with their neighbors, the largest scalars, and errors that would cancel without the weights. They cover the lanes only on a CPU that has them.
 - The intrinsics are safe functions. The one `unsafe` call follows the detection of the CPU's features.
 
+**Review.** A model-labelled review derived the limb bounds again and found no fault. On 937,614 crafted signatures in 6,237 batches of
+0 to 299, a third of them invalid, the lanes' unconfirmed verdicts equaled the reference's. The tests were weaker than the code: 21 of
+56 planted faults passed them, among them weights of 8 bits, constant weights, a zero test that read one byte of each limb, and a
+decompression that accepted every encoding. Such a fault changes few or no verdicts on signatures that were not crafted for it, so weights,
+the zero test and decompression now have tests of their own. Seven faults still pass:
+
+| Fault | Why no test fails |
+|---|---|
+| Any one of the three conditions of `find_small_order_lanes` is removed | The other two suffice for a point on the curve |
+| The validity mask of A, or of R, is ignored | No encoding off the curve is known that satisfies the equation |
+| `is_batch_valid` confirms only the first rejection | It matters only after a wrong rejection |
+| `is_batch_valid` accepts everything on other CPUs | A CPU with the lanes never runs that line |
+
 The first version took 12.3 us beside a batch of 24.5. `array::map` did not inline closures that have target features, and plain loops
 gave 9.5. LLVM then turned the shifts that multiply by 19 into pairs of 32-bit multiplications, so they are now one `vpmullq`.
 

@@ -56,14 +56,16 @@ fn invalid_signature_is_found_at_each_index_of_each_batch_size() {
 #[test]
 fn invalid_signatures_cannot_cancel_each_other() {
     let rng = &mut ChaCha8Rng::seed_from_u64(4);
-    let valid = Vec::from_iter((0..24).map(|_| sign_message(rng, [0, 0])));
-    for indexes in [[0, 1], [0, 8], [8, 16], [9, 10]] {
+    let valid = Vec::from_iter((0..128).map(|_| sign_message(rng, [0, 0])));
+    let pairs_in_one_lane =
+        (0..128).step_by(8).flat_map(|last| (0..last).step_by(8).map(move |first| [first, last]));
+    for indexes in pairs_in_one_lane.chain([[0, 1], [9, 10]]) {
         let mut items = valid.clone();
         for (index, error) in indexes.into_iter().zip([Scalar::ONE, -Scalar::ONE]) {
             let response = &mut items[index].signature.as_chunks_mut().0[1];
             *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
         }
-        assert_eq!(compare_with_reference(&items), 22);
+        assert_eq!(compare_with_reference(&items), 126);
     }
 }
 

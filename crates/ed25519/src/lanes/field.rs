@@ -298,7 +298,31 @@ mod tests {
                     expected,
                     "{a}, {b}"
                 );
+                assert_eq!(actual.find_odd_lanes() != 0, expected.bit(0), "{a}, {b}");
             }
+        }
+    }
+
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    fn compare_single_bits_with_zero() {
+        let modulus =
+            Field::from_limbs([LIMB_MASK - 18, LIMB_MASK, LIMB_MASK, LIMB_MASK, LIMB_MASK]);
+        for zero in [Field::from_integer(0), modulus] {
+            for bit in 0..255 {
+                let (mut limbs, lane_mask) = ([0; 5], 1 << (bit % 8));
+                limbs[bit / 51] = 1 << (bit % 51);
+                let field = zero.replace_lanes(lane_mask, zero.add(Field::from_limbs(limbs)));
+                assert_eq!(field.find_zero_lanes(), !lane_mask, "bit {bit}");
+            }
+        }
+    }
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn value_that_differs_from_zero_in_one_bit_is_not_zero() {
+        if crate::lanes::detect_verifier().is_some() {
+            // SAFETY: the CPU has the function's target features.
+            unsafe { compare_single_bits_with_zero() }
         }
     }
 

@@ -54,12 +54,9 @@ pub(crate) fn iter_rejected(items: &[SignedMessage]) -> Option<impl Iterator<Ite
 fn find_valid_lanes(items: &[SignedMessage]) -> LaneMask {
     let mut terms = Vec::with_capacity(2 * items.len().div_ceil(LANE_COUNT));
     let (mut valid_lanes, mut base_factors) = (LaneMask::MAX, [Scalar::ZERO; LANE_COUNT]);
-    for group in items.chunks(LANE_COUNT) {
+    for (group_index, group) in items.chunks(LANE_COUNT).enumerate() {
         let group: [_; LANE_COUNT] = array::from_fn(|lane| &group[lane % group.len()]);
-        let weights = group.map(|_| match terms.is_empty() {
-            true => Scalar::ONE,
-            false => Scalar::from(rand::random::<u128>()),
-        });
+        let weights = generate_weights(group_index);
         for (lane, item) in group.into_iter().enumerate() {
             match Scalar::from_canonical_bytes(get_half(item, 1)).into_option() {
                 Some(response) => base_factors[lane] += weights[lane] * response,
@@ -76,6 +73,14 @@ fn find_valid_lanes(items: &[SignedMessage]) -> LaneMask {
     valid_lanes & subtract_base_from_sum(&terms, base_factors).find_small_order_lanes()
 }
 
+/// Returns z for the items of one group. A signer who could predict it could make errors cancel.
+fn generate_weights(group_index: usize) -> [Scalar; LANE_COUNT] {
+    array::from_fn(|_| match group_index {
+        0 => Scalar::ONE,
+        _ => Scalar::from(rand::random::<u128>()),
+    })
+}
+
 /// Half 0 of a signature is R, and half 1 is s.
 fn get_half(item: &SignedMessage, index: usize) -> [u8; 32] {
     item.signature.as_chunks().0[index]
@@ -85,4 +90,23 @@ fn get_half(item: &SignedMessage, index: usize) -> [u8; 32] {
 fn compute_challenge(item: &SignedMessage) -> Scalar {
     let hash = Sha512::digest([get_half(item, 0), item.key, item.message].as_flattened());
     Scalar::from_bytes_mod_order_wide(&hash.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    /// Random weights fail this with a probability below 2^-100.
+    #[test]
+    fn weights_have_128_random_bits_and_never_repeat() {
+        let group_indexes = (0..2).flat_map(|_| 1..MAX_BATCH_SIZE / LANE_COUNT);
+        let weights = Vec::from_iter(group_indexes.flat_map(generate_weights));
+        assert_eq!(HashSet::<_>::from_iter(&weights).len(), weights.len());
+        for bit in 0..128 {
+            let values = weights.iter().map(|weight| weight[bit / 8] >> (bit % 8) & 1);
+            assert_eq!(HashSet::<_>::from_iter(values).len(), 2, "bit {bit}");
+        }
+    }
 }

@@ -136,3 +136,39 @@ impl Addend {
         self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::edwards::CompressedEdwardsY;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// A signature with an invalid encoding also fails its equation, which would hide a wrong mask.
+    #[test]
+    #[allow(unsafe_code)]
+    fn decompression_accepts_exactly_the_encodings_of_points() {
+        if crate::lanes::detect_verifier().is_none() {
+            return;
+        }
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        // These include 0 through 255, and p through 2^255 - 1, with both signs.
+        let mut encodings = Vec::from_iter((0..=u8::MAX).flat_map(|low_byte| {
+            [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)].map(|(middle_byte, high_byte)| {
+                let mut encoding = [middle_byte; 32];
+                (encoding[0], encoding[31]) = (low_byte, high_byte);
+                encoding
+            })
+        }));
+        encodings.extend((0..1024).map(|_| rng.random::<[u8; 32]>()));
+        for &group in encodings.as_chunks().0 {
+            // SAFETY: the CPU has the function's target features.
+            let (_, valid_lanes) = unsafe { Point::decompress(group) };
+            for (lane, encoding) in group.into_iter().enumerate() {
+                let is_point = CompressedEdwardsY(encoding).decompress().is_some();
+                assert_eq!(valid_lanes >> lane & 1 == 1, is_point, "{encoding:02x?}");
+            }
+        }
+    }
+}
