@@ -1,4 +1,9 @@
+use std::collections::BTreeSet;
+
 use quorumsync_authority::*;
+use quorumsync_types::AuthorityMessage;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{fixture::*, peers::*};
 
@@ -99,4 +104,47 @@ fn isolation_after_one_invalid_signature_ends_within_a_second() {
     assert_eq!(count_running_checks(&node), 1);
     node.advance_ms(200);
     assert_eq!(count_running_checks(&node), 1 + CORE_COUNT);
+}
+
+#[test]
+fn each_update_is_answered_and_committed_once_in_any_order_of_completions() {
+    for seed in 0..8 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut node = create_node(100_000);
+        let (valid, forged) = (node.peers.create_updates(1_000), node.peers.create_forged_update());
+        let (mut expected_answers, mut valid_bodies) = (Vec::new(), BTreeSet::new());
+        for _ in 0..12 {
+            // Submissions overlap, so that one update is in several running checks.
+            let first = rng.random_range(0..400);
+            let mut updates = valid[first..first + rng.random_range(1..600)].to_vec();
+            valid_bodies.extend(updates.iter().map(|update| update.bytes().clone()));
+            let mut expected = vec![Ok(()); updates.len()];
+            if rng.random_ratio(1, 3) {
+                let index = rng.random_range(0..=updates.len());
+                updates.insert(index, forged.clone());
+                expected.insert(index, Err(Rejection::InvalidSignature));
+            }
+            expected_answers
+                .push((node.submit_updates(rng.random_range(1..=4), &updates), expected));
+            node.advance_ms(rng.random_range(0..7));
+            let running_count = count_running_checks(&node);
+            assert!(running_count <= CORE_COUNT + 1, "seed {seed}");
+            if running_count > 0 {
+                node.complete_check(rng.random_range(0..running_count));
+            }
+        }
+        for _ in 0..100 {
+            complete_all_checks(&mut node);
+            node.advance_ms(5);
+        }
+        let mut answers =
+            collect_actions!(node, Action::AnswerSubmission(id, results) => (*id, results.clone()));
+        answers.sort_by_key(|(id, _)| *id);
+        assert_eq!(answers, expected_answers, "seed {seed}");
+        let mut committed_bodies =
+            collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.bodies.clone())
+                .concat();
+        committed_bodies.sort();
+        assert_eq!(committed_bodies, Vec::from_iter(valid_bodies), "seed {seed}");
+    }
 }

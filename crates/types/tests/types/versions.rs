@@ -1,4 +1,8 @@
 use quorumsync_types::{testing::TestLedger, *};
+use serde::{
+    Deserialize,
+    de::value::{Error, U32Deserializer},
+};
 
 #[test]
 fn header_of_an_unknown_version_is_rejected_although_a_quorum_signed_it() {
@@ -29,5 +33,26 @@ fn last_byte_of_a_cut_holds_its_version() {
         assert_eq!(bytes.pop(), Some(ends_epoch.into()));
         bytes.push(2 + u8::from(ends_epoch));
         assert_eq!(decode::<Cut>(&bytes), Err(InvalidData::UnknownVersion(2)));
+    }
+}
+
+#[test]
+fn cut_has_one_encoding() {
+    let mut bytes = encode(&Cut::default());
+    for last_byte in 0..=u8::MAX {
+        *bytes.last_mut().unwrap() = last_byte;
+        let expected = match last_byte / 2 {
+            0 => Ok(bytes.clone()),
+            version_offset => Err(InvalidData::UnknownVersion(u16::from(version_offset) + 1)),
+        };
+        assert_eq!(decode::<Cut>(&bytes).map(|cut| encode(&cut)), expected);
+    }
+}
+
+#[test]
+fn serde_rejects_an_unknown_version() {
+    for version in [0, 1, 2, 257, 65_537] {
+        let actual = CheckpointVersion::deserialize(U32Deserializer::<Error>::new(version)).ok();
+        assert_eq!(actual, (version == 1).then_some(CheckpointVersion::V1), "version {version}");
     }
 }
