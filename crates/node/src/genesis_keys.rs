@@ -9,13 +9,13 @@ use crate::{NodeContext, files, memory_budget::MemoryBudget};
 /// The keys of 16.7 million accounts. They save 5% of the bytes of typical updates.
 const MAX_KEY_BYTES: u64 = 512 << 20;
 
-/// The keys may take at most as much as they leave of `memory`.
+/// The keys may take at most half of what they leave of `memory`.
 ///
 /// Returns at once. Peers send the keys with the updates until the load ends, and for ever if it fails.
 pub(crate) fn start_loading(context: &NodeContext, memory: MemoryBudget) {
     let account_count = context.genesis.account_count;
     let byte_count = account_count * size_of::<PublicKey>() as u64;
-    if byte_count > MAX_KEY_BYTES.min(memory.get_byte_count()) {
+    if byte_count > MAX_KEY_BYTES.min(memory.get_byte_count() / 2) {
         tracing::info!(account_count, "the genesis keys are too large to hold, so peers send them");
         return;
     }

@@ -28,6 +28,8 @@ fn concurrent_writes_flushes_and_commits_publish_only_durable_checkpoints() {
     let mut chunks = history.list_chunks();
     chunks.chunks_mut(300).for_each(|part| part.shuffle(&mut ChaCha8Rng::seed_from_u64(1)));
     node.append_all_windows();
+    // Each holds what was durable while later chunks were being written.
+    let mut backups = Vec::new();
     thread::scope(|scope| {
         for offset in 0..3 {
             let (batches, log_writer) = (chunks.chunks(8).skip(offset).step_by(3), &log_writer);
@@ -39,8 +41,16 @@ fn concurrent_writes_flushes_and_commits_publish_only_durable_checkpoints() {
                 }
             });
         }
-        while node.writer.commit().unwrap() < history.get_last_number() {}
+        for minimum in [1, 900, 1_800, history.get_last_number().0] {
+            while node.writer.commit().unwrap().0 < minimum {}
+            backups.push((node.reader.get_stored_through(), disk.create_backup()));
+        }
     });
+    for (stored_through, backup) in backups {
+        assert!(
+            Node::open(&backup, history).unwrap().reader.get_stored_through() >= stored_through
+        );
+    }
     disk.lose_power();
     let node = Node::open(&disk, history).unwrap();
     assert_eq!(node.reader.get_stored_through(), history.get_last_number());

@@ -2,7 +2,7 @@
 
 use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
-use super::executor::{Executor, LIVE_CHECKPOINT_COUNT};
+use super::executor::Executor;
 use crate::{
     error::Result,
     store::{StoreReader, commit_marker::CommitMarker, stateless},
@@ -90,16 +90,12 @@ impl Committer {
     /// See [`super::StoreWriter::is_commit_due`].
     pub(super) fn is_due(&self, executor: &Executor, write_ahead_limit: u64) -> bool {
         let (executed, stored) = (executor.get_header(), self.reader.get_stored_header());
-        // The end of a catch-up takes one commit, not one for each of its last checkpoints.
-        let is_live = executed.number.0 - stored.number.0 <= LIVE_CHECKPOINT_COUNT
-            && !executor.is_far_behind();
-        let is_at_head = executed.number == self.reader.get_manifests_through();
         let unpublished_bytes = executed.cumulative_byte_count - stored.cumulative_byte_count;
         let is_space_limited =
             unpublished_bytes >= write_ahead_limit / COMMITS_PER_WRITE_AHEAD_LIMIT;
         executor.is_waiting_for_commit()
             || (executor.has_unpublished_checkpoints()
-                && (is_live || is_at_head || is_space_limited))
+                && (!executor.is_far_behind() || is_space_limited))
     }
 
     /// Syncs the logs and publishes what `executor` has executed.

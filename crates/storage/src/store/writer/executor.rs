@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// With at most this many checkpoints left to execute, latency matters more than throughput.
-pub(super) const LIVE_CHECKPOINT_COUNT: u64 = 8;
+const LIVE_CHECKPOINT_COUNT: u64 = 8;
 /// Bounds the work of a commit, and keeps execution within the sync protocol's reorder window.
 const MAX_UNPUBLISHED_RUNS: usize = 5;
 
