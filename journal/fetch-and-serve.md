@@ -105,8 +105,9 @@ Once it trails, it has nothing that others need.
 A lack of CPU time fills the store's queue, delays polls and limits the pipeline, so it looked like each of the others. It is now tested first, by the process's CPU time,
 the sync task's, and the lateness of timers. Lateness covers steal, run queues and quotas alike, with no file in `/proc`.
 
-Eight mirrors at 96% of their links reported `peers`, because each source's own pipeline filled before the link's. Status now also names the link if the download is near
-its peak rate, and its sources have together been twice as fast.
+Eight mirrors at 96% of their links reported `peers`, because each source's own pipeline filled before the link's. We first named the link if the download was near
+its peak rate and its sources had together been twice as fast. That never applied, since a source's fastest chunk had shared the link too. Now a herd's member names it when it is near
+its peak rate with most of its pipeline queued within the herd. That cannot tell its own downlink from equally full uplinks of its peers.
 
 ## Thin links
 

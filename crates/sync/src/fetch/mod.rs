@@ -243,13 +243,15 @@ impl Fetcher {
             && progress.estimate_bytes(distance) > TUNING.herd_lookahead_bytes
     }
 
-    /// Tells whether further requests would only queue: other sources have chunks to offer, or the download
-    /// runs near its peak rate although its sources have each been much faster.
+    /// Tells whether further requests would only queue: other sources have chunks to offer, or a herd's
+    /// member runs near its peak rate with most of its pipeline queued within the herd.
     pub fn is_link_limited(&self, state: &State) -> bool {
         let rate = state.progress.useful_bytes.get_rate(state.now());
+        let depth = self.requests.link().compute_depth(TUNING.download_queue_time);
         self.picker.is_link_limited
-            || rate > 0.8 * self.peak_rate.get_sum(state.now())
-                && self.requests.sum_peak_source_rates() > 2.0 * rate
+            || self.picker.is_in_herd(state)
+                && rate > 0.8 * self.peak_rate.get_sum(state.now())
+                && 2 * self.requests.get_class_bytes(Class::Zone) > depth
     }
 
     /// A current mirror needs no chunks, so it asks an authority and a mirror for one anyway, to find a

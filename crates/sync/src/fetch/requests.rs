@@ -394,16 +394,6 @@ impl RequestTable {
         Some(request)
     }
 
-    /// Returns the bytes per second that the sources in use would deliver if each did as for its fastest
-    /// chunk. Zero unless there are several, since one slow source and a slow link look alike.
-    pub fn sum_peak_source_rates(&self) -> f64 {
-        let active =
-            self.sources.values().filter(|source| source.estimator.get_in_flight_bytes() > 0);
-        let latencies = active.filter_map(|source| source.min_latency);
-        let rates = latencies.map(|latency| REQUEST_UNIT_BYTES as f64 / latency.as_secs_f64());
-        if rates.clone().count() > 2 { rates.sum() } else { 0.0 }
-    }
-
     /// Returns a delay that all sources have. One source's least latency could be due to the queue of
     /// this replica's own link, which a deeper pipeline would only lengthen.
     fn find_min_latency(&self) -> Duration {
