@@ -37,7 +37,7 @@ pub(crate) struct Tuning {
     pub reorder_window_bytes: u64,
     /// The same in chunks or in manifests, which bounds the bookkeeping.
     pub reorder_window_length: usize,
-    /// A herd's member requests chunks only this far beyond its first gap.
+    /// A herd's member requests chunks only this far beyond its first gap while its link is full.
     pub herd_lookahead_bytes: u64,
     /// A pipeline holds two round trips and this much more of its delivery rate.
     pub download_queue_time: Duration,

@@ -18,6 +18,7 @@ mod hedging_tests;
 mod item;
 mod link_probe;
 mod log_cache;
+mod lookahead;
 mod missing;
 mod picker;
 mod repair;
@@ -52,6 +53,7 @@ use self::{
     arrivals::Arrivals,
     hedging::RetryBudget,
     link_probe::LinkProbes,
+    lookahead::Lookahead,
     picker::Picker,
     requests::{Phase, Request, RequestTable},
     source::Class,
@@ -72,6 +74,9 @@ use crate::{
 /// The share of a slow link that audits may take, and likewise the duplicates that probe it.
 const MAX_OVERHEAD_SHARE: f64 = 0.1;
 
+/// A bulk download with less of its pipeline in flight looks for further work.
+const FULL_PIPELINE_SHARE: f64 = 0.95;
+
 #[derive(Debug)]
 pub(crate) struct Fetcher {
     pub missing: MissingChunks,
@@ -87,8 +92,9 @@ pub(crate) struct Fetcher {
     link_probes: LinkProbes,
     /// The requests of a bulk download are reviewed no earlier than this.
     next_review_at: Duration,
-    /// The highest recent rate of useful bytes. It only names the bottleneck.
+    /// The highest recent rate of useful bytes.
     peak_rate: Meter,
+    lookahead: Lookahead,
 }
 
 impl Fetcher {
@@ -104,6 +110,7 @@ impl Fetcher {
             audited_at: Duration::ZERO,
             link_probes: LinkProbes::default(),
             next_review_at: Duration::ZERO,
+            lookahead: Lookahead::default(),
             peak_rate: Meter::new(TUNING.long_period),
         }
     }
@@ -118,6 +125,8 @@ impl Fetcher {
     ) -> Option<Duration> {
         let action_count = events.actions.len();
         self.peak_rate.raise_sum(state.progress.useful_bytes.get_rate(state.now()), state.now());
+        let is_full = self.requests.measure_link_use() >= FULL_PIPELINE_SHARE;
+        self.lookahead.update_limit(is_full, self.peak_rate.get_sum(state.now()), state.now());
         self.move_window_cursors(windows);
         let review = if state.now() < self.next_review_at {
             Some(self.next_review_at)
@@ -234,13 +243,12 @@ impl Fetcher {
         self.requests.is_pipeline_deep()
     }
 
-    /// Tells whether checkpoint `number` is too far beyond the first gap of a herd's member. Members that
-    /// fetch the same range can upload to each other from memory, and execute what they have received.
+    /// Tells whether checkpoint `number` is too far beyond the first gap of a herd's member.
     pub fn is_beyond_lookahead(&self, state: &State, number: CheckpointNumber) -> bool {
         let progress = &state.progress;
         let distance = number.previous().0.saturating_sub(progress.get_download_base().0);
         self.picker.is_in_herd(state)
-            && progress.estimate_bytes(distance) > TUNING.herd_lookahead_bytes
+            && progress.estimate_bytes(distance) > self.lookahead.get_limit()
     }
 
     /// Tells whether further requests would only queue: other sources have chunks to offer, or a herd's

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use strum::EnumCount;
 
 use super::{
-    Key, MissingChunks,
+    FULL_PIPELINE_SHARE, Key, MissingChunks,
     item::{RUN_LENGTH, get_checkpoint, list_run},
     requests::RequestTable,
     source::{Class, REQUEST_UNIT_BYTES, Source, is_far},
@@ -149,8 +149,9 @@ impl Picker {
         }
         let deadline = self.request_imports(&mut round, Class::Authority, |_| true);
         self.request_offered_chunks(&mut round);
-        let link_use = round.measure_link_use();
-        let min_link_use = if round.requests.is_bulk_download(state) { 0.95 } else { 0.75 };
+        let link_use = round.requests.measure_link_use();
+        let min_link_use =
+            if round.requests.is_bulk_download(state) { FULL_PIPELINE_SHARE } else { 0.75 };
         if state.progress.is_lagging() && link_use < min_link_use {
             // Busy sources must not leave the link idle while a mirror of the next class could fill it.
             // A deep pipeline still fills the link at two thirds, and so needs no other zone.
@@ -352,12 +353,6 @@ impl Round<'_> {
         (burst_bytes as u64).max(self.requests.link().compute_depth(queue_time) + self.boost_bytes)
     }
 
-    /// Returns the share of the link's limit that is in flight.
-    fn measure_link_use(&self) -> f64 {
-        self.requests.link().get_in_flight_bytes() as f64
-            / self.requests.compute_link_limit() as f64
-    }
-
     fn estimate_latency(&self, peer: &Peer) -> Duration {
         self.requests.get_source(peer.id, Lane::Bulk).estimate_latency(peer, self.state.now())
     }
@@ -451,7 +446,7 @@ impl Round<'_> {
         // A mirror usually obtains a new checkpoint from its feed a moment after an authority has it.
         let is_early = peer.id.is_authority() && !self.state.progress.is_lagging();
         let delay = TUNING.timeout_margin * 2 / 3 * u32::from(is_early);
-        let is_link_underused = self.measure_link_use() < 0.75;
+        let is_link_underused = self.requests.measure_link_use() < 0.75;
         let candidates = available.list_positions(start).take(scan_length).filter_map(|position| {
             // The prime exceeds any number of importers, so consecutive checkpoints reach every rank.
             let index = get_checkpoint(position).0 * 101 + u64::from(position.index / shard_length);

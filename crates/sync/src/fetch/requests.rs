@@ -182,6 +182,11 @@ impl RequestTable {
         self.compute_link_limit() > TUNING.deep_pipeline_bytes
     }
 
+    /// Returns the share of the link's limit that is in flight.
+    pub fn measure_link_use(&self) -> f64 {
+        self.link.get_in_flight_bytes() as f64 / self.compute_link_limit() as f64
+    }
+
     pub fn has_link_capacity(&self) -> bool {
         self.link.get_in_flight_bytes() < self.compute_link_limit()
     }
