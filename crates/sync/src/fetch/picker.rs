@@ -307,6 +307,11 @@ impl Picker {
         let importer_count = self.importers[class as usize].count;
         // A herd needs slack in its imports. One that fills the peer set has it from members outside that set.
         let share_count = if importer_count > TUNING.mirror_peer_count as u64 { 1 } else { 2 };
+        // Until enough chunks have entered the zone, as at the start, its members have little to trade.
+        let is_starved = class != Class::Authority
+            && requests.is_bulk_download(state)
+            && requests.measure_link_use() < 0.75;
+        let share_count = if is_starved { 4 * share_count } else { share_count };
         let share_bytes = share_count * requests.compute_link_limit() / importer_count
             + if class == Class::Seed { round.boost_bytes } else { 0 };
         let deficit_bytes = || {
