@@ -39,7 +39,9 @@ requests in a row, and a server that answers them in one turn. No message and no
 | runs of four | 0.43 | 20.7 | 26.0 | 4.9% |
 
 Checkpoints have 11 chunks here, so a mean run has 3.7. Asking slow sources for single chunks was no better: they then look slower still.
-Authorities serve no runs, because the bound for catching up rests on their equal shares.
+Authorities serve no runs, because the bound for catching up rests on their equal shares. Runs from current mirrors have a cost. Under `--cases adaptive` (80, short), survivors
+answered 99.92% of their reads, against 100% with no server sending runs. But when only mirrors that are far behind sent them, a mirror with a slow disk took 57% of its bytes from
+authorities, which a test forbids. We have not found why, and left that change out.
 
 Holdings were the most frequent message: 50 followers, 13 times a second. Pushing 2.5 times less often left the median at 20.6 s, so a bulk download pushes half as often.
 
@@ -84,7 +86,7 @@ uploaded 100 Mbit/s, and downloaded 500 to 730.
 | ask mirrors that are far ahead below 95% of the pipeline instead of 75% (kept) | 80 | 26.4 | 73% |
 | that, and imports only among the oldest 200 chunks | 80 | 25.1 | 75% |
 | that, and a reorder window of 512 MiB | 80 | 22.5 | 95% |
-| a lookahead of 1 GiB, 512 and 320 MiB beyond the first gap; **384 kept** | 80, short | 20.1, 18.6, 18.1 | 76, 94, 99.6% |
+| a lookahead of 1 GiB, 512 and 320 MiB beyond the first gap; 384 was chosen | 80, short | 20.1, 18.6, 18.1 | 76, 94, 99.6% |
 | the same while a fifth of the mirrors drip | 80, short | 22.7, 20.3, 20.9 | 76, 96, 99.4% |
 | at 512 MiB, servers weight a member that trails them 1, 4 or 8 times (dropped) | 80, short | 18.7, 18.6, 18.5 | |
 | at 512 MiB, the 95% above and runs from slow sources too (kept) | 80, short | 18.1 | 96% |
@@ -96,6 +98,23 @@ authorities, and 3.3% across zones.
 
 The lookahead counts from the first gap, and peers compare that height too, since a store that is far behind commits only every 3 s. Counting from the stored checkpoint
 would move a member by over 300 MB at each commit.
+
+**A fixed lookahead held the fast members back.** We had tuned it on herds that start together. So it now grows at twice the link's rate while the pipeline has space,
+and shrinks at a quarter of it. These runs have the store's rare commits and the further peers. The last row was measured with a limit of 994 MiB.
+
+| 80, short: median and slowest, s | `zone` | `waves` | `mixed-links`: fastest | `zone`: served from memory |
+|---|---|---|---|---|
+| `c8a83d6` | | 16.8, 20.5 | 9.4 | |
+| fixed at 384 MiB | 17.2, 21.3 | 20.2, 24.3 | 12.8 | 99.7% |
+| fixed at 640 MiB | 17.1, 19.6 | 18.3, 21.7 | 11.9 | 93% |
+| none | 17.2, 19.5 | 17.0, 20.5 | 11.8 | 87% |
+| **adaptive (kept)** | 17.1, 20.6 | 17.1, 21.1 | 12.5 | 93% |
+
+Two results are **worse than at `c8a83d6`**, for reasons that we have not found. The fastest mirrors of `mixed-links` take a third longer. Under `adaptive`, the median went from 16.7
+to 18.0 s and the slowest from 17.8 to 22.3 s. An earlier build, without rare commits, further peers and separate verification, had 16.9 and 19.2 s.
+
+At the start a herd's members have nothing to trade, and their pipelines were a quarter full. Four times the share of imports while under three quarters is in flight took the median of a 70 s outage
+from 8.5 to 8.2 s. Its bytes across zones rose from 3.9 to 5.6%.
 
 With a fifteenth of the cores on a tenth of the mirrors (`--cases slow-cpus`, 80, short), the median went from 16.8 to 17.0 s. We added no rule that makes such a mirror upload less.
 Once it trails, it has nothing that others need.
@@ -112,4 +131,5 @@ its peak rate with most of its pipeline queued within the herd. That cannot tell
 ## Thin links
 
 In `sweep --seed 4`, a mirror that may fetch only from its feed parent closes its gap slowly. Lifting that rule beyond a gap of 80, 40 or 0 checkpoints left 1, 0 and 0 of six such
-runs behind, instead of 2. But with the parameters of seed 283 it left all six behind, instead of 3. We dropped it.
+runs behind, instead of 2. But with the parameters of seed 283 it left all six behind, instead of 3. We dropped it, and
+three variants that add only current mirrors or wait for most of the zone. Seeds 4 and 283 pass or fail with unrelated changes, and the cause remains.

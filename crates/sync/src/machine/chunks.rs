@@ -45,7 +45,7 @@ impl SyncMachine {
             Some(chunk) => {
                 self.handle_checked_chunk(chunk.verify(&state.config.codec, &state.config.eras))
             }
-            None => {}
+            None => return false,
         }
         true
     }
