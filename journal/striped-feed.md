@@ -83,13 +83,14 @@ Duplicate bytes mostly rise: from 1.4% to 3.6% with seed 283, and from 7.7% to 1
    Try smaller batches in the simulator, to see how much is an artifact, and then a bound on depth.
 2. **`overload::authorities_keep_to_a_budget_of_a_few_replies_per_second`**: authorities use 45% of the budget, where the test requires 95 to 105%.
    Probably the log replays the pause of 30 s, so that little is requested. But with a pause of 70 s they serve **123%**. The likely cause is that a `Frames` reply
-   may have 4 MiB, while the scheduler and its token bucket assume 256 KiB.
+   has about 1 MiB, and up to 4, while the scheduler and its token bucket assume 256 KiB.
 3. **`herd::all_mirrors_catch_up_from_few_authorities`**: the last mirror takes 24.0 s, against a limit of 22.2 and a median of 21.6.
    All mirrors subscribe at once when their gap closes, the trees take 1.3 s to form, and six mirrors relapse meanwhile. Try subscribing earlier.
 4. **`stripes::mirrors_with_thin_uplinks_delay_nobody`**, which is new. A thin relay starts with an offer of `L`, and its children need about 7 s to leave.
    Try starting with a small offer that grows while acknowledgements are timely.
 
-The other tests of `simulator`, `harness`, `sync` and `types` pass. Those of `node`, the command line and the documentation were not run, nor the planted bugs and `make attacks`.
+The other tests of `simulator`, `harness`, `sync`, `node`, `authority`, `transport`, `wire`, `types` and the command line passed, on commits up to `042e8a9c`.
+The patch was rebased since. Only the first half of `make test-docs` was run, without a failure. The planted bugs and `make attacks` were not run.
 
 The patch changes these tests:
 
