@@ -133,3 +133,9 @@ its peak rate with most of its pipeline queued within the herd. That cannot tell
 In `sweep --seed 4`, a mirror that may fetch only from its feed parent closes its gap slowly. Lifting that rule beyond a gap of 80, 40 or 0 checkpoints left 1, 0 and 0 of six such
 runs behind, instead of 2. But with the parameters of seed 283 it left all six behind, instead of 3. We dropped it, and
 three variants that add only current mirrors or wait for most of the zone. Seeds 4 and 283 pass or fail with unrelated changes, and the cause remains.
+
+## Many slow sources
+
+A test with nine sources of 60 kB/s began to fail after an unrelated change. Its trace showed sources idle for seconds: the link's pipeline follows the delivered rate, and so held four chunks.
+One fast reply had shown that the link was not the limit. The pipeline then has space for one chunk from each source. Six seeds took 29 to 38 s instead of 42 to 53 s.
+Ignoring the limit of a link that seems full changed nothing. The test allows 10% between two runs, which one of those six seeds still exceeds; two did before.

@@ -355,7 +355,15 @@ impl Round<'_> {
         };
         let path_time = self.sources.iter().map(get_path_time).min().unwrap_or_default();
         let burst_bytes = progress.get_ledger_rate() * (2 * path_time + queue_time).as_secs_f64();
-        (burst_bytes as u64).max(self.requests.link().compute_depth(queue_time) + self.boost_bytes)
+        // If the link has been far faster, the sources are slow, and the pipeline must not leave one idle.
+        let link_rate = self.requests.get_fastest_reply_rate(self.state.now());
+        let source_bytes = self.sources.len() as u64 * REQUEST_UNIT_BYTES;
+        let are_sources_slow = progress.has_deficit()
+            && link_rate > 16.0 * progress.useful_bytes.get_rate(self.state.now())
+            && link_rate * queue_time.as_secs_f64() > source_bytes as f64;
+        (burst_bytes as u64)
+            .max(source_bytes * u64::from(are_sources_slow))
+            .max(self.requests.link().compute_depth(queue_time) + self.boost_bytes)
     }
 
     fn estimate_latency(&self, peer: &Peer) -> Duration {

@@ -94,6 +94,8 @@ pub(super) struct RequestTable {
     pub delivered_through: Duration,
     /// Unlike the estimator's rate, it is a lower bound on the link's.
     pub max_reply_rate: f64,
+    /// The bytes per second of the fastest chunk, and when that stops counting.
+    fastest_reply: (f64, Duration),
     /// When a request last became overdue.
     pub last_overdue_at: Duration,
 }
@@ -185,6 +187,11 @@ impl RequestTable {
     /// Returns the share of the link's limit that is in flight.
     pub fn measure_link_use(&self) -> f64 {
         self.link.get_in_flight_bytes() as f64 / self.compute_link_limit() as f64
+    }
+
+    /// Returns a rate that the link has reached within `long_period`, in bytes per second.
+    pub fn get_fastest_reply_rate(&self, now: Duration) -> f64 {
+        if now < self.fastest_reply.1 { self.fastest_reply.0 } else { 0.0 }
     }
 
     pub fn has_link_capacity(&self) -> bool {
@@ -361,6 +368,9 @@ impl RequestTable {
         if is_chunk {
             self.delivered_through = self.delivered_through.max(request.sent_at);
             let rate = request.item.estimate_bytes() as f64 / latency.as_secs_f64().max(1e-3);
+            if rate > self.get_fastest_reply_rate(now) {
+                self.fastest_reply = (rate, now + TUNING.long_period);
+            }
             self.max_reply_rate = self
                 .max_reply_rate
                 .max(rate * f64::from(request.sent_at >= state.clock.resumed_at));
