@@ -126,7 +126,13 @@ mod tests {
     }
 
     fn create_received_event(sender: NodeId, message: Message) -> NetworkEvent {
-        NetworkEvent::Received(Envelope { sender, message, byte_count: 0, lease: Lease::default() })
+        NetworkEvent::Received(Envelope {
+            sender,
+            message,
+            byte_count: 0,
+            link_byte_count: 0,
+            lease: Lease::default(),
+        })
     }
 
     #[tokio::test]

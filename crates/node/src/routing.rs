@@ -79,6 +79,7 @@ mod tests {
             sender: MirrorId(1).into(),
             message: Message::Probe { nonce: 1 },
             byte_count: 9,
+            link_byte_count: 9,
             lease: Lease::default(),
         }));
         let mut events = Vec::new();

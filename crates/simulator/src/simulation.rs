@@ -10,6 +10,7 @@ use quorumsync_transport::LaneLimits;
 use quorumsync_types::{
     Envelope, Lease, Message, NetworkEvent, NodeId, Now, encoded_len, testing::TestLedger,
 };
+use quorumsync_wire::Codec;
 use rand::RngExt;
 
 use crate::{
@@ -222,10 +223,21 @@ impl<W: Workload> Simulation<W> {
         self.hosts[host].resources.reserve_cpu(self.scheduler.now, cost);
         for (message, &recipient) in std::iter::repeat_n(message, recipients.len()).zip(recipients)
         {
-            let frame = Envelope { sender, message, byte_count, lease: std::mem::take(&mut lease) };
+            let lease = std::mem::take(&mut lease);
+            let frame =
+                Envelope { sender, message, byte_count, link_byte_count: byte_count, lease };
             self.network.send_frame(&mut self.scheduler, host, recipient, frame);
         }
         Ok(())
+    }
+
+    /// Sends `message` from `host` in the packed encoding, which simulated nodes never choose.
+    pub fn send_packed_message(&mut self, host: HostIndex, recipient: NodeId, message: Message) {
+        let (sender, lease) = (self.plan.hosts[host].node, Lease::default());
+        let (byte_count, link_byte_count) =
+            (encoded_len(&message), Codec::default().encode_message(&message).len());
+        let frame = Envelope { sender, message, byte_count, link_byte_count, lease };
+        self.network.send_frame(&mut self.scheduler, host, recipient, frame);
     }
 
     fn schedule_timer(&mut self, index: HostIndex) {

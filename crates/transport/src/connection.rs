@@ -154,7 +154,8 @@ async fn receive_messages(
         if message.lane() != link.lane {
             return Err(ConnectionError::WrongLane { expected: link.lane, actual: message.lane() });
         }
-        let envelope = Envelope { sender: link.peer, message, byte_count, lease };
+        let envelope =
+            Envelope { sender: link.peer, message, byte_count, link_byte_count: length, lease };
         endpoint.inbound.deliver(NetworkEvent::Received(envelope));
         handoff.record_bytes(byte_count);
     }

@@ -176,7 +176,13 @@ impl Node {
 
     pub fn receive_message(&mut self, sender: impl Into<NodeId>, message: Message) {
         let (sender, byte_count) = (sender.into(), encoded_len(&message));
-        let envelope = Envelope { sender, message, byte_count, lease: Lease::default() };
+        let envelope = Envelope {
+            sender,
+            message,
+            byte_count,
+            link_byte_count: byte_count,
+            lease: Lease::default(),
+        };
         self.report_network_event(NetworkEvent::Received(envelope));
     }
 

@@ -52,6 +52,7 @@ impl Attacker {
             sender,
             message: Message::Sync(message),
             byte_count: 0,
+            link_byte_count: 0,
             lease: Lease::default(),
         };
         self.adversary.handle_inbound(self.now, NetworkEvent::Received(envelope));

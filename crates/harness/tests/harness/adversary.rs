@@ -130,6 +130,7 @@ fn behavior_that_awaits_its_turn_starts_before_the_longest_run_of_colluders() {
                 sender: AuthorityIndex(2).into(),
                 message,
                 byte_count: 0,
+                link_byte_count: 0,
                 lease: Lease::default(),
             };
             attacker.adversary.handle_inbound(attacker.now, NetworkEvent::Received(envelope));
@@ -251,8 +252,13 @@ fn junk_feed_is_pushed_once_a_peer_holds_any_proof() {
         let reply =
             PollReply { zone: String::new(), holdings: Holdings::default(), offenders, head: None };
         let message = Message::Sync(SyncMessage::PollReply(reply));
-        let envelope =
-            Envelope { sender: MIRROR_0, message, byte_count: 0, lease: Lease::default() };
+        let envelope = Envelope {
+            sender: MIRROR_0,
+            message,
+            byte_count: 0,
+            link_byte_count: 0,
+            lease: Lease::default(),
+        };
         attacker.adversary.handle_inbound(attacker.now, NetworkEvent::Received(envelope));
         assert!(matches!(attacker.adversary.poll_output(), Some(InterceptorOutput::Deliver(_))));
         attacker.now.monotonic += Duration::from_secs(1);

@@ -71,7 +71,7 @@ impl Stream {
     pub fn enqueue_frame(&mut self, frame: Envelope) {
         if self.send_queue_cost < self.limits.send_budget {
             self.send_queue_cost += LaneLimits::compute_send_cost(frame.byte_count);
-            self.untransmitted_bytes += frame.byte_count;
+            self.untransmitted_bytes += frame.link_byte_count;
             self.send_queue.push_back(frame);
         }
     }
@@ -98,7 +98,7 @@ impl Stream {
     /// Returns the bytes and the duration for a report on an incomplete frame, if the newest segment
     /// makes one due.
     pub fn take_arrival_report(&mut self) -> Option<(usize, Duration)> {
-        self.send_queue.front().filter(|frame| self.transmitted_bytes < frame.byte_count)?;
+        self.send_queue.front().filter(|frame| self.transmitted_bytes < frame.link_byte_count)?;
         let end = (self.busy_until, self.transmitted_bytes);
         let start = *self.report_start.get_or_insert(end);
         (start.0 + ARRIVAL_REPORT_INTERVAL <= end.0).then(|| {
@@ -109,16 +109,17 @@ impl Stream {
 
     /// Dequeues the first frame if all of it is transmitted, and releases its sender's lease.
     pub fn take_transmitted_frame(&mut self) -> Option<Envelope> {
-        let frame =
-            self.send_queue.pop_front_if(|frame| frame.byte_count <= self.transmitted_bytes)?;
+        let frame = self
+            .send_queue
+            .pop_front_if(|frame| frame.link_byte_count <= self.transmitted_bytes)?;
         self.send_queue_cost -= LaneLimits::compute_send_cost(frame.byte_count);
-        self.transmitted_bytes -= frame.byte_count;
+        self.transmitted_bytes -= frame.link_byte_count;
         self.report_start = None;
         Some(Envelope { lease: Lease::default(), ..frame })
     }
 
     pub fn buffer_arrival(&mut self, frame: Envelope) {
-        self.socket_buffer_bytes += frame.byte_count;
+        self.socket_buffer_bytes += frame.link_byte_count;
         self.socket_buffer.push_back(frame);
     }
 
@@ -133,7 +134,7 @@ impl Stream {
             return None;
         }
         let frame = self.socket_buffer.pop_front()?;
-        self.socket_buffer_bytes -= frame.byte_count;
+        self.socket_buffer_bytes -= frame.link_byte_count;
         self.leased_cost.fetch_add(cost, Ordering::Relaxed);
         let lease = Lease::new(ReceiveGuard { cost, leased_cost: self.leased_cost.clone() });
         Some(Envelope { lease, ..frame })

@@ -326,6 +326,11 @@ impl Cluster {
         self.simulation.send_message(host, &[recipient], message, Lease::default()).unwrap();
     }
 
+    pub fn send_packed_message(&mut self, sender: NodeId, recipient: NodeId, message: Message) {
+        let host = self.get_host_index(sender);
+        self.simulation.send_packed_message(host, recipient, message);
+    }
+
     fn get_host_index(&self, id: NodeId) -> HostIndex {
         self.replicas.range(..id).count()
     }

@@ -2,7 +2,10 @@
 
 use std::{num::NonZeroU64, time::Duration};
 
-use quorumsync_types::{MAX_CHUNK_BYTES, NodeId, PublicKey};
+use quorumsync_types::{
+    CheckpointNumber, DataClaim, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, MIN_UPDATE_BYTES,
+    Message, NodeId, PublicKey, SignedClaim, SyncMessage, UpdatesReply, encode,
+};
 
 use crate::{
     SECOND, authority,
@@ -33,6 +36,46 @@ fn mirror_on_a_slow_link_catches_up_at_most_of_its_rate() {
             cluster.get_status(SLOW)
         );
     }
+}
+
+/// Returns an unsolicited reply of 1 MiB that packs into about 17 kB.
+fn create_compressible_reply(cluster: &Cluster, sender: NodeId) -> Message {
+    let memo = vec![0_u8; MAX_UPDATE_BYTES - MIN_UPDATE_BYTES];
+    let bodies = vec![encode(&([0_u8; 73], memo, [0_u8; 64])).into(); 256];
+    let identity = cluster.chain.ledger.derive_identity(sender);
+    let claim = SignedClaim::new(DataClaim::for_verified_updates(&[]), &identity);
+    let reply = UpdatesReply { checkpoint: CheckpointNumber(1), claim, bodies };
+    Message::Sync(SyncMessage::Updates(Box::new(reply)))
+}
+
+/// Runs a catch-up at 16 kB/s, during which one authority may send packed replies.
+fn count_overdue_requests(sends_packed_replies: bool) -> u64 {
+    let (mut cluster, faulty) =
+        (Cluster::start_with_segments(1, 4, 1, SEGMENT_BYTES), authority(1));
+    cluster.stop_node(SLOW);
+    cluster.create_history(12, 500);
+    cluster.run_for(3 * SECOND);
+    cluster.get_replica(SLOW).downlink_bytes_per_second = Some(16_000);
+    cluster.start_node(SLOW);
+    // This opens the connection on which the replies arrive.
+    let request = SyncMessage::AckRequest { lane: Lane::Live, nonce: 0 };
+    cluster.send_message(SLOW, faulty, Message::Sync(request));
+    cluster.run_for(SECOND);
+    // The chunks take 194 s on the link, and the replies 13 s.
+    for _ in 0..12 {
+        if sends_packed_replies {
+            cluster.send_packed_message(faulty, SLOW, create_compressible_reply(&cluster, faulty));
+        }
+        cluster.run_for(20 * SECOND);
+    }
+    assert_eq!(cluster.get_status(SLOW).stored_through, cluster.chain.get_header().number);
+    cluster.get_counters(SLOW).chunk_requests_overdue
+}
+
+#[test]
+fn packed_messages_do_not_make_a_slow_link_look_fast() {
+    let [baseline_count, actual_count] = [false, true].map(count_overdue_requests);
+    assert!(actual_count <= baseline_count, "{actual_count} overdue, not {baseline_count}");
 }
 
 #[test]

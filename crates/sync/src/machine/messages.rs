@@ -80,7 +80,7 @@ impl SyncMachine {
         if let lane @ (Lane::Live | Lane::Bulk) = envelope.message.lane() {
             self.fetcher.arrivals_mut().record_message(
                 (sender, lane),
-                byte_count,
+                envelope.link_byte_count,
                 self.state.now(),
             );
         }

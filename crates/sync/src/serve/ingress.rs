@@ -22,7 +22,7 @@ pub(crate) struct IngressLimiter {
 impl IngressLimiter {
     /// Charges for the message, and returns it unless its sender is over its rate.
     pub fn admit_message(&mut self, now: Duration, envelope: Envelope) -> Option<Message> {
-        let Envelope { sender, message, byte_count, lease } = envelope;
+        let Envelope { sender, message, byte_count, lease, .. } = envelope;
         let bucket = self.get_bucket(sender);
         if bucket.try_charge(now, compute_cost(&message, byte_count)) {
             return Some(message);

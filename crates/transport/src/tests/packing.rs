@@ -131,6 +131,7 @@ async fn relay_forwards_the_bytes_of_a_feed_frame_as_they_arrived() {
     write_body(&mut stream, &packed).await;
     let envelope = relay.receive_envelope().await;
     assert_eq!((&envelope.message, envelope.byte_count), (&message, encoded_len(&message)));
+    assert_eq!(envelope.link_byte_count, packed.len());
     relay.transport.multicast(&[MIRROR], envelope.message);
     assert_eq!(read_message_body(&mut stream).await, packed);
 }

@@ -126,8 +126,10 @@ pub enum NetworkEvent {
 pub struct Envelope {
     pub sender: NodeId,
     pub message: Message,
-    /// The encoded size of `message`.
+    /// The size of the plain encoding of `message`, to which limits apply.
     pub byte_count: usize,
+    /// Its size on the link. A packed message can take a sixtieth of `byte_count`.
+    pub link_byte_count: usize,
     /// While too many leases of one sender and lane are alive, nothing more is read from it.
     pub lease: Lease,
 }
