@@ -3,8 +3,9 @@
 use std::{num::NonZeroU64, time::Duration};
 
 use quorumsync_types::{
-    CheckpointNumber, DataClaim, Lane, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, MIN_UPDATE_BYTES,
-    Message, NodeId, PublicKey, SignedClaim, SyncMessage, UpdatesReply, encode,
+    CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, Lane, MAX_CHUNK_BYTES,
+    MAX_UPDATE_BYTES, MIN_UPDATE_BYTES, Message, NodeId, PublicKey, SignedClaim, SnapshotAssembler,
+    SyncMessage, UpdatesReply, encode,
 };
 
 use crate::{
@@ -176,6 +177,31 @@ fn start_slow_download(duration: Duration) -> Cluster {
     cluster.start_node(SLOW);
     cluster.run_for(duration);
     cluster
+}
+
+#[test]
+fn chunks_at_the_position_of_a_snapshot_part_are_rate_limited() {
+    let (mut cluster, source) = (start_with_snapshot(), authority(0));
+    cluster.stop_node(source);
+    cluster.get_replica(source).served_bytes_per_second = NonZeroU64::new(16_000);
+    cluster.start_node(source);
+    cluster.get_replica(SLOW).starts_from_snapshot = true;
+    cluster.start_node(SLOW);
+    cluster.run_for(2 * SECOND);
+    let offer = cluster.get_process(source).store.read_snapshot_offer().unwrap().unwrap();
+    let ledger = &cluster.chain.ledger;
+    let assembler = SnapshotAssembler::new(offer, &ledger.eras, ledger.genesis.account_count);
+    // The position under which the first part of the opened keys is advertised.
+    let checkpoint = CheckpointNumber(assembler.unwrap().header().number.0 | 1 << 63);
+    let position = ChunkPosition { checkpoint, index: u32::MAX };
+    let claim = DataClaim::Chunk { position, digest: Default::default() };
+    let claim = SignedClaim::new(claim, &ledger.derive_identity(source));
+    let reply = ChunkReply { position, claim, checksum: 0, bytes: Default::default() };
+    for _ in 0..5_000 {
+        cluster.send_message(source, SLOW, Message::Sync(SyncMessage::Chunk(reply.clone().into())));
+    }
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.get_counters(SLOW).messages_rate_limited > 0);
 }
 
 #[test]
