@@ -67,6 +67,11 @@ make honest peers look wrong, a truncated one would kill the process, and a hung
 - It can send a chunk plain, which then stays plain in the caches downstream: 12% more bytes for the chunks that it seeds.
 - Updates of 4 KiB of zeros expand 60-fold. Budgets count the decoded size. The work per received byte is, by estimate, below
   that of a flood of tiny frames, which was already possible.
+- It could make a slow link look fast, while the estimate of the link counted decoded sizes. In the simulator, 17 kB every 20 s on a
+  link of 16 kB/s then made 46 requests overdue instead of none, and a catch-up took 800 s instead of 720.
+- **Open:** zstd's fast Huffman loop does not check that a stream is used up, and its fallback, which x86 CPUs without BMI2 use, does. A frame
+  with one extra byte at the start of a stream decoded to the right bytes, and failed in a build with `HUF_DISABLE_FAST_DECODE`. That define,
+  or `DYNAMIC_BMI2=0`, would make all CPUs agree, but the `zstd` crate offers neither by itself, and we have not measured their cost.
 
 ## In a cluster
 
