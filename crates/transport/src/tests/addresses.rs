@@ -124,6 +124,9 @@ impl tracing::Subscriber for ErrorCounter {
 #[tokio::test]
 async fn mirrors_that_share_an_address_are_reported_and_logged_once() {
     let (ledger, errors) = (create_ledger(), Arc::new(ErrorCounter::default()));
+    // With one dispatcher, tracing asks only the subscriber of the thread that first reaches a call
+    // site, which may be another test's, and caches that the site is disabled.
+    let _second_dispatcher = tracing::Dispatch::new(ErrorCounter::default());
     let _guard = tracing::subscriber::set_default(errors.clone());
     let [node, owner] = [0, 1].map(|id| TestNode::start(&ledger, MirrorId(id).into()));
     let address = owner.transport.get_local_address().to_string();
