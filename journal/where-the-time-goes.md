@@ -69,3 +69,28 @@ authorities and 7.6% from other zones.
 So the machines were busy and the tail was long. Both call for less work per update, fewer hand-offs that each wait for a
 core, and a download that continues while the store pauses. On one machine, a mirror that loses 80% of its cores in bursts took 1.6 to 1.7
 times the median, in three runs.
+
+## One machine: 2b3d1dc against c8a83d6
+
+`scripts/measure_mirror_cpu.py` with `scenarios/cpu/herd.toml` and `live.toml`, on a quiet 32-core AMD EPYC virtual machine, with the
+data in tmpfs. The builds alternated, and c8a83d6 had the later harness's samplers. Each figure is the median mirror of one run, and every answer was right.
+
+| us of CPU per update | c8a83d6 | 2b3d1dc | ratio of the medians | target |
+|---|---|---|---|---|
+| in a herd of 8, on 1 Gbit/s links | 6.03, 3.87, 3.76 | 5.03, 2.19, 2.29 | 0.59 | 0.5, **missed** |
+| live, at 20,000 updates/s | 10.43, 10.37, 10.64 | 6.11, 6.16, 6.07 | 0.59 | 0.4, **missed** |
+
+The first herd of each build had 3.7 to 4.0 us of system time, against 0.6 to 1.3 later, probably from the machine's first use of
+its memory. In the later runs, user time fell from about 2.6 to 1.5 us in the herd, and from about 9 to 4.6 live.
+
+| | c8a83d6 | 2b3d1dc |
+|---|---|---|
+| bytes on the link over update bytes: herd; live | 101.3%; 101.5 to 101.8% | 88.8 to 89.0%; 89.2 to 89.5% |
+| largest mirror's peak memory in MiB: herd; live | 303 to 343; 280 | 921 to 937; 605 |
+
+`scenarios/herd/straggler.toml` ran once, with 2b3d1dc only, and **missed** its target of 1.1: the straggler took 30.1 s, or 1.97 times
+the median. The other seven took at most 15.3 s against a floor of 15.8 s in whole updates, and the highest peak memory was 964 MiB. The straggler's status
+named the CPU 98% of the time. It got 0.38 of the 0.6 cores that the scenario leaves it, and needed 2.9 us per update; even all 0.6 would
+have given it 19 s. This run also touched most of its memory for the first time, the others needed 5.7 us per update, and the hypervisor
+took 0.7 cores from the machine, so it needs repeating on warm memory and beside c8a83d6. The straggler's `disk_wait_share` was 62% without any disk:
+that gauge counts every uninterruptible sleep.
