@@ -19,7 +19,7 @@ use super::reads::{check_other_reads, compute_p99_ms, time_as_of_reads, time_upd
 use crate::disk::{copy_directory, list_files};
 use crate::host::child::find_product_binary;
 
-pub(super) const AUTHORITY_COUNT: u16 = 40;
+const AUTHORITY_COUNT: u16 = 40;
 pub(super) const SOURCE: MirrorId = MirrorId(0);
 const REPLICA: MirrorId = MirrorId(1);
 
@@ -88,13 +88,8 @@ struct CatchUpResult {
 }
 
 pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
-    find_product_binary()?;
-    let parent_directory = arguments.work_dir.clone().unwrap_or_else(env::temp_dir);
-    fs::create_dir_all(&parent_directory)?;
-    let work_directory = tempfile::TempDir::with_prefix_in("quorumsync-bench-", parent_directory)?;
-    let ledger = TestLedger::new(arguments.seed, AUTHORITY_COUNT, arguments.accounts.get());
-    let layout = Layout::create(work_directory.path(), ledger)?;
-
+    let (work_directory, layout) =
+        create_layout(arguments.work_dir.clone(), arguments.seed, arguments.accounts)?;
     let history = History::load_or_generate(
         &Workload::new(layout.ledger(), arguments.seed),
         [arguments.history, arguments.updates.get()],
@@ -120,6 +115,21 @@ pub(super) async fn run_catch_up(arguments: &CatchUpArguments) -> Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(())
+}
+
+/// Writes the genesis files to a new temporary directory in `parent_directory`, or in the system's.
+pub(super) fn create_layout(
+    parent_directory: Option<PathBuf>,
+    seed: u64,
+    account_count: NonZeroU64,
+) -> Result<(tempfile::TempDir, Layout)> {
+    find_product_binary()?;
+    let parent_directory = parent_directory.unwrap_or_else(env::temp_dir);
+    fs::create_dir_all(&parent_directory)?;
+    let work_directory = tempfile::TempDir::with_prefix_in("quorumsync-bench-", parent_directory)?;
+    let ledger = TestLedger::new(seed, AUTHORITY_COUNT, account_count.get());
+    let layout = Layout::create(work_directory.path(), ledger)?;
+    Ok((work_directory, layout))
 }
 
 /// Starts the mock authorities and writes both mirrors' settings. Returns their reserved ports.

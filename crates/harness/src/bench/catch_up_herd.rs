@@ -1,26 +1,24 @@
 //! Times empty mirrors that sync one history together, from a source in another zone and from each other.
 
+use std::fs;
 use std::net::Ipv4Addr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{self, PathBuf};
-use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use futures::future::try_join_all;
 use quorumsync::testnet::{Layout, ReservedPorts};
 use quorumsync_node::Settings;
-use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{Bottleneck, Contact, MirrorId};
 use serde::Serialize;
 use tokio::net::TcpListener;
 
 use super::authorities::MockAuthority;
-use super::catch_up::{AUTHORITY_COUNT, SOURCE, load_page_cache};
+use super::catch_up::{SOURCE, create_layout, load_page_cache};
 use super::history::{ExpectedAnswers, History, UPDATE_BYTES, Workload};
 use super::mirror::{CpuList, Mirror};
 use crate::disk::copy_directory;
-use crate::host::child::find_product_binary;
 use crate::metrics::compute_quantile;
 use crate::proxy::{Endpoint, ListenerKind, Proxy, Route};
 use crate::scenario::Network;
@@ -80,12 +78,8 @@ struct Summary {
 
 /// Prints one line of JSON for each mirror, and a summary.
 pub(super) async fn run_catch_up_herd(arguments: &CatchUpHerdArguments) -> Result<()> {
-    find_product_binary()?;
-    let parent_directory = arguments.work_dir.clone().unwrap_or_else(env::temp_dir);
-    fs::create_dir_all(&parent_directory)?;
-    let work_directory = tempfile::TempDir::with_prefix_in("quorumsync-bench-", parent_directory)?;
-    let ledger = TestLedger::new(arguments.seed, AUTHORITY_COUNT, arguments.accounts.get());
-    let layout = Layout::create(work_directory.path(), ledger)?;
+    let (work_directory, layout) =
+        create_layout(arguments.work_dir.clone(), arguments.seed, arguments.accounts)?;
     let history = History::load_or_generate(
         &Workload::new(layout.ledger(), arguments.seed),
         [0, arguments.updates.get()],
