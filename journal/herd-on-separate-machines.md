@@ -63,3 +63,9 @@ the mirror sees as a slow link. `iperf3` is no usable limit for such a machine: 
 
 **Survivors** answered 99.98% of `current` reads during the return and the worst 98.7%, with a visibility p99 of 0.95 s. Each used 0.24 cores, or 12 us per update.
 Authorities sent 0.17% of the herd's bytes, and 3.7% crossed zones. The largest mirror had 1,082 MiB resident. Mirrors relapsed 8 times in the whole run.
+
+## Second run, at 45eb157f
+
+**The question.** Since the first run, chunks are verified on all cores, a relay encodes plain chunks again, imports are faster at the start, the lookahead adapts, and the last
+commit is immediate. Only the simulator and one machine have seen those changes, and they disagree: the simulator shows more bytes across zones and a slower herd under adaptive attackers.
+Do they recover the start's and the end's 4.6 s on real machines? And does the herd hold when a fifth of the survivors drip and flood? The same machines as before answer that, with the whole scenario.
