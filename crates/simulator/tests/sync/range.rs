@@ -217,6 +217,60 @@ fn mirror_that_keeps_losing_power_keeps_half_of_its_progress() {
     assert_eq!(cluster.get_status(LAGGING).stored_through, cluster.chain.get_header().number);
 }
 
+/// Runs for `duration`, and returns the times between the commits of `LAGGING`. The last one is the
+/// time since its last commit.
+fn measure_commit_intervals(cluster: &mut Cluster, duration: Duration) -> Vec<Duration> {
+    let get_stored = |cluster: &Cluster| cluster.get_process(LAGGING).store.get_stored_through();
+    let (deadline, mut intervals) = (cluster.now + duration, Vec::new());
+    while cluster.now < deadline {
+        let (stored, timeout) = (get_stored(cluster), deadline - cluster.now);
+        let interval = cluster.run_until(timeout, |cluster| get_stored(cluster) > stored);
+        intervals.push(interval.unwrap_or(timeout));
+    }
+    intervals
+}
+
+#[test]
+fn mirror_that_keeps_losing_power_while_commits_are_postponed_keeps_half_of_its_progress() {
+    /// Regular commits are 0.5 s apart.
+    const MIN_POSTPONED_INTERVAL: Duration = Duration::from_millis(800);
+    let mut cluster = Cluster::start(9, 1, 1);
+    cluster.stop_node(LAGGING);
+    cluster.create_history(1300, 500);
+    let replica = cluster.get_replica(LAGGING);
+    // Commits are postponed above 16 MiB/s. The end of an index run could force an earlier one.
+    replica.downlink_bytes_per_second = Some(40_000_000);
+    replica.run_byte_count = 1 << 30;
+    cluster.start_node(LAGGING);
+    let get_header = |cluster: &Cluster| cluster.get_process(LAGGING).store.get_stored_header();
+    for _ in 0..3 {
+        let initial = get_header(&cluster);
+        let intervals = measure_commit_intervals(&mut cluster, 3 * SECOND);
+        let (published, downloaded_bytes) =
+            (get_header(&cluster), cluster.get_counters(LAGGING).update_bytes);
+        let published_bytes = published.cumulative_byte_count - initial.cumulative_byte_count;
+        // One postponed commit has completed, and the power fails while the next is postponed.
+        assert!(
+            matches!(intervals[..], [.., completed, pending] if completed.min(pending) > MIN_POSTPONED_INTERVAL),
+            "expected two postponed commits at the end of {intervals:?}"
+        );
+        assert!(
+            2 * published_bytes >= downloaded_bytes,
+            "published {published_bytes} of {downloaded_bytes} downloaded bytes"
+        );
+        cluster.stop_node(LAGGING);
+        cluster.start_node(LAGGING);
+        let recovered = get_header(&cluster).number;
+        assert!(
+            recovered >= published.number,
+            "recovered {recovered}, but published {}",
+            published.number
+        );
+    }
+    cluster.wait_until_current(LAGGING, 5 * SECOND);
+    assert_eq!(get_header(&cluster), cluster.chain.get_header());
+}
+
 #[test]
 fn status_names_the_cpu_while_the_process_waits_for_cores() {
     let mut cluster = Cluster::start(6, 7, 1);
