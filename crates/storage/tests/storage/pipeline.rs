@@ -1,18 +1,23 @@
 //! A catch-up, in which writing runs ahead of execution and commits.
 
-use std::{collections::BTreeSet, sync::Arc, thread};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, mpsc},
+    thread,
+};
 
 use quorumsync_storage::{
-    Corruption, DiskFileSystem, FileSystem, FlushTarget, MaintenanceStatus, MemoryFileSystem,
-    StoreOptions,
+    Corruption, DiskFileSystem, Fault, FileSystem, FlushTarget, MaintenanceStatus,
+    MemoryFileSystem, StoreOptions,
     file_system::{BLOCK_SIZE, OpenMode},
     open_store,
 };
-use quorumsync_types::CheckpointNumber;
-use rand::{SeedableRng, seq::SliceRandom};
+use quorumsync_types::{CheckpointNumber, VerifiedChunk};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
+    Result,
     crashes::assert_recovers,
     history::{History, MULTI_SEGMENT_HISTORY, Shape},
     node::Node,
@@ -55,6 +60,81 @@ fn concurrent_writes_flushes_and_commits_publish_only_durable_checkpoints() {
     let node = Node::open(&disk, history).unwrap();
     assert_eq!(node.reader.get_stored_through(), history.get_last_number());
     assert!(chunks.iter().all(|chunk| node.reader.read_chunk(chunk.position()).is_ok()));
+}
+
+/// Writes and flushes the missing chunks on three threads while this thread commits, until the
+/// history is stored or a call fails. Once 200 more checkpoints are published, `disk` crashes
+/// within 40 mutations.
+fn sync_concurrently_until_crash(
+    node: &mut Node<'_>,
+    disk: &MemoryFileSystem,
+    rng: &mut ChaCha8Rng,
+) -> Result<()> {
+    /// In checkpoints. Without it the writes could all end before the crash is scheduled.
+    const WRITE_AHEAD_LIMIT: u64 = 100;
+    node.append_all_windows();
+    let mut chunks = node.history.list_chunks();
+    chunks.retain(|chunk| !node.reader.has_chunk(chunk.position()));
+    let (mut unsent_chunks, initial) = (&mut chunks[..], node.reader.get_stored_through());
+    let mut crash_mutation_count = Some(rng.random_range(0..40));
+    thread::scope(|scope| {
+        let spawn_writer = |_| {
+            let (log_writer, flusher) = (node.writer.get_log_writer(), node.writer.get_flusher());
+            let (sender, batches) = mpsc::channel::<&[VerifiedChunk]>();
+            let write_batch = move |batch| {
+                log_writer.write_chunks(batch)?;
+                flusher.flush(FlushTarget::CompleteFiles).map(drop)
+            };
+            (sender, scope.spawn(move || batches.into_iter().try_for_each(write_batch)))
+        };
+        let (senders, threads): (Vec<_>, Vec<_>) = (0..3).map(spawn_writer).unzip();
+        let mut stored = initial;
+        while stored < node.history.get_last_number()
+            && !threads.iter().any(|thread| thread.is_finished())
+        {
+            let chunk_count = unsent_chunks.partition_point(|chunk| {
+                chunk.position().checkpoint.0 <= stored.0 + WRITE_AHEAD_LIMIT
+            });
+            let next_chunks = unsent_chunks.split_off_mut(..chunk_count).unwrap();
+            next_chunks.chunks_mut(24).for_each(|part| part.shuffle(rng));
+            for (batch, sender) in next_chunks.chunks(8).zip(senders.iter().cycle()) {
+                // A thread that has failed returns its error below.
+                sender.send(batch).ok();
+            }
+            stored = node.writer.commit()?;
+            if let Some(mutation_count) =
+                crash_mutation_count.take_if(|_| stored.0 >= initial.0 + 200)
+            {
+                disk.fail_after(mutation_count, Fault::Crash);
+            }
+        }
+        drop(senders);
+        threads.into_iter().try_for_each(|thread| thread.join().unwrap())
+    })
+}
+
+/// The assertions hold for every interleaving of the threads.
+#[test]
+fn published_checkpoints_survive_power_losses_during_concurrent_writes_flushes_and_commits() {
+    let (history, disk) = (&*MULTI_SEGMENT_HISTORY, MemoryFileSystem::new(7));
+    let (mut node, mut rng) = (Node::open(&disk, history).unwrap(), ChaCha8Rng::seed_from_u64(7));
+    let (chunks, mut crash_count) = (history.list_chunks(), 0);
+    while node.reader.get_stored_through() < history.get_last_number() {
+        let result = sync_concurrently_until_crash(&mut node, &disk, &mut rng);
+        let published = node.reader.get_stored_through();
+        println!("published {published}: {result:?}");
+        assert!(result.is_ok() || disk.has_crashed(), "failed without a crash: {result:?}");
+        crash_count += usize::from(published < history.get_last_number());
+        disk.lose_power();
+        node = Node::open(&disk, history).unwrap();
+        let recovered = node.reader.get_stored_through();
+        assert!(recovered >= published, "recovered {recovered}, but published {published}");
+        for expected in chunks.iter().filter(|chunk| chunk.position().checkpoint <= recovered) {
+            let actual = node.reader.read_chunk(expected.position()).unwrap();
+            assert!(actual.as_ref() == Some(expected), "wrong chunk at {:?}", expected.position());
+        }
+    }
+    assert!(crash_count >= 3, "only {crash_count} crashes before the last commit");
 }
 
 #[test]
