@@ -69,3 +69,46 @@ Authorities sent 0.17% of the herd's bytes, and 3.7% crossed zones. The largest 
 **The question.** Since the first run, chunks are verified on all cores, a relay encodes plain chunks again, imports are faster at the start, the lookahead adapts, and the last
 commit is immediate. Only the simulator and one machine have seen those changes, and they disagree: the simulator shows more bytes across zones and a slower herd under adaptive attackers.
 Do they recover the start's and the end's 4.6 s on real machines? And does the herd hold when a fifth of the survivors drip and flood? The same machines as before answer that, with the whole scenario.
+
+These were other machines of the same kinds. `iperf3` gave a median of 888 Mbit/s, a tenth below 617, and 384 at worst. No promise was violated.
+Five expectations were missed: the slowest mirror's time and its ratio to the floor in both returns, and the survivors' share in the second.
+
+| seconds until `current` | floor | half | 90% | last | long tail |
+|---|---|---|---|---|---|
+| **after 600 s** | 53.6 | **53.8** | **59.4** | **86.9** | 27.6 |
+| libtorrent, first and second run | 49.2 | 67.7, 63.8 | 85.5, 79.9 | 103.1, 98.5 | 17.6, 18.6 |
+| after 727 s, while 20 survivors drip and flood | 64.9 | 63.9 | 68.9 | **about 141**, which was after the load had ended at 130 | about 72 |
+
+| the mean mirror, up to the 90% | first return | second |
+|---|---|---|
+| receiving; sending, share of the link | 86%; 83% | 88%; 85% |
+| cores; us per update | 0.69; 2.89 | 0.63; 2.57 |
+| cores that the host stole | 0.26 | 0.22 |
+| disk busy; a thread waits for it | 18%; 14% | 16%; 12% |
+| some task waits for a core; all threads sleep | 60%; 12% | 59%; 14% |
+| bytes on the link over update bytes | 89.1% | 89.1% |
+
+**The median gained 1.7 s, and the 90% lost 3.2 s.** With one run each on different machines, neither can be assigned to a change. The start still costs 2.9 s, and the last 1% of the bytes 1.2 s.
+Nine mirrors took over 60 s. Mirrors now run ahead of slow ones, which may have left those more to fetch from fewer peers; that is a guess. Encoding plain chunks again did not lower the link share.
+
+**Why the last were last.** The two last ones lost 1.2 and 1.3 cores to their hosts, and received 640 and 575 Mbit/s. libtorrent had needed only 65 to 71 s on the same two machines, minutes earlier,
+but at most 0.1 cores were stolen then. So we are ahead of libtorrent at each percentile, and behind it on those machines. Over all machines, the hosts stole 0.12 to 0.16 cores during libtorrent's runs and 0.26
+during ours. Our own load may cause some of that, if the herd's machines share hosts. The next three lost under 0.5 cores, but needed 3.7 to 4.5 us per update.
+
+In the second return, the same last machine reached 960 Mbit/s for its first 12 s. It then fell to 200 to 550, and lost 1.45 cores on average. Its mirror used 0.47 cores, and its status named `link`.
+Whether the tunnel or the scheduler held it there is not known: nothing measured that machine's link at that time.
+
+**Survivors** answered 100% of `current` reads in the first return. In the second, the 80 honest ones answered **99.33%**, against a target of 99.9%, and the worst 93.9%. They had little stolen time, so the
+likely cause is the feed tree below dripping parents. Authorities sent 0.23% of the first return's bytes, and 3.0% crossed zones, so the simulator's rise did not appear.
+The busiest authority sent 308 Mbit/s before the return, against 203 in the first run; that was not traced.
+
+## What stands between this and the limit
+
+| cost | size | next step |
+|---|---|---|
+| machines that lose over a core | up to 33 s for the last mirror | Measure such a machine's link while it is slow. Send it fewer, larger packets and no upload work, and cut the 2.6 to 2.9 us per update. |
+| the start | 2.9 s | Request chunks before the state is loaded; load the genesis keys faster. |
+| the plateau, at 930 to 950 Mbit/s | about 3 s | Import more from outside the herd while its uplinks are full. |
+| the end | 1.2 s | Find what the whole herd waits for. |
+
+A profile of a live mirror at 45eb157f is flat: hashing takes 12%, first touches of memory in the kernel 6%, `memmove` 5%, copies to user space 4%, and no other function over 5%.
