@@ -82,6 +82,8 @@ fn register_fields(registry: &mut Registry, object: &Value, are_counters: bool) 
                 register_fields(registry.sub_registry_with_prefix(name), value, are_counters);
                 continue;
             }
+            // A disk that is not filling must not look like a node that reports nothing.
+            Value::Null if name == "time_until_full_s" => f64::INFINITY,
             Value::Null | Value::String(_) => continue,
             Value::Bool(flag) => f64::from(*flag),
             Value::Number(number) => number.as_f64().unwrap_or(f64::NAN),
@@ -93,5 +95,18 @@ fn register_fields(registry: &mut Registry, object: &Value, are_counters: bool) 
         } else {
             registry.register(name, help, ConstGauge::new(sample));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disk_that_is_not_filling_has_an_infinite_time_until_full() {
+        let fields = json!({ "watermark": null, "disk": { "time_until_full_s": null } });
+        let body = encode_fields(&fields, |_| false).unwrap();
+        assert!(body.contains("\nquorumsync_disk_time_until_full_s inf\n"), "{body}");
+        assert!(!body.contains("watermark"), "{body}");
     }
 }
