@@ -34,6 +34,11 @@ impl State {
         self.node_id().is_authority()
     }
 
+    /// Tells whether `id` is an authority of the newest era. Only those count toward f + 1 or a quorum.
+    pub fn is_member(&self, id: NodeId) -> bool {
+        self.config.eras.is_member(id)
+    }
+
     pub fn list_usable_peers(&self) -> impl Iterator<Item = &Peer> + Clone {
         let now = self.now();
         self.peers.iter().filter(move |peer| peer.is_usable(now))
@@ -42,7 +47,7 @@ impl State {
     /// Lists f + 1 other authorities, which include an honest one.
     pub fn sample_authorities(&self) -> impl Iterator<Item = NodeId> {
         let authorities =
-            self.list_usable_peers().map(|peer| peer.id).filter(|id| id.is_authority());
+            self.list_usable_peers().map(|peer| peer.id).filter(|&id| self.is_member(id));
         authorities.take(self.config.eras.get_committee().max_faulty() + 1)
     }
 

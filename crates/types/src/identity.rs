@@ -64,6 +64,13 @@ impl Revocation {
     }
 }
 
+impl EraTable {
+    /// Tells whether `node` is an authority of the newest era.
+    pub fn is_member(&self, node: NodeId) -> bool {
+        node.as_authority().is_some_and(|index| self.get_committee().get_key(index).is_ok())
+    }
+}
+
 /// Links a node ID to a public key, given only the [`EraTable`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Credential {

@@ -88,7 +88,7 @@ impl Arrivals {
         let active = self.connections.iter().filter(|(_, arrival)| now < arrival.active_until);
         let incomplete = active.clone().filter(|(_, arrival)| arrival.partial_bytes > 0);
         let slow_authorities: BTreeSet<_> = (incomplete.clone())
-            .filter(|&(&(peer, lane), _)| peer.is_authority() && is_overdue(peer, lane))
+            .filter(|&(&(peer, lane), _)| state.is_member(peer) && is_overdue(peer, lane))
             .map(|(&(peer, _), _)| peer)
             .collect();
         let mean_rate = self.received_bytes.get_rate(now);

@@ -320,7 +320,8 @@ impl SnapshotDownload {
             (includes_honest(state, sources.iter()), Reverse(failure_count), number)
         });
         let best = ranks.max();
-        let answers = self.has_answered.iter().filter(|&(peer, &done)| peer.is_authority() && done);
+        let answers =
+            self.has_answered.iter().filter(|&(&peer, &done)| state.is_member(peer) && done);
         let has_quorum = answers.count() >= eras.get_committee().quorum()
             && self.active_at + TUNING.short_period / 2 <= now;
         // Faulty peers alone must not keep a young ledger's mirror retrying their snapshots.
@@ -361,7 +362,7 @@ impl SnapshotDownload {
 }
 
 fn includes_honest<'a>(state: &State, sources: impl Iterator<Item = &'a NodeId>) -> bool {
-    sources.filter(|peer| peer.is_authority()).count()
+    sources.filter(|&&peer| state.is_member(peer)).count()
         > state.config.eras.get_committee().max_faulty()
 }
 

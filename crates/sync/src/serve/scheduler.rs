@@ -109,10 +109,11 @@ impl UploadScheduler {
         if is_urgent && !state.is_authority() && weight > TUNING.min_weight {
             weight *= TUNING.urgent_weight_factor;
         }
-        if peer.is_authority() && !state.peers.is_banned(peer) {
+        if state.is_member(peer) && !state.peers.is_banned(peer) {
             // Authorities together get half of the bytes, however many mirrors ask.
             let others = self.queue.senders().filter(|(other, _)| other.peer != peer);
-            let authority_count = others.filter(|(other, _)| other.peer.is_authority()).count() + 1;
+            let authority_count =
+                others.filter(|(other, _)| state.is_member(other.peer)).count() + 1;
             weight *= (self.queue.count_senders() as f64 / authority_count as f64 - 1.0).max(1.0);
         }
         let cost = (estimate_reply_bytes(&request, &state.progress) as f64 / weight) as u64;
