@@ -88,7 +88,13 @@ fn export_updates(
     let encode_checkpoint = |Checkpoint { manifest, chunks }: &Checkpoint, outcomes: &[Outcome]| {
         let updates = chunks.iter().flat_map(Chunk::updates).collect::<Result<Vec<_>, _>>()?;
         let create_row = |(update, &outcome)| UpdateRow::new(&manifest.header, update, outcome);
-        format.encode_rows(updates.into_iter().zip(outcomes).map(create_row))
+        let mut rows = Vec::from_iter(updates.into_iter().zip(outcomes).map(create_row));
+        // Each applied opening appends one account, and the header counts them all.
+        let openings = rows.iter_mut().filter(|row| row.is_applied_opening());
+        for (row, account) in openings.rev().zip((0..manifest.header.account_count).rev()) {
+            row.opened_account = Some(AccountId(account));
+        }
+        format.encode_rows(rows.into_iter())
     };
     replay.advance_through(last, encode_checkpoint, print_block)
 }
@@ -123,11 +129,16 @@ struct UpdateRow {
     /// Hexadecimal, because a memo is any bytes, and a spreadsheet may run text or Base64 that
     /// starts with `=` or `+` as a formula.
     memo_hex: String,
+    opened_account: Option<AccountId>,
 }
 
 impl UpdateRow {
-    const COLUMNS: &str =
-        "checkpoint,timestamp_ms,id,digest,outcome,payer,operation,payee,amount,key,memo_hex";
+    const COLUMNS: &str = "checkpoint,timestamp_ms,id,digest,outcome,payer,operation,payee,amount,\
+                           key,memo_hex,opened_account";
+
+    fn is_applied_opening(&self) -> bool {
+        self.operation == "open_account" && self.outcome == Outcome::Applied
+    }
 
     fn new(header: &CheckpointHeader, update: UpdateView<'_>, outcome: Outcome) -> Self {
         let (operation, payee, amount, key) = match update.operation {
@@ -148,6 +159,7 @@ impl UpdateRow {
             amount,
             key,
             memo_hex: hex::encode(update.memo),
+            opened_account: None,
         }
     }
 }

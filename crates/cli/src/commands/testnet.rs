@@ -100,6 +100,7 @@ impl Arguments {
             Parameters::with_stream_rate(stream_rate),
         )?;
         let layout = Layout::create(directory, ledger)?;
+        write_key(&directory.join("operator.key"), &layout.ledger().derive_operator_key())?;
         for account in (0..self.accounts.min(KEY_FILE_COUNT)).map(AccountId) {
             write_key(
                 &directory.join(format!("account-{account}.key")),

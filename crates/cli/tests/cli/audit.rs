@@ -234,3 +234,18 @@ fn exports_cover_the_requested_checkpoints() {
         .collect();
     assert_eq!(first_row, expected.join(","));
 }
+
+#[test]
+fn export_names_the_account_of_each_applied_opening() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let operation = Operation::OpenAccount { key: ledger.genesis.operator_key };
+    // Only account 0, the registrar, can open accounts.
+    let updates = [(0, 1), (0, 2), (1, 3)].map(|(payer, nonce)| {
+        let id = UpdateId { payer: AccountId(payer), ..sign_transfer(&ledger, nonce).id() };
+        ledger.sign_update(id, operation, b"")
+    });
+    let root = store_payloads(&ledger, vec![pack_chunks(&updates)]);
+    let csv = run_audit(&root, "export updates").unwrap();
+    let last_cells = Vec::from_iter(csv.lines().filter_map(|row| row.rsplit(',').next()));
+    assert_eq!(last_cells, ["opened_account", "2", "3", ""]);
+}

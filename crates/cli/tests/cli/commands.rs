@@ -10,6 +10,8 @@ fn commands_work_against_a_testnet_that_stops_on_interrupt() {
     let output =
         cluster.run_command("submit --key account-0.key --from 0 --to 1 --amount 25").unwrap();
     assert!(output.ends_with("(receipt verified): applied\n"), "{output}");
+    let operator_key = cluster.run_command("key public operator.key").unwrap();
+    assert_eq!(operator_key.trim(), cluster.ledger.genesis.operator_key.to_string());
     let output = cluster.run_read("balance 0 1 --verify");
     let lines = Vec::from_iter(output.lines());
     assert!(lines[0].starts_with("verified at checkpoint "), "{output}");
