@@ -4,7 +4,7 @@ use std::{collections::VecDeque, io::Read, sync::Arc};
 
 use parking_lot::Mutex;
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, EraTable, Genesis, ManifestWindow, Outcome, Snapshot,
+    CheckpointNumber, CheckpointProof, ChunkPosition, EraTable, Genesis, Manifest, ManifestWindow, Outcome, Snapshot,
     VerifiedChunk,
 };
 
@@ -64,6 +64,14 @@ impl ArchiveReader {
     /// Returns the manifests from `first` through the next certificate that the archive holds.
     pub fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow> {
         self.read_segment(first, |segment| Ok(segment.get_window(first)))
+    }
+
+    pub fn read_manifest(&self, number: CheckpointNumber) -> Result<Manifest> {
+        self.read_segment(number, |segment| Ok(segment.get_manifest(number).clone()))
+    }
+
+    pub fn prove_checkpoint(&self, number: CheckpointNumber) -> Result<CheckpointProof> {
+        self.read_segment(number, |segment| Ok(segment.prove_checkpoint(number)))
     }
 
     /// Returns `None` if the checkpoint has no such chunk.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use object_store::PutPayload;
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, ChunkDigest, ChunkPosition, EraTable, InvalidData,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, Chunk, ChunkDigest, ChunkPosition, EraTable, InvalidData,
     Manifest, ManifestWindow, Outcome, VerifiedChunk, VerifiedWindow, compute_outcomes_root,
     decode, encode, require_match,
 };
@@ -113,6 +113,11 @@ impl Segment {
         let (manifests, window) = self.find_manifests(first);
         let certificate = window.certificate().to_certificate();
         ManifestWindow { manifests: manifests.to_vec(), certificate }
+    }
+
+    pub fn prove_checkpoint(&self, number: CheckpointNumber) -> CheckpointProof {
+        let (manifests, window) = self.find_manifests(number);
+        CheckpointProof::build(number, manifests, window.certificate())
     }
 
     /// Returns `None` if the checkpoint has no such chunk.

@@ -18,7 +18,7 @@ pub struct NodeContext {
     pub codec: Codec,
     pub directory: DataDirectory,
     pub store: StoreReader,
-    /// Only on an authority with an archive.
+    /// Only on a node with an archive.
     pub archive_source: Option<Arc<ArchiveSource>>,
     pub evidence: EvidenceStore,
     /// Knows the address of every authority.

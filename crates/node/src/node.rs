@@ -143,7 +143,6 @@ impl Node {
         let access_policy = AccessPolicy::load(&self.settings, &self.eras)?;
         let archive_objects = archive::open_objects(&self.settings)?;
         let archive_source = (archive_objects.clone())
-            .filter(|_| self.identity.node_id().is_authority())
             .map(|objects| Arc::new(ArchiveSource::new(objects, &self)));
         let max_open_files = process_limits::raise_open_file_limit();
         let descriptors =
@@ -179,6 +178,7 @@ impl Node {
             thread_count,
             throttle: Throttle::default(),
             drain,
+            request_meter: Arc::default(),
         };
         let serve_http = |router| server.clone().run(router);
         let (mut tasks, started_router) = (tokio::task::JoinSet::new(), Arc::new(OnceLock::new()));

@@ -1,5 +1,6 @@
 mod absence;
 mod archive;
+mod archived_reads;
 mod audit;
 mod bad_input;
 mod blocked_log;

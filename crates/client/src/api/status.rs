@@ -1,7 +1,7 @@
 //! What a node reports about itself and its peers.
 
 use quorumsync_types::{
-    ArchiveStatus, AuthorityPhase, AuthorityStatus, CheckpointNumber, DiskStatus, Incident,
+    ArchiveStatus, AuthorityPhase, AuthorityStatus, CheckpointNumber, DiskStatus, HttpStatus, Incident,
     LedgerId, NodeId, Problem, ProblemKind, SyncStatus,
 };
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ pub struct StatusReply {
     /// Absent while the file system reports no sizes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk: Option<DiskStatus>,
+    #[serde(default)]
+    pub http: HttpStatus,
 }
 
 impl StatusReply {

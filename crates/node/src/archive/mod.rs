@@ -1,5 +1,6 @@
 //! The archive task: a thread that runs an [`Archiver`], and publishes its progress.
 
+mod history;
 mod settings;
 mod source;
 
@@ -8,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use history::{History, HistoryError, HistoryResult};
 use parking_lot::Mutex;
 use quorumsync_archive::{ArchiveProgress, Archiver, ArchiverOptions, Objects};
 use quorumsync_types::{ArchiveStatus, CheckpointHeader, Problem, ProblemKind};

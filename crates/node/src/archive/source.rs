@@ -1,4 +1,4 @@
-//! Answers peers' requests for pruned checkpoints from the archive.
+//! Reads pruned checkpoints from the node's own archive, for peers and clients.
 
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,13 @@ use crate::Node;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// After the archive has failed to answer, requests are refused at once for this long.
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
+
+pub(crate) enum ReadFailure {
+    /// The archive lacks an intact copy.
+    Lost,
+    /// The same read may succeed later.
+    Unavailable,
+}
 
 pub struct ArchiveSource {
     reader: ArchiveReader,
@@ -30,25 +37,28 @@ impl ArchiveSource {
         }
     }
 
-    /// Returns `None` unless `read` succeeds. It concerns checkpoint `number`.
+    /// Runs `read`, which concerns checkpoint `number`.
     pub(crate) fn read_checkpoint<T>(
         &self,
         number: CheckpointNumber,
         read: impl FnOnce(&ArchiveReader) -> Result<T, ArchiveError>,
-    ) -> Option<T> {
-        let is_paused = self.failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_PAUSE);
-        if is_paused || number == CheckpointNumber::GENESIS {
-            return None;
+    ) -> Result<T, ReadFailure> {
+        if number == CheckpointNumber::GENESIS {
+            return Err(ReadFailure::Lost);
         }
-        let record_error = |error: &ArchiveError| {
+        if self.failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_PAUSE) {
+            return Err(ReadFailure::Unavailable);
+        }
+        read(&self.reader).map_err(|error| {
             if error.is_data_loss() {
                 *self.lost_number.lock() = Some(number);
+                ReadFailure::Lost
             } else {
                 tracing::debug!(%error, "cannot serve from the archive");
                 *self.failed_at.lock() = Some(Instant::now());
+                ReadFailure::Unavailable
             }
-        };
-        read(&self.reader).inspect_err(record_error).ok()
+        })
     }
 
     pub(super) fn take_lost_number(&self) -> Option<CheckpointNumber> {

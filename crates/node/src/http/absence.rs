@@ -3,7 +3,7 @@
 use quorumsync_client::api::{
     AbsenceQuery, AbsenceReply, ApiError, Base64, Consistency, ErrorCode,
 };
-use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_storage::StorageError;
 use quorumsync_types::{
     ABSENCE_PAGE_LENGTH, AbsenceProof, AdmissionPhase, CheckpointHeader, CheckpointNumber,
     ChunkPosition, GapProof, UpdateId,
@@ -16,9 +16,10 @@ use super::{
     extract::{Path, Query},
     timestamps::find_first_checkpoint_from,
 };
+use crate::archive::{History, HistoryResult};
 
 /// Each gap costs a few chunks, so this bounds the time for which a read occupies a worker.
-const MAX_GAPS_PER_READ: usize = 8;
+pub(super) const MAX_GAPS_PER_READ: usize = 8;
 
 /// Read one page of the proof that an update is not saved.
 #[utoipa::path(
@@ -53,22 +54,22 @@ pub(super) async fn get_absence(
         header.number == CheckpointNumber::GENESIS.next()
             || get_phase(header) == AdmissionPhase::Early
     };
-    let read_headers = move |store: &StoreReader| {
-        let newest = find_first_checkpoint_from(store, id.expires_at_ms, through)?;
-        let mut headers = vec![store.require_manifest(newest)?.header];
+    let read_headers = move |history: &History| {
+        let newest = find_first_checkpoint_from(history, id.expires_at_ms, through)?;
+        let mut headers = vec![history.require_manifest(newest)?.header];
         while headers.len() < ABSENCE_PAGE_LENGTH
             && let Some(oldest) = headers.last().filter(|header| !is_last(header))
         {
-            let parent = store.read_header(oldest.number.previous())?;
+            let parent = history.read_header(oldest.number.previous())?;
             // Only a pruned parent, which the search does not cover, can have expired.
             if get_phase(&parent) == AdmissionPhase::Expired {
-                return Err(StorageError::Pruned { through: parent.number });
+                return Err(StorageError::Pruned { through: parent.number }.into());
             }
             headers.push(parent);
         }
-        Ok((store.prove_checkpoint(newest)?, headers))
+        Ok((history.prove_checkpoint(newest)?, headers))
     };
-    let (checkpoint, headers) = caller.read_store(read_headers).await?;
+    let (checkpoint, headers) = caller.read_history(read_headers).await?;
     let open_headers = headers
         .iter()
         .filter(|header| header.update_count > 0 && get_phase(header) == AdmissionPhase::Open);
@@ -76,10 +77,10 @@ pub(super) async fn get_absence(
     let mut gaps = Vec::new();
     for group in numbers.chunks(MAX_GAPS_PER_READ) {
         let owned_group = group.to_vec();
-        let prove_gaps = move |store: &StoreReader| -> Result<Vec<_>, _> {
-            owned_group.iter().map(|&number| prove_gap(store, number, id)).collect()
+        let prove_gaps = move |history: &History| -> HistoryResult<Vec<_>> {
+            owned_group.iter().map(|&number| prove_gap(history, number, id)).collect()
         };
-        for (gap, number) in caller.read_store(prove_gaps).await?.into_iter().zip(group) {
+        for (gap, number) in caller.read_history(prove_gaps).await?.into_iter().zip(group) {
             gaps.push(gap.ok_or_else(|| {
                 let message = format!("update {id} is saved in checkpoint {number}");
                 HttpError::new(ErrorCode::NotFound, message)
@@ -92,14 +93,14 @@ pub(super) async fn get_absence(
 }
 
 /// Returns `None` if checkpoint `number`, which has updates, holds `id`.
-fn prove_gap(
-    store: &StoreReader,
+pub(super) fn prove_gap(
+    history: &History,
     number: CheckpointNumber,
     id: UpdateId,
-) -> Result<Option<GapProof>, StorageError> {
-    let manifest = store.require_manifest(number)?;
+) -> HistoryResult<Option<GapProof>> {
+    let manifest = history.require_manifest(number)?;
     GapProof::build(&manifest.chunks, id, |index| {
-        let chunk = store.read_chunk(ChunkPosition { checkpoint: number, index })?;
-        chunk.ok_or(StorageError::NotStored { part: "chunk", number })
+        let chunk = history.read_chunk(ChunkPosition { checkpoint: number, index })?;
+        chunk.ok_or(StorageError::NotStored { part: "chunk", number }.into())
     })
 }

@@ -25,6 +25,7 @@ use super::{
     read_pool::ReadPool,
     state::ApiState,
 };
+use crate::archive::{History, HistoryError, HistoryResult};
 
 /// Ends the wait for a hung disk before the client library's timeout does.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -92,6 +93,34 @@ impl Caller {
         read: impl FnOnce(&StoreReader) -> Result<T, StorageError> + Send + 'static,
     ) -> HttpResult<T> {
         self.read_in_pool(&self.limits.read_pool, read).await
+    }
+
+    /// Runs `read` on the store, and again with the archive if it needs pruned checkpoints.
+    pub async fn read_history<T: Send + 'static>(
+        &self,
+        read: impl Fn(&History) -> HistoryResult<T> + Send + 'static,
+    ) -> HttpResult<T> {
+        let archive = self.context.archive_source.clone();
+        let read_if_stored = move |store: &StoreReader| {
+            Ok(match (read(&History { store, archive: None }), archive) {
+                (Err(HistoryError::Store(StorageError::Pruned { .. })), Some(archive)) => {
+                    ControlFlow::Continue(move |store: &StoreReader| {
+                        Ok(read(&History { store, archive: Some(&archive) }))
+                    })
+                }
+                (result, _) => ControlFlow::Break(result),
+            })
+        };
+        let result = match self.read_store(read_if_stored).await? {
+            ControlFlow::Break(result) => result,
+            ControlFlow::Continue(read) => {
+                self.read_in_pool(&self.limits.archive_pool, read).await?
+            }
+        };
+        result.map_err(|error| match error {
+            HistoryError::Store(error) => self.convert_storage_error(error),
+            HistoryError::ArchiveUnavailable(_) => HttpError::new(ErrorCode::Unavailable, error),
+        })
     }
 
     /// Runs `read` on the state at `number`. Only a running read holds that state, since each queued

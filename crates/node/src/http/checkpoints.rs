@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use quorumsync_client::api::{ApiError, Base64, CheckpointReply, Consistency, ErrorCode};
-use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{CheckpointNumber, ChunkPosition};
 
 use super::{
@@ -11,6 +10,7 @@ use super::{
     error::{HttpError, HttpResult},
     extract::Path,
 };
+use crate::archive::{History, HistoryResult};
 
 /// Read a checkpoint's header, chunk list and cut, with its certificate.
 #[utoipa::path(
@@ -24,20 +24,20 @@ pub(super) async fn get_checkpoint(
     Path(number): Path<CheckpointNumber>,
 ) -> HttpResult<EncodedJson> {
     caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
-    caller.read_reply(move |store| read_checkpoint(store, number)).await
+    caller.read_history(move |history| Ok(EncodedJson::new(&read_checkpoint(history, number)?))).await
 }
 
 fn read_checkpoint(
-    store: &StoreReader,
+    history: &History,
     number: CheckpointNumber,
-) -> Result<CheckpointReply, StorageError> {
-    let manifest = store.require_manifest(number)?;
+) -> HistoryResult<CheckpointReply> {
+    let manifest = history.require_manifest(number)?;
     Ok(CheckpointReply {
         digest: manifest.header.compute_digest(),
         header: manifest.header,
         chunks: manifest.chunks.clone(),
         cut: Base64::from_value(&manifest.cut),
-        proof: Base64::from_value(&store.prove_checkpoint(number)?),
+        proof: Base64::from_value(&history.prove_checkpoint(number)?),
     })
 }
 
@@ -57,7 +57,7 @@ pub(super) async fn get_chunk(
 ) -> HttpResult<Bytes> {
     caller.wait_for_consistency(Consistency::AtLeast(checkpoint)).await?;
     let position = ChunkPosition { checkpoint, index };
-    match caller.read_store(move |store| store.read_chunk(position)).await? {
+    match caller.read_history(move |history| history.read_chunk(position)).await? {
         Some(chunk) => Ok(chunk.bytes().clone()),
         None => Err(HttpError::new(ErrorCode::NotFound, format!("{position} does not exist"))),
     }

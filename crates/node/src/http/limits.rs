@@ -3,6 +3,7 @@
 use super::{Throttle, fair_limit::FairLimit, read_pool::ReadPool};
 
 const MAX_QUEUED_READS: usize = 2_048;
+const ARCHIVE_WORKER_COUNT: usize = 16;
 const MAX_STREAMS: usize = 256;
 /// The most checkpoints that one client's streams read ahead.
 const MAX_READ_AHEAD: usize = 7;
@@ -20,6 +21,8 @@ pub(super) struct ClientLimits {
     pub read_pool: ReadPool,
     /// One worker, since each past state takes as much memory as the latest.
     pub past_state_pool: ReadPool,
+    /// Apart from `read_pool`, so that a slow archive delays no read of the disk.
+    pub archive_pool: ReadPool,
 }
 
 impl ClientLimits {
@@ -32,6 +35,7 @@ impl ClientLimits {
             read_ahead: FairLimit::new(2 * MAX_READ_AHEAD.min(thread_count - 1)),
             queued_reads: FairLimit::new(MAX_QUEUED_READS),
             read_pool: ReadPool::new(thread_count + 1, throttle.clone()),
+            archive_pool: ReadPool::new(ARCHIVE_WORKER_COUNT, throttle.clone()),
             past_state_pool: ReadPool::new(1, throttle),
         }
     }

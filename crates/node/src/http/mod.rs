@@ -1,6 +1,7 @@
 //! The HTTP API.
 
 mod absence;
+mod archived_updates;
 mod authentication;
 mod balances;
 mod caller;
@@ -19,6 +20,7 @@ mod middleware;
 mod past_states;
 mod proxy_headers;
 mod read_pool;
+mod request_meter;
 mod server;
 mod state;
 mod status;
@@ -42,6 +44,7 @@ pub use drain::HttpDrain;
 use quorumsync_client::api::{ErrorCode, MAX_UPDATES_PER_REQUEST};
 use quorumsync_transport::Transport;
 use quorumsync_types::MAX_UPDATE_BYTES;
+pub(crate) use request_meter::RequestMeter;
 pub(crate) use server::HttpServer;
 pub(crate) use state::StorageMonitors;
 pub(crate) use throttle::Throttle;
@@ -83,6 +86,7 @@ pub(crate) fn create_router(
         past_states: PastStates::default(),
         drain: server.drain.clone(),
         limits: ClientLimits::new(server.thread_count, server.throttle.clone()),
+        request_meter: server.request_meter.clone(),
     });
     let body_limit = from_fn_with_state(state.clone(), limit_body);
     let role_routes = match authority {

@@ -1,6 +1,6 @@
 //! The HTTP listener.
 
-use std::{io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, pin::pin, sync::Arc, time::{Duration, Instant}};
 
 use axum::{
     Router,
@@ -30,7 +30,7 @@ use tokio::{
 use tokio_util::{either::Either, task::LocalPoolHandle};
 
 use super::{
-    HttpDrain, Throttle,
+    HttpDrain, RequestMeter, Throttle,
     authentication::{authenticate_request, identify_address},
     client_input::ClientInput,
     fair_limit::{ClientConnection, FairLimit},
@@ -61,6 +61,7 @@ pub(crate) struct HttpServer {
     pub thread_count: usize,
     pub throttle: Throttle,
     pub drain: HttpDrain,
+    pub request_meter: Arc<RequestMeter>,
 }
 
 impl HttpServer {
@@ -137,6 +138,7 @@ impl HttpServer {
         let (started, closing) =
             (&self.drain.started.child_token(), self.drain.closing.child_token());
         let service = service_fn(move |mut request: Request<_>| {
+            let received_at = Instant::now();
             let client =
                 authenticate_request(&self.access_policy.borrow(), connection.client, &request);
             match client {
@@ -149,7 +151,8 @@ impl HttpServer {
                 }
                 Err(error) => future::ok(error.into_response()).right_future(),
             }
-            .map_ok(|mut response| {
+            .map_ok(move |mut response| {
+                self.request_meter.record_request(response.status(), received_at.elapsed());
                 if started.is_cancelled() {
                     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }

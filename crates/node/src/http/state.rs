@@ -7,7 +7,7 @@ use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
-use super::{HttpDrain, limits::ClientLimits, past_states::PastStates};
+use super::{HttpDrain, limits::ClientLimits, past_states::PastStates, RequestMeter};
 use crate::{
     NodeContext, access::AccessPolicy, archive::ArchiveHandle, authority::AuthorityHandle,
     disk_space::DiskSpaceMonitor, sync::SyncHandle,
@@ -23,6 +23,7 @@ pub(super) struct ApiState {
     pub drain: HttpDrain,
     pub past_states: PastStates,
     pub limits: ClientLimits,
+    pub request_meter: Arc<RequestMeter>,
 }
 
 /// What status reports about the node's disk and archive.

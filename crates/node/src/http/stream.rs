@@ -14,7 +14,6 @@ use quorumsync_client::api::{
     ApiError, Base64, CheckpointUpdates, Consistency, ConsistencyLabel, ErrorCode, ReadContext,
     StreamEvent, StreamQuery,
 };
-use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{AccountId, CheckpointNumber};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,6 +28,7 @@ use super::{
     proxy_headers::NO_BUFFERING,
     updates::create_record,
 };
+use crate::archive::{History, HistoryResult};
 
 /// If the next checkpoint is not stored and read within this time, the stream ends with `behind`.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -149,7 +149,7 @@ impl EventSource {
         let source = self.clone();
         let line = self
             .caller
-            .read_store(move |store| Ok(encode_line(&source.read_event(store, number)?)));
+            .read_history(move |history| Ok(encode_line(&source.read_event(history, number)?)));
         let line = timeout_at(deadline, line).await.map_err(|_| {
             self.caller.create_behind_error(format!(
                 "checkpoint {number} was not read within {STALL_TIMEOUT:?}"
@@ -160,15 +160,15 @@ impl EventSource {
 
     fn read_event(
         &self,
-        store: &StoreReader,
+        history: &History,
         number: CheckpointNumber,
-    ) -> Result<StreamEvent, StorageError> {
-        let updates = store.read_updates(number, self.accounts.as_ref())?;
+    ) -> HistoryResult<StreamEvent> {
+        let updates = history.read_updates(number, self.accounts.as_ref())?;
         let indexes: Vec<_> = updates.iter().map(|saved| saved.index).collect();
-        let proof = self.with_proof.then(|| store.prove_inclusion(number, &indexes));
+        let proof = self.with_proof.then(|| history.prove_inclusion(number, &indexes));
         Ok(StreamEvent::Checkpoint(CheckpointUpdates {
-            context: ReadContext::new(&store.read_header(number)?, ConsistencyLabel::AsOf)
-                .with_pruned_through(store.get_pruned_through()),
+            context: ReadContext::new(&history.read_header(number)?, ConsistencyLabel::AsOf)
+                .with_pruned_through(history.store.get_pruned_through()),
             updates: updates.iter().map(create_record).collect(),
             proof: proof.transpose()?.as_ref().map(Base64::from_value),
         }))

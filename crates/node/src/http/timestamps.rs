@@ -1,10 +1,11 @@
 //! Finds checkpoints by their certified time.
 
 use quorumsync_client::api::{ApiError, Consistency, ReadQuery};
-use quorumsync_storage::{StorageError, StoreReader};
+use quorumsync_storage::StorageError;
 use quorumsync_types::{CUT_INTERVAL, CheckpointNumber, read_unix_ms};
 
 use super::{caller::Caller, error::HttpResult};
+use crate::archive::{History, HistoryResult};
 
 /// The Unix time of 2001 in seconds. A ledger needs eight years for that many checkpoints.
 const MIN_MISTAKEN_NUMBER: u64 = 1_000_000_000;
@@ -30,15 +31,15 @@ impl Caller {
             }
             Consistency::At(time) => {
                 self.wait_for_consistency(Consistency::At(time)).await?;
-                let find_checkpoint = move |store: &StoreReader| {
-                    let end = store.get_stored_through();
-                    let number = find_first_checkpoint_from(store, time.0 + 1, end)?.previous();
-                    if store.read_header(number)?.timestamp_ms > time.0 {
-                        return Err(StorageError::Pruned { through: number });
+                let find_checkpoint = move |history: &History| {
+                    let end = history.store.get_stored_through();
+                    let number = find_first_checkpoint_from(history, time.0 + 1, end)?.previous();
+                    if history.read_header(number)?.timestamp_ms > time.0 {
+                        return Err(StorageError::Pruned { through: number }.into());
                     }
                     Ok(Consistency::AsOf(number))
                 };
-                self.read_store(find_checkpoint).await
+                self.read_history(find_checkpoint).await
             }
             consistency => Ok(consistency),
         }
@@ -52,14 +53,14 @@ fn compute_max_checkpoint_count(genesis_ms: u64) -> u64 {
 
 /// Returns the first held checkpoint before `end` whose timestamp is at least `timestamp_ms`, or `end`.
 pub(super) fn find_first_checkpoint_from(
-    store: &StoreReader,
+    history: &History,
     timestamp_ms: u64,
     mut end: CheckpointNumber,
-) -> Result<CheckpointNumber, StorageError> {
-    let mut start = store.get_pruned_through().next();
+) -> HistoryResult<CheckpointNumber> {
+    let mut start = history.find_search_start(timestamp_ms)?;
     while start < end {
         let middle = CheckpointNumber(start.0.midpoint(end.0));
-        if store.read_header(middle)?.timestamp_ms < timestamp_ms {
+        if history.read_header(middle)?.timestamp_ms < timestamp_ms {
             start = middle.next();
         } else {
             end = middle;

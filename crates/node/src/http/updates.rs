@@ -1,10 +1,10 @@
 //! The update status route.
 
 use quorumsync_client::api::{
-    ApiError, Base64, Consistency, ReadContext, ReadQuery, UpdateRecord, UpdateReply, UpdateStatus,
+    ApiError, Base64, Consistency, ErrorCode, ReadContext, ReadQuery, UpdateRecord, UpdateReply, UpdateStatus,
 };
-use quorumsync_storage::{SavedUpdate, StorageError, StoreReader};
-use quorumsync_types::{AccountId, Operation, UpdateId};
+use quorumsync_storage::SavedUpdate;
+use quorumsync_types::{AccountId, CheckpointHeader, Operation, UpdateId};
 
 use super::{
     caller::Caller,
@@ -12,6 +12,7 @@ use super::{
     error::HttpResult,
     extract::{Path, Query},
 };
+use crate::archive::{History, HistoryResult};
 
 /// Read what became of an update.
 #[utoipa::path(
@@ -42,27 +43,42 @@ pub(super) async fn get_update(
         return Err(ApiError::invalid_field("id", detail).into());
     }
     caller.wait_for_consistency(consistency).await?;
-    caller.read_reply(move |store| read_update(store, id, consistency, query.proof)).await
+    let encode_reply = move |history: &History, header, saved| {
+        Ok(EncodedJson::new(&create_reply(history, (header, saved), id, consistency, query.proof)?))
+    };
+    let read_indexed = move |history: &History| {
+        let mut search = history.store.find_updates(&[id])?;
+        encode_reply(history, search.header, search.updates.remove(0))
+    };
+    match caller.read_history(read_indexed).await {
+        Err(error) if error.0.code == ErrorCode::Pruned && caller.storage.archive.is_some() => {
+            let header = caller.context.store.get_stored_header();
+            let saved = caller.scan_for_update(id, header.number).await?;
+            caller.read_history(move |history| encode_reply(history, header, saved.clone())).await
+        }
+        result => result,
+    }
 }
 
 pub(super) fn create_record(saved: &SavedUpdate) -> UpdateRecord {
     UpdateRecord::new(saved.update.view(), saved.checkpoint, saved.outcome)
 }
 
-fn read_update(
-    store: &StoreReader,
+/// `saved` is the result of a search through `searched`.
+fn create_reply(
+    history: &History,
+    (searched, saved): (CheckpointHeader, Option<SavedUpdate>),
     id: UpdateId,
     consistency: Consistency,
     with_proof: bool,
-) -> Result<UpdateReply, StorageError> {
-    let mut search = store.find_updates(&[id])?;
+) -> HistoryResult<UpdateReply> {
     let header = match consistency {
-        Consistency::AsOf(number) => store.read_header(number)?,
-        _ => search.header,
+        Consistency::AsOf(number) => history.read_header(number)?,
+        _ => searched,
     };
     let context = ReadContext::new(&header, consistency.label())
-        .with_pruned_through(store.get_pruned_through());
-    let Some(saved) = search.updates.remove(0).filter(|saved| saved.checkpoint <= header.number)
+        .with_pruned_through(history.store.get_pruned_through());
+    let Some(saved) = saved.filter(|saved| saved.checkpoint <= header.number)
     else {
         // Timestamps rise, and a checkpoint admits only updates that expire after its own.
         let status = if id.expires_at_ms <= header.timestamp_ms {
@@ -79,10 +95,10 @@ fn read_update(
         });
     };
     let proof =
-        with_proof.then(|| store.prove_inclusion(saved.checkpoint, &[saved.index])).transpose()?;
+        with_proof.then(|| history.prove_inclusion(saved.checkpoint, &[saved.index])).transpose()?;
     let record = create_record(&saved);
     let opened_account =
-        record.is_applied_opening().then(|| find_opened_account(store, &saved)).transpose()?;
+        record.is_applied_opening().then(|| find_opened_account(history, &saved)).transpose()?;
     Ok(UpdateReply {
         context,
         status: UpdateStatus::Saved,
@@ -94,15 +110,15 @@ fn read_update(
 
 /// The payer is the registrar, so each of its openings from `saved` on appended one account.
 fn find_opened_account(
-    store: &StoreReader,
+    history: &History,
     saved: &SavedUpdate,
-) -> Result<AccountId, StorageError> {
-    let updates = store.read_updates(saved.checkpoint, Some(&[saved.update.id().payer].into()))?;
+) -> HistoryResult<AccountId> {
+    let updates = history.read_updates(saved.checkpoint, Some(&[saved.update.id().payer].into()))?;
     let later_openings = updates.iter().filter(|other| {
         other.index >= saved.index
             && matches!(other.update.view().operation, Operation::OpenAccount { .. })
     });
     Ok(AccountId(
-        store.read_header(saved.checkpoint)?.account_count - later_openings.count() as u64,
+        history.read_header(saved.checkpoint)?.account_count - later_openings.count() as u64,
     ))
 }

@@ -152,7 +152,9 @@ impl Responder {
                 _ => Some(SyncMessage::Window(Box::new(archive.read_window(checkpoint)?))),
             })
         };
-        self.archive_source.as_ref()?.read_checkpoint(checkpoint, read_reply)?
+        // Only an authority advertises what it has pruned.
+        let source = self.archive_source.as_ref().filter(|_| self.identity.node_id().is_authority());
+        source?.read_checkpoint(checkpoint, read_reply).ok()?
     }
 
     fn sign_chunk(&self, peer: NodeId, position: ChunkPosition, chunk: ServedChunk) -> SyncMessage {

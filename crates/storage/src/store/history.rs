@@ -326,7 +326,7 @@ impl SavedUpdate {
 }
 
 /// A failed transfer is in the payer's history alone, so no payee mistakes it for a deposit.
-fn is_in_history(
+pub fn is_in_history(
     update: &UpdateView<'_>,
     outcome: Outcome,
     accounts: &BTreeSet<AccountId>,

@@ -1,0 +1,117 @@
+//! Clients' reads of checkpoints that a mirror holds only in its archive.
+
+use std::fs;
+
+use quorumsync_client::{Client, api::*};
+use quorumsync_types::{testing::TestLedger, *};
+use serde_json::Value;
+
+use crate::{
+    archive::{add_directory_archive, edit_settings},
+    fixture::*,
+    processes::NodeProcesses,
+    pruned_authorities::wait_until_pruned,
+};
+
+const MAX_TTL_MS: u64 = 6_000;
+
+/// Returns the first line of the reply to `route`.
+async fn fetch_line(processes: &NodeProcesses, node: NodeId, route: &str) -> Value {
+    let url = processes.urls[&node].join(route).unwrap();
+    let (mut response, mut line) = (reqwest::get(url).await.unwrap(), Vec::new());
+    assert_eq!(response.status(), 200, "{route}: {:?}", response.text().await);
+    while !line.contains(&b'\n')
+        && let Some(bytes) = response.chunk().await.unwrap()
+    {
+        line.extend(bytes);
+    }
+    serde_json::from_slice(line.split(|&byte| byte == b'\n').next().unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn pruned_mirror_answers_from_its_archive_like_one_with_all_history() {
+    let parameters = Parameters { max_ttl_ms: MAX_TTL_MS, ..Parameters::default() };
+    let ledger = TestLedger::with_parameters(9, 1, 100, parameters).unwrap();
+    let mirrors = [MIRROR, NEW_MIRROR].map(|node| (node, Default::default()));
+    let (mut processes, eras) = (NodeProcesses::create(ledger.clone(), &mirrors), &ledger.eras);
+    let path = add_directory_archive(&processes, MIRROR);
+    fs::create_dir(&path).unwrap();
+    edit_settings(&processes, MIRROR, |settings| {
+        (settings.storage.index_run_kib, settings.storage.retention_s) = (128, 1.try_into().ok());
+    });
+    processes.initialize_nodes();
+    processes.start_nodes(&processes.list_nodes());
+    processes.wait_until_active(&[AUTHORITY]).await;
+
+    // The updates fill several chunks, and those to account 100 fail.
+    let client = Client::new(&ledger.genesis, vec![processes.urls[&AUTHORITY].clone()]).unwrap();
+    let expires_at_ms = read_unix_ms() + MAX_TTL_MS;
+    let create_id = |payer, nonce| UpdateId { expires_at_ms, payer: AccountId(payer), nonce };
+    let updates = Vec::from_iter((0..100).map(|payer| {
+        ledger.sign_update(create_id(payer, 0), create_transfer(99 + payer % 2, 1), &[7; 3_500])
+    }));
+    let number = client.submit(&updates).await.remove(90).unwrap().checkpoint;
+    let (saved_id, absent_id) = (create_id(90, 0), create_id(90, 1));
+    let authority = processes.connect_to(AUTHORITY);
+    let mut last = number;
+    while authority.get_checkpoint(last).await.unwrap().header.timestamp_ms <= expires_at_ms {
+        last = last.next();
+        wait_for_status(&processes.urls[&AUTHORITY], |status| status.stored_through >= last).await;
+    }
+    wait_until_pruned(&processes, &[MIRROR], last.next()).await;
+    for node in [MIRROR, NEW_MIRROR] {
+        wait_for_status(&processes.urls[&node], |status| status.watermark > Some(last)).await;
+    }
+
+    let time_ms = authority.get_checkpoint(number).await.unwrap().header.timestamp_ms;
+    let stream_route = format!("/v1/checkpoints/stream?from={number}&proof=true");
+    let filtered_route = format!("{stream_route}&accounts=90,99");
+    for route in [
+        format!("/v1/checkpoints/{number}"),
+        format!("/v1/updates/{saved_id}?at={time_ms}"),
+        format!("/v1/updates/{saved_id}?as_of={}", number.previous()),
+        format!("/v1/updates/{absent_id}?as_of={last}"),
+        stream_route.clone(),
+        filtered_route.clone(),
+    ] {
+        let mut replies = Vec::new();
+        for node in [MIRROR, NEW_MIRROR] {
+            let mut reply = fetch_line(&processes, node, &route).await;
+            // Nodes may hold different certificates.
+            let fields = reply.as_object_mut().unwrap();
+            fields.retain(|name, _| name != "proof" && name != "oldest_checkpoint");
+            replies.push(reply);
+        }
+        assert_eq!(replies[0], replies[1], "{route}");
+    }
+    for route in [&stream_route, &filtered_route] {
+        let line = fetch_line(&processes, MIRROR, route).await;
+        let line: CheckpointUpdates = serde_json::from_value(line).unwrap();
+        assert_eq!(line.verify(eras).unwrap().number, number);
+        assert!(line.updates.iter().any(|record| record.id == saved_id));
+    }
+    let mirror = processes.connect_to(MIRROR);
+    for (id, expected) in [(saved_id, UpdateStatus::Saved), (absent_id, UpdateStatus::Expired)] {
+        let read = || mirror.get_verified_update(id, Consistency::AtLeast(last), eras);
+        assert_eq!(retry_while_behind(read).await.status, expected);
+    }
+    let manifest = mirror.get_checkpoint(number).await.unwrap().verify(eras).unwrap();
+    for (position, descriptor) in manifest.positions() {
+        let bytes = mirror.get_chunk(position).await.unwrap();
+        assert_eq!(ChunkDigest::compute(&bytes), descriptor.digest);
+    }
+
+    // A lost segment is never taken for an absent update.
+    let (url, route) = (processes.urls[&MIRROR].clone(), format!("/v1/updates/{saved_id}"));
+    let before = mirror.get_status().await.unwrap().http.counters;
+    processes.kill_nodes(&[AUTHORITY]).await;
+    for entry in fs::read_dir(path.join("segments/00000000")).unwrap() {
+        let _ = fs::remove_file(entry.unwrap().path());
+    }
+    let route = format!("{route}?at_least=1");
+    assert_eq!(fetch_status_code(&url, &route).await, Some(410));
+    let after = mirror.get_status().await.unwrap().http.counters;
+    assert_eq!(after.requests, before.requests + 2);
+    assert_eq!(after.client_errors, before.client_errors + 1);
+    assert!(after.request_time_us > before.request_time_us);
+}
