@@ -30,6 +30,8 @@ pub enum ArchiveError {
     WrongOwner { url: String, expected: NodeId, found: NodeId },
     #[error("{url} has format version {found}, but this release supports {ARCHIVE_FORMAT_VERSION}")]
     UnsupportedVersion { url: String, found: u16 },
+    #[error("no authority has supplied checkpoint {number}")]
+    NoSource { number: CheckpointNumber },
     #[error("cannot read the accounts file {path}: {error}")]
     AccountsFile { path: String, error: std::io::Error },
     /// The node's own store cannot supply the data.

@@ -45,6 +45,10 @@ impl SegmentName {
             .then_some(Self { first, last })
     }
 
+    fn parse_in_group(file_name: &str, group: u64) -> Option<Self> {
+        Self::parse(file_name).filter(|name| [name.first, name.last].map(get_group) == [group; 2])
+    }
+
     pub fn to_range(self) -> Range<u64> {
         self.first.0..self.last.0 + 1
     }
@@ -117,14 +121,19 @@ impl Objects {
     pub(crate) fn list_segments(&self, group: u64) -> Result<Vec<ListedSegment>> {
         let objects = self.list_directory(&format_group_path(SEGMENT_DIRECTORY, group))?.objects;
         Ok(collect_sorted(objects.into_iter().filter_map(|object| {
-            let name = SegmentName::parse(&object.name)
-                .filter(|name| [name.first, name.last].map(get_group) == [group; 2])?;
+            let name = SegmentName::parse_in_group(&object.name, group)?;
             Some(ListedSegment {
                 name,
                 byte_count: object.byte_count,
                 modified_at_s: object.modified_at_s,
             })
         })))
+    }
+
+    /// Costs a fraction of [`Self::list_segments`] in a directory. `group` must exist.
+    pub(crate) fn list_segment_names(&self, group: u64) -> Result<Vec<SegmentName>> {
+        let names = self.list_names(&format_group_path(SEGMENT_DIRECTORY, group))?;
+        Ok(collect_sorted(names.iter().filter_map(|name| SegmentName::parse_in_group(name, group))))
     }
 
     pub(crate) fn find_listed_segment(&self, name: SegmentName) -> Result<ListedSegment> {

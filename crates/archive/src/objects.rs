@@ -132,6 +132,19 @@ impl Objects {
         })
     }
 
+    /// Lists the names in the directory `path`, which exists, without examining any file.
+    pub(crate) fn list_names(&self, path: &str) -> Result<Vec<String>> {
+        let relative_path = PathBuf::from(path);
+        let names = self.access_directory("list", path, move |directory| {
+            let entries = directory.join(relative_path).read_dir()?;
+            entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        })?;
+        let list_objects = || {
+            Ok(self.list_directory(path)?.objects.into_iter().map(|object| object.name).collect())
+        };
+        names.map_or_else(list_objects, Ok)
+    }
+
     pub(crate) fn read_metadata(&self, path: &str) -> Result<ListedObject> {
         Ok((&self.run("read", path, 0, self.store.head(&path.into()))?).into())
     }
@@ -197,24 +210,26 @@ impl Objects {
             (relative_path.ancestors().skip(1))
                 .try_for_each(|parent| File::open(directory.join(parent))?.sync_all())
         })
+        .map(drop)
     }
 
     /// Fails if the directory is missing. A write would create it, also in place of a volume that is
     /// not mounted.
     pub(crate) fn require_directory(&self) -> Result<()> {
-        self.access_directory("open", "", |directory| directory.read_dir().map(drop))
+        self.access_directory("open", "", |directory| directory.read_dir()).map(drop)
     }
 
-    fn access_directory(
+    /// Returns `None` for a bucket.
+    fn access_directory<T: Send + 'static>(
         &self,
         operation: &'static str,
         path: &str,
-        access: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
-    ) -> Result<()> {
-        let Some(directory) = self.directory.clone() else { return Ok(()) };
+        access: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let Some(directory) = self.directory.clone() else { return Ok(None) };
         self.run(operation, path, 0, async {
             let result = tokio::task::spawn_blocking(move || access(&directory)).await?;
-            result.map_err(|error| match error.kind() {
+            result.map(Some).map_err(|error| match error.kind() {
                 io::ErrorKind::NotFound => {
                     object_store::Error::NotFound { path: path.into(), source: error.into() }
                 }

@@ -4,8 +4,8 @@ use std::{collections::VecDeque, io::Read, sync::Arc};
 
 use parking_lot::Mutex;
 use quorumsync_types::{
-    CheckpointNumber, CheckpointProof, ChunkPosition, EraTable, Genesis, Manifest, ManifestWindow, Outcome, Snapshot,
-    VerifiedChunk,
+    CheckpointNumber, CheckpointProof, ChunkPosition, EraTable, Genesis, Manifest, ManifestWindow,
+    Outcome, Snapshot, VerifiedChunk,
 };
 
 use crate::{

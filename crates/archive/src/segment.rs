@@ -10,9 +10,9 @@ use bytes::Bytes;
 use object_store::PutPayload;
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, CheckpointProof, Chunk, ChunkDigest, ChunkPosition, EraTable, InvalidData,
-    Manifest, ManifestWindow, Outcome, VerifiedChunk, VerifiedWindow, compute_outcomes_root,
-    decode, encode, require_match,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, Chunk, ChunkDigest, ChunkPosition,
+    EraTable, InvalidData, Manifest, ManifestWindow, Outcome, VerifiedChunk, VerifiedWindow,
+    compute_outcomes_root, decode, encode, require_match,
 };
 
 use crate::{
@@ -54,13 +54,18 @@ pub(crate) fn encode_segment(store: &StoreReader, name: SegmentName) -> Result<P
         first = window.certificate.header.number.next();
         windows.push(window);
     }
+    Ok(assemble_segment(&windows, payload))
+}
+
+/// `payload` has the chunks and then the outcomes of each checkpoint.
+pub(crate) fn assemble_segment(windows: &[ManifestWindow], payload: Vec<Bytes>) -> PutPayload {
     let windows = encode(&windows);
     let prefix = Prefix {
         kind: KIND,
         format_version: ARCHIVE_FORMAT_VERSION,
         windows_byte_count: windows.len() as u32,
     };
-    Ok([encode(&prefix).into(), windows.into()].into_iter().chain(payload).collect())
+    [encode(&prefix).into(), windows.into()].into_iter().chain(payload).collect()
 }
 
 /// A segment whose windows and length are verified. Methods panic on a checkpoint outside its name.

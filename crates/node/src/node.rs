@@ -23,7 +23,7 @@ use tokio::{
 use crate::{
     Middleware, NodeContext, NodeError, Settings,
     access::{AccessPolicy, PolicyReloader},
-    archive::{self, ArchiveSource},
+    archive::{self, ArchiveSource, ReplyFilter},
     authority,
     descriptor_budget::DescriptorBudget,
     disk_space::DiskSpaceMonitor,
@@ -142,8 +142,8 @@ impl Node {
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
         let access_policy = AccessPolicy::load(&self.settings, &self.eras)?;
         let archive_objects = archive::open_objects(&self.settings)?;
-        let archive_source = (archive_objects.clone())
-            .map(|objects| Arc::new(ArchiveSource::new(objects, &self)));
+        let archive_source =
+            (archive_objects.clone()).map(|objects| Arc::new(ArchiveSource::new(objects, &self)));
         let max_open_files = process_limits::raise_open_file_limit();
         let descriptors =
             DescriptorBudget::new(max_open_files, self.eras.get_committee().size(), thread_count)?;
@@ -200,8 +200,12 @@ impl Node {
 
         let (sync_sender, sync_events) = create_event_queues();
         let (authority_sender, authority_events) = create_event_queues();
-        let inbound = middleware
-            .wrap_inbound(Arc::new(EventRouter { sync: sync_sender, authority: authority_sender }));
+        let event_router = Arc::new(EventRouter { sync: sync_sender, authority: authority_sender });
+        let reply_filter = Arc::new(ReplyFilter::default());
+        let inbound = middleware.wrap_inbound(match archive_objects {
+            Some(_) => reply_filter.wrap_inbound(event_router),
+            None => event_router,
+        });
         let config = TransportConfig {
             identity: identity.clone(),
             eras: eras.clone(),
@@ -240,7 +244,7 @@ impl Node {
             (None, pending().right_future())
         };
         let (archive, archive_task) = archive_objects
-            .map(|objects| archive::start(&context, objects, authority.clone()))
+            .map(|objects| archive::start(&context, objects, reply_filter, authority.clone()))
             .transpose()?
             .unzip();
         let (disk_space, disk_space_task) =

@@ -32,7 +32,7 @@ pub use state_file::{StateFile, Stored};
 pub use store::{
     Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, LogWriter, MaintenanceStatus,
     OfflineStore, PastState, Payload, SavedUpdate, ServedChunk, StoreFlusher, StoreOptions,
-    StoreReader, StoreWriter, UpdateLocation, UpdateLookup, UpdateSearch, inspect_store, is_in_history,
-    open_store,
+    StoreReader, StoreWriter, UpdateLocation, UpdateLookup, UpdateSearch, inspect_store,
+    is_in_history, open_store,
 };
 pub use wal::{Wal, WalRecord, WalRecovery};

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     ops::{Range, RangeInclusive},
+    thread,
 };
 
 use quorumsync_types::CheckpointNumber;
@@ -10,12 +11,14 @@ use rangemap::RangeSet;
 
 use super::Context;
 use crate::{
+    Objects,
     error::Result,
     layout::{ListedSegment, SEGMENT_DIRECTORY, SegmentName, get_group_range},
 };
 
 /// A write waits while this many segments are unread.
 const MAX_UNREAD_COUNT: usize = 2;
+const MAX_LISTING_THREAD_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Coverage {
@@ -39,14 +42,22 @@ impl Coverage {
     pub fn load(Context { objects, store, options, .. }: &Context) -> Result<Self> {
         let mut coverage = Self { written_through: store.get_pruned_through(), ..Self::default() };
         let mut newest = Vec::new();
-        for group in objects.list_groups(SEGMENT_DIRECTORY)? {
-            for ListedSegment { name, .. } in objects.list_segments(group)? {
-                coverage.held.insert(name.to_range());
-                coverage.written_through = coverage.written_through.max(name.last);
-                newest.push(name);
-            }
-            newest.drain(..newest.len().saturating_sub(MAX_UNREAD_COUNT));
+        let groups = objects.list_groups(SEGMENT_DIRECTORY)?;
+        let parts = groups.chunks(groups.len().div_ceil(MAX_LISTING_THREAD_COUNT).max(1));
+        let listings = thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(parts.map(|part| scope.spawn(|| list_groups(objects, part))));
+            Vec::from_iter(
+                threads.into_iter().map(|thread| thread.join().expect("a listing does not panic")),
+            )
+        });
+        for listing in listings {
+            let (held, names) = listing?;
+            coverage.held.extend(held);
+            keep_newest(&mut newest, names);
         }
+        let end = coverage.held.last().map_or(1, |range| range.end);
+        coverage.written_through = coverage.written_through.max(CheckpointNumber(end - 1));
         coverage.newest_timestamp_ms = newest.is_empty().then_some(options.genesis.timestamp_ms);
         let mut noted = objects.list_damage_notes()?;
         noted.retain(|name| coverage.held.overlaps(&name.to_range()));
@@ -146,6 +157,23 @@ impl Coverage {
         self.held.remove(range.clone());
         self.verified.remove(range);
     }
+}
+
+/// Returns the checkpoints of the segments of `groups`, and the newest of those segments.
+fn list_groups(objects: &Objects, groups: &[u64]) -> Result<(RangeSet<u64>, Vec<SegmentName>)> {
+    let (mut held, mut newest) = (RangeSet::new(), Vec::new());
+    for &group in groups {
+        let names = objects.list_segment_names(group)?;
+        let runs = names.chunk_by(|left, right| left.last.next() == right.first);
+        held.extend(runs.map(|run| run[0].first.0..run[run.len() - 1].last.next().0));
+        keep_newest(&mut newest, names);
+    }
+    Ok((held, newest))
+}
+
+fn keep_newest(newest: &mut Vec<SegmentName>, later: Vec<SegmentName>) {
+    newest.extend(later);
+    newest.drain(..newest.len().saturating_sub(MAX_UNREAD_COUNT));
 }
 
 /// Returns the end of the consecutive checkpoints of `set` that follow `previous`.

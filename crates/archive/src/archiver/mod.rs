@@ -22,6 +22,7 @@ use std::{
 use quorumsync_storage::{StorageError, StoreReader};
 use quorumsync_types::{ArchiveCounters, CheckpointNumber, EraTable, Genesis, NodeId};
 
+pub(crate) use self::plan::compute_segment_key;
 use self::{
     coverage::Coverage, expiry::Expiry, plan::find_sealed_segment, refill::Refill, retry::Retry,
     scrub::Scrub, snapshots::SnapshotSchedule,
@@ -47,6 +48,13 @@ pub struct ArchiverOptions {
     /// The store's retention period.
     pub retention_ms: Option<u64>,
     pub scrub_bytes_per_second: u64,
+}
+
+impl ArchiverOptions {
+    /// Returns the time between two attempts of a task that fails, or that polls for changes.
+    pub fn get_check_interval(&self) -> Duration {
+        self.interval.min(Duration::from_secs(10))
+    }
 }
 
 /// What an archiver knows of its archive.
@@ -183,9 +191,8 @@ impl State {
 }
 
 impl Context {
-    /// Returns the time between two attempts of a task that fails, or that polls for changes.
     fn get_check_interval(&self) -> Duration {
-        self.options.interval.min(Duration::from_secs(10))
+        self.options.get_check_interval()
     }
 
     /// Lists the archive, or checks its marker if that is due. Returns `true` unless it fails.

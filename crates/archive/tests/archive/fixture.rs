@@ -7,7 +7,8 @@ use std::{
 };
 
 use quorumsync_archive::{
-    ArchiveError, ArchiveProgress, ArchiveReader, Archiver, ArchiverOptions, Objects,
+    ArchiveError, ArchiveProgress, ArchiveReader, Archiver, ArchiverOptions, Backfill,
+    HistorySource, Objects,
 };
 use quorumsync_ledger::testing::TestChain;
 use quorumsync_storage::{
@@ -205,6 +206,10 @@ impl Node {
         let has_more = self.archiver.run_step(self.now);
         self.store.set_pruning_limit(self.get_progress().pruning_limit);
         self.writer.run_maintenance().map(|_| has_more)
+    }
+
+    pub fn create_backfill<S: HistorySource>(&self, source: S) -> Backfill<S> {
+        Backfill::new(self.objects.clone(), self.options.clone(), source)
     }
 
     /// Returns an error of the store, or the failure that the archiver reports at the end.

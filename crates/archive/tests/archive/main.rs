@@ -1,3 +1,4 @@
+mod backfill;
 mod copying;
 mod damage;
 mod failures;

@@ -125,12 +125,18 @@ async fn mirror_reports_a_missing_archive_and_prunes_only_what_it_has_archived()
         "mirror-0/archive",
         status.sync.oldest_checkpoint.unwrap().previous(),
     );
-    processes.kill_nodes(&[MIRROR]).await;
+    // The authority would close the gap at once.
+    processes.kill_nodes(&[AUTHORITY, MIRROR]).await;
     let segments = fs::read_dir(path.join("segments/00000000")).unwrap();
     fs::remove_file(segments.map(|entry| entry.unwrap().path()).min().unwrap()).unwrap();
     processes.start_nodes(&[MIRROR]);
     let detail = wait_for_problem(&url, ProblemKind::ArchiveDamaged).await;
     assert!(detail.contains("lacks intact checkpoints 1 to"), "{detail}");
+
+    processes.start_nodes(&[AUTHORITY]);
+    let last = status.sync.oldest_checkpoint.unwrap().previous();
+    wait_until_archived(&processes, MIRROR, last).await;
+    compare_audits(&processes, "mirror-0/archive", last);
 }
 
 #[test]

@@ -144,6 +144,35 @@ async fn authority_with_a_damaged_archive_stops_pruning_and_serves_no_wrong_data
 }
 
 #[tokio::test]
+async fn emptied_and_corrupted_archives_are_refilled_from_the_one_that_is_intact() {
+    let (mut processes, paths) = create_processes(4);
+    let authorities = processes.list_authorities();
+    processes.start_nodes(&authorities);
+    processes.wait_until_active(&authorities).await;
+    let (_, saved) = save_transfer(&processes).await;
+    wait_until_pruned(&processes, &authorities, CheckpointNumber(saved.0 + 8)).await;
+    processes.kill_nodes(&authorities[..3]).await;
+    for path in &paths[..2] {
+        fs::remove_dir_all(path).unwrap();
+        fs::create_dir(path).unwrap();
+    }
+    for entry in fs::read_dir(paths[2].join("segments/00000000")).unwrap() {
+        fs::write(entry.unwrap().path(), b"garbage").unwrap();
+    }
+    processes.start_nodes(&authorities[..3]);
+    processes.wait_until_active(&authorities).await;
+    let (_, last) = save_transfer(&processes).await;
+    for &node in &authorities[..3] {
+        let command = format!("verify {node}/archive --through {last}");
+        let description = format!("the archive of {node} is whole");
+        processes
+            .wait_until(&description, async |processes| run_audit(processes, &command).is_ok())
+            .await;
+    }
+    wait_until_pruned(&processes, &authorities, last).await;
+}
+
+#[tokio::test]
 async fn resent_update_from_pruned_history_is_never_called_expired() {
     let (mut processes, _) = create_processes(1);
     processes.start_nodes(&[AUTHORITY]);

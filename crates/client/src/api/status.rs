@@ -1,8 +1,8 @@
 //! What a node reports about itself and its peers.
 
 use quorumsync_types::{
-    ArchiveStatus, AuthorityPhase, AuthorityStatus, CheckpointNumber, DiskStatus, HttpStatus, Incident,
-    LedgerId, NodeId, Problem, ProblemKind, SyncStatus,
+    ArchiveStatus, AuthorityPhase, AuthorityStatus, CheckpointNumber, DiskStatus, HttpStatus,
+    Incident, LedgerId, NodeId, Problem, ProblemKind, SyncStatus,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -92,7 +92,8 @@ impl History<'_> {
             for (position, descriptor) in manifest.positions() {
                 let offsets = (indexes.iter())
                     .filter_map(|index| index.checked_sub(descriptor.first_update_index));
-                let offsets = Vec::from_iter(offsets.filter(|&item| item < descriptor.update_count));
+                let offsets =
+                    Vec::from_iter(offsets.filter(|&item| item < descriptor.update_count));
                 if !offsets.is_empty() {
                     let chunk = archive.read_chunk(position)?;
                     slices.extend(chunk.map(|chunk| ChunkSlice::build(&chunk, offsets)));

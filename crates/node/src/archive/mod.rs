@@ -1,5 +1,7 @@
-//! The archive task: a thread that runs an [`Archiver`], and publishes its progress.
+//! The archive task: a thread that runs an [`Archiver`] and publishes its progress, and one that
+//! runs a [`Backfill`].
 
+mod authorities;
 mod history;
 mod settings;
 mod source;
@@ -9,19 +11,22 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use authorities::ReplyFilter;
 pub(crate) use history::{History, HistoryError, HistoryResult};
 use parking_lot::Mutex;
-use quorumsync_archive::{ArchiveProgress, Archiver, ArchiverOptions, Objects};
+use quorumsync_archive::{ArchiveProgress, Archiver, ArchiverOptions, Backfill, Objects};
 use quorumsync_types::{ArchiveStatus, CheckpointHeader, Problem, ProblemKind};
 pub use settings::ArchiveSettings;
 pub use source::ArchiveSource;
 
+use self::authorities::AuthoritySource;
 use crate::{
     NodeContext, NodeError, Settings, authority::AuthorityHandle, files::access_file,
     task::spawn_periodic_thread,
 };
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+const BYTES_PER_MBIT: u64 = 125_000;
 const MAX_DESCRIBED_GAP_COUNT: usize = 4;
 
 /// Reads the archiver's progress. It does no I/O.
@@ -42,6 +47,7 @@ pub(crate) fn open_objects(settings: &Settings) -> Result<Option<Objects>, NodeE
 pub(crate) fn start(
     context: &Arc<NodeContext>,
     objects: Objects,
+    reply_filter: Arc<ReplyFilter>,
     authority: Option<AuthorityHandle>,
 ) -> Result<(ArchiveHandle, impl Future<Output = Result<(), NodeError>> + use<>), NodeError> {
     let NodeContext { settings, genesis, eras, identity, store, .. } = &**context;
@@ -54,8 +60,25 @@ pub(crate) fn start(
         accounts_path: settings.accounts.clone(),
         interval: Duration::from_secs(archive.interval_s.get().into()),
         retention_ms: settings.to_store_options().retention_ms,
-        scrub_bytes_per_second: u64::from(archive.scrub_mbit_s.get()) * 1_000_000 / 8,
+        scrub_bytes_per_second: u64::from(archive.scrub_mbit_s.get()) * BYTES_PER_MBIT,
     };
+    let source = AuthoritySource::new(context.clone(), reply_filter);
+    let mut backfill = Backfill::new(objects.clone(), options.clone(), source);
+    let (progress, backfill_store) = (handle.progress.clone(), store.clone());
+    let (check_interval, refill_rate) =
+        (options.get_check_interval(), u64::from(archive.refill_mbit_s.get()) * BYTES_PER_MBIT);
+    let backfill_task = spawn_periodic_thread("backfill", move || {
+        let (gaps, started_at) = (progress.lock().gaps.clone(), Instant::now());
+        match backfill.run_step(&gaps, backfill_store.get_pruned_through()) {
+            Ok(Some(byte_count)) => Duration::from_secs_f64(byte_count as f64 / refill_rate as f64)
+                .saturating_sub(started_at.elapsed()),
+            Ok(None) => check_interval,
+            Err(error) => {
+                tracing::warn!(%error, "cannot refill the archive");
+                check_interval
+            }
+        }
+    })?;
     let mut archiver = Archiver::new(objects, store.clone(), options);
     let (published, store, source) =
         (handle.progress.clone(), store.clone(), context.archive_source.clone());
@@ -76,7 +99,7 @@ pub(crate) fn start(
         }
         if has_more { Duration::ZERO } else { IDLE_INTERVAL }
     })?;
-    Ok((handle, task))
+    Ok((handle, async { tokio::try_join!(task, backfill_task).map(drop) }))
 }
 
 impl ArchiveHandle {

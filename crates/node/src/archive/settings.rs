@@ -33,6 +33,9 @@ pub struct ArchiveSettings {
     /// The rate at which the whole archive is read again.
     #[serde(default = "get_default_scrub_mbit_s")]
     pub scrub_mbit_s: NonZeroU32,
+    /// The rate at which segments that the store lacks are fetched from authorities.
+    #[serde(default = "get_default_refill_mbit_s")]
+    pub refill_mbit_s: NonZeroU32,
 }
 
 fn get_default_interval_s() -> NonZeroU32 {
@@ -41,6 +44,10 @@ fn get_default_interval_s() -> NonZeroU32 {
 
 fn get_default_scrub_mbit_s() -> NonZeroU32 {
     const { NonZeroU32::new(20).unwrap() }
+}
+
+fn get_default_refill_mbit_s() -> NonZeroU32 {
+    const { NonZeroU32::new(200).unwrap() }
 }
 
 impl ArchiveSettings {
@@ -54,6 +61,7 @@ impl ArchiveSettings {
             allow_insecure: false,
             interval_s: get_default_interval_s(),
             scrub_mbit_s: get_default_scrub_mbit_s(),
+            refill_mbit_s: get_default_refill_mbit_s(),
         }
     }
 

@@ -24,13 +24,12 @@ pub(super) async fn get_checkpoint(
     Path(number): Path<CheckpointNumber>,
 ) -> HttpResult<EncodedJson> {
     caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
-    caller.read_history(move |history| Ok(EncodedJson::new(&read_checkpoint(history, number)?))).await
+    caller
+        .read_history(move |history| Ok(EncodedJson::new(&read_checkpoint(history, number)?)))
+        .await
 }
 
-fn read_checkpoint(
-    history: &History,
-    number: CheckpointNumber,
-) -> HistoryResult<CheckpointReply> {
+fn read_checkpoint(history: &History, number: CheckpointNumber) -> HistoryResult<CheckpointReply> {
     let manifest = history.require_manifest(number)?;
     Ok(CheckpointReply {
         digest: manifest.header.compute_digest(),

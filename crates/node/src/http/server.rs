@@ -1,6 +1,12 @@
 //! The HTTP listener.
 
-use std::{io, net::SocketAddr, pin::pin, sync::Arc, time::{Duration, Instant}};
+use std::{
+    io,
+    net::SocketAddr,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Router,

@@ -7,7 +7,7 @@ use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
-use super::{HttpDrain, limits::ClientLimits, past_states::PastStates, RequestMeter};
+use super::{HttpDrain, RequestMeter, limits::ClientLimits, past_states::PastStates};
 use crate::{
     NodeContext, access::AccessPolicy, archive::ArchiveHandle, authority::AuthorityHandle,
     disk_space::DiskSpaceMonitor, sync::SyncHandle,

@@ -1,7 +1,8 @@
 //! The update status route.
 
 use quorumsync_client::api::{
-    ApiError, Base64, Consistency, ErrorCode, ReadContext, ReadQuery, UpdateRecord, UpdateReply, UpdateStatus,
+    ApiError, Base64, Consistency, ErrorCode, ReadContext, ReadQuery, UpdateRecord, UpdateReply,
+    UpdateStatus,
 };
 use quorumsync_storage::SavedUpdate;
 use quorumsync_types::{AccountId, CheckpointHeader, Operation, UpdateId};
@@ -78,8 +79,7 @@ fn create_reply(
     };
     let context = ReadContext::new(&header, consistency.label())
         .with_pruned_through(history.store.get_pruned_through());
-    let Some(saved) = saved.filter(|saved| saved.checkpoint <= header.number)
-    else {
+    let Some(saved) = saved.filter(|saved| saved.checkpoint <= header.number) else {
         // Timestamps rise, and a checkpoint admits only updates that expire after its own.
         let status = if id.expires_at_ms <= header.timestamp_ms {
             UpdateStatus::Expired
@@ -94,8 +94,9 @@ fn create_reply(
             proof: None,
         });
     };
-    let proof =
-        with_proof.then(|| history.prove_inclusion(saved.checkpoint, &[saved.index])).transpose()?;
+    let proof = with_proof
+        .then(|| history.prove_inclusion(saved.checkpoint, &[saved.index]))
+        .transpose()?;
     let record = create_record(&saved);
     let opened_account =
         record.is_applied_opening().then(|| find_opened_account(history, &saved)).transpose()?;
@@ -109,11 +110,9 @@ fn create_reply(
 }
 
 /// The payer is the registrar, so each of its openings from `saved` on appended one account.
-fn find_opened_account(
-    history: &History,
-    saved: &SavedUpdate,
-) -> HistoryResult<AccountId> {
-    let updates = history.read_updates(saved.checkpoint, Some(&[saved.update.id().payer].into()))?;
+fn find_opened_account(history: &History, saved: &SavedUpdate) -> HistoryResult<AccountId> {
+    let updates =
+        history.read_updates(saved.checkpoint, Some(&[saved.update.id().payer].into()))?;
     let later_openings = updates.iter().filter(|other| {
         other.index >= saved.index
             && matches!(other.update.view().operation, Operation::OpenAccount { .. })

@@ -153,7 +153,8 @@ impl Responder {
             })
         };
         // Only an authority advertises what it has pruned.
-        let source = self.archive_source.as_ref().filter(|_| self.identity.node_id().is_authority());
+        let source =
+            self.archive_source.as_ref().filter(|_| self.identity.node_id().is_authority());
         source?.read_checkpoint(checkpoint, read_reply).ok()?
     }
 
