@@ -31,6 +31,7 @@ build-tests:
 test: export PROPTEST_RNG_SEED ?= 1
 test:
 	cargo test --locked --workspace
+	$(MAKE) test-s3
 
 $(VENV)/installed: tests/requirements.txt examples/requirements.txt
 	python3 -m venv $(VENV)
