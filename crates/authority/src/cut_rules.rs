@@ -136,7 +136,6 @@ impl CutRules<'_> {
             &complaints,
         );
         Cut {
-            version: self.parent.version,
             number: self.parent.number.next(),
             epoch: self.context.round.epoch,
             view: self.context.round.view,
@@ -149,6 +148,8 @@ impl CutRules<'_> {
             complaints,
             ends_epoch: penalties != self.parent.penalties,
             penalties,
+            accusations: Vec::new(),
+            closure: None,
         }
     }
 
@@ -156,7 +157,7 @@ impl CutRules<'_> {
     pub fn validate_cut(&self, cut: &Cut) -> Result<(), InvalidCut> {
         let require =
             |is_right, field| if is_right { Ok(()) } else { Err(InvalidCut::WrongField(field)) };
-        require(cut.version == self.parent.version, "version")?;
+        require(cut.get_version() == self.parent.get_version(), "version")?;
         require(cut.number == self.parent.number.next(), "number")?;
         require(cut.epoch == self.context.round.epoch, "epoch")?;
         require(cut.view == self.context.round.view, "view")?;

@@ -7,6 +7,7 @@
 #[cfg(target_arch = "x86_64")]
 mod lanes;
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 
 /// A signature with everything that is needed to verify it.
@@ -22,6 +23,12 @@ impl SignedMessage {
         VerificationKey::try_from(self.key)
             .is_ok_and(|key| key.verify(&self.signature.into(), &self.message).is_ok())
     }
+}
+
+/// Tells whether `key` is no curve point, or has small order. ZIP 215 accepts a signature that
+/// anybody can compute for a key of small order.
+pub fn is_weak_key(key: [u8; 32]) -> bool {
+    CompressedEdwardsY(key).decompress().is_none_or(|point| point.is_small_order())
 }
 
 /// Tells whether all of `items` are valid. From two items on, it is faster than verifying each.

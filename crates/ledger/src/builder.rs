@@ -148,9 +148,8 @@ impl CheckpointBuilder {
         // An earlier release may have signed the header of a legacy cut, so it must not change.
         self.state.has_legacy_root &= cut.is_legacy(self.authority_count);
         let parent = self.header;
+        let next_era = cut.closure.as_ref().map(|closure| closure.get_next().compute_digest());
         let header = CheckpointHeader {
-            format_version: cut.version,
-            ledger_id: parent.ledger_id,
             number: parent.number.next(),
             parent_digest: parent.compute_digest(),
             cut_digest: cut.compute_digest(),
@@ -163,6 +162,7 @@ impl CheckpointBuilder {
             outcomes_root: compute_outcomes_root(&effects.outcomes),
             account_count: self.state.balances.len() as u64,
             state_root: get_state_root(&mut self.state),
+            ..parent.with_era(cut.get_era(), next_era)
         };
         self.record_checkpoint(header, &effects);
         effects

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuthorityIndex, CheckpointHeader, CheckpointVote, EraTable, InvalidData, Signature, Signed,
-    require_match, verify_batch,
+    AuthorityIndex, CheckpointHeader, CheckpointVote, Committee, EraTable, InvalidData, Signature,
+    Signed, require_match, verify_batch,
 };
 
 /// A header with a quorum's signatures over its [`CheckpointVote`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Certificate {
     pub header: CheckpointHeader,
     /// In strictly ascending order of signer.
@@ -18,10 +19,16 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// Requires a quorum of the era to which the header's number belongs.
+    /// Requires a quorum of the era that the header names, to which its number must belong.
     pub fn verify(self, eras: &EraTable) -> Result<VerifiedCertificate, InvalidData> {
-        eras.check_ledger_id(self.header.ledger_id)?;
-        let committee = &eras.find_era(self.header.number).committee;
+        let era = eras.find_certifying_era(&self.header)?;
+        self.verify_quorum(&era.committee)
+    }
+
+    pub(crate) fn verify_quorum(
+        self,
+        committee: &Committee,
+    ) -> Result<VerifiedCertificate, InvalidData> {
         if !self.signatures.is_sorted_by(|left, right| left.0 < right.0) {
             return Err(InvalidData::malformed(
                 "certificate",

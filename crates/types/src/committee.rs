@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     AuthorityIndex, InvalidData, LedgerId, PublicKey, SecretKey, Signable, Signature,
@@ -56,12 +57,24 @@ impl Committee {
         (0..members.len()).map(move |position| members[position].0)
     }
 
+    pub fn contains(&self, index: AuthorityIndex) -> bool {
+        self.find_position(index).is_some()
+    }
+
+    /// Returns how many members have a lower index than the member `index`.
+    pub fn find_position(&self, index: AuthorityIndex) -> Option<usize> {
+        self.members.binary_search_by_key(&index, |&(member, _)| member).ok()
+    }
+
+    /// The inverse of [`Self::find_position`].
+    pub fn get_index(&self, position: usize) -> Option<AuthorityIndex> {
+        self.members.get(position).map(|&(index, _)| index)
+    }
+
     /// Fails unless `index` is a member.
     pub fn get_key(&self, index: AuthorityIndex) -> Result<PublicKey, InvalidData> {
-        let position = self.members.binary_search_by_key(&index, |&(member, _)| member);
-        position
-            .map(|position| self.members[position].1)
-            .map_err(|_| InvalidData::UnknownAuthority(index))
+        let position = self.find_position(index).ok_or(InvalidData::UnknownAuthority(index))?;
+        Ok(self.members[position].1)
     }
 
     pub fn find_index(&self, key: &PublicKey) -> Option<AuthorityIndex> {
@@ -70,7 +83,8 @@ impl Committee {
 }
 
 /// A message with one authority's signature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Signed<T> {
     pub signer: AuthorityIndex,
     pub body: T,

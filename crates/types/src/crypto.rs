@@ -93,6 +93,11 @@ impl fmt::Debug for SecretKey {
 }
 
 impl PublicKey {
+    /// Whether anybody, or nobody, can sign for this key.
+    pub fn is_weak(&self) -> bool {
+        quorumsync_ed25519::is_weak_key(self.0)
+    }
+
     pub fn verify(&self, digest: SigningDigest, signature: &Signature) -> Result<(), InvalidData> {
         SignatureCheck { key: *self, digest, signature: *signature }.verify()
     }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AuthorityIndex, CheckpointNumber, CheckpointVersion, CommitmentDigest, CutDigest, Domain,
-    Round, Signable, Signed,
+    EraClosure, EraNumber, InvalidData, Round, Signable, Signed,
 };
 
 /// The least time between one proposal and an honest leader's next, unless a view has failed.
@@ -15,7 +15,6 @@ pub const CUT_INTERVAL: Duration = Duration::from_millis(250);
 /// The input of one checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cut {
-    pub version: CheckpointVersion,
     /// The checkpoint that this cut becomes.
     pub number: CheckpointNumber,
     pub epoch: u64,
@@ -25,7 +24,7 @@ pub struct Cut {
     /// The readings that justify `timestamp_ms`.
     pub clock_readings: Vec<Signed<ClockReading>>,
     pub entries: Vec<CutEntry>,
-    /// What each stream may still order after this cut, by authority index. Except in a legacy cut,
+    /// What each stream may still order after this cut, in the order of the members. Except in a legacy cut,
     /// [`Self::VERSION_MARKER`] follows.
     pub allowances: Vec<Allowance>,
     pub fences: Vec<Signed<FenceNonce>>,
@@ -33,8 +32,13 @@ pub struct Cut {
     pub complaints: Vec<Signed<Complaint>>,
     /// The penalties in force after this cut, sorted by leader. They fix the leader schedule.
     pub penalties: Vec<Penalty>,
-    /// Whether `penalties` differ from the parent's, so that the next cut begins a new epoch.
+    /// Whether the next cut begins a new epoch, because `penalties` differ from the parent's or
+    /// this cut has a `closure`.
     pub ends_epoch: bool,
+    /// The statements that justify one new exclusion in `penalties`, sorted by signer.
+    pub accusations: Vec<Signed<Accusation>>,
+    /// Present if this cut is the last of its era. Its `penalties` are then those of the next era.
+    pub closure: Option<Box<EraClosure>>,
 }
 
 impl Cut {
@@ -43,11 +47,20 @@ impl Cut {
     pub const VERSION_MARKER: Allowance = Allowance { update_count: 0, byte_count: 0 };
 
     /// Tells whether this valid cut lacks [`Self::VERSION_MARKER`]. Only the committee of genesis
-    /// orders cuts of version 1, so no other size of committee matters.
+    /// ordered such cuts, so no other size of committee matters.
     pub fn is_legacy(&self, genesis_authority_count: usize) -> bool {
-        match self.version {
-            CheckpointVersion::V1 => self.allowances.len() == genesis_authority_count,
+        self.get_era().is_genesis() && self.allowances.len() == genesis_authority_count
+    }
+
+    pub fn get_version(&self) -> CheckpointVersion {
+        match (self.accusations.as_slice(), &self.closure) {
+            ([], None) => CheckpointVersion::V1,
+            _ => CheckpointVersion::V2,
         }
+    }
+
+    pub fn get_era(&self) -> EraNumber {
+        EraNumber::from_epoch(self.epoch)
     }
 
     pub fn compute_digest(&self) -> CutDigest {
@@ -59,17 +72,19 @@ impl Cut {
     }
 
     pub fn get_child_epoch(&self) -> u64 {
-        self.epoch.saturating_add(self.ends_epoch.into())
+        match self.closure {
+            Some(_) => self.get_era().next().to_first_epoch(),
+            None => self.epoch.saturating_add(self.ends_epoch.into()),
+        }
     }
 }
 
-/// The fields in order, except that `version` shares the last byte with `ends_epoch`: that byte is
+/// The fields in order, except that the version shares a byte with `ends_epoch`: that byte is
 /// `2 * (version - 1) + ends_epoch`. Version 1 thus encodes as the cuts that had no version, a
-/// decoder of those rejects every later one, and a later version can append fields.
+/// decoder of those rejects every later one, and the fields of version 2 follow that byte.
 impl BorshSerialize for Cut {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self {
-            version,
             number,
             epoch,
             view,
@@ -82,10 +97,17 @@ impl BorshSerialize for Cut {
             complaints,
             penalties,
             ends_epoch,
+            accusations,
+            closure,
         } = self;
+        let version = self.get_version();
         (number, epoch, view, parent_digest, timestamp_ms).serialize(writer)?;
         (clock_readings, entries, allowances, fences, complaints, penalties).serialize(writer)?;
-        (2 * (u16::from(*version) - 1) as u8 + u8::from(*ends_epoch)).serialize(writer)
+        (2 * (u16::from(version) - 1) as u8 + u8::from(*ends_epoch)).serialize(writer)?;
+        match version {
+            CheckpointVersion::V1 => Ok(()),
+            CheckpointVersion::V2 => (accusations, closure).serialize(writer),
+        }
     }
 }
 
@@ -95,9 +117,13 @@ impl BorshDeserialize for Cut {
             BorshDeserialize::deserialize_reader(reader)?;
         let (clock_readings, entries, allowances, fences, complaints, penalties) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let last_byte = u8::deserialize_reader(reader)?;
-        Ok(Self {
-            version: (u16::from(last_byte / 2) + 1).try_into().map_err(io::Error::other)?,
+        let version_byte = u8::deserialize_reader(reader)?;
+        let version = (u16::from(version_byte / 2) + 1).try_into().map_err(io::Error::other)?;
+        let (accusations, closure) = match version {
+            CheckpointVersion::V1 => Default::default(),
+            CheckpointVersion::V2 => BorshDeserialize::deserialize_reader(reader)?,
+        };
+        let cut = Self {
             number,
             epoch,
             view,
@@ -109,8 +135,15 @@ impl BorshDeserialize for Cut {
             fences,
             complaints,
             penalties,
-            ends_epoch: last_byte % 2 == 1,
-        })
+            ends_epoch: version_byte % 2 == 1,
+            accusations,
+            closure,
+        };
+        if cut.get_version() != version {
+            let detail = "version 2 has neither accusations nor a closure";
+            return Err(io::Error::other(InvalidData::malformed("cut", detail)));
+        }
+        Ok(cut)
     }
 }
 
@@ -161,6 +194,16 @@ pub struct Complaint {
 
 impl Signable for Complaint {
     const DOMAIN: Domain = Domain::new("sign-complaint");
+}
+
+/// One authority's statement that it has verified a proof against `offender`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Accusation {
+    pub offender: AuthorityIndex,
+}
+
+impl Signable for Accusation {
+    const DOMAIN: Domain = Domain::new("sign-accusation");
 }
 
 /// The record of an authority that recently failed as a leader. It never affects its vote.

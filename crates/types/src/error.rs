@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use crate::{AuthorityIndex, CheckpointNumber, LedgerId};
+use crate::{AuthorityIndex, CheckpointNumber, EraNumber, LedgerId};
 
 /// Data failed a check. The fault lies with its source: a peer, a client or a damaged file.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +19,12 @@ pub enum InvalidData {
     WrongLedger { expected: LedgerId, actual: LedgerId },
     #[error("checkpoint format version {0} is unknown to this release")]
     UnknownVersion(u16),
+    /// The exception: the source may be right. The verifier has to fetch the later eras.
+    #[error("era {0} is not known here yet")]
+    UnknownEra(EraNumber),
+    /// Takes the signatures of a quorum of the previous era on two different closing headers.
+    #[error("era {0} already begins after another closing checkpoint")]
+    ConflictingEra(EraNumber),
     #[error("{field} does not match checkpoint {number}")]
     Mismatch { field: &'static str, number: CheckpointNumber },
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, CheckpointDigest, CheckpointHeader, CheckpointNumber, CheckpointVersion, CutDigest,
-    Digest, Domain, FORMAT_VERSION, InvalidData, LedgerId, Parameters, PublicKey,
+    Digest, Domain, EraNumber, FORMAT_VERSION, InvalidData, LedgerId, Parameters, PublicKey,
     compute_balances_root, compute_chunk_list_root, compute_outcomes_root, compute_state_root,
     extend_keys_digest,
 };
@@ -121,6 +121,8 @@ impl Genesis {
             outcomes_root: compute_outcomes_root(&[]),
             account_count: self.account_count,
             state_root: compute_state_root(self.balances_root, self.keys_digest),
+            era: EraNumber::GENESIS,
+            next_era: None,
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Checkpoint headers and the roots that they hold.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CheckpointDigest, CheckpointNumber, CheckpointVersion, CutDigest, Digest, Domain, LedgerId,
-    Outcome, PublicKey, Signable,
+    CheckpointDigest, CheckpointNumber, CheckpointVersion, CutDigest, Digest, Domain, EraDigest,
+    EraNumber, LedgerId, Outcome, PublicKey, Signable,
 };
 
 // Columns are hashed and stored as they lie in memory.
@@ -13,7 +15,7 @@ const _: () = assert!(cfg!(target_endian = "little"), "formats require a little-
 
 /// What a quorum certifies. Through `parent_digest` it covers every update since genesis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Serialize, Deserialize, utoipa::ToSchema)]
 pub struct CheckpointHeader {
     #[schema(value_type = u16)]
     pub format_version: CheckpointVersion,
@@ -34,9 +36,106 @@ pub struct CheckpointHeader {
     /// Accounts after this checkpoint has executed.
     pub account_count: u64,
     pub state_root: Digest,
+    /// The era whose committee certifies this checkpoint. Era 0 is omitted.
+    #[serde(default, skip_serializing_if = "EraNumber::is_genesis")]
+    pub era: EraNumber,
+    /// Present if this checkpoint is the last of its era.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_next_era")]
+    pub next_era: Option<EraDigest>,
+}
+
+/// The fields in order. Version 1 ends after `state_root`. A missing `next_era` is the zero digest,
+/// so each version has one length.
+impl BorshSerialize for CheckpointHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            format_version,
+            ledger_id,
+            number,
+            parent_digest,
+            cut_digest,
+            timestamp_ms,
+            update_count,
+            cumulative_update_count,
+            cumulative_byte_count,
+            cumulative_chunk_count,
+            chunk_list_root,
+            outcomes_root,
+            account_count,
+            state_root,
+            era,
+            next_era,
+        } = self;
+        let position = (format_version, ledger_id, number, parent_digest, cut_digest, timestamp_ms);
+        let totals = (cumulative_update_count, cumulative_byte_count, cumulative_chunk_count);
+        let roots = (chunk_list_root, outcomes_root, account_count, state_root);
+        BorshSerialize::serialize(&(position, update_count, totals, roots), writer)?;
+        // JSON can combine any version with any values, and the digest must still cover them all.
+        if *format_version == CheckpointVersion::V1 && era.is_genesis() && next_era.is_none() {
+            return Ok(());
+        }
+        BorshSerialize::serialize(&(era, next_era.unwrap_or_default()), writer)
+    }
+}
+
+impl BorshDeserialize for CheckpointHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (format_version, ledger_id, number, parent_digest, cut_digest, timestamp_ms) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (update_count, cumulative_update_count, cumulative_byte_count, cumulative_chunk_count) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (chunk_list_root, outcomes_root, account_count, state_root) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (era, next_era) = match format_version {
+            CheckpointVersion::V1 => Default::default(),
+            CheckpointVersion::V2 => <(EraNumber, EraDigest)>::deserialize_reader(reader)?,
+        };
+        Ok(Self {
+            format_version,
+            ledger_id,
+            number,
+            parent_digest,
+            cut_digest,
+            timestamp_ms,
+            update_count,
+            cumulative_update_count,
+            cumulative_byte_count,
+            cumulative_chunk_count,
+            chunk_list_root,
+            outcomes_root,
+            account_count,
+            state_root,
+            era,
+            next_era: to_next_era(next_era),
+        })
+    }
+}
+
+fn to_next_era(digest: EraDigest) -> Option<EraDigest> {
+    (digest != EraDigest::default()).then_some(digest)
+}
+
+fn deserialize_next_era<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<EraDigest>, D::Error> {
+    Ok(<Option<EraDigest> as Deserialize>::deserialize(deserializer)?.and_then(to_next_era))
 }
 
 impl CheckpointHeader {
+    /// The encoded length in each version.
+    pub const ENCODED_LENGTHS: [usize; 2] = [246, 282];
+
+    /// Sets both fields, and the lowest version that holds them.
+    #[must_use]
+    pub fn with_era(self, era: EraNumber, next_era: Option<EraDigest>) -> Self {
+        let format_version = match (era, next_era) {
+            (EraNumber::GENESIS, None) => CheckpointVersion::V1,
+            _ => CheckpointVersion::V2,
+        };
+        Self { format_version, era, next_era, ..self }
+    }
+
     pub fn compute_digest(&self) -> CheckpointDigest {
         CheckpointDigest(const { Domain::new("checkpoint") }.hash_value(self))
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AuthorityIndex, Domain, EraTable, InvalidData, LedgerId, MirrorId, NodeId, PublicKey,
-    SecretKey, Signable, Signature,
+    SecretKey, Signable, Signature, SigningDigest,
 };
 
 /// The operator's statement that `key` belongs to mirror `id`.
@@ -60,7 +60,7 @@ impl Revocation {
     /// Returns the revoked mirror if the operator signed this revocation.
     pub fn verify(&self, eras: &EraTable) -> Result<MirrorId, InvalidData> {
         let digest = RevokedMirror(self.id).compute_signing_digest(eras.ledger_id());
-        eras.get_current().operator_key.verify(digest, &self.signature).map(|()| self.id)
+        verify_operator_signature(eras, digest, &self.signature).map(|()| self.id)
     }
 }
 
@@ -69,6 +69,15 @@ impl EraTable {
     pub fn is_member(&self, node: NodeId) -> bool {
         node.as_authority().is_some_and(|index| self.get_committee().get_key(index).is_ok())
     }
+}
+
+fn verify_operator_signature(
+    eras: &EraTable,
+    digest: SigningDigest,
+    signature: &Signature,
+) -> Result<(), InvalidData> {
+    let mut keys = eras.get_current().descriptor.operator_keys.iter();
+    keys.find_map(|key| key.verify(digest, signature).ok()).ok_or(InvalidData::Signature)
 }
 
 /// Links a node ID to a public key, given only the [`EraTable`].
@@ -92,7 +101,7 @@ impl Credential {
             Self::Authority(index) => eras.get_key(index),
             Self::Mirror(MirrorCertificate { id, key, signature }) => {
                 let digest = (id, key).compute_signing_digest(eras.ledger_id());
-                eras.get_current().operator_key.verify(digest, &signature).map(|()| key)
+                verify_operator_signature(eras, digest, &signature).map(|()| key)
             }
         }
     }

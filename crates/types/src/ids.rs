@@ -124,6 +124,10 @@ define_byte_string!(
     CheckpointDigest, 32
 );
 define_byte_string!(
+    /// The digest of an era's descriptor, which covers all earlier ones through its parent.
+    EraDigest, 32
+);
+define_byte_string!(
     /// The digest of a chunk's bytes.
     ChunkDigest, 32
 );
@@ -136,11 +140,15 @@ define_number!(
     CheckpointNumber, u64
 );
 define_number!(
+    /// An era's position in the chain of eras. Era 0 is that of genesis.
+    EraNumber, u32
+);
+define_number!(
     /// An account's index in the ledger's dense columns.
     AccountId, u64
 );
 define_number!(
-    /// An authority's index in the committee.
+    /// Names one authority key in every era.
     AuthorityIndex, u16
 );
 define_number!(

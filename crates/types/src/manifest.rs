@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Certificate, CheckpointHeader, CheckpointNumber, Chunk, ChunkDescriptor, ChunkPosition, Cut,
-    EraTable, InvalidData, VerifiedCertificate, VerifiedChunk, compute_chunk_list_root,
-    encoded_len, require_match,
+    EraTable, EraTransition, InvalidData, VerifiedCertificate, VerifiedChunk,
+    compute_chunk_list_root, encoded_len, require_match,
 };
 
 /// The most manifests in a window.
@@ -111,6 +111,12 @@ impl VerifiedWindow {
 
     pub fn last_number(&self) -> CheckpointNumber {
         self.certificate.header.number
+    }
+
+    /// Returns the transition to the next era, if the last checkpoint closes its own.
+    pub fn find_transition(&self) -> Option<EraTransition> {
+        let next = self.manifests.last()?.cut.closure.as_ref()?.get_next().clone();
+        Some(EraTransition { certificate: self.certificate.to_certificate(), next })
     }
 
     pub fn to_window(&self) -> ManifestWindow {

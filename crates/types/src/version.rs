@@ -7,22 +7,26 @@ use serde::{Deserialize, Serialize};
 
 use crate::InvalidData;
 
-/// The layout of a [`crate::Cut`] and of the header that is built from it.
+/// The layout of a [`crate::Cut`] or of a header.
 ///
 /// An unknown version has no value, so every decoder rejects it before any verifier can trust it.
-/// A header takes the version of its cut. So the version changes at a checkpoint on which consensus
-/// has agreed, and an authority that is upgraded between two builds of a cut signs the same header.
+/// Each cut and header has the lowest version that can hold its values. So a version follows from
+/// what consensus has agreed on, and an authority that is upgraded between two builds of a cut signs
+/// the same header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "u16", try_from = "u16")]
 pub enum CheckpointVersion {
     #[default]
     V1,
+    /// Adds accusations and the closure to a cut, and the era and its successor to a header.
+    V2,
 }
 
 impl From<CheckpointVersion> for u16 {
     fn from(version: CheckpointVersion) -> Self {
         match version {
             CheckpointVersion::V1 => 1,
+            CheckpointVersion::V2 => 2,
         }
     }
 }
@@ -33,6 +37,7 @@ impl TryFrom<u16> for CheckpointVersion {
     fn try_from(version: u16) -> Result<Self, InvalidData> {
         match version {
             1 => Ok(Self::V1),
+            2 => Ok(Self::V2),
             _ => Err(InvalidData::UnknownVersion(version)),
         }
     }

@@ -1,5 +1,6 @@
 //! A ledger whose keys all derive from a public seed, for tests, test networks and benchmarks.
 
+mod eras;
 mod model;
 
 use std::sync::{Arc, OnceLock};
@@ -106,11 +107,15 @@ impl TestLedger {
         self.keys.derive_key("operator", 0)
     }
 
-    /// Panics if `node` is an authority outside the committee.
+    pub fn derive_authority_key(&self, index: AuthorityIndex) -> SecretKey {
+        self.keys.derive_key("authority", index.0.into())
+    }
+
+    /// Panics if `node` is an authority that no era lists.
     pub fn derive_identity(&self, node: impl Into<NodeId>) -> Identity {
         let (key, credential) = match node.into() {
             NodeId::Authority(index) => {
-                (self.keys.derive_key("authority", index.0.into()), Credential::Authority(index))
+                (self.derive_authority_key(index), Credential::Authority(index))
             }
             NodeId::Mirror(id) => {
                 let (key, operator_key) =
@@ -128,12 +133,7 @@ impl TestLedger {
     }
 
     pub fn sign_as_authority<T: Signable>(&self, signer: AuthorityIndex, body: T) -> Signed<T> {
-        Signed::new(
-            body,
-            signer,
-            &self.keys.derive_key("authority", signer.0.into()),
-            self.eras.ledger_id(),
-        )
+        Signed::new(body, signer, &self.derive_authority_key(signer), self.eras.ledger_id())
     }
 
     /// Signs with the payer's key. Panics if `memo` is too long.
@@ -142,9 +142,10 @@ impl TestLedger {
             .expect("the memo fits in an update")
     }
 
-    /// Signs `header` with the first quorum of authorities.
+    /// Signs `header` with the first quorum of its era, which must be known.
     pub fn certify(&self, header: CheckpointHeader) -> Certificate {
-        let signers = self.eras.get_committee().indexes().take(self.eras.get_committee().quorum());
+        let committee = &self.eras.get_era(header.era).expect("the era is known").committee;
+        let signers = committee.indexes().take(committee.quorum());
         let signatures = signers
             .map(|signer| (signer, self.sign_as_authority(signer, header.to_vote()).signature))
             .collect();

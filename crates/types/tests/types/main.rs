@@ -1,6 +1,7 @@
 mod absence;
 mod certificates;
 mod encodings;
+mod eras;
 mod evidence;
 mod fixture;
 mod list_limits;

@@ -19,7 +19,7 @@ fn header_of_an_unknown_version_is_rejected_although_a_quorum_signed_it() {
     let verify_proof =
         |version| decode::<CheckpointProof>(&create_proof(version))?.verify(&ledger.eras);
     assert_eq!(verify_proof(1), Ok(ledger.genesis.to_header()));
-    for version in [0, 2, u16::MAX] {
+    for version in [0, 3, u16::MAX] {
         assert_eq!(verify_proof(version), Err(InvalidData::UnknownVersion(version)));
     }
 }
@@ -31,15 +31,15 @@ fn last_byte_of_a_cut_holds_its_version() {
         let mut bytes = encode(&cut);
         assert_eq!(decode(&bytes), Ok(cut));
         assert_eq!(bytes.pop(), Some(ends_epoch.into()));
-        bytes.push(2 + u8::from(ends_epoch));
-        assert_eq!(decode::<Cut>(&bytes), Err(InvalidData::UnknownVersion(2)));
+        bytes.push(4 + u8::from(ends_epoch));
+        assert_eq!(decode::<Cut>(&bytes), Err(InvalidData::UnknownVersion(3)));
     }
 }
 
 #[test]
 fn cut_has_one_encoding() {
     let mut bytes = encode(&Cut::default());
-    for last_byte in 0..=u8::MAX {
+    for last_byte in (0..=1).chain(4..=u8::MAX) {
         *bytes.last_mut().unwrap() = last_byte;
         let expected = match last_byte / 2 {
             0 => Ok(bytes.clone()),
@@ -47,12 +47,52 @@ fn cut_has_one_encoding() {
         };
         assert_eq!(decode::<Cut>(&bytes).map(|cut| encode(&cut)), expected);
     }
+    *bytes.last_mut().unwrap() = 2;
+    bytes.extend(encode(&(Vec::<Signed<Accusation>>::new(), None::<EraClosure>)));
+    assert!(matches!(decode::<Cut>(&bytes), Err(InvalidData::Malformed { field: "cut", .. })));
+}
+
+#[test]
+fn closing_cut_has_version_2_and_its_child_the_first_epoch_of_the_next_era() {
+    let ledger = TestLedger::new(1, 4, 4);
+    let next = ledger.describe_era(&[0, 1, 2, 3], &[4]);
+    let cut = ledger.create_closing_cut(Cut { epoch: 9, ..Cut::default() }, next);
+    assert_eq!(cut.get_version(), CheckpointVersion::V2);
+    assert_eq!(cut.get_child_epoch(), 1 << 32);
+    assert_eq!(decode(&encode(&cut)), Ok(cut));
+}
+
+#[test]
+fn header_has_version_2_from_the_first_closing_checkpoint() {
+    let first = TestLedger::new(1, 4, 4).genesis.to_header();
+    let closing = first.with_era(EraNumber(0), Some(EraDigest([1; 32])));
+    let [first_length, second_length] = CheckpointHeader::ENCODED_LENGTHS;
+    for (header, version, length) in [
+        (closing.with_era(EraNumber(0), None), CheckpointVersion::V1, first_length),
+        (closing, CheckpointVersion::V2, second_length),
+        (first.with_era(EraNumber(1), None), CheckpointVersion::V2, second_length),
+    ] {
+        assert_eq!((header.format_version, encoded_len(&header)), (version, length));
+        assert_eq!(decode(&encode(&header)), Ok(header));
+    }
+}
+
+#[test]
+fn digest_covers_an_era_that_version_1_cannot_hold() {
+    let header = TestLedger::new(1, 4, 4).genesis.to_header();
+    for forged in [
+        CheckpointHeader { era: EraNumber(1), ..header },
+        CheckpointHeader { next_era: Some(EraDigest([1; 32])), ..header },
+    ] {
+        assert_ne!(forged.compute_digest(), header.compute_digest());
+    }
 }
 
 #[test]
 fn serde_rejects_an_unknown_version() {
-    for version in [0, 1, 2, 257, 65_537] {
+    for version in [0, 1, 2, 3, 257, 65_537] {
         let actual = CheckpointVersion::deserialize(U32Deserializer::<Error>::new(version)).ok();
-        assert_eq!(actual, (version == 1).then_some(CheckpointVersion::V1), "version {version}");
+        let expected = (1..=2).contains(&version).then_some(version as u16);
+        assert_eq!(actual.map(u16::from), expected, "version {version}");
     }
 }

@@ -88,16 +88,18 @@ impl SnapshotFile {
         genesis: &Genesis,
         path: &str,
     ) -> Result<Option<Self>> {
-        let length = ENVELOPE_OVERHEAD + encoded_len(&genesis.to_header());
-        let envelope = directory.read_range(path, 0, length)?.unwrap_or_default();
-        let header = directory.decode_envelope(KIND, path, &envelope)?;
-        let is_header_only =
-            directory.open_readable(path)?.map(|file| file.get_length()).transpose()?
-                == Some(length as u64);
-        Ok(header.map(|header| Self {
-            is_damaged: is_header_only.into(),
-            ..Self::new(directory, genesis, path.into(), header)
-        }))
+        for length in CheckpointHeader::ENCODED_LENGTHS.map(|length| ENVELOPE_OVERHEAD + length) {
+            let envelope = directory.read_range(path, 0, length)?.unwrap_or_default();
+            let Some(header) = directory.decode_envelope(KIND, path, &envelope)? else { continue };
+            let is_header_only =
+                directory.open_readable(path)?.map(|file| file.get_length()).transpose()?
+                    == Some(length as u64);
+            return Ok(Some(Self {
+                is_damaged: is_header_only.into(),
+                ..Self::new(directory, genesis, path.into(), header)
+            }));
+        }
+        Ok(None)
     }
 
     /// Writes the envelope alone. The missing columns count as damaged, without a warning.
