@@ -57,7 +57,7 @@ frame's address instead.
 
 **Who has the keys** is a property of a connection. A flag in each request would have missed the feed, and holding
 replies until the keys are loaded would have tied the start to a 305 MiB read and stopped a mirror with a damaged file.
-The keys are on the heap. A memory map would be shared and evictable, but a file that changes after its check would
+The keys were first on the heap, and are now [mapped under a lease](start.md). A plain memory map would be shared and evictable, but a file that changes after its check would
 make honest peers look wrong, a truncated one would kill the process, and a hung disk would block the sync task.
 
 ## What an attacker gains

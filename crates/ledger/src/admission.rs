@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashSet;
 use parking_lot::RwLock;
 use prefetch_index::prefetch_index;
-use quorumsync_types::{AccountId, PublicKey, Update, UpdateId};
+use quorumsync_types::{AccountId, GenesisKeys, PublicKey, Update, UpdateId};
 
 /// The range of expiry times that the duplicate filter discards at once.
 const BUCKET_MS: u64 = 1024;
@@ -14,7 +14,7 @@ const BUCKET_MS: u64 = 1024;
 pub(crate) struct Admission {
     max_ttl_ms: u64,
     timestamp_ms: u64,
-    genesis_keys: Arc<Vec<PublicKey>>,
+    genesis_keys: GenesisKeys,
     opened_keys: Vec<PublicKey>,
     /// The admitted IDs that have not expired, by expiry bucket. An expired ID needs no entry,
     /// because timestamps only rise.
@@ -22,11 +22,7 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub(crate) fn new(
-        max_ttl_ms: u64,
-        timestamp_ms: u64,
-        genesis_keys: Arc<Vec<PublicKey>>,
-    ) -> Self {
+    pub(crate) fn new(max_ttl_ms: u64, timestamp_ms: u64, genesis_keys: GenesisKeys) -> Self {
         let (opened_keys, admitted_ids) = Default::default();
         Self { max_ttl_ms, timestamp_ms, genesis_keys, opened_keys, admitted_ids }
     }
@@ -63,7 +59,8 @@ impl Admission {
     }
 
     pub(crate) fn prefetch_keys(&self, ids: &[UpdateId]) {
-        ids.iter().for_each(|id| prefetch_index(&*self.genesis_keys, id.payer.0 as usize));
+        let keys = &*self.genesis_keys;
+        ids.iter().for_each(|id| prefetch_index(keys, id.payer.0 as usize));
     }
 
     /// Records `ids` as admitted, and discards the buckets that have expired at `timestamp_ms`.

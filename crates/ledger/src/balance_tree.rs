@@ -9,11 +9,17 @@ use blake3::{
 use fixedbitset::FixedBitSet;
 use quorumsync_batch_hash::{hash_chunks, hash_parents};
 use quorumsync_types::{Digest, Domain, compute_balances_root};
+use rayon::prelude::*;
 
 pub(crate) const ACCOUNTS_PER_LEAF: usize = CHUNK_LEN / size_of::<u64>();
 /// A legacy root omits the first subtree of this level, which is called a page.
 const PAGE_LEVEL: usize = 4;
 pub(crate) const ACCOUNTS_PER_PAGE: usize = ACCOUNTS_PER_LEAF << PAGE_LEVEL;
+/// Fewer balances take less time to hash or copy than a live checkpoint can wait, and waking other
+/// threads would only add CPU time.
+pub(crate) const MIN_PARALLEL_ACCOUNTS: usize = 1 << 22;
+/// One huge page of balances.
+pub(crate) const ACCOUNTS_PER_TASK: usize = 1 << 18;
 const KEY: &[u8; 32] = Domain::BALANCES.key();
 pub(crate) const MODE: Mode<'static> = Mode::KeyedHash(KEY);
 
@@ -63,7 +69,7 @@ impl BalanceTree {
             return;
         }
         self.rewrite_dirty_nodes(|lower_levels, indexes| match lower_levels.last() {
-            None => hash_chunks(KEY, bytemuck::cast_slice(balances), indexes),
+            None => hash_leaves(balances, indexes),
             Some(children) => {
                 let (pairs, unpaired) = children.as_chunks();
                 let paired_count = indexes.partition_point(|&index| index < pairs.len());
@@ -83,6 +89,13 @@ impl BalanceTree {
         self.rewrite_dirty_nodes(|lower_levels, indexes| {
             indexes.iter().map(|&index| newer.levels[lower_levels.len()][index]).collect()
         });
+        self.dirty_leaves.clone_from(&newer.dirty_leaves);
+        self.root = newer.root;
+    }
+
+    /// Makes this tree equal to `newer`, in the memory that it has.
+    pub(crate) fn copy_all(&mut self, newer: &Self) {
+        self.levels.clone_from(&newer.levels);
         self.dirty_leaves.clone_from(&newer.dirty_leaves);
         self.root = newer.root;
     }
@@ -125,4 +138,13 @@ impl BalanceTree {
             indexes.dedup();
         }
     }
+}
+
+fn hash_leaves(balances: &[u64], indexes: &[usize]) -> Vec<ChainingValue> {
+    let hash_part = |indexes: &[usize]| hash_chunks(KEY, bytemuck::cast_slice(balances), indexes);
+    if indexes.len() < MIN_PARALLEL_ACCOUNTS / ACCOUNTS_PER_LEAF {
+        return hash_part(indexes);
+    }
+    let parts = indexes.par_chunks(ACCOUNTS_PER_TASK / ACCOUNTS_PER_LEAF).map(hash_part);
+    parts.collect::<Vec<_>>().concat()
 }

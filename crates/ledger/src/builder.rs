@@ -5,8 +5,8 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use quorumsync_types::{
     CheckpointHeader, Chunk, ChunkDescriptor, Cut, DecodedUpdates, Digest, Genesis,
-    GenesisAccounts, Manifest, Outcome, PublicKey, Update, UpdateId, compute_chunk_list_root,
-    compute_outcomes_root, describe_chunks, pack_chunks,
+    GenesisAccounts, GenesisKeys, Manifest, Outcome, PublicKey, Update, UpdateId,
+    compute_chunk_list_root, compute_outcomes_root, describe_chunks, pack_chunks,
 };
 
 use crate::{
@@ -42,7 +42,7 @@ impl CheckpointBuilder {
     /// chunk of the last `max_ttl_ms` of checkpoints to [`Self::restore_admitted_ids`].
     pub fn from_state(
         genesis: &Genesis,
-        genesis_keys: impl Into<Arc<Vec<PublicKey>>>,
+        genesis_keys: impl Into<GenesisKeys>,
         header: CheckpointHeader,
         state: LedgerState,
     ) -> Self {

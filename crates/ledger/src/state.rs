@@ -2,17 +2,17 @@
 
 use quorumsync_types::{
     AccountId, BalanceProof, CheckpointHeader, CheckpointProof, Digest, Genesis, PublicKey,
-    SliceProof, compute_state_root, extend_keys_digest, get_element_range,
+    SliceProof, allocate_column, compute_state_root, extend_keys_digest, get_element_range,
 };
+use rayon::prelude::*;
 
 use crate::{
     Effects, LedgerError,
-    balance_tree::{ACCOUNTS_PER_PAGE, BalanceTree},
+    balance_tree::{ACCOUNTS_PER_PAGE, ACCOUNTS_PER_TASK, BalanceTree, MIN_PARALLEL_ACCOUNTS},
 };
 
 /// Every balance, and the keys of the accounts opened since genesis. Genesis keys enter the state
 /// root only through their digest, so a mirror never loads them.
-#[derive(Clone)]
 pub struct LedgerState {
     pub(crate) registrar: AccountId,
     pub(crate) balances: Vec<u64>,
@@ -21,6 +21,23 @@ pub struct LedgerState {
     pub(crate) keys_digest: Digest,
     /// Between root checks: whether a legacy cut would have given the last checkpoint a legacy root.
     pub(crate) has_legacy_root: bool,
+}
+
+impl Clone for LedgerState {
+    fn clone(&self) -> Self {
+        let mut balances = allocate_column(self.balances.len());
+        copy_balances(&mut balances, &self.balances);
+        Self { balances, tree: self.tree.clone(), opened_keys: self.opened_keys.clone(), ..*self }
+    }
+}
+
+/// `target` and `source` have the same length.
+fn copy_balances(target: &mut [u64], source: &[u64]) {
+    if source.len() < MIN_PARALLEL_ACCOUNTS {
+        return target.copy_from_slice(source);
+    }
+    (target.par_chunks_mut(ACCOUNTS_PER_TASK).zip(source.par_chunks(ACCOUNTS_PER_TASK)))
+        .for_each(|(target, source)| target.copy_from_slice(source));
 }
 
 /// A [`BalanceProof`] that still lacks the proof of its checkpoint.
@@ -64,6 +81,11 @@ impl LedgerState {
         state.has_legacy_root = state.balances.len() > ACCOUNTS_PER_PAGE;
         state.check_state_root(header)?;
         Ok(state)
+    }
+
+    /// Returns a placeholder that matches no checkpoint.
+    pub fn without_accounts(genesis: &Genesis) -> Self {
+        Self::create_unchecked(genesis, Vec::new(), Vec::new())
     }
 
     fn create_unchecked(
@@ -167,8 +189,9 @@ impl LedgerState {
 
     /// Like [`Self::copy_changes`], but copies every balance, sequentially.
     pub fn copy_all(&mut self, newer: &Self) {
-        self.balances.clone_from(&newer.balances);
-        self.tree = newer.tree.clone();
+        self.balances.resize(newer.balances.len(), 0);
+        copy_balances(&mut self.balances, &newer.balances);
+        self.tree.copy_all(&newer.tree);
         self.copy_changes(newer, []);
     }
 

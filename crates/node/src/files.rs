@@ -3,13 +3,14 @@
 use std::{
     error::Error,
     fs::{self, File},
-    io::{Seek, SeekFrom, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    io::{Read, Seek, SeekFrom, Write},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
 use quorumsync_archive::Credentials;
 use quorumsync_types::{Genesis, GenesisAccounts, PublicKey, SecretKey};
+use rayon::prelude::*;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::NodeError;
@@ -42,8 +43,41 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, NodeError> {
     Ok(genesis)
 }
 
+/// Fills a large buffer on all cores, since the first touch of its pages costs more than the read.
+struct ParallelReader {
+    file: File,
+    offset: u64,
+}
+
+impl ParallelReader {
+    const PART_BYTES: usize = 2 << 20;
+
+    fn open(path: &Path) -> std::io::Result<Self> {
+        Ok(Self { file: File::open(path)?, offset: 0 })
+    }
+}
+
+impl Read for ParallelReader {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        let Self { file, offset } = &*self;
+        if buffer.len() <= Self::PART_BYTES {
+            file.read_exact_at(buffer, *offset)?;
+        } else {
+            buffer.par_chunks_mut(Self::PART_BYTES).enumerate().try_for_each(|(index, part)| {
+                file.read_exact_at(part, offset + (index * Self::PART_BYTES) as u64)
+            })?;
+        }
+        self.offset += buffer.len() as u64;
+        Ok(buffer.len())
+    }
+}
+
 pub fn read_accounts(path: &Path, genesis: &Genesis) -> Result<GenesisAccounts, NodeError> {
-    access_file(path, || Ok(GenesisAccounts::read(genesis, File::open(path)?)?))
+    access_file(path, || Ok(GenesisAccounts::read(genesis, ParallelReader::open(path)?)?))
+}
+
+pub(crate) fn check_accounts(path: &Path, genesis: &Genesis) -> Result<(), NodeError> {
+    access_file(path, || Ok(GenesisAccounts::check_file(genesis, File::open(path)?)?))
 }
 
 pub fn read_genesis_keys(path: &Path, genesis: &Genesis) -> Result<Vec<PublicKey>, NodeError> {
@@ -61,8 +95,8 @@ pub fn create_balance_loader(
 ) -> impl Fn() -> std::io::Result<Vec<u64>> + use<> {
     let (path, genesis) = (path.to_owned(), genesis.clone());
     move || {
-        access_file(&path, || Ok(GenesisAccounts::read_balances(&genesis, File::open(&path)?)?))
-            .map_err(std::io::Error::other)
+        let read = || Ok(GenesisAccounts::read_balances(&genesis, ParallelReader::open(&path)?)?);
+        access_file(&path, read).map_err(std::io::Error::other)
     }
 }
 

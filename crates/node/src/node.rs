@@ -152,9 +152,12 @@ impl Node {
         let disk = DiskMonitor::default();
         let directory = self.open_monitored_directory(disk.clone())?;
         preflight::check_resources(&self)?;
+        let memory = MemoryBudget::measure(self.genesis.account_count);
+        if !self.identity.node_id().is_authority() {
+            genesis_keys::start_loading(&self, memory);
+        }
         let Self { settings, genesis, eras, identity, codec } = self;
         let mut options = settings.to_store_options();
-        let memory = MemoryBudget::measure(genesis.account_count);
         options.pipeline_byte_count = memory.fit_buffer(options.pipeline_byte_count);
         if identity.node_id().is_authority() {
             // The receipts of one request need most chunks of a checkpoint.
@@ -240,7 +243,6 @@ impl Node {
             (Some(handle), task.left_future())
         } else {
             drop(authority_events);
-            genesis_keys::start_loading(&context, memory);
             (None, pending().right_future())
         };
         let (archive, archive_task) = archive_objects

@@ -32,7 +32,7 @@ pub(crate) fn check_resources(node: &Node) -> Result<(), NodeError> {
     let address = node.settings.http_address;
     check_address(address).map_err(|error| NodeError::Listen { address, error })?;
     if node.identity.node_id().is_authority() {
-        files::read_accounts(&node.settings.accounts, &node.genesis)?;
+        files::check_accounts(&node.settings.accounts, &node.genesis)?;
     }
     Ok(())
 }

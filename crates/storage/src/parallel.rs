@@ -3,6 +3,8 @@
 
 use std::thread;
 
+use parking_lot::Mutex;
+
 use crate::error::Result;
 
 const MAX_THREAD_COUNT: usize = 32;
@@ -26,4 +28,29 @@ pub(crate) fn filter_in_parallel<T: Sync>(
         Result::Ok(results)
     })?;
     Ok(items.iter().zip(results).filter_map(|(item, is_match)| is_match.then_some(item)).collect())
+}
+
+/// Tells whether `condition` holds for all `items`, which it takes in order on up to `thread_count`
+/// threads.
+pub(crate) fn check_all_in_parallel<T>(
+    items: impl ExactSizeIterator<Item = T> + Send,
+    thread_count: usize,
+    condition: impl Fn(T) -> Result<bool> + Sync,
+) -> Result<bool> {
+    let (thread_count, items) = (thread_count.min(items.len()), Mutex::new(items));
+    let take_item = || items.lock().next();
+    let evaluate = || -> Result<bool> {
+        while let Some(item) = take_item() {
+            if !condition(item)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((1..thread_count).map(|_| scope.spawn(evaluate)));
+        let first_result = evaluate();
+        let results = threads.into_iter().map(|thread| thread.join().expect("a read panicked"));
+        results.chain([first_result]).try_fold(true, |all, result| Ok(result? && all))
+    })
 }

@@ -155,8 +155,7 @@ impl GenesisAccounts {
         check_ledger_id(genesis, &mut reader)?;
         let mut check_column = |field, mut hasher: blake3::Hasher, item_bytes, expected: Digest| {
             hasher.update_reader((&mut reader).take(genesis.account_count * item_bytes as u64))?;
-            crate::require_match(hasher.finalize() == expected.0, field, CheckpointNumber::GENESIS)
-                .map_err(io::Error::other)
+            check_digest(field, Digest(hasher.finalize().into()), expected)
         };
         let (balances_hasher, mut keys_hasher) =
             (Domain::BALANCES.create_hasher(), Domain::KEYS.create_hasher());
@@ -172,18 +171,27 @@ impl GenesisAccounts {
 
     /// Reads the key column, at which `reader` must be, and verifies it against `genesis`.
     pub fn read_keys(genesis: &Genesis, reader: impl Read) -> io::Result<Vec<PublicKey>> {
-        read_column(genesis, reader, "key column", |keys| {
-            extend_keys_digest(Digest::default(), keys) == genesis.keys_digest
-        })
+        let keys = read_column(genesis, reader, "key column")?;
+        Self::check_keys(genesis, &keys).map(|()| keys)
+    }
+
+    /// Fails unless `keys` is the key column of `genesis`.
+    pub fn check_keys(genesis: &Genesis, keys: &[PublicKey]) -> io::Result<()> {
+        check_digest("key column", extend_keys_digest(Digest::default(), keys), genesis.keys_digest)
     }
 
     /// Reads the balance column alone and verifies it against `genesis`.
     pub fn read_balances(genesis: &Genesis, mut reader: impl Read) -> io::Result<Vec<u64>> {
         check_ledger_id(genesis, &mut reader)?;
-        read_column(genesis, reader, "balance column", |balances| {
-            compute_balances_root(balances) == genesis.balances_root
-        })
+        let balances = read_column(genesis, reader, "balance column")?;
+        check_digest("balance column", compute_balances_root(&balances), genesis.balances_root)?;
+        Ok(balances)
     }
+}
+
+fn check_digest(field: &'static str, actual: Digest, expected: Digest) -> io::Result<()> {
+    crate::require_match(actual == expected, field, CheckpointNumber::GENESIS)
+        .map_err(io::Error::other)
 }
 
 fn check_ledger_id(genesis: &Genesis, reader: &mut impl Read) -> io::Result<()> {
@@ -203,11 +211,8 @@ fn read_column<T: Pod>(
     genesis: &Genesis,
     mut reader: impl Read,
     field: &'static str,
-    is_valid: impl Fn(&[T]) -> bool,
 ) -> io::Result<Vec<T>> {
-    let mut column = bytemuck::zeroed_vec(genesis.account_count as usize);
+    let mut column = crate::allocate_column(genesis.account_count as usize);
     read_field(&mut reader, field, bytemuck::cast_slice_mut(&mut column))?;
-    crate::require_match(is_valid(&column), field, CheckpointNumber::GENESIS)
-        .map_err(io::Error::other)?;
     Ok(column)
 }

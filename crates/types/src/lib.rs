@@ -7,6 +7,7 @@
 mod alignment;
 mod certificate;
 mod chunk;
+mod columns;
 mod commitment;
 mod committee;
 mod consensus;
@@ -41,6 +42,7 @@ mod version;
 pub use alignment::*;
 pub use certificate::*;
 pub use chunk::*;
+pub use columns::*;
 pub use commitment::*;
 pub use committee::*;
 pub use consensus::*;

@@ -1,7 +1,7 @@
 //! Prints the size and the CPU time of the wire encoding and of plain zstd, for chunks of transfers
 //! between 10 million Zipf-distributed accounts that all have their own key.
 
-use std::{hint::black_box, sync::Arc};
+use std::hint::black_box;
 
 use bytes::Bytes;
 use quorumsync_types::{MAX_CHUNK_BYTES, pack_chunks};
@@ -24,7 +24,7 @@ const UPDATE_COUNT: usize = CHECKPOINT_COUNT * UPDATES_PER_CHECKPOINT;
 fn main() {
     let mut workload = Workload::new(1, ACCOUNT_COUNT);
     let codec = Codec::default();
-    codec.set_genesis_keys(Arc::clone(&workload.genesis_keys));
+    codec.set_genesis_keys(workload.genesis_keys.clone());
     println!("| memos | encoding | size | encode, ns per update | decode |\n|---|---|---|---|---|");
     for kind in [MemoKind::Random, MemoKind::Text, MemoKind::Empty] {
         let checkpoints =

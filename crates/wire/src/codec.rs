@@ -5,14 +5,14 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use quorumsync_types::PublicKey;
+use quorumsync_types::{GenesisKeys, PublicKey};
 
 /// Encodes and decodes updates. Clones share the genesis keys.
 ///
 /// It works without those keys, but then neither omits them nor decodes bytes that omit them.
 #[derive(Clone, Default)]
 pub struct Codec {
-    genesis_keys: Arc<OnceLock<Arc<Vec<PublicKey>>>>,
+    genesis_keys: Arc<OnceLock<GenesisKeys>>,
     pub(crate) is_plain: bool,
 }
 
@@ -24,7 +24,7 @@ impl Codec {
 
     /// Returns the keys of the first call, to be shared. `keys` must be verified against genesis, since
     /// a wrong key would turn an honest peer's bytes into wrong ones.
-    pub fn set_genesis_keys(&self, keys: Arc<Vec<PublicKey>>) -> Arc<Vec<PublicKey>> {
+    pub fn set_genesis_keys(&self, keys: GenesisKeys) -> GenesisKeys {
         self.genesis_keys.get_or_init(|| keys).clone()
     }
 

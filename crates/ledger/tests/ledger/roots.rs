@@ -1,7 +1,7 @@
-use quorumsync_ledger::{LedgerError, RootBatch, list_decoded};
+use quorumsync_ledger::{LedgerError, LedgerState, RootBatch, list_decoded};
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, CheckpointProof, Operation, PublicKey,
-    compute_balances_root,
+    compute_balances_root, compute_state_root, testing::TestLedger,
 };
 
 use crate::{Fixture, make_id};
@@ -102,4 +102,21 @@ fn a_batch_reports_exactly_its_first_wrong_root() {
             }
         }
     }
+}
+
+/// The column is long enough for all cores, and ends within a task and within a leaf.
+#[test]
+fn a_large_state_matches_a_flat_hash_and_its_copies() {
+    let genesis = TestLedger::new(1, 1, 1).genesis;
+    let [older, newer] = [4_500_001, 4_500_200].map(|account_count| {
+        let balances = Vec::from_iter((0..account_count).map(|index| index ^ account_count));
+        let state_root = compute_state_root(compute_balances_root(&balances), genesis.keys_digest);
+        let header = CheckpointHeader { state_root, ..genesis.to_header() };
+        LedgerState::from_columns(&genesis, &header, balances, Vec::new()).unwrap()
+    });
+    let mut copy = older.clone();
+    assert!(copy.get_balances() == older.get_balances());
+    copy.copy_all(&newer);
+    assert!(copy.get_balances() == newer.get_balances());
+    assert_eq!(copy.get_complete_root(), newer.get_complete_root());
 }

@@ -32,7 +32,7 @@ use crate::{
     NodeContext, NodeError,
     clock::{read_clock, sleep_until},
     event_queues::EventReceiver,
-    files::read_genesis_keys,
+    genesis_keys::load_keys,
     sync::SyncHandle,
     task::{create_status_timer, propagate_panic},
 };
@@ -101,8 +101,8 @@ fn create_executor_and_machine(
     let (path, genesis) = (context.settings.accounts.clone(), context.genesis.clone());
     let codec = context.codec.clone();
     let load_genesis_keys = move || {
-        let keys = read_genesis_keys(&path, &genesis).map_err(io::Error::other)?;
-        Ok(codec.set_genesis_keys(Arc::new(keys)))
+        let keys = load_keys(&path, &genesis).map_err(io::Error::other)?;
+        Ok(codec.set_genesis_keys(keys))
     };
     AuthorityExecutor::create_with_machine(
         config,

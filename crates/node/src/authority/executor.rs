@@ -11,7 +11,7 @@ use quorumsync_authority::{
 };
 use quorumsync_ledger::{AdmissionView, CheckpointBuilder};
 use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
-use quorumsync_types::{EraTable, Now, PublicKey};
+use quorumsync_types::{EraTable, GenesisKeys, Now};
 
 use super::{
     id_cache::IdCache,
@@ -27,7 +27,7 @@ const PRECONDITION: &str = "checks and builds follow the first replay";
 pub struct AuthorityExecutor {
     eras: Arc<EraTable>,
     store: StoreReader,
-    load_genesis_keys: Box<dyn Fn() -> io::Result<Arc<Vec<PublicKey>>> + Send + Sync>,
+    load_genesis_keys: Box<dyn Fn() -> io::Result<GenesisKeys> + Send + Sync>,
     pending_log: PendingLog,
     signing_log: Mutex<SigningLog>,
     id_cache: Mutex<IdCache>,
@@ -42,7 +42,7 @@ impl AuthorityExecutor {
         config: AuthorityConfig,
         directory: &DataDirectory,
         store: StoreReader,
-        load_genesis_keys: impl Fn() -> io::Result<Arc<Vec<PublicKey>>> + Send + Sync + 'static,
+        load_genesis_keys: impl Fn() -> io::Result<GenesisKeys> + Send + Sync + 'static,
         now: Now,
     ) -> Result<(Self, Authority), StorageError> {
         let index = config.identity.node_id().as_authority().expect("identity is an authority's");

@@ -24,6 +24,7 @@ pub(super) struct StoreTasks {
 
 impl StoreTasks {
     pub(super) fn new(executor: Arc<SyncExecutor>, flusher: StoreFlusher) -> Self {
+        flusher.take_over_snapshots();
         Self { executor, flusher, tasks: JoinSet::new(), is_flushing: Default::default() }
     }
 

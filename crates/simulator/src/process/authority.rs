@@ -62,8 +62,8 @@ impl AuthorityTask {
             certificate_timeout: if skips_wait { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
             core_count: NonZeroUsize::new(4).expect("4 is not zero"),
         };
-        let keys = Arc::new(ledger.create_accounts().keys);
-        let load_keys = move || Ok(keys.clone());
+        let keys = ledger.create_accounts().keys;
+        let load_keys = move || Ok(keys.clone().into());
         let (executor, machine) = AuthorityExecutor::create_with_machine(
             config,
             directory,

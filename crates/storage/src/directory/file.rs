@@ -14,10 +14,22 @@ use super::DataDirectory;
 use crate::{
     error::Result,
     file_system::{BLOCK_SIZE, File, get_parent},
+    parallel::check_all_in_parallel,
 };
 
 /// The size at which one direct write at a time keeps a disk busy.
 const DIRECT_WRITE_BYTES: usize = 1024 * BLOCK_SIZE;
+/// One huge page.
+const DIRECT_READ_BYTES: usize = 512 * BLOCK_SIZE;
+/// Keeps a disk busy while a few cores fault in the pages that were read.
+const DIRECT_READ_THREAD_COUNT: usize = 6;
+
+/// Whether written bytes stay in the page cache. Filling new pages costs more than the write itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Caching {
+    Keep,
+    Bypass,
+}
 
 /// All bytes of a file, with zeros in the blocks that the device cannot read.
 #[derive(Default)]
@@ -45,6 +57,18 @@ impl DataFile {
         Ok(self.directory.check_read(&self.path, self.file.read_at(offset, buffer))?.is_some())
     }
 
+    /// Like [`Self::read_into`] for a large range that is read once. It does not fill the page cache.
+    pub(crate) fn read_uncached_into(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        let padding = offset as usize % BLOCK_SIZE;
+        let parts = buffer.chunks_mut(DIRECT_READ_BYTES).enumerate();
+        check_all_in_parallel(parts, DIRECT_READ_THREAD_COUNT, |(index, part)| {
+            let block_offset = offset + (index * DIRECT_READ_BYTES) as u64 - padding as u64;
+            let result = self.file.read_from_device(block_offset, padding + part.len());
+            let bytes = self.directory.check_read(&self.path, result)?;
+            Ok(bytes.map(|bytes| part.copy_from_slice(&bytes[padding..])).is_some())
+        })
+    }
+
     pub(super) fn read_all(&self) -> Result<FileContent> {
         let length = self.get_length()? as usize;
         if let Some(bytes) = self.read_range(0, length)? {
@@ -69,7 +93,12 @@ impl DataFile {
     }
 
     /// Writes the concatenation of `parts` from offset 0.
-    pub(crate) fn write_parts(&self, parts: &[&[u8]]) -> Result<()> {
+    pub(crate) fn write_parts(&self, parts: &[&[u8]], caching: Caching) -> Result<()> {
+        if caching == Caching::Bypass {
+            let mut output = UncachedWriter::new(self);
+            parts.iter().try_for_each(|part| output.append(part))?;
+            return output.finish();
+        }
         let mut offset = 0;
         parts
             .iter()
@@ -97,7 +126,7 @@ impl DataFile {
     }
 }
 
-/// Fills a file from offset 0. All except the end bypasses the page cache.
+/// Fills a file from offset 0. All except the last block bypasses the page cache.
 pub(crate) struct UncachedWriter<'a> {
     file: &'a DataFile,
     offset: u64,
@@ -126,7 +155,12 @@ impl<'a> UncachedWriter<'a> {
     }
 
     pub(crate) fn finish(self) -> Result<()> {
-        self.file.write_at(self.offset, &self.buffer[self.start..])
+        let rest = &self.buffer[self.start..];
+        let (blocks, end) = rest.split_at(rest.len() - rest.len() % BLOCK_SIZE);
+        if !blocks.is_empty() {
+            self.file.write_blocks_at(self.offset, &[blocks])?;
+        }
+        self.file.write_at(self.offset + blocks.len() as u64, end)
     }
 }
 
@@ -210,5 +244,34 @@ impl UnsyncedFiles {
         }
         self.files.clear();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumsync_types::LedgerId;
+
+    use super::*;
+    use crate::{DiskFileSystem, file_system::OpenMode};
+
+    #[test]
+    fn uncached_writes_and_reads_keep_every_byte_at_any_alignment() {
+        let root = tempfile::tempdir().unwrap();
+        let file_system = Arc::new(DiskFileSystem::new(root.path()).unwrap());
+        let directory = DataDirectory::create(file_system, LedgerId::default()).unwrap();
+        let content = Vec::from_iter((0..=250).cycle().take(DIRECT_WRITE_BYTES + 10_000));
+        for length in [0, 100, BLOCK_SIZE, DIRECT_WRITE_BYTES, content.len()] {
+            let file = directory.open_writable("data", OpenMode::Truncate).unwrap();
+            let (head, tail) = content[..length].split_at(length / 3);
+            file.write_parts(&[head, tail], Caching::Bypass).unwrap();
+            assert_eq!(file.get_length().unwrap(), length as u64);
+            for offset in [0, 77, BLOCK_SIZE + 1].map(|offset| offset.min(length)) {
+                let mut actual = vec![0; length - offset];
+                assert!(file.read_uncached_into(offset as u64, &mut actual).unwrap());
+                assert!(actual == content[offset..length], "offset {offset} of {length}");
+                actual.push(0);
+                assert!(!file.read_uncached_into(offset as u64, &mut actual).unwrap());
+            }
+        }
     }
 }

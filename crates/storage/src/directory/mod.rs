@@ -14,7 +14,7 @@ use std::{
 };
 
 pub(crate) use file::{
-    DataFile, FileContent, Replacement, SyncQueue, UncachedWriter, UnsyncedFiles,
+    Caching, DataFile, FileContent, Replacement, SyncQueue, UncachedWriter, UnsyncedFiles,
 };
 use parking_lot::Mutex;
 use quorumsync_types::{FORMAT_VERSION, LedgerId};
@@ -185,7 +185,7 @@ impl DataDirectory {
 
     /// Durably and atomically replaces `path` with the concatenation of `parts`.
     pub(crate) fn replace_file(&self, path: &str, parts: &[&[u8]]) -> Result<()> {
-        self.write_replacement(path, |file| file.write_parts(parts))?.install()
+        self.write_replacement(path, |file| file.write_parts(parts, Caching::Keep))?.install()
     }
 
     /// Lets `write` fill an empty file that is to replace `path`.

@@ -1,6 +1,6 @@
 //! The disk writes that can overlap with execution.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use super::Shared;
 use crate::error::Result;
@@ -29,6 +29,12 @@ pub struct StoreFlusher {
 }
 
 impl StoreFlusher {
+    /// Promises that due flushes run soon. Only the commit of the next index run then writes a
+    /// snapshot that is still unwritten, so no other checkpoint waits for one.
+    pub fn take_over_snapshots(&self) {
+        self.shared.snapshot_writer.is_left_to_flusher.store(true, Ordering::Relaxed);
+    }
+
     /// Tells whether [`Self::flush`] would write anything.
     pub fn is_flush_due(&self, target: FlushTarget) -> bool {
         match target {

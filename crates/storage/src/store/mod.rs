@@ -41,6 +41,7 @@ pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch, is_in_hi
 pub use index::{UpdateLocation, UpdateLookup};
 pub use offline::{OfflineStore, Payload};
 pub use past_state::PastState;
+use quorumsync_ledger::LedgerState;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis};
 pub use reader::{Balances, StoreReader};
 pub use writer::{LogWriter, MaintenanceStatus, StoreWriter};
@@ -191,7 +192,11 @@ pub fn open_store(
         obsolete_files: ObsoleteFiles::new(directory),
         pruning_limit: PruningLimit::new(options),
         damage: DamageReports::default(),
-        published: PublishedLock::new(Published { state: replay.state.clone(), index }),
+        // No reader exists before the recovery has published the state.
+        published: PublishedLock::new(Published {
+            state: Arc::new(LedgerState::without_accounts(genesis)),
+            index,
+        }),
     });
     directory.restore_identity()?;
     let reader = StoreReader { shared };

@@ -15,7 +15,7 @@ use super::{
     index::Run,
     replay::{Replay, STEP_BYTES, get_replay_cost},
 };
-use crate::error::Result;
+use crate::{directory::Caching, error::Result};
 
 #[derive(Default)]
 pub(super) struct IndexRebuilder {
@@ -118,7 +118,7 @@ fn advance_rebuild(
         }
     }
     reader.shared.run_files.remove_run(damaged)?;
-    let rebuilt = replay.write_run(&reader.shared.run_files)?;
+    let rebuilt = replay.write_run(&reader.shared.run_files, Caching::Bypass)?;
     replay.install_runs(&reader.shared.run_files)?;
     replay.clear_batch();
 

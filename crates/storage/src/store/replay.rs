@@ -9,7 +9,7 @@ use super::{
     StoreOptions,
     index::{ExecutedCheckpoint, Run, RunFiles},
 };
-use crate::error::Result;
+use crate::{directory::Caching, error::Result};
 
 /// The chunk bytes that take about as long to replay as an empty checkpoint's manifest.
 const CHECKPOINT_COST_BYTES: u64 = 32 << 10;
@@ -58,13 +58,16 @@ impl Replay {
     }
 
     /// Writes the batch, which is not empty, as a run.
-    pub(super) fn write_run(&self, run_files: &RunFiles) -> Result<Arc<Run>> {
-        run_files.write_run(&self.batch, &self.header)
+    pub(super) fn write_run(&self, run_files: &RunFiles, caching: Caching) -> Result<Arc<Run>> {
+        run_files.write_run(&self.batch, &self.header, caching)
     }
 
     /// Checks the state root, which confirms the runs written so far, and makes them durable.
     pub(super) fn install_runs(&mut self, run_files: &RunFiles) -> Result<()> {
-        Arc::make_mut(&mut self.state).check_state_root(&self.header)?;
+        // A state is shared only after the check of its root.
+        if let Some(state) = Arc::get_mut(&mut self.state) {
+            state.check_state_root(&self.header)?;
+        }
         run_files.install_runs(self.header.number)
     }
 

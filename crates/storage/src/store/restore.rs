@@ -1,9 +1,7 @@
 //! Brings an authority's checkpoint builder up to the certified ledger.
 
-use std::sync::Arc;
-
 use quorumsync_ledger::{CheckpointBuilder, LedgerState};
-use quorumsync_types::{CheckpointHeader, PublicKey, UpdateId};
+use quorumsync_types::{CheckpointHeader, GenesisKeys, UpdateId};
 
 use super::{StoreReader, damage::MAX_REPORT_COUNT};
 use crate::error::Result;
@@ -14,7 +12,7 @@ impl StoreReader {
     /// checkpoint whose update IDs `find_cached_ids` returns.
     pub fn restore_builder(
         &self,
-        genesis_keys: impl Into<Arc<Vec<PublicKey>>>,
+        genesis_keys: impl Into<GenesisKeys>,
         find_cached_ids: impl Fn(&CheckpointHeader) -> Option<Vec<UpdateId>>,
     ) -> Result<CheckpointBuilder> {
         let (header, state) = {

@@ -261,3 +261,21 @@ fn reads_from_the_device_return_unsynced_writes_and_end_with_the_file() {
         }
     }
 }
+
+#[test]
+fn only_the_commit_of_the_next_run_writes_a_snapshot_that_a_flusher_has_taken_over() {
+    let history = History::generate(5, Shape { window_length: 1, ..Shape::LARGE });
+    let disk = MemoryFileSystem::new(5);
+    let mut node = Node::open(&disk, &history).unwrap();
+    node.writer.get_flusher().take_over_snapshots();
+    let count_files =
+        |suffix| disk.list_files().iter().filter(|path| path.ends_with(suffix)).count();
+    for window in &history.windows {
+        node.sync_through(window.last_number()).unwrap();
+        assert_eq!(count_files(".snapshot"), count_files(".run").saturating_sub(1).min(2));
+    }
+    let published = node.reader.get_stored_through();
+    assert_eq!(count_files(".run"), 3);
+    disk.lose_power();
+    assert_recovers(&disk, &history, published);
+}

@@ -5,13 +5,11 @@ mod round_trips;
 mod sizes;
 mod workload;
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use quorumsync_types::{PublicKey, pack_chunks};
+use quorumsync_types::{GenesisKeys, PublicKey, pack_chunks};
 use quorumsync_wire::Codec;
 
-fn create_codec(genesis_keys: &Arc<Vec<PublicKey>>) -> Codec {
+fn create_codec(genesis_keys: &GenesisKeys) -> Codec {
     let codec = Codec::default();
     codec.set_genesis_keys(genesis_keys.clone());
     codec

@@ -8,8 +8,8 @@ const GENESIS_ACCOUNT_COUNT: u8 = 4;
 
 /// With the genesis keys, without them, and plain.
 fn create_codecs() -> [Codec; 3] {
-    let keys = (0..GENESIS_ACCOUNT_COUNT).map(|index| PublicKey([index; 32])).collect();
-    [create_codec(&Arc::new(keys)), Codec::default(), Codec::new_plain()]
+    let keys: Vec<_> = (0..GENESIS_ACCOUNT_COUNT).map(|index| PublicKey([index; 32])).collect();
+    [create_codec(&keys.into()), Codec::default(), Codec::new_plain()]
 }
 
 /// Mostly small, with outliers of every width.

@@ -53,7 +53,7 @@ fn a_relay_encodes_again_only_to_remove_genesis_keys() {
     let chunk = create_chunk(&workload.create_updates(100, MemoKind::Random));
     let [small, large] = [&codec, &keyless].map(|codec| codec.encode_chunk(&chunk));
     assert_eq!(codec.remove_genesis_keys(&large, &chunk), Some(small.clone()));
-    let without_payers = create_codec(&Arc::default());
+    let without_payers = create_codec(&Vec::new().into());
     for (relay, payload) in
         [(&codec, &small), (&codec, &chunk), (&keyless, &large), (&without_payers, &large)]
     {

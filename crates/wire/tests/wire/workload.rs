@@ -1,8 +1,6 @@
 //! Transfers with realistic fields. Every account has its own key, and no signature is valid.
 
-use std::sync::Arc;
-
-use quorumsync_types::{AccountId, Operation, PublicKey, UpdateId, encode};
+use quorumsync_types::{AccountId, GenesisKeys, Operation, PublicKey, UpdateId, encode};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
@@ -21,7 +19,7 @@ pub enum MemoKind {
 }
 
 pub struct Workload {
-    pub genesis_keys: Arc<Vec<PublicKey>>,
+    pub genesis_keys: GenesisKeys,
     words: Vec<String>,
     rng: ChaCha8Rng,
     update_count: u64,
@@ -30,14 +28,14 @@ pub struct Workload {
 impl Workload {
     pub fn new(seed: u64, account_count: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let keys = (0..account_count).map(|_| PublicKey(rng.random())).collect();
+        let keys: Vec<_> = (0..account_count).map(|_| PublicKey(rng.random())).collect();
         let letters = b"eeeeetttaaaooiiinnnsssrrhhllddccuumfpgwybvk";
         let mut create_word = |rank: usize| {
             let length = 2 + rank.max(1).ilog(4) + rng.random_range(0..3);
             (0..length).map(|_| char::from(*letters.choose(&mut rng).unwrap())).collect()
         };
         let words = (0..WORD_COUNT).map(&mut create_word).collect();
-        Self { genesis_keys: Arc::new(keys), words, rng, update_count: 0 }
+        Self { genesis_keys: keys.into(), words, rng, update_count: 0 }
     }
 
     /// Returns the updates of one checkpoint, in the order of their IDs.

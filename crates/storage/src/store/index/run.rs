@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     DataDirectory,
-    directory::{DataFile, Replacement},
+    directory::{Caching, DataFile, Replacement},
     envelope::FileKind,
     error::Result,
 };
@@ -85,6 +85,7 @@ pub(super) fn write_run_file(
     span: RunSpan,
     checkpoints: &[Arc<ExecutedCheckpoint>],
     last_header: &CheckpointHeader,
+    caching: Caching,
 ) -> Result<Replacement> {
     let update_count: usize =
         checkpoints.iter().map(|checkpoint| checkpoint.effects.ids.len()).sum();
@@ -130,7 +131,7 @@ pub(super) fn write_run_file(
     let (posting_bytes, id_bytes) =
         (bytemuck::cast_slice(&posting_rows), bytemuck::cast_slice(&id_rows));
     let parts = [&envelope_length[..], &envelope, posting_bytes, id_bytes, &outcome_bytes];
-    directory.write_replacement(&span.format_path(), |file| file.write_parts(&parts))
+    directory.write_replacement(&span.format_path(), |file| file.write_parts(&parts, caching))
 }
 
 /// Returns `None` if the metadata is damaged or is not that of `span`.

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     DataDirectory, StorageError,
-    directory::{Replacement, SyncQueue},
+    directory::{Caching, Replacement, SyncQueue},
     error::{Result, skip_unavailable},
     store::cache::Cache,
 };
@@ -168,6 +168,7 @@ impl RunFiles {
         &self,
         checkpoints: &[Arc<ExecutedCheckpoint>],
         last_header: &CheckpointHeader,
+        caching: Caching,
     ) -> Result<Arc<Run>> {
         let (first, last) = (&checkpoints[0], &checkpoints[checkpoints.len() - 1]);
         let span = RunSpan {
@@ -187,7 +188,8 @@ impl RunFiles {
         }
         if !is_on_disk {
             self.uninstalled.lock().remove(&span);
-            let replacement = write_run_file(&self.directory, span, checkpoints, last_header)?;
+            let replacement =
+                write_run_file(&self.directory, span, checkpoints, last_header, caching)?;
             self.sync_queue.push_file(replacement.file.clone());
             self.uninstalled.lock().insert(span, replacement);
         }

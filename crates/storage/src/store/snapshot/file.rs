@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
     AccountId, CheckpointHeader, Digest, Genesis, PublicKey, SnapshotDigests, SnapshotPart,
-    encoded_len, extend_keys_digest, hash_balance_part,
+    allocate_column, encoded_len, extend_keys_digest, hash_balance_part,
 };
 
 use crate::{
@@ -213,11 +213,12 @@ impl SnapshotFile {
     ) -> Result<Option<Replay>> {
         let Some(file) = self.open_readable()? else { return Ok(None) };
         file.adopt_content()?;
-        let mut balances = vec![0_u64; self.header.account_count as usize];
+        let mut balances = allocate_column::<u64>(self.header.account_count as usize);
         let mut keys = vec![PublicKey::default(); self.opened_key_count];
         let [balances_offset, keys_offset, _] = self.get_column_offsets();
-        if !file.read_into(balances_offset as u64, bytemuck::cast_slice_mut(&mut balances))?
-            || !file.read_into(keys_offset as u64, bytemuck::cast_slice_mut(&mut keys))?
+        if !file
+            .read_uncached_into(balances_offset as u64, bytemuck::cast_slice_mut(&mut balances))?
+            || !file.read_uncached_into(keys_offset as u64, bytemuck::cast_slice_mut(&mut keys))?
         {
             return Ok(None);
         }

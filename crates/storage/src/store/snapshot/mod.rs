@@ -41,6 +41,10 @@ const EXTENSION: &str = "snapshot";
 const BASE_EXTENSION: &str = "base";
 /// Log bytes per snapshot byte. It trades write bandwidth against the replay at a restart.
 const LOG_TO_SNAPSHOT_RATIO: u64 = 8;
+/// A start replays this much in under a second, so a large state has a lower ratio.
+const MAX_INTERVAL_BYTES: u64 = 1 << 30;
+/// Beyond `MAX_INTERVAL_BYTES`, this keeps the snapshots to a third of the written bytes.
+const MIN_LOG_TO_SNAPSHOT_RATIO: u64 = 2;
 /// Pruning ends at a snapshot, so this many are kept per retention period.
 pub(super) const SNAPSHOTS_PER_RETENTION: u64 = 8;
 /// The least number of index runs per history interval. Each interval keeps one snapshot.
@@ -213,7 +217,9 @@ impl Snapshots {
 
     /// Returns the least replay cost between a snapshot and the next one, at `header`.
     pub(super) fn compute_interval_bytes(&self, header: &CheckpointHeader) -> u64 {
-        LOG_TO_SNAPSHOT_RATIO * compute_state_bytes(&self.genesis, header)
+        let state_bytes = compute_state_bytes(&self.genesis, header);
+        MAX_INTERVAL_BYTES
+            .clamp(MIN_LOG_TO_SNAPSHOT_RATIO * state_bytes, LOG_TO_SNAPSHOT_RATIO * state_bytes)
     }
 
     /// Returns the replay cost of a history interval at `header`. It is a power of two, so that a

@@ -4,6 +4,8 @@
 //! memory holds every balance that a later checkpoint has replaced. The published state and that
 //! index therefore form a copy-on-write view of the snapshot, and commits continue meanwhile.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_types::{CheckpointHeader, Digest, PublicKey};
 
@@ -36,6 +38,8 @@ pub(in crate::store) struct SnapshotWriter {
     skipped_cost: Mutex<u64>,
     /// Held while the scheduled snapshot is written.
     write_lock: Mutex<()>,
+    /// See [`crate::StoreFlusher::take_over_snapshots`].
+    pub is_left_to_flusher: AtomicBool,
 }
 
 impl SnapshotWriter {
@@ -77,6 +81,11 @@ impl SnapshotWriter {
     /// Tells whether a snapshot is scheduled that no thread is writing.
     pub fn is_unstarted(&self) -> bool {
         !self.write_lock.is_locked() && self.scheduled.lock().is_some()
+    }
+
+    /// Tells whether the next commit has to write the scheduled snapshot.
+    pub fn is_left_to_commit(&self) -> bool {
+        !self.is_left_to_flusher.load(Ordering::Relaxed) && self.is_unstarted()
     }
 
     /// The index of `published` ends with a run.

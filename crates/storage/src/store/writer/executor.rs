@@ -8,6 +8,7 @@ use quorumsync_types::{CheckpointHeader, CheckpointNumber, Manifest};
 use super::unexecuted::UnexecutedChunks;
 use crate::{
     StorageError,
+    directory::Caching,
     error::{Result, ignore_disk_full, skip_unavailable},
     store::{
         StoreEditor, StoreReader,
@@ -36,7 +37,7 @@ pub(super) struct Executor {
 }
 
 impl Executor {
-    /// `replay` is the published state.
+    /// `replay` is the state at the published header.
     pub(super) fn new(
         reader: StoreReader,
         unexecuted: Arc<UnexecutedChunks>,
@@ -62,6 +63,12 @@ impl Executor {
 
     pub(super) fn is_state_unconfirmed(&self) -> bool {
         self.is_state_unconfirmed
+    }
+
+    /// Tells whether readers still have the placeholder that [`crate::open_store`] gave them. Until
+    /// then execution needs no second copy of the state.
+    pub(super) fn is_state_withheld(&self) -> bool {
+        self.reader.shared.published.read().state.get_balances().is_empty()
     }
 
     pub(super) fn has_unpublished_checkpoints(&self) -> bool {
@@ -122,7 +129,9 @@ impl Executor {
     }
 
     pub(super) fn write_run(&mut self) -> Result<()> {
-        self.unpublished_runs.push(self.replay.write_run(&self.reader.shared.run_files)?);
+        // Reads of recent history need the runs near the head soon.
+        let caching = if self.is_far_behind() { Caching::Bypass } else { Caching::Keep };
+        self.unpublished_runs.push(self.replay.write_run(&self.reader.shared.run_files, caching)?);
         self.replay.clear_batch();
         Ok(())
     }
@@ -140,7 +149,7 @@ impl Executor {
         let shared = &self.reader.shared;
         let editor =
             (!self.unpublished_runs.is_empty()).then(|| StoreEditor::new(shared)).transpose()?;
-        let is_snapshot_due = self.is_snapshot_due();
+        let (is_snapshot_due, is_withheld) = (self.is_snapshot_due(), self.is_state_withheld());
         let Replay { header, state, batch, .. } = &self.replay;
         let previous = self.reader.get_index();
         let runs = match &self.unpublished_runs[..] {
@@ -153,11 +162,13 @@ impl Executor {
             Some(editor) => editor.lock_published(),
             None => shared.published.lock_for_new_checkpoints(),
         };
-        let published_state = Arc::make_mut(&mut published.state);
         match batch.len().checked_sub(unpublished_count) {
-            Some(first) => published_state
+            _ if is_withheld || Arc::ptr_eq(&published.state, state) => {
+                published.state = state.clone()
+            }
+            Some(first) => Arc::make_mut(&mut published.state)
                 .copy_changes(state, batch[first..].iter().map(|checkpoint| &checkpoint.effects)),
-            None => published_state.copy_all(state),
+            None => Arc::make_mut(&mut published.state).copy_all(state),
         }
         published.index = Arc::new(index);
         drop(published);

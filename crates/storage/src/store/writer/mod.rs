@@ -39,7 +39,7 @@ pub struct StoreWriter {
 }
 
 impl StoreWriter {
-    /// `replay` is the published state. Call [`Self::recover`] next.
+    /// `replay` is the state at the published header. Call [`Self::recover`] next.
     pub(super) fn new(
         reader: StoreReader,
         log_writer: LogWriter,
@@ -74,6 +74,13 @@ impl StoreWriter {
             }
         }
         self.commit_while(Self::has_uncommitted)?;
+        if self.executor.is_state_withheld() {
+            // On a full disk, the commit of the replayed checkpoints fails here again.
+            if self.executor.has_unpublished() {
+                self.commit()?;
+            }
+            self.executor.publish_executed()?;
+        }
         self.executor.is_recovering = false;
         self.committer.recover_timestamp()?;
         self.maintenance.run_initial_steps()?;
@@ -206,7 +213,7 @@ impl StoreWriter {
         self.reader.shared.has_unsynced_logs()
             || self.executor.has_unpublished()
             || self.executor.is_batch_full()
-            || self.reader.shared.snapshot_writer.is_unstarted()
+            || self.reader.shared.snapshot_writer.is_left_to_commit()
     }
 
     /// Tells whether to commit now rather than on a timer. A commit has a fixed cost (a state root
