@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
-    AuthorityMessage, ConsensusChannel, Envelope, MAX_HAVE_DIGESTS, Message, NodeId,
-    compute_control_message_rate,
+    AuthorityMessage, ConsensusChannel, Envelope, FreshnessMessage, MAX_HAVE_DIGESTS, Message,
+    NodeId, compute_control_message_rate, compute_freshness_batch_rate,
 };
 
 use crate::{
@@ -27,6 +27,8 @@ const SIGNED_MESSAGE_WEIGHT: u64 = 50;
 const CHAIN_SCAN_WEIGHT: u64 = 4;
 /// The same for a checkpoint vote, which takes two checks if it conflicts with a recorded one.
 const CHECKPOINT_VOTE_WEIGHT: u64 = 10;
+/// The same for a request to a relay, whose reply holds a quorum's signatures.
+const RELAY_REQUEST_WEIGHT: u64 = 3;
 /// Delayed messages keep their leases, so the transport stops reading from their sender well
 /// before these bounds. Beyond them, a message is dropped.
 const MAX_DELAYED_MESSAGES: usize = 8192;
@@ -41,6 +43,8 @@ enum TrafficClass {
     PullReply,
     /// Freshness probes, and anything else that a mirror sends.
     Probe,
+    /// An authority's requests, echoes and statements about nonces.
+    Freshness,
 }
 
 struct SenderAccount {
@@ -113,6 +117,7 @@ impl Ingress {
 fn classify_message(envelope: &Envelope) -> TrafficClass {
     match (envelope.sender, &envelope.message) {
         (NodeId::Mirror(_), _) | (_, Message::Probe { .. }) => TrafficClass::Probe,
+        (_, Message::Freshness(_)) => TrafficClass::Freshness,
         (_, Message::Authority(AuthorityMessage::Commitment(_))) => TrafficClass::Stream,
         (_, Message::Authority(AuthorityMessage::PulledCommitment { .. })) => {
             TrafficClass::PullReply
@@ -150,6 +155,10 @@ fn compute_cost(envelope: &Envelope, authority_count: u64) -> Cost {
         message if has_quorum_signatures(message) => (authority_count, 0),
         Message::Authority(Fence(_) | StartCheck { .. }) => (SIGNED_MESSAGE_WEIGHT, 0),
         Message::Authority(CheckpointVote(_)) => (CHECKPOINT_VOTE_WEIGHT, 0),
+        Message::Freshness(FreshnessMessage::Request(_)) => (RELAY_REQUEST_WEIGHT, 0),
+        Message::Freshness(FreshnessMessage::Batch(batch)) => {
+            (1, batch.echoes.len() + batch.statements.len())
+        }
         _ => (1, 0),
     };
     Cost {
@@ -175,6 +184,13 @@ fn create_budget(class: TrafficClass, limits: &Limits, authority_count: u64) -> 
         }
         TrafficClass::Stream => Budget::new(stream_rate, RECEIVER_BACKLOG_SECONDS),
         TrafficClass::PullReply => create_reply_budget(stream_rate, authority_count),
+        TrafficClass::Freshness => {
+            // A peer echoes every request that it admits, and answers those of this authority.
+            let message_count = compute_freshness_batch_rate(authority_count as usize) * 5 / 4;
+            let digest_count = 2 * authority_count * message_count;
+            let byte_count = 256 * message_count + 16 * digest_count;
+            Budget::new(Cost { message_count, digest_count, byte_count }, 4)
+        }
         TrafficClass::Probe => {
             Budget::new(Cost { message_count: 100, digest_count: 100, byte_count: 16 << 10 }, 10)
         }

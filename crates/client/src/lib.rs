@@ -12,6 +12,7 @@ mod mirrors;
 mod node;
 mod node_text;
 mod opened_account;
+mod proof_cache;
 mod receipt;
 mod reply;
 mod submit;

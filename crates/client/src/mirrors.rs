@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     ClientError, NodeClient,
     api::{
-        ApiError, BalancesReply, Consistency, ErrorCode, HistoryQuery, HistoryReply,
-        MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery, UpdateReply,
+        ApiError, BalancesReply, Consistency, ConsistencyLabel, ErrorCode, HistoryQuery,
+        HistoryReply, MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery, UpdateReply,
     },
     watermarks::Watermarks,
 };
@@ -187,7 +187,9 @@ impl MirrorClient {
         let read_mirror = |mirror| async move {
             let mut reply = read(mirror, consistency).await?;
             // A mirror may meet the condition and still be behind another. No `current` answer is.
-            if get_context(&reply).checkpoint < watermark && consistency != Consistency::Current {
+            if get_context(&reply).checkpoint < watermark
+                && consistency.label() != ConsistencyLabel::Current
+            {
                 reply = read(mirror, Consistency::Current).await?;
             }
             let (number, minimum) =

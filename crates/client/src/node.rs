@@ -1,6 +1,6 @@
 //! Typed calls to the routes of one node.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use quorumsync_types::{AccountId, CheckpointNumber, ChunkPosition, UpdateId};
@@ -17,6 +17,7 @@ use crate::{
         CheckpointReply, EvidenceReply, HistoryQuery, HistoryReply, ReadQuery, StatusReply,
         StreamQuery, SubmitQuery, SubmitReply, SubmitRequest, UpdateReply,
     },
+    proof_cache::ProofCache,
     reply::ReplyLimits,
 };
 
@@ -34,6 +35,7 @@ pub struct NodeClient {
     http: reqwest::Client,
     url: Url,
     authorization: Option<HeaderValue>,
+    pub(crate) proof_cache: Arc<ProofCache>,
 }
 
 /// Returns an HTTP client builder with this library's timeouts. It uses no proxy, which would see
@@ -77,7 +79,7 @@ impl NodeClient {
 
     /// Uses `http`, which several nodes may share.
     pub fn with_http_client(mut url: Url, http: reqwest::Client) -> Self {
-        Self { authorization: take_authorization(&mut url), http, url }
+        Self { authorization: take_authorization(&mut url), http, url, proof_cache: Arc::default() }
     }
 
     /// The node's URL, without its token.

@@ -1,16 +1,17 @@
-//! Reads that check a reply against its proof, its request and the client's clock.
+//! Reads that check a reply against its proofs and its request.
 
 use std::time::Duration;
 
 use quorumsync_types::{
-    AbsenceProof, AccountId, CheckpointNumber, EraTable, InvalidData, Manifest, UpdateId,
-    read_unix_ms, require_match,
+    AbsenceProof, AccountId, CheckpointHeader, CheckpointNumber, EraTable, InvalidData, Manifest,
+    Nonce, UpdateId, read_unix_ms, require_match,
 };
 
 use crate::{
     ClientError, NodeClient,
     api::{
-        ApiError, BalancesReply, Consistency, ErrorCode, ReadContext, UpdateReply, UpdateStatus,
+        ApiError, BalancesReply, Consistency, ErrorCode, FreshnessProof, ReadContext, UpdateReply,
+        UpdateStatus,
     },
 };
 
@@ -22,17 +23,19 @@ impl NodeClient {
     /// Like [`Self::get_balances`], but verifies the proof, and that the reply is for `accounts` at a
     /// checkpoint that `consistency` allows.
     ///
-    /// No proof covers freshness. A `current` or `bounded` read fails as `behind` if the local clock
-    /// shows its checkpoint to be over 10 s older than it allows.
+    /// A `current` read carries a new nonce, and its freshness is proved too. No proof covers the age of a
+    /// `bounded` one, which fails as `behind` if the local clock shows it to be over 10 s older than allowed.
     pub async fn get_verified_balances(
         &self,
         accounts: &[AccountId],
         consistency: Consistency,
         eras: &EraTable,
     ) -> Result<BalancesReply, ClientError> {
-        let sent_at_ms = read_unix_ms();
+        let (sent_at_ms, consistency) = (read_unix_ms(), add_nonce(consistency));
         let reply = self.get_balances(accounts, consistency.with_proof()).await?;
-        reply.verify(eras)?;
+        let header =
+            reply.verify_with(|checkpoint| self.proof_cache.verify_checkpoint(checkpoint, eras))?;
+        self.verify_freshness(reply.freshness.as_ref(), &header, consistency, eras)?;
         let has_accounts = reply.balances.iter().map(|entry| &entry.account).eq(accounts);
         require_match(has_accounts, "the request", reply.context.checkpoint)?;
         self.verify_consistency(&reply.context, consistency, eras).await?;
@@ -44,24 +47,29 @@ impl NodeClient {
     /// with its outcome and any opened account, and the absence of any other from every checkpoint that could admit it.
     /// That takes a few KiB for each checkpoint of the ledger's `max_ttl_ms`.
     ///
-    /// No proof covers freshness. `saved` and `expired` are final, and `not_found` has the limit on
-    /// its age that a balance has.
+    /// `saved` and `expired` are final, and `not_found` is as fresh as a balance is.
     pub async fn get_verified_update(
         &self,
         id: UpdateId,
         consistency: Consistency,
         eras: &EraTable,
     ) -> Result<UpdateReply, ClientError> {
-        let sent_at_ms = read_unix_ms();
+        let (sent_at_ms, consistency) = (read_unix_ms(), add_nonce(consistency));
         let reply = self.get_update(id, consistency.with_proof()).await?;
         let context = &reply.context;
         eras.check_ledger_id(context.ledger_id)?;
         self.verify_consistency(context, consistency, eras).await?;
+        let verify_checkpoint = async || {
+            let header = self.verify_context(context, eras).await?;
+            self.verify_freshness(reply.freshness.as_ref(), &header, consistency, eras)
+        };
         if reply.status == UpdateStatus::Saved || reply.update.is_some() || reply.proof.is_some() {
             let update = reply.verify(eras)?;
             require_match(update.id == id, "the request", context.checkpoint)?;
-            if update.checkpoint != context.checkpoint {
-                self.verify_context(context, eras).await?;
+            if update.checkpoint != context.checkpoint
+                || matches!(consistency, Consistency::Fresh(_))
+            {
+                verify_checkpoint().await?;
             }
             let opened_account = match update.is_applied_opening() {
                 true => Some(self.find_opened_account(id, update.checkpoint, eras).await?),
@@ -82,7 +90,7 @@ impl NodeClient {
         let has_expired = id.expires_at_ms <= context.timestamp_ms;
         let is_status_right = has_expired == (reply.status == UpdateStatus::Expired);
         require_match(is_status_right, "the reply's status", context.checkpoint)?;
-        self.verify_context(context, eras).await?;
+        verify_checkpoint().await?;
         if !has_expired {
             check_age(context, consistency, sent_at_ms)?;
         }
@@ -109,7 +117,7 @@ impl NodeClient {
         eras: &EraTable,
     ) -> Result<(), ClientError> {
         let is_in_range = match consistency {
-            Consistency::Current | Consistency::Bounded(_) => true,
+            Consistency::Current | Consistency::Fresh(_) | Consistency::Bounded(_) => true,
             Consistency::AtLeast(number) => context.checkpoint >= number,
             Consistency::AsOf(number) => context.checkpoint == number,
             Consistency::At(time) => {
@@ -126,12 +134,27 @@ impl NodeClient {
         &self,
         context: &ReadContext,
         eras: &EraTable,
-    ) -> Result<(), ClientError> {
+    ) -> Result<CheckpointHeader, ClientError> {
         let header = match context.checkpoint {
             CheckpointNumber::GENESIS => *eras.genesis_header(),
             number => self.get_verified_manifest(number, eras).await?.header,
         };
-        Ok(context.check_header(&header)?)
+        context.check_header(&header)?;
+        Ok(header)
+    }
+
+    /// Verifies that the certified `header` is current, if `consistency` has a nonce.
+    fn verify_freshness(
+        &self,
+        proof: Option<&FreshnessProof>,
+        header: &CheckpointHeader,
+        consistency: Consistency,
+        eras: &EraTable,
+    ) -> Result<(), ClientError> {
+        let Consistency::Fresh(nonce) = consistency else { return Ok(()) };
+        let proof =
+            proof.ok_or_else(|| InvalidData::malformed("freshness", "the reply has none"))?;
+        Ok(self.proof_cache.verify_freshness(proof, nonce, eras)?.verify_current(header)?)
     }
 
     /// Verifies that no checkpoint up to and including `through` holds `id`.
@@ -158,16 +181,20 @@ impl NodeClient {
     }
 }
 
+fn add_nonce(consistency: Consistency) -> Consistency {
+    match consistency {
+        Consistency::Current => Consistency::Fresh(Nonce::generate()),
+        other => other,
+    }
+}
+
 fn check_age(
     context: &ReadContext,
     consistency: Consistency,
     sent_at_ms: u64,
 ) -> Result<(), ApiError> {
-    let max_age = match consistency {
-        Consistency::Current => MAX_CHECKPOINT_AGE,
-        Consistency::Bounded(max_staleness) => max_staleness.saturating_add(MAX_CHECKPOINT_AGE),
-        Consistency::AtLeast(_) | Consistency::AsOf(_) | Consistency::At(_) => return Ok(()),
-    };
+    let Consistency::Bounded(max_staleness) = consistency else { return Ok(()) };
+    let max_age = max_staleness.saturating_add(MAX_CHECKPOINT_AGE);
     let age = Duration::from_millis(sent_at_ms.saturating_sub(context.timestamp_ms));
     if age <= max_age {
         return Ok(());

@@ -12,7 +12,7 @@ use quorumsync_client::{ClientError, Subscription, api::*};
 use quorumsync_types::{testing::TestLedger, *};
 use support::{
     create_absence_reply, create_balances_reply, create_checkpoint_reply, create_transfer,
-    encode_empty_line, prove_updates, start_mirror,
+    encode_empty_line, prove_updates, serve_update, start_mirror,
 };
 
 const NUMBER: CheckpointNumber = CheckpointNumber(1);
@@ -42,10 +42,11 @@ async fn read_update(
         update: None,
         opened_account: None,
         proof: None,
+        freshness: None,
     };
     alter_reply(&mut reply);
     let router = Router::new()
-        .route("/v1/updates/{id}", get(Json(reply)))
+        .route("/v1/updates/{id}", serve_update(&ledger, reply, NUMBER))
         .route("/v1/updates/{id}/absence", get(Json(create_absence_reply(&checkpoint))))
         .route("/v1/checkpoints/{number}", get(Json(checkpoint)));
     let mirror = start_mirror(router).await;
@@ -99,7 +100,8 @@ async fn not_found_needs_a_certified_checkpoint_that_is_recent_and_precedes_the_
     assert_eq!(status, UpdateStatus::NotFound);
     assert_rejected(read_pending(TIMESTAMP_MS, at_least, TIMESTAMP_MS).await);
     assert_rejected(read_pending(TIMESTAMP_MS, at_least, TIMESTAMP_MS - 1).await);
-    let error = read_pending(expires_at_ms, Consistency::Current, TIMESTAMP_MS).await.unwrap_err();
+    let bounded = Consistency::Bounded(Duration::ZERO);
+    let error = read_pending(expires_at_ms, bounded, TIMESTAMP_MS).await.unwrap_err();
     assert_eq!(error.code(), Some(ErrorCode::Behind));
 }
 
@@ -109,10 +111,10 @@ async fn only_the_status_saved_may_have_an_update_or_a_proof() {
     let update = create_transfer(&ledger, 0, 1);
     let record = UpdateRecord::new(update.view(), CheckpointNumber(7), Outcome::Applied);
     let proof = prove_updates(&ledger, &[update]);
-    let context = ReadContext::new(proof.checkpoint.get_header(), ConsistencyLabel::Current);
-    let proof = Base64::from_value(&proof);
+    let context = ReadContext::new(proof.checkpoint.get_header(), ConsistencyLabel::AtLeast);
+    let (proof, at_least) = (Base64::from_value(&proof), Consistency::AtLeast(NUMBER));
     let read_reply = async |status, has_update: bool| {
-        read_update(record.id, Consistency::Current, |reply| {
+        read_update(record.id, at_least, |reply| {
             (reply.context, reply.status, reply.proof) = (context, status, Some(proof.clone()));
             reply.update = has_update.then(|| record.clone());
         })
@@ -128,7 +130,7 @@ async fn only_the_status_saved_may_have_an_update_or_a_proof() {
         (reply.status, reply.update) = (UpdateStatus::Saved, Some(record.clone()));
         reply.proof = Some(proof.clone());
     };
-    assert_rejected(read_update(record.id, Consistency::Current, claim_later_checkpoint).await);
+    assert_rejected(read_update(record.id, at_least, claim_later_checkpoint).await);
 }
 
 #[tokio::test]
@@ -175,8 +177,8 @@ async fn read_balance(age_ms: u64, consistency: Consistency) -> Result<(), Optio
 async fn a_replayed_balance_is_behind() {
     let create_bound = |seconds| Consistency::Bounded(Duration::from_secs(seconds));
     for (age_ms, consistency, expected) in [
-        (0, Consistency::Current, Ok(())),
-        (15_000, Consistency::Current, Err(Some(ErrorCode::Behind))),
+        (0, Consistency::Current, Err(None)),
+        (0, create_bound(1), Ok(())),
         (15_000, create_bound(1), Err(Some(ErrorCode::Behind))),
         (15_000, create_bound(u64::MAX), Ok(())),
         (15_000, Consistency::AtLeast(NUMBER), Ok(())),

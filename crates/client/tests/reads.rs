@@ -10,7 +10,9 @@ use axum::{
 };
 use quorumsync_client::{ClientError, Subscription, api::*};
 use quorumsync_types::{testing::TestLedger, *};
-use support::{create_absence_reply, create_checkpoint_reply, encode_empty_line, start_mirror};
+use support::{
+    create_absence_reply, create_checkpoint_reply, encode_empty_line, serve_update, start_mirror,
+};
 use tokio::time::{Instant, timeout};
 
 fn create_committee(seed: u64) -> Arc<EraTable> {
@@ -66,9 +68,16 @@ async fn expiry_from_a_mirror_of_another_ledger_is_rejected() {
     };
     let checkpoint = create_checkpoint_reply(&ledger, header, Vec::new());
     let context = ReadContext::new(&checkpoint.header, ConsistencyLabel::Current);
-    let reply = UpdateReply { context, status, update: None, opened_account: None, proof: None };
+    let reply = UpdateReply {
+        context,
+        status,
+        update: None,
+        opened_account: None,
+        proof: None,
+        freshness: None,
+    };
     let router = Router::new()
-        .route("/v1/updates/{id}", get(Json(reply)))
+        .route("/v1/updates/{id}", serve_update(&ledger, reply, header.number))
         .route("/v1/updates/{id}/absence", get(Json(create_absence_reply(&checkpoint))));
     let mirror = start_mirror(router.route("/v1/checkpoints/1", get(Json(checkpoint)))).await;
     let id = UpdateId { expires_at_ms, payer: AccountId(0), nonce: 0 };

@@ -1,7 +1,7 @@
 //! A task's network events, in one queue per lane and one for probes, so that no backlog delays
 //! another class. Leases bound the queues.
 //!
-//! A probe or its reply never overtakes an event of its own connection: the task must know whether
+//! A message about freshness never overtakes an event of its own connection: the task must know whether
 //! that connection is new, since a memory image has no other.
 
 use std::{
@@ -55,7 +55,7 @@ impl EventSender {
         let index = match &event {
             NetworkEvent::Received(Envelope {
                 sender,
-                message: Message::Probe { .. } | Message::ProbeReply { .. },
+                message: Message::Probe { .. } | Message::ProbeReply { .. } | Message::Freshness(_),
                 ..
             }) if !self.1.lock().contains_key(sender) => PROBE_QUEUE,
             NetworkEvent::Received(envelope) => envelope.message.lane() as usize,
@@ -138,7 +138,8 @@ mod tests {
     #[tokio::test]
     async fn probe_waits_only_for_a_connection_event_of_its_own_sender() {
         let [peer, other] = [0, 1].map(|index| NodeId::from(AuthorityIndex(index)));
-        let reply = Message::ProbeReply { nonce: 1, height: Default::default() };
+        let reply =
+            Message::ProbeReply { nonce: 1, height: Default::default(), prefers_relays: false };
         let (sender, mut receiver) = create_event_queues();
         for probe in [Message::Probe { nonce: 1 }, reply] {
             for is_reconnected in [true, false] {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorumsync_transport::Inbound;
-use quorumsync_types::{Lease, Message, NetworkEvent};
+use quorumsync_types::{FreshnessMessage, Lease, Message, NetworkEvent};
 
 use crate::event_queues::EventSender;
 
@@ -32,10 +32,13 @@ pub fn route_event(event: NetworkEvent) -> RoutedEvent {
             (Some(create_event()), peer.is_authority().then(create_event))
         }
         NetworkEvent::Received(ref envelope) => match envelope.message {
-            Message::Sync(_) | Message::ProbeReply { .. } => (Some(event), None),
-            Message::Consensus(_) | Message::Authority(_) | Message::Probe { .. } => {
-                (None, Some(event))
-            }
+            Message::Sync(_)
+            | Message::ProbeReply { .. }
+            | Message::Freshness(FreshnessMessage::Reply(_)) => (Some(event), None),
+            Message::Consensus(_)
+            | Message::Authority(_)
+            | Message::Probe { .. }
+            | Message::Freshness(_) => (None, Some(event)),
         },
     };
     RoutedEvent { sync, authority }

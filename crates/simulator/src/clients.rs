@@ -1,18 +1,18 @@
 //! Clients that submit valid, conflicting and invalid updates, and read from mirrors.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_sync::Command;
+use quorumsync_sync::{Command, ProvenNonces};
 use quorumsync_types::{
-    AccountId, LedgerId, Operation, SecretKey, Update, UpdateId,
+    AccountId, CheckpointNumber, LedgerId, Nonce, Operation, SecretKey, Update, UpdateId,
     testing::{INITIAL_BALANCE, TestLedger},
 };
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    HostIndex, LoadPlan, Plan, Role,
+    HostIndex, LoadPlan, Plan, Property, Role, Violation,
     checker::History,
     host::to_unix_ms,
     latencies::LatencyRecorder,
@@ -45,6 +45,9 @@ pub(crate) struct Clients {
     created_updates: Vec<Update>,
     /// The creation time of the newest update that is saved.
     newest_saved_time: Option<Duration>,
+    sends_nonces: bool,
+    /// When each nonce that has no proof yet was chosen.
+    nonce_times: BTreeMap<Nonce, Duration>,
     pub recorder: LatencyRecorder,
 }
 
@@ -62,6 +65,8 @@ impl Clients {
             pending: Vec::new(),
             created_updates: Vec::new(),
             newest_saved_time: None,
+            sends_nonces: plan.uses_relays,
+            nonce_times: BTreeMap::new(),
             recorder: LatencyRecorder::new(plan),
         }
     }
@@ -98,10 +103,38 @@ impl Clients {
         }
         if let Some(&host) = self.mirrors.choose(rng) {
             self.recorder.record_read(now, host);
-            let probe_request = SyncInput::Command(Command::RequestProbe { after: now });
-            requests.push((host, Input::Sync(probe_request)));
+            let command = if self.sends_nonces && rng.random() {
+                let nonce = Nonce(rng.random());
+                self.nonce_times.insert(nonce, now);
+                self.recorder.latencies.nonces.push(now);
+                Command::RequestProof(vec![nonce])
+            } else {
+                Command::RequestProbe { after: now }
+            };
+            requests.push((host, Input::Sync(SyncInput::Command(command))));
         }
         requests
+    }
+
+    /// Verifies the proof of each nonce as its client would. Returns when it was chosen, and its height.
+    pub fn verify_proofs(
+        &mut self,
+        now: Duration,
+        proven: &ProvenNonces,
+    ) -> Result<Vec<(Duration, CheckpointNumber)>, Violation> {
+        let create_violation = |detail| Violation { property: Property::Freshness, detail };
+        let era = self.ledger.eras.get_era(proven.statements.era);
+        let era = era.ok_or_else(|| create_violation("a proof has an unknown era".into()))?;
+        let verify_proof = |(index, nonce): (usize, &Nonce)| {
+            let time = (self.nonce_times.remove(nonce))
+                .ok_or_else(|| create_violation(format!("no read waits for {nonce:?}")))?;
+            let root = proven.create_path(index).compute_root(nonce.to_leaf());
+            let freshness = (proven.statements.verify(root, era))
+                .map_err(|error| create_violation(format!("the proof of {nonce:?}: {error}")))?;
+            self.recorder.latencies.proved.push((time, now - time));
+            Ok((time, freshness.get_height()))
+        };
+        proven.nonces.iter().enumerate().map(verify_proof).collect()
     }
 
     fn remove_settled_updates(&mut self, now: Duration, history: &History) {

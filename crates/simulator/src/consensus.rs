@@ -169,6 +169,11 @@ impl Workload for ConsensusWorkload<'_> {
                 self.saved_proof_count += 1;
                 self.checker.observe_evidence(evidence)?;
             }
+            Effect::DeliverProof(proven) => {
+                for (nonce_time, height) in self.clients.verify_proofs(now, proven)? {
+                    self.checker.observe_proof(nonce_time, height)?;
+                }
+            }
             _ => {}
         }
         Ok(())

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{Envelope, Message, NetworkEvent, SyncMessage};
+use quorumsync_types::{Envelope, FreshnessMessage, Message, NetworkEvent, SyncMessage};
 
 const UPDATE_BYTES: u64 = 512;
 /// Encryption or decryption, with the kernel's copies.
@@ -63,6 +63,10 @@ pub(crate) fn estimate_event(event: &NetworkEvent) -> Duration {
         Message::Sync(Window(window)) => {
             let signature_count = window.certificate.signatures.len() as u64;
             (signature_count * BATCHED_SIGNATURE_CHECK, CHUNK_HASH_PER_UPDATE)
+        }
+        Message::Freshness(FreshnessMessage::Reply(reply)) => {
+            let signature_count = reply.statements.iter_statements(reply.leaf).count() as u64;
+            (signature_count * BATCHED_SIGNATURE_CHECK, 0)
         }
         _ => (0, 0),
     };

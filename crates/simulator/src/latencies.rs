@@ -18,6 +18,10 @@ pub struct Latencies {
     pub visible: Vec<(Duration, Duration)>,
     /// From a `current` read until an honest mirror may answer it.
     pub current: Vec<(Duration, Duration)>,
+    /// From a read with a nonce until any mirror has its proof.
+    pub proved: Vec<(Duration, Duration)>,
+    /// The send times of all reads with a nonce, completed or not.
+    pub nonces: Vec<Duration>,
 }
 
 /// The requests that wait for one mirror, oldest first, by their send times.

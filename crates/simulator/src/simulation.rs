@@ -191,7 +191,10 @@ impl<W: Workload> Simulation<W> {
             Effect::Disconnect(peer) => {
                 self.network.disconnect_peer(&mut self.scheduler, host, peer)
             }
-            Effect::Certify(..) | Effect::SaveEvidence(_) | Effect::SaveIncidents(_) => {}
+            Effect::Certify(..)
+            | Effect::SaveEvidence(_)
+            | Effect::SaveIncidents(_)
+            | Effect::DeliverProof(_) => {}
         }
         Ok(())
     }

@@ -7,9 +7,9 @@
 //! f authorities, and hears of later checkpoints only over new ones. A connection is *old* if it was
 //! opened before a probe that is satisfied, or that f + 1 authorities answered over old connections.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, CheckpointNumber, Lane, NodeId, Now};
+use quorumsync_types::{AuthorityIndex, CheckpointNumber, Committee, Lane, NodeId, Now};
 
 use crate::state::State;
 
@@ -40,9 +40,11 @@ struct AuthorityRecord {
 }
 
 /// All of its times are monotonic.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct ContinuityMonitor {
-    authorities: Vec<AuthorityRecord>,
+    committee: Arc<Committee>,
+    /// One for each member.
+    authorities: BTreeMap<AuthorityIndex, AuthorityRecord>,
     /// By open connection.
     open_times: BTreeMap<(NodeId, Lane), Duration>,
     /// The send time of the newest satisfied probe.
@@ -59,8 +61,25 @@ pub(crate) struct ContinuityMonitor {
 }
 
 impl ContinuityMonitor {
-    pub fn new(authority_count: usize) -> Self {
-        Self { authorities: vec![AuthorityRecord::default(); authority_count], ..Self::default() }
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self {
+            authorities: committee.indexes().map(|index| (index, Default::default())).collect(),
+            committee,
+            open_times: BTreeMap::new(),
+            fresh_at: None,
+            confirmed_at: None,
+            certified_through: CheckpointNumber::GENESIS,
+            target: CheckpointNumber::GENESIS,
+            unconfirmed_since: None,
+            outage_start_time: Duration::ZERO,
+        }
+    }
+
+    /// Keeps the records of the members that stay.
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
+        let get_record = |index| (index, self.authorities.get(&index).copied().unwrap_or_default());
+        (self.authorities, self.committee) =
+            (committee.indexes().map(get_record).collect(), committee);
     }
 
     /// Records that a connection was closed, opened or replaced.
@@ -80,7 +99,7 @@ impl ContinuityMonitor {
         if was_open
             && lane == Lane::Control
             && let Some(index) = peer.as_authority()
-            && let Some(record) = self.authorities.get_mut(index.as_usize())
+            && let Some(record) = self.authorities.get_mut(&index)
         {
             let earlier = record.disconnection.filter(|&(time, _)| Some(time) > self.fresh_at);
             record.disconnection = Some((now, earlier.map_or(known_through, |(_, height)| height)));
@@ -94,15 +113,16 @@ impl ContinuityMonitor {
         probe: (Duration, CheckpointNumber),
         height: CheckpointNumber,
     ) {
-        if self.is_old((authority.into(), Lane::Control)) {
-            let record = &mut self.authorities[authority.as_usize()];
+        if self.is_old((authority.into(), Lane::Control))
+            && let Some(record) = self.authorities.get_mut(&authority)
+        {
             (record.answered_probe, record.height) = (Some(probe), height);
         }
     }
 
     /// Takes the send time of the newest satisfied probe. Call it after each batch of replies.
-    pub fn evaluate_replies(&mut self, state: &State, fresh_at: Option<Duration>) {
-        let count = state.config.eras.get_committee().max_faulty() + 1;
+    pub fn evaluate_replies(&mut self, fresh_at: Option<Duration>) {
+        let count = self.committee.max_faulty() + 1;
         let (confirmed_at, certified_through) =
             select_highest(&self.authorities, count, |record| record.answered_probe).unzip();
         let height = select_highest(&self.authorities, count, |record| record.height);
@@ -141,21 +161,18 @@ impl ContinuityMonitor {
     /// If more than f control connections to authorities have ended since the newest satisfied probe
     /// was sent, and fewer than a quorum are old, returns the newest checkpoint that was known before.
     pub fn find_height_before_outage(&self, state: &State) -> Option<CheckpointNumber> {
-        let eras = &state.config.eras;
         let heights = self.iter_disconnection_heights();
-        let old_indexes = eras
-            .get_committee()
-            .indexes()
-            .filter(|&index| self.is_old((index.into(), Lane::Control)));
-        let is_outage = heights.clone().count() > eras.get_committee().max_faulty()
-            && old_indexes.count() < eras.get_committee().quorum();
+        let old_indexes =
+            self.committee.indexes().filter(|&index| self.is_old((index.into(), Lane::Control)));
+        let is_outage = heights.clone().count() > self.committee.max_faulty()
+            && old_indexes.count() < self.committee.quorum();
         let height = heights.min().filter(|_| is_outage)?.max(self.certified_through);
         // A target just beyond the store may have been only signed.
         Some(if state.progress.is_lagging() { height.max(self.target) } else { height })
     }
 
     fn iter_disconnection_heights(&self) -> impl Iterator<Item = CheckpointNumber> + Clone {
-        let disconnections = self.authorities.iter().filter_map(|record| record.disconnection);
+        let disconnections = self.authorities.values().filter_map(|record| record.disconnection);
         disconnections
             .filter(|&(time, _)| Some(time) > self.fresh_at)
             .map(|(_, known_through)| known_through)
@@ -168,10 +185,10 @@ impl ContinuityMonitor {
 
 /// Returns the greatest value that `count` of `records` reach.
 pub(crate) fn select_highest<R, T: Ord + Copy>(
-    records: &[R],
+    records: &BTreeMap<AuthorityIndex, R>,
     count: usize,
     get: impl Fn(&R) -> T,
 ) -> T {
-    let mut values: Vec<T> = records.iter().map(get).collect();
+    let mut values: Vec<T> = records.values().map(get).collect();
     *values.select_nth_unstable(records.len() - count).1
 }

@@ -7,20 +7,28 @@
 //! A quorum that has lost its disks reports too little. So the store and at least one reply must
 //! also reach the newest certificate that the mirror knew when it sent the probe. With at most f
 //! faults, that honest signer's reply does.
+//!
+//! A direct probe goes to every authority. Once the authorities have too many mirrors for that, the
+//! probes of reads go through a relay, and direct ones remain at the idle rate, after reconnects, and
+//! while the relay is late.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use quorumsync_types::{
-    AuthorityIndex, BehindCause, CheckpointNumber, Message, NodeId, Now, Percentiles,
-    ProbeLatencies, Samples, TokenBucket,
+    AuthorityIndex, BehindCause, CheckpointNumber, Era, EraNumber, Message, NodeId, Nonce, Now,
+    Percentiles, ProbeLatencies, RelayReply, Samples, TokenBucket,
 };
-use rand::Rng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Action,
     continuity::{ContinuityMonitor, is_pause, select_highest},
     events::{Event, Events},
+    relayed_probes::{NonceGenerator, RelayedProbes},
     state::State,
     tuning::TUNING,
 };
@@ -29,24 +37,28 @@ use crate::{
 const MAX_PROBES: usize = 256;
 /// Without reads, probes only keep the status accurate.
 const IDLE_PROBE_INTERVAL: Duration = TUNING.probe_timeout.saturating_mul(2);
+/// A mirror that lacks more checkpoints than this cannot answer a read before that times out.
+const MAX_PROBED_LAG: u64 = 4 * TUNING.feed_horizon;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Probe {
-    /// Unique, so it also identifies and orders probes.
-    sent_at: Duration,
+pub(crate) struct Probe {
+    /// Unique among direct probes, so it also identifies and orders them.
+    pub sent_at: Duration,
     sent_at_unix_ms: u64,
     nonce: u64,
     /// The newest certificate that was known at `sent_at`.
-    certified_through: CheckpointNumber,
+    pub certified_through: CheckpointNumber,
 }
 
-/// One authority's replies.
+/// One authority's replies to direct probes.
 #[derive(Clone, Debug, Default)]
 struct AuthorityReplies {
     /// The send time of the newest answered probe.
     answered_probe: Option<Duration>,
     /// The height in the reply to `answered_probe`.
     height: CheckpointNumber,
+    /// What that reply advised.
+    prefers_relays: bool,
     /// The newest probe whose reply the store has reached.
     satisfied_probe: Option<Probe>,
     /// Replies that the store has not reached, ascending in both probe and height.
@@ -74,12 +86,19 @@ impl AuthorityReplies {
 }
 
 /// All of its times are monotonic, so that a pause ages a probe.
-#[derive(Debug)]
 pub(crate) struct Freshness {
     pub continuity: ContinuityMonitor,
     rng: ChaCha8Rng,
+    /// The era of `probes`, `responders` and `relayed`.
+    era: EraNumber,
+    /// Of both kinds.
     probes: VecDeque<Probe>,
-    responders: Vec<AuthorityReplies>,
+    responders: BTreeMap<AuthorityIndex, AuthorityReplies>,
+    /// The send time of the newest direct probe.
+    direct_probe_time: Duration,
+    relayed: RelayedProbes,
+    /// Whether an honest authority has more mirrors than it serves with direct probes.
+    are_relays_preferred: bool,
     /// A read waits for a probe that is sent after this time.
     requested_after: Option<Duration>,
     /// When a read first needed a later probe than the newest.
@@ -106,12 +125,16 @@ pub(crate) struct Freshness {
 }
 
 impl Freshness {
-    pub fn new(authority_count: usize, rng: ChaCha8Rng) -> Self {
+    pub fn new(era: &Era, mut rng: ChaCha8Rng) -> Self {
         Self {
-            continuity: ContinuityMonitor::new(authority_count),
+            continuity: ContinuityMonitor::new(era.committee.clone()),
+            relayed: RelayedProbes::new(ChaCha8Rng::from_rng(&mut rng)),
             rng,
+            era: era.number(),
             probes: VecDeque::new(),
-            responders: vec![AuthorityReplies::default(); authority_count],
+            responders: create_responders(era),
+            direct_probe_time: Duration::ZERO,
+            are_relays_preferred: false,
             requested_after: None,
             waiting_since: None,
             unpaced_reads: TokenBucket::new(1000 / TUNING.probe_interval.as_millis() as u64, 5),
@@ -128,6 +151,10 @@ impl Freshness {
             answer_times: Samples::default(),
             satisfaction_times: Samples::default(),
         }
+    }
+
+    pub fn set_nonce_generator(&mut self, generate_nonce: NonceGenerator) {
+        self.relayed.generate_nonce = generate_nonce;
     }
 
     /// Takes each pair of consecutive clock readings.
@@ -160,6 +187,11 @@ impl Freshness {
         }
     }
 
+    pub fn request_proof(&mut self, now: Duration, nonces: Vec<Nonce>) {
+        self.relayed.add_client_nonces(nonces);
+        self.request_probe(now, now);
+    }
+
     pub fn compute_latencies(&self) -> ProbeLatencies {
         let [pacing, answered, satisfied] =
             [&self.pacing_times, &self.answer_times, &self.satisfaction_times]
@@ -174,11 +206,13 @@ impl Freshness {
         authority: AuthorityIndex,
         nonce: u64,
         height: CheckpointNumber,
+        prefers_relays: bool,
     ) -> bool {
         let probe = self.probes.iter().rfind(|probe| probe.nonce == nonce);
-        match (probe, self.responders.get_mut(authority.as_usize())) {
+        match (probe, self.responders.get_mut(&authority)) {
             (Some(probe), Some(responder)) if Some(probe.sent_at) > responder.answered_probe => {
                 responder.record_reply(*probe, height);
+                responder.prefers_relays = prefers_relays;
                 let answered_probe = (probe.sent_at, probe.certified_through);
                 self.continuity.record_reply(authority, answered_probe, height);
                 let is_confirmed =
@@ -192,20 +226,52 @@ impl Freshness {
         }
     }
 
-    /// Returns when the next probe is due.
+    /// Returns whether the reply was expected.
+    pub fn handle_relay_reply(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        relay: AuthorityIndex,
+        reply: RelayReply,
+    ) -> bool {
+        let era = self.follow_era(state);
+        self.has_new_replies = true;
+        self.relayed.handle_reply(events, era, relay, reply)
+    }
+
+    /// Returns when the next probe is due, or late.
     pub fn advance(
         &mut self,
         state: &State,
         events: &mut Events,
         certified_through: CheckpointNumber,
     ) -> Duration {
+        let era = self.follow_era(state);
+        if is_far_behind(state) {
+            self.relayed.discard_client_nonces();
+        }
+        self.relayed.advance(state, events, era, certified_through);
         if self.has_new_replies || self.evaluated_through != state.progress.stored.number {
-            self.evaluate_replies(state, events);
+            self.evaluate_replies(state, events, era);
         }
         if self.get_probe_time(state) <= state.clock.reading.monotonic {
-            self.send_probe(state, events, certified_through);
+            self.send_probe(state, events, era, certified_through);
         }
-        self.get_probe_time(state)
+        self.get_probe_time(state).min(self.relayed.get_deadline())
+    }
+
+    /// Returns the newest era, after voiding every open probe and reply of an earlier one. The members of
+    /// a closed era report its last height for ever. The table has the next era before the store has the
+    /// closing checkpoint, so that height satisfies no probe.
+    fn follow_era<'a>(&mut self, state: &'a State) -> &'a Era {
+        let era = state.config.eras.get_current();
+        if era.number() != self.era {
+            (self.era, self.responders) = (era.number(), create_responders(era));
+            (self.probes, self.confirmed_probe) = Default::default();
+            self.relayed.void_probes();
+            self.continuity.set_committee(era.committee.clone());
+        }
+        era
     }
 
     /// Explains why reads fail, or returns `None` if probes are being satisfied in time.
@@ -225,22 +291,22 @@ impl Freshness {
         }
     }
 
-    fn evaluate_replies(&mut self, state: &State, events: &mut Events) {
+    fn evaluate_replies(&mut self, state: &State, events: &mut Events, era: &Era) {
         let stored_through = state.progress.stored.number;
         (self.has_new_replies, self.evaluated_through) = (false, stored_through);
-        for responder in &mut self.responders {
+        for responder in self.responders.values_mut() {
             responder.release_replies(stored_through);
         }
-        let eras = &state.config.eras;
+        let (quorum, honest_count) = (era.committee.quorum(), era.committee.max_faulty() + 1);
         let answered_at =
-            select_highest(&self.responders, eras.get_committee().quorum(), |responder| {
-                responder.answered_probe
-            });
+            select_highest(&self.responders, quorum, |responder| responder.answered_probe)
+                .max(self.relayed.answered_at)
+                .max(self.answered_at);
         let fresh_probe =
-            select_highest(&self.responders, eras.get_committee().quorum(), |responder| {
-                responder.satisfied_probe
-            })
-            .min(self.confirmed_probe);
+            select_highest(&self.responders, quorum, |responder| responder.satisfied_probe)
+                .min(self.confirmed_probe)
+                .max(self.relayed.satisfied_probe)
+                .max(self.fresh_probe);
         let [previous_fresh_at, fresh_at] =
             [self.fresh_probe, fresh_probe].map(|probe| Some(probe?.sent_at));
         for (previous, newest, samples, is_late) in [
@@ -262,62 +328,97 @@ impl Freshness {
             }
         }
         (self.answered_at, self.fresh_probe) = (answered_at, fresh_probe);
-        self.continuity.evaluate_replies(state, fresh_at);
+        self.continuity.evaluate_replies(fresh_at);
+        self.are_relays_preferred =
+            select_highest(&self.responders, honest_count, |responder| responder.prefers_relays);
         // At least one honest authority reported this height or a greater one.
-        let height =
-            select_highest(&self.responders, eras.get_committee().max_faulty() + 1, |responder| {
-                responder.height
-            });
+        let height = select_highest(&self.responders, honest_count, |responder| responder.height);
         events.emit(Event::Target(height));
     }
 
     fn get_probe_time(&self, state: &State) -> Duration {
+        self.get_direct_probe_time(state)
+            .min(self.get_read_probe_time(state).unwrap_or(Duration::MAX))
+    }
+
+    /// Returns `None` unless a read waits for a probe that the store could soon satisfy.
+    fn get_read_probe_time(&self, state: &State) -> Option<Duration> {
+        let sent_at = self.probes.back()?.sent_at;
+        (self.requested_after >= Some(sent_at) && !state.progress.is_lagging())
+            .then_some(sent_at + self.read_interval)
+    }
+
+    /// Returns when a probe is due that must not depend on a relay.
+    fn get_direct_probe_time(&self, state: &State) -> Duration {
         let Some(&Probe { sent_at, .. }) = self.probes.back() else { return Duration::ZERO };
-        let interval = if self.requested_after >= Some(sent_at) && !state.progress.is_lagging() {
-            self.read_interval
-        } else if self.continuity.needs_probe_after(sent_at) {
-            TUNING.probe_interval
+        let idle_time = self.direct_probe_time + IDLE_PROBE_INTERVAL;
+        let is_relay_late =
+            self.relayed.late_probe_time > self.fresh_at().max(Some(self.direct_probe_time));
+        if is_relay_late || self.continuity.needs_probe_after(self.direct_probe_time) {
+            self.direct_probe_time + TUNING.probe_interval
+        } else if is_far_behind(state) {
+            idle_time
         } else if self.requested_after >= self.fresh_at() {
             // A needed probe or its replies may have been lost.
-            TUNING.probe_timeout / 3
+            idle_time.min(sent_at + TUNING.probe_timeout / 3)
         } else if self.fresh_at() < Some(sent_at) {
-            TUNING.probe_timeout
+            idle_time.min(sent_at + TUNING.probe_timeout)
         } else {
-            IDLE_PROBE_INTERVAL
-        };
-        sent_at + interval
+            idle_time
+        }
     }
 
     fn send_probe(
         &mut self,
         state: &State,
         events: &mut Events,
+        era: &Era,
         certified_through: CheckpointNumber,
     ) {
+        let Now { monotonic: sent_at, unix_ms: sent_at_unix_ms } = state.clock.reading;
+        // A relay adds a few batch intervals, which must not delay the first answer of a mirror.
+        let is_direct = !self.are_relays_preferred
+            || self.fresh_at().is_none()
+            || self.get_direct_probe_time(state) <= sent_at;
         if self.probes.len() == MAX_PROBES {
             self.probes.pop_front();
         }
         if let Some(time) = self.waiting_since.take() {
-            self.pacing_times.add_sample(state.clock.reading.monotonic - time);
+            self.pacing_times.add_sample(sent_at - time);
         }
         let nonce = self.rng.next_u64();
-        let Now { monotonic: sent_at, unix_ms: sent_at_unix_ms } = state.clock.reading;
-        self.probes.push_back(Probe { sent_at, sent_at_unix_ms, nonce, certified_through });
-        let authorities = state.config.eras.get_committee().indexes().map(NodeId::from).collect();
-        events.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
+        let probe = Probe { sent_at, sent_at_unix_ms, nonce, certified_through };
+        self.probes.push_back(probe);
         events.counters.probes_sent += 1;
+        if is_direct {
+            self.direct_probe_time = sent_at;
+            let authorities = era.committee.indexes().map(NodeId::from).collect();
+            events.actions.push_back(Action::Multicast(authorities, Message::Probe { nonce }));
+        }
+        if !is_direct || self.relayed.has_client_nonces() {
+            self.relayed.send_probe(state, events, era, probe);
+        }
     }
+}
+
+fn create_responders(era: &Era) -> BTreeMap<AuthorityIndex, AuthorityReplies> {
+    era.committee.indexes().map(|index| (index, AuthorityReplies::default())).collect()
+}
+
+fn is_far_behind(state: &State) -> bool {
+    state.progress.target.0.saturating_sub(state.progress.stored.number.0) > MAX_PROBED_LAG
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
+    use quorumsync_types::testing::TestLedger;
 
     use super::*;
 
     #[test]
     fn probe_from_before_a_pause_is_not_timely() {
-        let mut freshness = Freshness::new(1, ChaCha8Rng::seed_from_u64(1));
+        let ledger = TestLedger::new(0, 1, 1);
+        let mut freshness = Freshness::new(ledger.eras.get_current(), ChaCha8Rng::seed_from_u64(1));
         let (sent_at, certified_through) = (Duration::ZERO, CheckpointNumber::GENESIS);
         let probe = Probe { sent_at, sent_at_unix_ms: 0, nonce: 0, certified_through };
         freshness.probes.push_back(probe);

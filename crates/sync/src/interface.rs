@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, time::Duration};
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition,
     DataRequest, Digest, FeedBatch, ForkRecord, Incident, InvalidData, Lane, Message, NodeId,
-    Outcome, SignedClaim, Snapshot, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
+    Nonce, Outcome, SignedClaim, Snapshot, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
     VerifiedWindow,
 };
 
-use crate::UpdateSet;
 pub use crate::verification::{CheckedChunk, ExpectedChunk, VerificationBatch};
+use crate::{ProvenNonces, UpdateSet};
 
 /// A request from another task of the same node.
 #[derive(Debug)]
@@ -19,6 +19,8 @@ pub enum Command {
     RequestProbe {
         after: Duration,
     },
+    /// Reads need an [`Action::DeliverProof`] of these nonces. Nothing follows if none is obtained in time.
+    RequestProof(Vec<Nonce>),
     /// Stores checkpoints that this authority built. They are dropped if they follow a gap or the
     /// write queue is full, so the caller repeats the command until they are stored.
     StoreCheckpoint(VerifiedWindow, Vec<VerifiedChunk>),
@@ -44,6 +46,8 @@ pub enum Action {
     Execute(Job),
     /// Runs a batch on any core, and reports its [`Completion::Verified`].
     Verify(VerificationBatch),
+    /// Passes a freshness proof to the reads that wait for it.
+    DeliverProof(ProvenNonces),
 }
 
 /// Accounts for one reply from the start of its job until it has left this node.

@@ -10,7 +10,7 @@
 //! | `fetch` | downloads manifests, chunks and snapshots through one request table |
 //! | `serve` | answers other replicas through one upload scheduler |
 //! | `live` | prefetches updates through a relay tree, and corrects them with an IBLT |
-//! | `freshness` | establishes that no later checkpoint was certified |
+//! | `freshness`, `relayed_probes` | establish that no later checkpoint was certified |
 //! | `continuity` | tells when this process may be an old memory image |
 //! | `evidence`, `fork` | prove offences, and halt on a second certified chain |
 //!
@@ -38,6 +38,7 @@ mod machine;
 mod meter;
 mod peers;
 mod progress;
+mod relayed_probes;
 mod serve;
 mod state;
 mod store_queue;
@@ -51,3 +52,4 @@ pub use interface::*;
 pub use live::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
 pub use machine::SyncMachine;
 pub use progress::RECENT_CHECKPOINT_COUNT;
+pub use relayed_probes::{NonceGenerator, ProvenNonces};

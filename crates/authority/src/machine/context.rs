@@ -9,8 +9,8 @@ use std::{
 
 use quorumsync_types::{
     AuthorityCounters, AuthorityIndex, AuthorityMessage, CheckpointNumber, Committee,
-    ConsensusCommand, Cut, EraTable, Evidence, ForkRecord, Identity, Incident, IncidentKind,
-    Message, NodeId, Now, Signable, Signed, VerifiedEvidence,
+    ConsensusCommand, Cut, EraNumber, EraTable, Evidence, ForkRecord, Identity, Incident,
+    IncidentKind, Message, NodeId, Now, Signable, Signed, VerifiedEvidence,
 };
 use rand_chacha::ChaCha20Rng;
 
@@ -27,7 +27,9 @@ pub(super) struct Context {
     pub index: AuthorityIndex,
     pub identity: Arc<Identity>,
     pub eras: Arc<EraTable>,
-    /// Of the era that this machine serves, like `limits`.
+    /// The era that this machine serves.
+    pub era: EraNumber,
+    /// Of that era, like `limits`.
     pub committee: Arc<Committee>,
     pub limits: Limits,
     /// The time of the input that is being handled.
@@ -47,6 +49,7 @@ impl Context {
         let era = eras.get_current();
         Self {
             index: identity.node_id().as_authority().expect("identity must be an authority's"),
+            era: era.number(),
             committee: era.committee.clone(),
             limits: Limits::new(era),
             identity,

@@ -8,6 +8,7 @@ mod checkpoints;
 mod complaints;
 mod context;
 mod epochs;
+mod freshness;
 mod haves;
 mod inclusion;
 mod network;
@@ -36,6 +37,7 @@ use self::{
     complaints::LeaderMonitor,
     context::Context,
     epochs::Engine,
+    freshness::FreshnessService,
     haves::Availability,
     inclusion::Inclusion,
     ordering::PeerFinalizations,
@@ -72,6 +74,8 @@ pub struct AuthorityConfig {
     pub certificate_timeout: Duration,
     /// How many checks of clients' updates may run at once.
     pub core_count: NonZeroUsize,
+    /// With more mirrors than this, their reads should use relays instead of direct probes.
+    pub max_direct_mirrors: usize,
 }
 
 /// One authority's part of the protocol. See the [crate documentation](crate) for how to drive it.
@@ -99,6 +103,7 @@ pub struct Authority {
     checkpoints: Checkpoints,
     recovery: Recovery,
     probes: ProbeResponder,
+    freshness: FreshnessService,
 }
 
 impl Authority {
@@ -129,7 +134,8 @@ impl Authority {
             monitor: LeaderMonitor::default(),
             peer_finalizations: PeerFinalizations::new(config.verifier),
             checkpoints: Checkpoints::default(),
-            probes: ProbeResponder::default(),
+            probes: ProbeResponder::new(config.max_direct_mirrors),
+            freshness: FreshnessService::new(&context),
             context,
         };
         if let Some(certificate) = recovered.certificate {
@@ -200,6 +206,7 @@ impl Authority {
             Some(self.availability.get_deadline(&self.replica)),
             self.proposals.get_deadline(),
             self.probes.get_deadline(),
+            self.freshness.get_deadline(),
             self.puller.get_deadline(),
             self.replica.log.writes.get_deadline(),
         ];
@@ -224,6 +231,7 @@ impl Authority {
             self.run_retries();
         }
         self.probes.start_challenge(&mut self.context, &self.recovery);
+        self.freshness.handle_timeout(&mut self.context, &self.replica, &self.recovery);
         self.advance_chain();
         send_due_pulls(&mut self.context, &self.replica, &mut self.puller);
         self.start_jobs();

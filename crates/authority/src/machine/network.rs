@@ -51,6 +51,9 @@ impl Authority {
             (Message::Probe { nonce }, _) => {
                 self.probes.answer_probe(context, replica, recovery, sender, nonce)
             }
+            (Message::Freshness(message), _) => {
+                self.freshness.handle_message(context, replica, recovery, sender, message)
+            }
             (message, Some(peer))
                 if has_quorum_signatures(&message) && context.is_backed_off(peer) => {}
             (Message::Consensus(message), Some(sender))

@@ -7,6 +7,7 @@ mod cut_rules;
 mod evidence;
 mod fixture;
 mod fork;
+mod freshness;
 mod hung_disks;
 mod inclusion;
 mod intake;

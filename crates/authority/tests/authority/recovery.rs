@@ -345,7 +345,7 @@ fn authority_that_loses_more_than_f_connections_is_not_ready_until_an_old_one_an
 }
 
 /// Returns a ready authority whose connections to its peers are all tracked.
-fn create_ready_node() -> Node {
+pub fn create_ready_node() -> Node {
     let mut node = Node::new().restart();
     node.pass_start_check();
     connect_peers(&mut node, &[1, 2, 3]);

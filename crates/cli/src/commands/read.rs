@@ -13,7 +13,7 @@ use quorumsync_client::{
     api::{Consistency, ConsistencyLabel, ReadContext, Timestamp, UpdateStatus},
 };
 use quorumsync_node::files::read_genesis;
-use quorumsync_types::{AccountId, CheckpointNumber, EraTable, UpdateId, read_unix_ms};
+use quorumsync_types::{AccountId, CheckpointNumber, EraTable, Nonce, UpdateId, read_unix_ms};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -72,8 +72,12 @@ pub struct Options {
     /// Read at the last checkpoint until this time, such as 2027-03-31T23:59:59.999Z
     #[arg(long, group = "consistency", value_name = "TIME")]
     at: Option<Timestamp>,
-    /// Verify against genesis that the answer holds at its checkpoint; that this is the latest one
-    /// stays the mirror's word
+    /// Have it proved that the answer is no older than these 64 hexadecimal digits, which nobody may
+    /// know in advance [default with --verify: random]
+    #[arg(long, group = "consistency", value_name = "HEX")]
+    nonce: Option<Nonce>,
+    /// Verify against genesis that the answer holds at its checkpoint and, for a current read, that
+    /// no later checkpoint existed
     #[arg(long, requires = "genesis")]
     verify: bool,
     /// The ledger's genesis file
@@ -151,6 +155,7 @@ impl Options {
             .or(self.at_least.map(Consistency::AtLeast))
             .or(self.as_of.map(Consistency::AsOf))
             .or(self.at.map(Consistency::At))
+            .or(self.nonce.map(Consistency::Fresh))
             .unwrap_or_default()
     }
 
@@ -168,7 +173,10 @@ impl Options {
         let time = UNIX_EPOCH + Duration::from_millis(timestamp_ms);
         let time = humantime::format_rfc3339_millis(time);
         writeln!(stdout(), "verified at checkpoint {checkpoint}, of certified time {time}")?;
-        if claims_freshness(context) {
+        if consistency == ConsistencyLabel::Current {
+            writeln!(stdout(), "verified as current: a quorum knew no later checkpoint")?;
+        }
+        if is_label_unproved(context) {
             let age_s = read_unix_ms().wrapping_sub(timestamp_ms).cast_signed() as f64 / 1e3;
             writeln!(
                 stdout(),
@@ -184,7 +192,7 @@ impl Options {
         let mut output = serde_json::to_value(reply)?;
         if self.verify {
             let fields = [
-                claims_freshness(context).then_some("consistency"),
+                is_label_unproved(context).then_some("consistency"),
                 context.oldest_checkpoint.map(|_| "oldest_checkpoint"),
             ];
             output["unverified_fields"] = fields.into_iter().flatten().collect();
@@ -193,7 +201,7 @@ impl Options {
     }
 }
 
-/// The other labels follow from the checkpoint's number.
-fn claims_freshness(context: &ReadContext) -> bool {
-    matches!(context.consistency, ConsistencyLabel::Current | ConsistencyLabel::Bounded)
+/// A freshness proof covers `current`, and the other labels follow from the checkpoint's number.
+fn is_label_unproved(context: &ReadContext) -> bool {
+    context.consistency == ConsistencyLabel::Bounded
 }

@@ -15,9 +15,9 @@ fn commands_work_against_a_testnet_that_stops_on_interrupt() {
     let output = cluster.run_read("balance 0 1 --verify");
     let lines = Vec::from_iter(output.lines());
     assert!(lines[0].starts_with("verified at checkpoint "), "{output}");
-    assert!(lines[1].starts_with("not verified: the mirror calls it current;"), "{output}");
+    assert!(lines[1].starts_with("verified as current: "), "{output}");
     assert_eq!(lines[2..], ["account 0: 999999975", "account 1: 1000000025"]);
-    let output = cluster.run_read("balance 0 --verify --json");
+    let output = cluster.run_read("balance 0 --verify --max-staleness 1s --json");
     let reply: serde_json::Value = serde_json::from_str(&output).unwrap();
     assert_eq!(reply["unverified_fields"], serde_json::json!(["consistency"]));
     assert_eq!(

@@ -14,6 +14,7 @@ mod failover;
 mod fixture;
 mod foreign_data;
 mod fork;
+mod freshness;
 mod genesis;
 mod genesis_keys;
 mod health;

@@ -1,10 +1,15 @@
 //! Balance reads.
 
-use quorumsync_types::{AccountId, BalanceProof, EraTable, InvalidData, require_match};
+use quorumsync_types::{
+    AccountId, BalanceProof, CheckpointHeader, CheckpointProof, EraTable, InvalidData,
+    require_match,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Amount, Base64, ReadContext, bounded_list::deserialize_list, decode_proof};
+use super::{
+    Amount, Base64, FreshnessProof, ReadContext, bounded_list::deserialize_list, decode_proof,
+};
 
 /// The most accounts in one request.
 pub const MAX_ACCOUNTS_PER_REQUEST: usize = 1_000;
@@ -19,6 +24,9 @@ pub struct BalanceReply {
     /// An encoded `BalanceProof`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,
+    /// Present if the request had a nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub freshness: Option<FreshnessProof>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -38,6 +46,9 @@ pub struct BalancesReply {
     /// An encoded `BalanceProof`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,
+    /// Present if the request had a nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub freshness: Option<FreshnessProof>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -48,17 +59,26 @@ pub struct AccountBalance {
 }
 
 impl BalanceReply {
-    /// Verifies the balance and its checkpoint. No proof covers the consistency label.
+    /// Verifies the balance and its checkpoint. Only `freshness` covers the consistency label.
     pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
         let claimed = AccountBalance { account: self.account, balance: Some(self.balance) };
-        verify_balances(&self.context, &[claimed], self.proof.as_ref(), eras)
+        let verify_checkpoint = |checkpoint: &CheckpointProof| checkpoint.verify(eras);
+        verify_balances(&self.context, &[claimed], self.proof.as_ref(), verify_checkpoint).map(drop)
     }
 }
 
 impl BalancesReply {
-    /// Verifies the balances and their checkpoint. No proof covers the consistency label.
+    /// Verifies the balances and their checkpoint. Only `freshness` covers the consistency label.
     pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
-        verify_balances(&self.context, &self.balances, self.proof.as_ref(), eras)
+        self.verify_with(|checkpoint| checkpoint.verify(eras)).map(drop)
+    }
+
+    /// Returns the proven header; see [`BalanceProof::verify_with`].
+    pub(crate) fn verify_with(
+        &self,
+        verify_checkpoint: impl FnOnce(&CheckpointProof) -> Result<CheckpointHeader, InvalidData>,
+    ) -> Result<CheckpointHeader, InvalidData> {
+        verify_balances(&self.context, &self.balances, self.proof.as_ref(), verify_checkpoint)
     }
 }
 
@@ -66,12 +86,13 @@ fn verify_balances(
     context: &ReadContext,
     claimed: &[AccountBalance],
     proof: Option<&Base64>,
-    eras: &EraTable,
-) -> Result<(), InvalidData> {
+    verify_checkpoint: impl FnOnce(&CheckpointProof) -> Result<CheckpointHeader, InvalidData>,
+) -> Result<CheckpointHeader, InvalidData> {
     let accounts: Vec<_> = claimed.iter().map(|entry| entry.account).collect();
-    let (header, proven) = decode_proof::<BalanceProof>(proof)?.verify(eras, &accounts)?;
+    let (header, proven) =
+        decode_proof::<BalanceProof>(proof)?.verify_with(verify_checkpoint, &accounts)?;
     context.check_header(&header)?;
     let matches =
         claimed.iter().zip(proven).all(|(entry, balance)| entry.balance == balance.map(Amount));
-    require_match(matches, "the reply's balance", header.number)
+    require_match(matches, "the reply's balance", header.number).map(|()| header)
 }

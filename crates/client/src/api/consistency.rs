@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use quorumsync_types::{
-    CheckpointDigest, CheckpointHeader, CheckpointNumber, InvalidData, LedgerId, require_match,
+    CheckpointDigest, CheckpointHeader, CheckpointNumber, InvalidData, LedgerId, Nonce,
+    require_match,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -16,6 +17,9 @@ pub enum Consistency {
     /// No later checkpoint was certified before the query arrived.
     #[default]
     Current,
+    /// Like `Current`, with a proof that no later checkpoint was certified before this nonce was chosen.
+    /// A verified `Current` read generates a nonce by itself.
+    Fresh(Nonce),
     /// No later checkpoint was certified longer than this before the query arrived.
     Bounded(Duration),
     /// The watermark has reached this checkpoint.
@@ -29,7 +33,7 @@ pub enum Consistency {
 impl Consistency {
     pub fn label(self) -> ConsistencyLabel {
         match self {
-            Self::Current => ConsistencyLabel::Current,
+            Self::Current | Self::Fresh(_) => ConsistencyLabel::Current,
             Self::Bounded(_) => ConsistencyLabel::Bounded,
             Self::AtLeast(_) => ConsistencyLabel::AtLeast,
             Self::AsOf(_) | Self::At(_) => ConsistencyLabel::AsOf,
@@ -71,22 +75,30 @@ pub struct ReadQuery {
     /// Add a proof that verifies against genesis.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub proof: bool,
+    /// 32 random bytes in hexadecimal, new for each read. Adds `proof`, and a proof that the answer is current.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
+    pub nonce: Option<Nonce>,
 }
 
 impl ReadQuery {
+    pub fn needs_proof(self) -> bool {
+        self.proof || self.nonce.is_some()
+    }
+
     pub fn to_consistency(self) -> Result<Consistency, ApiError> {
         let conditions = [
             self.max_staleness_ms.map(Duration::from_millis).map(Consistency::Bounded),
             self.at_least.map(CheckpointNumber).map(Consistency::AtLeast),
             self.as_of.map(CheckpointNumber).map(Consistency::AsOf),
             self.at.map(Consistency::At),
+            self.nonce.map(Consistency::Fresh),
         ];
         let mut conditions = conditions.into_iter().flatten();
         match (conditions.next(), conditions.next()) {
             (condition, None) => Ok(condition.unwrap_or_default()),
             _ => Err(ApiError::invalid_field(
                 "query",
-                "max_staleness_ms, at_least, as_of and at exclude each other",
+                "max_staleness_ms, at_least, as_of, at and nonce exclude each other",
             )),
         }
     }
@@ -97,6 +109,7 @@ impl From<Consistency> for ReadQuery {
         let mut query = Self::default();
         match consistency {
             Consistency::Current => {}
+            Consistency::Fresh(nonce) => query.nonce = Some(nonce),
             Consistency::Bounded(staleness) => {
                 query.max_staleness_ms = Some(staleness.as_millis().try_into().unwrap_or(u64::MAX))
             }

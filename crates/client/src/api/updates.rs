@@ -8,7 +8,7 @@ use quorumsync_types::{
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Amount, Base64, ReadContext, decode_proof};
+use super::{Amount, Base64, FreshnessProof, ReadContext, decode_proof};
 
 /// An update in a certified checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -82,6 +82,9 @@ pub struct UpdateReply {
     /// An encoded `InclusionProof`. Only a saved update has one; see [`AbsenceReply`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Base64>,
+    /// Present if the request had a nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub freshness: Option<FreshnessProof>,
 }
 
 impl UpdateReply {

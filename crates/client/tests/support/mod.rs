@@ -1,7 +1,11 @@
 //! Mock nodes and proofs. Each test binary uses only some of them.
 #![allow(dead_code)]
 
-use axum::Router;
+use axum::{
+    Json, Router,
+    extract::Query,
+    routing::{MethodRouter, get},
+};
 use quorumsync_client::{NodeClient, api::*};
 use quorumsync_types::{testing::TestLedger, *};
 use tokio::net::TcpListener;
@@ -110,5 +114,29 @@ pub fn create_balances_reply(
         context: ReadContext::new(&header, consistency.label()),
         balances: vec![AccountBalance { account: AccountId(0), balance: Some(Amount(5)) }],
         proof: Some(Base64::from_value(&proof)),
+        freshness: prove_freshness(ledger, consistency.into(), number),
     }
+}
+
+/// Answers the nonce of `query`, if it has one, with statements of `height`.
+pub fn prove_freshness(
+    ledger: &TestLedger,
+    query: ReadQuery,
+    height: CheckpointNumber,
+) -> Option<FreshnessProof> {
+    let tree = NonceTree::new(vec![Nonce::generate().to_leaf(), query.nonce?.to_leaf()]);
+    let statements = Base64::from_value(&ledger.sign_freshness(tree.get_root(), height.0));
+    Some(FreshnessProof { path: Base64::from_value(&tree.create_path(1)), statements })
+}
+
+/// Serves `reply` as the mirror of a ledger whose latest checkpoint is `height`.
+pub fn serve_update(
+    ledger: &TestLedger,
+    reply: UpdateReply,
+    height: CheckpointNumber,
+) -> MethodRouter {
+    let ledger = ledger.clone();
+    get(async move |Query(query)| {
+        Json(UpdateReply { freshness: prove_freshness(&ledger, query, height), ..reply })
+    })
 }

@@ -64,7 +64,11 @@ impl MockAuthority {
     fn create_reply(&self, message: Message) -> Option<Message> {
         let reply = match message {
             Message::Probe { nonce } => {
-                return Some(Message::ProbeReply { nonce, height: self.height });
+                return Some(Message::ProbeReply {
+                    nonce,
+                    height: self.height,
+                    prefers_relays: false,
+                });
             }
             Message::Sync(SyncMessage::PeersRequest { .. }) => SyncMessage::Peers(
                 self.mirrors.sample(&mut rand::rng(), SAMPLE_SIZE).cloned().collect(),

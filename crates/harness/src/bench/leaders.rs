@@ -86,7 +86,7 @@ pub fn run_leaders(arguments: &LeadersArguments) -> Result<()> {
     Ok(())
 }
 
-fn print_latencies(Latencies { saved, visible, current }: &Latencies, end_s: u64) {
+fn print_latencies(Latencies { saved, visible, current, .. }: &Latencies, end_s: u64) {
     println!(
         "{:<20}{:>22}{:>22}{:>22}",
         "p50 / p99 / max, ms", "certified", "visible", "current read"
@@ -179,6 +179,7 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
         max_recovering_count: None,
         allows_unfence_losses: false,
         waits_for_certificates: true,
+        uses_relays: false,
         heal_time: Duration::from_secs(ATTACK_START_S + u64::from(arguments.duration_s)),
     }
 }

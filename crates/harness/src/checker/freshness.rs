@@ -18,7 +18,9 @@ pub(super) fn check_answer(checker: &Checker, query: &Query) -> Option<String> {
     let answer = query.answer?;
     let frontier = &checker.frontier;
     let required = match query.consistency {
-        Consistency::Current => frontier.get_checkpoint_before(query.sent_s),
+        Consistency::Current | Consistency::Fresh(_) => {
+            frontier.get_checkpoint_before(query.sent_s)
+        }
         Consistency::Bounded(max_staleness) => {
             frontier.get_checkpoint_before(query.sent_s - max_staleness.as_secs_f64())
         }

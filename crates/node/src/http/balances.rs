@@ -11,6 +11,7 @@ use quorumsync_types::{AccountId, BalanceProof, CheckpointNumber};
 
 use super::{
     caller::Caller,
+    consistency::create_freshness_proof,
     encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     extract::{JsonBody, Path, Query},
@@ -31,11 +32,11 @@ pub(super) async fn get_balance(
     Path(account): Path<AccountId>,
     Query(query): Query<ReadQuery>,
 ) -> HttpResult<EncodedJson> {
-    let encode_reply = move |BalancesReply { context, balances, proof }| {
+    let encode_reply = move |BalancesReply { context, balances, proof, freshness }| {
         let balance = balances[0]
             .balance
             .ok_or_else(|| HttpError::from_unknown_account(account, context.checkpoint))?;
-        Ok(EncodedJson::new(&BalanceReply { context, account, balance, proof }))
+        Ok(EncodedJson::new(&BalanceReply { context, account, balance, proof, freshness }))
     };
     read_balances(&caller, vec![account], query, encode_reply).await
 }
@@ -71,7 +72,7 @@ async fn read_balances(
         )
         .into());
     }
-    caller.wait_for_consistency(consistency).await?;
+    let nonce_proof = caller.wait_for_proof(consistency).await?;
     let create_reply = move |store: &StoreReader, accounts: Vec<_>, read: Balances, proof| {
         let to_entry = |(account, balance): (AccountId, Option<u64>)| AccountBalance {
             account,
@@ -82,9 +83,10 @@ async fn read_balances(
                 .with_pruned_through(store.get_pruned_through()),
             balances: accounts.into_iter().zip(read.balances).map(to_entry).collect(),
             proof: Option::<BalanceProof>::as_ref(&proof).map(Base64::from_value),
+            freshness: create_freshness_proof(nonce_proof.as_ref(), &read.header)?,
         })
     };
-    if query.proof {
+    if query.needs_proof() {
         if let Consistency::AsOf(number) = consistency {
             let prove_balances = move |store: &StoreReader, state: &PastState| {
                 let (read, proof) = state.prove_balances(&accounts);

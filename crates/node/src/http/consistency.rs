@@ -2,13 +2,14 @@
 
 use std::{fmt::Display, time::Duration};
 
-use quorumsync_client::api::{ApiError, Consistency, ErrorCode, Progress};
+use quorumsync_client::api::{ApiError, Base64, Consistency, ErrorCode, FreshnessProof, Progress};
+use quorumsync_types::CheckpointHeader;
 
 use super::{
     error::{HttpError, HttpResult},
     state::ApiState,
 };
-use crate::health::describe_fork;
+use crate::{health::describe_fork, sync::NonceProof};
 
 /// How long a read waits for its consistency before the answer is `behind`.
 pub(super) const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -17,6 +18,11 @@ impl ApiState {
     /// Completes once the store satisfies `consistency`. The store only advances, so it still does
     /// when the caller reads it.
     pub async fn wait_for_consistency(&self, consistency: Consistency) -> HttpResult<()> {
+        self.wait_for_proof(consistency).await.map(drop)
+    }
+
+    /// Like [`Self::wait_for_consistency`], and returns the proof if `consistency` has a nonce.
+    pub async fn wait_for_proof(&self, consistency: Consistency) -> HttpResult<Option<NonceProof>> {
         self.check_not_forked()?;
         let result = self.wait_for_store(consistency).await;
         self.check_not_forked().and(result)
@@ -28,9 +34,17 @@ impl ApiState {
         })
     }
 
-    async fn wait_for_store(&self, consistency: Consistency) -> HttpResult<()> {
+    async fn wait_for_store(&self, consistency: Consistency) -> HttpResult<Option<NonceProof>> {
         let wait = async {
             match consistency {
+                Consistency::Fresh(nonce) => {
+                    let proof = self.sync.wait_for_proof(nonce).await;
+                    // The statements of a new era need one of its checkpoints.
+                    self.sync
+                        .wait_until_stored(self.context.eras.get_current().first_checkpoint)
+                        .await;
+                    return Some(proof);
+                }
                 Consistency::Current => self.sync.wait_until_current().await,
                 Consistency::Bounded(max_staleness) => {
                     self.sync.wait_until_fresh(max_staleness).await
@@ -51,8 +65,9 @@ impl ApiState {
                     self.sync.wait_until_stored(header.number.next()).await;
                 },
             }
+            None
         };
-        tokio::time::timeout(CONSISTENCY_TIMEOUT, wait).await.map(drop).map_err(|_| {
+        tokio::time::timeout(CONSISTENCY_TIMEOUT, wait).await.map_err(|_| {
             match (self.sync.get_status().behind, consistency) {
                 (Some(cause), _) => self.create_behind_error(cause),
                 (None, Consistency::AtLeast(number) | Consistency::AsOf(number)) => self
@@ -76,4 +91,17 @@ impl ApiState {
         }
         .into()
     }
+}
+
+/// Returns the freshness proof for a reply at `header`. It fails if the era has ended since the probe.
+pub(super) fn create_freshness_proof(
+    proof: Option<&NonceProof>,
+    header: &CheckpointHeader,
+) -> HttpResult<Option<FreshnessProof>> {
+    let Some(proof) = proof else { return Ok(None) };
+    proof.get_freshness().verify_current(header).map_err(|error| {
+        HttpError::new(ErrorCode::Unavailable, format!("the committee has just changed: {error}"))
+    })?;
+    let path = Base64::from_value(&proof.create_path());
+    Ok(Some(FreshnessProof { path, statements: proof.get_encoded_statements() }))
 }

@@ -9,6 +9,7 @@ use quorumsync_types::{AccountId, CheckpointHeader, Operation, UpdateId};
 
 use super::{
     caller::Caller,
+    consistency::create_freshness_proof,
     encoded_json::EncodedJson,
     error::HttpResult,
     extract::{Path, Query},
@@ -43,21 +44,24 @@ pub(super) async fn get_update(
         );
         return Err(ApiError::invalid_field("id", detail).into());
     }
-    caller.wait_for_consistency(consistency).await?;
+    let nonce_proof = caller.wait_for_proof(consistency).await?;
     let encode_reply = move |history: &History, header, saved| {
-        Ok(EncodedJson::new(&create_reply(history, (header, saved), id, consistency, query.proof)?))
+        let reply = create_reply(history, (header, saved), id, consistency, query.needs_proof())?;
+        let freshness = create_freshness_proof(nonce_proof.as_ref(), &header);
+        Ok(freshness.map(|freshness| EncodedJson::new(&UpdateReply { freshness, ..reply })))
     };
+    let encode_indexed = encode_reply.clone();
     let read_indexed = move |history: &History| {
         let mut search = history.store.find_updates(&[id])?;
-        encode_reply(history, search.header, search.updates.remove(0))
+        encode_indexed(history, search.header, search.updates.remove(0))
     };
     match caller.read_history(read_indexed).await {
         Err(error) if error.0.code == ErrorCode::Pruned && caller.storage.archive.is_some() => {
             let header = caller.context.store.get_stored_header();
             let saved = caller.scan_for_update(id, header.number).await?;
-            caller.read_history(move |history| encode_reply(history, header, saved.clone())).await
+            caller.read_history(move |history| encode_reply(history, header, saved.clone())).await?
         }
-        result => result,
+        result => result?,
     }
 }
 
@@ -92,6 +96,7 @@ fn create_reply(
             update: None,
             opened_account: None,
             proof: None,
+            freshness: None,
         });
     };
     let proof = with_proof
@@ -106,6 +111,7 @@ fn create_reply(
         update: Some(record),
         opened_account,
         proof: proof.as_ref().map(Base64::from_value),
+        freshness: None,
     })
 }
 

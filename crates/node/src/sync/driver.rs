@@ -6,7 +6,7 @@ use futures::FutureExt;
 use quorumsync_storage::{StorageError, StoreWriter};
 use quorumsync_sync::{Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine};
 use quorumsync_transport::Outbound;
-use quorumsync_types::{Contact, DataRequest, Lease};
+use quorumsync_types::{Contact, DataRequest, Lease, Nonce};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::JoinSet,
@@ -42,6 +42,7 @@ pub fn start(
         read_clock(),
     );
     executor.set_archive_source(context.archive_source.clone());
+    machine.set_nonce_generator(Box::new(Nonce::generate));
     if context.settings.storage.start_from_snapshot {
         let retention_s = context.settings.storage.retention_s;
         let retention = retention_s.map(|seconds| Duration::from_secs(seconds.get().into()));
@@ -212,6 +213,7 @@ impl Driver {
             }
             Action::Multicast(peers, message) => self.outbound.multicast(&peers, message),
             Action::SetAddress(peer, address) => self.outbound.set_address(peer, address),
+            Action::DeliverProof(proven) => self.handle.deliver_proof(proven),
             Action::Disconnect(peer) => self.outbound.disconnect(peer),
             // A worker runs a lone batch right after this task, so an idle node wakes no thread for it.
             Action::Verify(batch) => _ = self.jobs.spawn(async { Ok(vec![batch.run()]) }),

@@ -10,14 +10,14 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumsync_storage::StoreReader;
-use quorumsync_sync::{Command, SyncMachine};
+use quorumsync_sync::{Command, ProvenNonces, SyncMachine};
 use quorumsync_types::{
-    BehindCause, CheckpointNumber, FeedBatch, ForkRecord, Incident, Lease, Now, SyncStatus,
+    BehindCause, CheckpointNumber, FeedBatch, ForkRecord, Incident, Lease, Nonce, Now, SyncStatus,
     VerifiedCertificate, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 use tokio::sync::{Notify, Semaphore, mpsc::UnboundedSender, watch};
 
-use super::expiring_watch::ExpiringWatch;
+use super::{NonceProof, expiring_watch::ExpiringWatch, proof_requests::ProofRequests};
 use crate::{
     clock::{measure_clock_divergence, read_clock},
     health::TaskMonitors,
@@ -49,6 +49,7 @@ struct Shared {
     /// queue, so that the sync task's work does not grow with the read rate.
     probe_needed_after: AtomicU64,
     probe_requested: Notify,
+    proof_requests: ProofRequests,
 }
 
 impl SyncHandle {
@@ -70,6 +71,7 @@ impl SyncHandle {
             monitors: TaskMonitors::default(),
             probe_needed_after: AtomicU64::new(0),
             probe_requested: Notify::new(),
+            proof_requests: ProofRequests::default(),
         }))
     }
 
@@ -97,6 +99,15 @@ impl SyncHandle {
         }
         let is_within_bound = |time: Now| time.monotonic > compute_cutoff(time, max_staleness);
         self.0.fresh_time.wait_for_value(is_within_bound).await;
+    }
+
+    /// Like [`Self::wait_until_current`], and returns the proof of it for whoever chose `nonce`.
+    pub async fn wait_for_proof(&self, nonce: Nonce) -> NonceProof {
+        let arrival_time = read_clock().monotonic;
+        let proof = self.0.proof_requests.wait_for_proof(nonce).await;
+        // The probe that carries the nonce is also the mirror's own.
+        self.0.fresh_time.wait_for_value(|time| time.monotonic > arrival_time).await;
+        proof
     }
 
     pub async fn wait_for_watermark(&self, number: CheckpointNumber) {
@@ -188,10 +199,16 @@ impl SyncHandle {
     }
 
     pub(super) async fn receive_probe_request(&self) -> Command {
-        self.0.probe_requested.notified().await;
-        Command::RequestProbe {
-            after: Duration::from_nanos(self.0.probe_needed_after.load(Ordering::SeqCst)),
+        tokio::select! {
+            () = self.0.probe_requested.notified() => Command::RequestProbe {
+                after: Duration::from_nanos(self.0.probe_needed_after.load(Ordering::SeqCst)),
+            },
+            nonces = self.0.proof_requests.receive_nonces() => Command::RequestProof(nonces),
         }
+    }
+
+    pub(super) fn deliver_proof(&self, proven: ProvenNonces) {
+        self.0.proof_requests.deliver_proof(proven);
     }
 
     pub(super) fn publish_progress(&self, machine: &SyncMachine) {

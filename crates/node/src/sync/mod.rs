@@ -10,6 +10,7 @@ mod executor;
 mod expiring_watch;
 mod handle;
 mod job_timer;
+mod proof_requests;
 mod responder;
 mod settings;
 mod store_tasks;
@@ -18,6 +19,7 @@ mod writer;
 pub use driver::start;
 pub use executor::SyncExecutor;
 pub use handle::SyncHandle;
+pub use proof_requests::NonceProof;
 use quorumsync_storage::StorageError;
 pub use settings::{StaticPeer, SyncSettings};
 

@@ -6,6 +6,8 @@ use quorumsync_types::MirrorId;
 use serde::{Deserialize, Serialize};
 
 const BYTES_PER_MBIT: u64 = 125_000;
+/// The direct probes of this many constantly read mirrors are as many messages as the batches of relays.
+const DEFAULT_MAX_DIRECT_MIRRORS: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -14,6 +16,8 @@ pub struct SyncSettings {
     pub serve_mbit_s: Option<NonZeroU32>,
     /// Mirrors to use as peers besides those that the authorities list.
     pub peers: Vec<StaticPeer>,
+    /// An authority with more mirrors than this asks them to send the probes of reads through relays.
+    pub max_direct_mirrors: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +29,10 @@ pub struct StaticPeer {
 }
 
 impl SyncSettings {
+    pub fn get_max_direct_mirrors(&self) -> usize {
+        self.max_direct_mirrors.unwrap_or(DEFAULT_MAX_DIRECT_MIRRORS)
+    }
+
     pub fn get_served_bytes_per_second(&self) -> Option<NonZeroU64> {
         NonZeroU64::new(u64::from(self.serve_mbit_s?.get()) * BYTES_PER_MBIT)
     }

@@ -47,6 +47,31 @@ impl FreshnessChecker {
         self.certifications.retain(|&(_, number)| number <= last_kept);
     }
 
+    /// `height` must cover every checkpoint that was certified before the nonce was chosen at `nonce_time`.
+    pub fn check_proof(
+        &self,
+        nonce_time: Duration,
+        height: CheckpointNumber,
+    ) -> Result<(), Violation> {
+        if let Some((time, number)) = self.find_certification_before(Some(nonce_time)) {
+            ensure!(
+                Freshness,
+                height >= number,
+                "a proof shows checkpoint {height} as current at {nonce_time:?}, \
+                 but checkpoint {number} was certified at {time:?}"
+            );
+        }
+        Ok(())
+    }
+
+    fn find_certification_before(
+        &self,
+        limit: Option<Duration>,
+    ) -> Option<(Duration, CheckpointNumber)> {
+        let count = self.certifications.partition_point(|&(time, _)| Some(time) < limit);
+        self.certifications[..count].last().copied()
+    }
+
     /// A mirror answers every read that arrived before `fresh_time` from `stored_through`.
     pub fn check_mirror(
         &self,
@@ -54,8 +79,7 @@ impl FreshnessChecker {
         fresh_time: Option<Duration>,
         stored_through: CheckpointNumber,
     ) -> Result<(), Violation> {
-        let count = self.certifications.partition_point(|&(time, _)| Some(time) < fresh_time);
-        if let Some(&(time, number)) = self.certifications[..count].last() {
+        if let Some((time, number)) = self.find_certification_before(fresh_time) {
             ensure!(
                 Freshness,
                 stored_through >= number,

@@ -252,6 +252,15 @@ impl Checker {
         }
     }
 
+    /// Takes the height of a proof that a client has verified, from any mirror.
+    pub fn observe_proof(
+        &self,
+        nonce_time: Duration,
+        height: CheckpointNumber,
+    ) -> Result<(), Violation> {
+        self.freshness.check_proof(nonce_time, height)
+    }
+
     pub fn observe_evidence(&self, evidence: &VerifiedEvidence) -> Result<(), Violation> {
         let (offender, kind) = (evidence.offender(), evidence.kind());
         ensure!(

@@ -77,6 +77,7 @@ fn create_plan(herd: &HerdPlan) -> Plan {
         max_recovering_count: None,
         allows_unfence_losses: false,
         waits_for_certificates: true,
+        uses_relays: false,
         heal_time: HERD_WARM_UP,
     }
 }

@@ -43,6 +43,8 @@ pub struct Plan {
     pub allows_unfence_losses: bool,
     /// Without this wait in a start check, safety rests on the replies alone.
     pub waits_for_certificates: bool,
+    /// Whether authorities prefer relays to direct probes, and half of the reads carry a nonce.
+    pub uses_relays: bool,
     /// From this time on, the honest hosts that run must converge.
     pub heal_time: Duration,
 }

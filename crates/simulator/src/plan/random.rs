@@ -151,6 +151,7 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
         max_recovering_count: None,
         allows_unfence_losses: false,
         waits_for_certificates: true,
+        uses_relays: false,
         heal_time: Duration::from_millis(rng.random_range(4_000..16_000)),
     }
 }

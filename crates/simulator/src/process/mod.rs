@@ -9,6 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use quorumsync_node::{NodeError, route_event};
 use quorumsync_storage::{DataDirectory, MemoryFileSystem};
+use quorumsync_sync::ProvenNonces;
 use quorumsync_types::{
     Envelope, Incident, Lease, Message, NetworkEvent, NodeId, Now, VerifiedChunk, VerifiedEvidence,
     VerifiedWindow, testing::TestLedger,
@@ -47,6 +48,8 @@ pub enum Effect {
     Certify(VerifiedWindow, Vec<VerifiedChunk>),
     SaveEvidence(VerifiedEvidence),
     SaveIncidents(Vec<Incident>),
+    /// A mirror answers the reads with these nonces.
+    DeliverProof(ProvenNonces),
 }
 
 /// What a process can use while it handles one input.
@@ -171,6 +174,9 @@ fn answer_probe(environment: &mut Environment, event: &NetworkEvent) {
         && let Some(height) = environment.workload.get_scripted_height(now)
     {
         environment.resources.reserve_cpu(now, cpu_costs::estimate_event(event));
-        environment.send_message(vec![sender], Message::ProbeReply { nonce, height });
+        environment.send_message(
+            vec![sender],
+            Message::ProbeReply { nonce, height, prefers_relays: false },
+        );
     }
 }

@@ -207,6 +207,7 @@ impl SyncTask {
                 environment.effects.push(Effect::SetAddress(peer, address))
             }
             Action::Disconnect(peer) => environment.effects.push(Effect::Disconnect(peer)),
+            Action::DeliverProof(proven) => environment.effects.push(Effect::DeliverProof(proven)),
             // Its CPU time was charged with the replies.
             Action::Verify(batch) => {
                 environment.pass_between_threads(Input::Sync(SyncInput::Complete(batch.run())))

@@ -55,8 +55,11 @@ fn replies_with_an_unknown_nonce_do_not_count() {
     let mut cluster = Cluster::start(4, 4, 1);
     cluster.set_fault((0..4).map(authority), Fault::Silent);
     cluster.run_for(10 * MILLISECOND);
-    let reply =
-        Message::ProbeReply { nonce: cluster.rng.random(), height: CheckpointNumber::GENESIS };
+    let reply = Message::ProbeReply {
+        nonce: cluster.rng.random(),
+        height: CheckpointNumber::GENESIS,
+        prefers_relays: false,
+    };
     for id in (0..4).map(authority) {
         cluster.get_replica(id).fault = None;
         cluster.send_message(id, MIRROR, reply.clone());

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use quorumsync_types::{
-    CheckpointNumber, DataRequest, Envelope, Evidence, FeedFrame, Holdings, IncidentKind, Lane,
-    ManifestWindow, Message, NodeId, PollReply, Signed, SyncMessage, UpdatesReply,
+    CheckpointNumber, DataRequest, Envelope, Evidence, FeedFrame, FreshnessMessage, Holdings,
+    IncidentKind, Lane, ManifestWindow, Message, NodeId, PollReply, Signed, SyncMessage,
+    UpdatesReply,
 };
 
 use super::SyncMachine;
@@ -89,12 +90,19 @@ impl SyncMachine {
         let was_expected = match (self.ingress.admit_message(now, envelope), sender) {
             (None, _) => return self.events.counters.messages_rate_limited += 1,
             (Some(Message::Sync(message)), _) => self.handle_message(sender, message, byte_count),
-            (Some(Message::ProbeReply { nonce, height }), NodeId::Authority(authority)) => {
+            (
+                Some(Message::ProbeReply { nonce, height, prefers_relays }),
+                NodeId::Authority(authority),
+            ) => {
                 if let Some(peer) = self.state.peers.get_mut(sender) {
                     peer.record_signed_height(height);
                 }
-                self.freshness.handle_reply(authority, nonce, height)
+                self.freshness.handle_reply(authority, nonce, height, prefers_relays)
             }
+            (
+                Some(Message::Freshness(FreshnessMessage::Reply(reply))),
+                NodeId::Authority(relay),
+            ) => self.freshness.handle_relay_reply(&self.state, &mut self.events, relay, reply),
             (Some(_), _) => false,
         };
         let height = self.certificates.get_certified_through();

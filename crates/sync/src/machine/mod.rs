@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::{mirror_sources::MirrorSources, snapshots::SnapshotPolicy};
 use crate::{
-    Action, Command, Completion, Job, SyncConfig,
+    Action, Command, Completion, Job, NonceGenerator, SyncConfig,
     certificates::CertificateExchange,
     clock::Clock,
     events::{Event, Events},
@@ -107,7 +107,7 @@ impl SyncMachine {
             batch_end: None,
             cpu_load: 0.0,
             rng: fork_rng(),
-            freshness: Freshness::new(config.eras.get_committee().size(), fork_rng()),
+            freshness: Freshness::new(config.eras.get_current(), fork_rng()),
             directory: Directory::new(fork_rng()),
             discovery: Discovery::new(fork_rng()),
             poller: Poller::new(fork_rng()),
@@ -151,6 +151,11 @@ impl SyncMachine {
         self.store_queue.write_ahead_limit = Some(byte_count);
     }
 
+    /// Replaces the seeded nonces of relayed probes, which a memory image would repeat.
+    pub fn set_nonce_generator(&mut self, generate_nonce: NonceGenerator) {
+        self.freshness.set_nonce_generator(generate_nonce);
+    }
+
     /// Bounds the memory for chunks that await the disk.
     pub fn set_store_queue_limit(&mut self, byte_count: usize) {
         self.store_queue.max_byte_limit = byte_count;
@@ -188,6 +193,7 @@ impl SyncMachine {
         let (state, events) = (&self.state, &mut self.events);
         match command {
             Command::RequestProbe { after } => self.freshness.request_probe(now.monotonic, after),
+            Command::RequestProof(nonces) => self.freshness.request_proof(now.monotonic, nonces),
             Command::StoreCheckpoint(window, chunks) => self.store_checkpoint(window, chunks),
             Command::ObserveCertificate(certificate) => {
                 events.emit(Event::Target(certificate.header.number))

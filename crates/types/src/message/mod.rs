@@ -2,6 +2,7 @@
 
 mod authority;
 mod feed;
+mod freshness;
 mod sync;
 
 use std::{fmt, ops::Range};
@@ -10,6 +11,7 @@ pub use authority::*;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use feed::*;
+pub use freshness::*;
 pub use sync::*;
 
 use crate::{CheckpointNumber, ConsensusMessage, InvalidData, NodeId, decode};
@@ -26,8 +28,11 @@ pub enum Message {
     ProbeReply {
         nonce: u64,
         height: CheckpointNumber,
+        /// The authority has too many mirrors to answer a probe for every read.
+        prefers_relays: bool,
     },
     Sync(SyncMessage),
+    Freshness(FreshnessMessage),
 }
 
 impl Message {
@@ -63,7 +68,10 @@ impl Message {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Consensus(_) | Self::Probe { .. } | Self::ProbeReply { .. } => Lane::Control,
+            Self::Consensus(_)
+            | Self::Probe { .. }
+            | Self::ProbeReply { .. }
+            | Self::Freshness(_) => Lane::Control,
             Self::Authority(message) => message.lane(),
             Self::Sync(message) => message.lane(),
         }

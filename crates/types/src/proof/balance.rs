@@ -23,7 +23,16 @@ impl BalanceProof {
         eras: &EraTable,
         accounts: &[AccountId],
     ) -> Result<(CheckpointHeader, Vec<Option<u64>>), InvalidData> {
-        let header = self.checkpoint.verify(eras)?;
+        self.verify_with(|checkpoint| checkpoint.verify(eras), accounts)
+    }
+
+    /// Like [`Self::verify`], for a caller that remembers the results of [`CheckpointProof::verify`].
+    pub fn verify_with(
+        &self,
+        verify_checkpoint: impl FnOnce(&CheckpointProof) -> Result<CheckpointHeader, InvalidData>,
+        accounts: &[AccountId],
+    ) -> Result<(CheckpointHeader, Vec<Option<u64>>), InvalidData> {
+        let header = verify_checkpoint(&self.checkpoint)?;
         require_match(
             compute_state_root(self.balances_root, self.keys_digest) == header.state_root,
             "state root",

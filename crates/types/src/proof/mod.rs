@@ -6,11 +6,13 @@
 mod absence;
 mod balance;
 mod checkpoint;
+mod freshness;
 mod inclusion;
 mod slice;
 
 pub use absence::*;
 pub use balance::*;
 pub use checkpoint::*;
+pub use freshness::*;
 pub use inclusion::*;
 pub use slice::*;

@@ -149,6 +149,12 @@ pub struct SyncCounters {
     pub chunk_requests_overdue: u64,
     pub messages_rate_limited: u64,
     pub probes_sent: u64,
+    /// Of those, the ones that went through a relay.
+    #[serde(default)]
+    pub probes_relayed: u64,
+    /// Of those, the ones whose first relay was late.
+    #[serde(default)]
+    pub relayed_probes_late: u64,
     pub audits_passed: u64,
     pub chunks_repaired: u64,
     pub incidents: u64,

@@ -1,6 +1,7 @@
 //! A ledger whose keys all derive from a public seed, for tests, test networks and benchmarks.
 
 mod eras;
+mod freshness;
 mod model;
 
 use std::sync::{Arc, OnceLock};

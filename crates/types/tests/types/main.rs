@@ -4,6 +4,7 @@ mod encodings;
 mod eras;
 mod evidence;
 mod fixture;
+mod freshness;
 mod list_limits;
 mod proofs;
 mod scheduling;

@@ -123,8 +123,11 @@ impl Inbound for Filter {
             self.byte_count.fetch_add(envelope.byte_count, Ordering::Relaxed);
             match envelope.message {
                 Message::Probe { nonce } => {
-                    let reply =
-                        Message::ProbeReply { nonce, height: self.store.get_stored_through() };
+                    let reply = Message::ProbeReply {
+                        nonce,
+                        height: self.store.get_stored_through(),
+                        prefers_relays: false,
+                    };
                     return self.send(envelope.sender, reply, Lease::default());
                 }
                 Message::Sync(SyncMessage::Request(DataRequest::Sketch { checkpoint, .. }))
