@@ -18,7 +18,7 @@ use crate::{
 #[derive(Debug)]
 pub enum Action {
     Send(NodeId, Message),
-    /// Sends to all other authorities.
+    /// Sends to [`crate::Authority::get_peers`].
     Broadcast(Message),
     Consensus(ConsensusCommand),
     /// Runs a job, and passes its result to [`crate::Authority::handle_completion`].

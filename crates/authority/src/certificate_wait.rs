@@ -73,6 +73,11 @@ impl CertificateWait {
         self.deadline = self.deadline.max(Some(now.monotonic + self.timeout * factor));
     }
 
+    /// Ends the wait of the current check before it has begun.
+    pub fn skip_wait(&mut self, now: Duration) {
+        (self.is_started, self.deadline) = (true, Some(now));
+    }
+
     pub fn record_activation(&mut self, now: Duration) {
         self.deadline = Some(now);
     }

@@ -45,9 +45,15 @@ impl Tally {
         }
     }
 
-    fn iter_supporting(&self) -> impl Iterator<Item = &Signed<CheckpointVote>> {
+    /// A vote may have arrived before its signer left the committee.
+    fn iter_supporting(
+        &self,
+        committee: &Committee,
+    ) -> impl Iterator<Item = &Signed<CheckpointVote>> {
         self.votes.values().filter(|vote| {
-            Some(vote.body) == self.expected && !self.invalid_signers.contains(vote.signer)
+            Some(vote.body) == self.expected
+                && !self.invalid_signers.contains(vote.signer)
+                && committee.contains(vote.signer)
         })
     }
 
@@ -121,11 +127,11 @@ impl Certifier {
         number: CheckpointNumber,
         eras: &EraTable,
     ) -> Option<VerifiedCertificate> {
-        let committee = &eras.find_era(number).committee;
         let header = self.unstored.get(&number)?.manifest.header;
+        let committee = &eras.get_era(header.era)?.committee;
         let tally = self.tallies.get_mut(&number)?;
         let assemble = |tally: &Tally| {
-            let quorum = tally.iter_supporting().take(committee.quorum());
+            let quorum = tally.iter_supporting(committee).take(committee.quorum());
             let signatures: Vec<_> = quorum.map(|vote| (vote.signer, vote.signature)).collect();
             (signatures.len() == committee.quorum())
                 .then(|| Certificate { header, signatures }.verify(eras))

@@ -50,6 +50,12 @@ impl ClockReadings {
         self.readings.insert(reading.signer, reading);
     }
 
+    pub fn retain_members(&mut self, committee: &Committee) {
+        self.readings.retain(|&index, _| committee.contains(index));
+        self.reading_samples.retain(|&index, _| committee.contains(index));
+        self.wall_clock_samples.retain(|&index, _| committee.contains(index));
+    }
+
     pub fn record_wall_clock(&mut self, now: Now, index: AuthorityIndex, unix_ms: u64) {
         self.wall_clock_samples.insert(index, ClockSample { unix_ms, arrival: now });
     }

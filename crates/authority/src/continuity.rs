@@ -35,15 +35,17 @@ struct Challenge {
 }
 
 impl ContinuityMonitor {
-    pub fn new(committee: &Committee) -> Self {
-        Self {
+    pub fn new(committee: &Committee, connected: &BTreeSet<AuthorityIndex>) -> Self {
+        let mut monitor = Self {
             quorum: committee.quorum(),
             min_surviving_count: committee.max_faulty().max(1),
-            connected: BTreeSet::new(),
+            connected: connected.iter().copied().filter(|&peer| committee.contains(peer)).collect(),
             surviving: BTreeSet::new(),
             confirmation_deadline: None,
             challenge: None,
-        }
+        };
+        monitor.track_connected_quorum();
+        monitor
     }
 
     pub fn get_surviving(&self) -> &BTreeSet<AuthorityIndex> {

@@ -5,14 +5,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quorumsync_types::{
-    Allowance, AuthorityIndex, CheckpointNumber, ClockReading, CommitmentDigest, Committee,
-    Complaint, Cut, CutEntry, FenceNonce, InvalidData, ProposalContext, Signable, SignatureCheck,
-    Signed, verify_batch,
+    Accusation, Allowance, AuthorityIndex, CheckpointNumber, ClockReading, CommitmentDigest,
+    Committee, Complaint, Cut, CutEntry, EraClosure, EraTable, FenceNonce, InvalidData, Penalty,
+    ProposalContext, Signable, SignatureCheck, Signed, verify_batch,
 };
 
 use crate::{
     Limits,
-    leaders::{collect_accused_leaders, compute_penalties},
+    leaders::{
+        adapt_penalties, add_exclusion, can_exclude, collect_accused_leaders, compute_penalties,
+    },
 };
 
 /// A statement stays usable for this many cuts more than f faulty leaders in a row can omit it.
@@ -65,6 +67,12 @@ pub enum InvalidCut {
     WrongEntry(CommitmentDigest),
     #[error("the complaint of authority {0} is not recent or names too many leaders")]
     UnusableComplaint(AuthorityIndex),
+    #[error("the accusations are not f + 1 against one member that can still be excluded")]
+    UnusableAccusations,
+    #[error("closure has {actual} statements of readiness, but the change requires {required}")]
+    TooFewReady { actual: usize, required: usize },
+    #[error("the readiness of authority {0} is not recent or is for another era")]
+    UnusableReadiness(AuthorityIndex),
     /// The exception: an honest leader may have failed to pull the commitment in time.
     #[error("cut omits the overdue commitment {0}")]
     OmittedCommitment(CommitmentDigest),
@@ -76,6 +84,8 @@ pub enum InvalidCut {
 
 /// The rules for the child of `parent` in one round.
 pub struct CutRules<'a> {
+    pub eras: &'a EraTable,
+    /// Of the round's era, like `limits`.
     pub committee: &'a Committee,
     pub limits: &'a Limits,
     pub context: ProposalContext,
@@ -128,14 +138,7 @@ impl CutRules<'_> {
         if collect_accused_leaders(self.committee, &self.parent.penalties, &complaints).is_empty() {
             complaints.clear();
         }
-        let penalties = compute_penalties(
-            self.committee,
-            self.parent,
-            self.context,
-            usage.timestamp_ms,
-            &complaints,
-        );
-        Cut {
+        self.complete_cut(Cut {
             number: self.parent.number.next(),
             epoch: self.context.round.epoch,
             view: self.context.round.view,
@@ -146,18 +149,46 @@ impl CutRules<'_> {
             allowances: usage.into_cut_allowances(),
             fences,
             complaints,
-            ends_epoch: penalties != self.parent.penalties,
-            penalties,
-            accusations: Vec::new(),
-            closure: None,
+            ..Cut::default()
+        })
+    }
+
+    /// Adds the verified `accusations` to a result of [`Self::create_cut`], and the verified `closure`
+    /// if that is due.
+    pub fn extend_cut(
+        &self,
+        cut: Cut,
+        accusations: Vec<Signed<Accusation>>,
+        closure: Option<EraClosure>,
+    ) -> Cut {
+        let closure = closure.and_then(|closure| self.trim_closure(&cut, closure)).map(Box::new);
+        self.complete_cut(Cut { accusations, closure, ..cut })
+    }
+
+    fn complete_cut(&self, cut: Cut) -> Cut {
+        let (penalties, ends_epoch) = self.compute_next_epoch(&cut);
+        Cut { penalties, ends_epoch, ..cut }
+    }
+
+    /// Returns `penalties` and `ends_epoch` for the other fields of `cut`.
+    fn compute_next_epoch(&self, cut: &Cut) -> (Vec<Penalty>, bool) {
+        let Self { committee, parent, context, .. } = *self;
+        let mut penalties =
+            compute_penalties(committee, parent, context, cut.timestamp_ms, &cut.complaints);
+        if let Some(accusation) = cut.accusations.first() {
+            add_exclusion(committee, &mut penalties, accusation.body.offender, cut.number);
         }
+        if let Some(closure) = &cut.closure {
+            adapt_penalties(&self.to_next_committee(closure), &mut penalties);
+        }
+        let ends_epoch = penalties != parent.penalties || cut.closure.is_some();
+        (penalties, ends_epoch)
     }
 
     /// Checks every rule that needs no commitment. Each entry must still match its commitment.
     pub fn validate_cut(&self, cut: &Cut) -> Result<(), InvalidCut> {
         let require =
             |is_right, field| if is_right { Ok(()) } else { Err(InvalidCut::WrongField(field)) };
-        require(cut.get_version() == self.parent.get_version(), "version")?;
         require(cut.number == self.parent.number.next(), "number")?;
         require(cut.epoch == self.context.round.epoch, "epoch")?;
         require(cut.view == self.context.round.view, "view")?;
@@ -176,18 +207,19 @@ impl CutRules<'_> {
         if let Some(stale) = cut.complaints.iter().find(|signed| !self.is_usable(&signed.body)) {
             return Err(InvalidCut::UnusableComplaint(stale.signer));
         }
-        let penalties = compute_penalties(
-            self.committee,
-            self.parent,
-            self.context,
-            cut.timestamp_ms,
-            &cut.complaints,
-        );
+        self.check_accusations(&cut.accusations)?;
+        let mut checks = match &cut.closure {
+            Some(closure) => self.validate_closure(cut, closure)?,
+            None => Vec::new(),
+        };
+        let (penalties, ends_epoch) = self.compute_next_epoch(cut);
         require(cut.penalties == penalties, "penalties")?;
-        require(cut.ends_epoch == (penalties != self.parent.penalties), "ends_epoch")?;
-        let mut checks = self.collect_signature_checks(&cut.clock_readings, "clock_readings")?;
-        checks.extend(self.collect_signature_checks(&cut.fences, "fences")?);
-        checks.extend(self.collect_signature_checks(&cut.complaints, "complaints")?);
+        require(cut.ends_epoch == ends_epoch, "ends_epoch")?;
+        let committee = self.committee;
+        checks.extend(collect_signature_checks(committee, &cut.clock_readings, "clock_readings")?);
+        checks.extend(collect_signature_checks(committee, &cut.accusations, "accusations")?);
+        checks.extend(collect_signature_checks(committee, &cut.fences, "fences")?);
+        checks.extend(collect_signature_checks(committee, &cut.complaints, "complaints")?);
         Ok(verify_batch(&checks)?)
     }
 
@@ -200,7 +232,7 @@ impl CutRules<'_> {
     ) -> Result<(), InvalidCut> {
         let usage = Usage {
             timestamp_ms: cut.timestamp_ms,
-            allowances: cut.allowances.clone(),
+            allowances: Vec::new(),
             byte_count: cut.entries.iter().map(|entry| u64::from(entry.byte_count)).sum(),
             digests: cut.entries.iter().map(|entry| entry.digest).collect(),
             entry_counts: BTreeMap::new(),
@@ -210,8 +242,8 @@ impl CutRules<'_> {
             let entry_count = cut.entries.iter().filter(|entry| entry.owner == owner).count();
             usage.byte_count + self.limits.max_commitment_bytes <= self.limits.max_cut_bytes
                 && entry_count < max_cut_entries / self.committee.size()
-                && (usage.allowances.get(owner.as_usize()))
-                    .is_some_and(|allowance| self.limits.covers_any_commitment(allowance))
+                && (cut.find_allowance(self.eras, owner))
+                    .is_some_and(|allowance| self.limits.covers_any_commitment(&allowance))
         };
         let is_omitted = |entry: &CutEntry| {
             self.check_eligible(&usage, entry).is_ok() && has_capacity(entry.owner)
@@ -220,6 +252,14 @@ impl CutRules<'_> {
             Some(entry) => Err(InvalidCut::OmittedCommitment(entry.digest)),
             None => Ok(()),
         }
+    }
+
+    fn check_accusations(&self, accusations: &[Signed<Accusation>]) -> Result<(), InvalidCut> {
+        let Some(first) = accusations.first().map(|first| first.body) else { return Ok(()) };
+        let is_usable = accusations.len() == self.committee.max_faulty() + 1
+            && accusations.iter().all(|accusation| accusation.body == first)
+            && can_exclude(self.committee, &self.parent.penalties, first.offender);
+        if is_usable { Ok(()) } else { Err(InvalidCut::UnusableAccusations) }
     }
 
     fn is_usable(&self, complaint: &Complaint) -> bool {
@@ -242,8 +282,8 @@ impl CutRules<'_> {
             (u128::from(remaining) + earned).min(burst.into()) as u64
         };
         let Limits { stream_rate: rate, stream_burst: burst, .. } = self.limits;
-        let allowances = (0..self.committee.size())
-            .map(|owner| self.parent.allowances.get(owner).copied().unwrap_or_default())
+        let allowances = (self.committee.indexes())
+            .map(|owner| self.parent.find_allowance(self.eras, owner).unwrap_or_default())
             .map(|remaining| Allowance {
                 update_count: refill(remaining.update_count, rate.update_count, burst.update_count),
                 byte_count: refill(remaining.byte_count, rate.byte_count, burst.byte_count),
@@ -281,10 +321,9 @@ impl CutRules<'_> {
         if usage.entry_counts.get(&entry.owner) == Some(&max_stream_entries) {
             return Err(InvalidCut::TooManyEntries { owner: entry.owner, max_stream_entries });
         }
-        let allowance = usage
-            .allowances
-            .get_mut(entry.owner.as_usize())
-            .ok_or(InvalidData::UnknownAuthority(entry.owner))?;
+        let position = self.committee.find_position(entry.owner);
+        let allowance =
+            &mut usage.allowances[position.ok_or(InvalidData::UnknownAuthority(entry.owner))?];
         let update_count = allowance.update_count.checked_sub(entry.update_count.into());
         let byte_count = allowance.byte_count.checked_sub(entry.byte_count.into());
         let (update_count, byte_count) =
@@ -295,15 +334,15 @@ impl CutRules<'_> {
         *usage.entry_counts.entry(entry.owner).or_default() += 1;
         Ok(())
     }
+}
 
-    fn collect_signature_checks<T: Signable>(
-        &self,
-        messages: &[Signed<T>],
-        field: &'static str,
-    ) -> Result<Vec<SignatureCheck>, InvalidCut> {
-        if !messages.is_sorted_by(|left, right| left.signer < right.signer) {
-            return Err(InvalidCut::UnsortedSigners(field));
-        }
-        messages.iter().map(|message| Ok(message.to_signature_check(self.committee)?)).collect()
+pub(crate) fn collect_signature_checks<T: Signable>(
+    committee: &Committee,
+    messages: &[Signed<T>],
+    field: &'static str,
+) -> Result<Vec<SignatureCheck>, InvalidCut> {
+    if !messages.is_sorted_by(|left, right| left.signer < right.signer) {
+        return Err(InvalidCut::UnsortedSigners(field));
     }
+    messages.iter().map(|message| Ok(message.to_signature_check(committee)?)).collect()
 }

@@ -71,6 +71,10 @@ pub enum FenceState {
 }
 
 impl FenceState {
+    pub fn is_overridden(self) -> bool {
+        matches!(self, Self::Overridden | Self::OverriddenWhileClear)
+    }
+
     /// Returns the state after an operator's `unfence`.
     pub fn to_overridden(self) -> Self {
         match self {

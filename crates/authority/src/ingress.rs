@@ -74,6 +74,14 @@ impl Ingress {
         }
     }
 
+    /// Applies the limits of another era. Delayed messages keep their release times.
+    pub fn enter_era(&mut self, limits: Limits, authority_count: usize) {
+        (self.limits, self.authority_count) = (limits, authority_count as u64);
+        for (&(_, class), account) in &mut self.accounts {
+            account.budget = create_budget(class, &self.limits, self.authority_count);
+        }
+    }
+
     /// Charges `envelope`, and returns it if it may be handled at once.
     pub fn admit_message(&mut self, now: Duration, envelope: Envelope) -> Option<Envelope> {
         let class = classify_message(&envelope);
@@ -132,7 +140,9 @@ pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
             matches!(message.channel, ConsensusChannel::Certificate | ConsensusChannel::Resolver)
         }
         Message::Authority(
-            AuthorityMessage::Finalization(_) | AuthorityMessage::Certificate(_),
+            AuthorityMessage::Finalization(_)
+            | AuthorityMessage::Certificate(_)
+            | AuthorityMessage::EraChange(_),
         ) => true,
         _ => false,
     }
@@ -140,8 +150,8 @@ pub(crate) fn has_quorum_signatures(message: &Message) -> bool {
 
 fn compute_cost(envelope: &Envelope, authority_count: u64) -> Cost {
     use AuthorityMessage::{
-        CheckpointVote, Commitment, Cut, Fence, Have, Overdue, PulledCommitment, StartCheck,
-        StartCheckReply,
+        Accusation, CheckpointVote, Commitment, Cut, EraReadiness, Fence, Have, Overdue,
+        PulledCommitment, StartCheck, StartCheckReply,
     };
     let (message_count, digest_count) = match &envelope.message {
         Message::Authority(Commitment(batch) | PulledCommitment { batch, .. }) => {
@@ -154,7 +164,9 @@ fn compute_cost(envelope: &Envelope, authority_count: u64) -> Cost {
         // A certificate may hold a signature of every authority. A request for one costs as much.
         message if has_quorum_signatures(message) => (authority_count, 0),
         Message::Authority(Fence(_) | StartCheck { .. }) => (SIGNED_MESSAGE_WEIGHT, 0),
-        Message::Authority(CheckpointVote(_)) => (CHECKPOINT_VOTE_WEIGHT, 0),
+        Message::Authority(CheckpointVote(_) | EraReadiness(_) | Accusation(_)) => {
+            (CHECKPOINT_VOTE_WEIGHT, 0)
+        }
         Message::Freshness(FreshnessMessage::Request(_)) => (RELAY_REQUEST_WEIGHT, 0),
         Message::Freshness(FreshnessMessage::Batch(batch)) => {
             (1, batch.echoes.len() + batch.statements.len())

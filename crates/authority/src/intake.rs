@@ -57,14 +57,17 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub fn new(limits: &Limits) -> Self {
-        let rate = limits.stream_rate;
         Self {
             queue: FairQueue::new(CLIENT_LIMITS),
-            base_cost: rate.byte_count.div_ceil(rate.update_count).min(MAX_UPDATE_BYTES as u64),
+            base_cost: compute_base_cost(limits),
             queued_byte_count: 0,
             open_submissions: BTreeMap::new(),
             finished_submissions: VecDeque::new(),
         }
+    }
+
+    pub fn set_limits(&mut self, limits: &Limits) {
+        self.base_cost = compute_base_cost(limits);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -179,4 +182,8 @@ impl Intake {
     pub fn pop_finished(&mut self) -> Option<(SubmissionId, SubmissionResults)> {
         self.finished_submissions.pop_front()
     }
+}
+
+fn compute_base_cost(Limits { stream_rate: rate, .. }: &Limits) -> u64 {
+    rate.byte_count.div_ceil(rate.update_count).min(MAX_UPDATE_BYTES as u64)
 }

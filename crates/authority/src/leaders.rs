@@ -39,7 +39,7 @@ pub fn compute_leader_schedule(
     let stride = ((size * 2 / 5).max(1)..).find(is_permutation).unwrap_or(1);
     let first_step = (epoch % size as u64) as usize;
     let mut leaders: Vec<_> = (first_step..first_step + size)
-        .map(|step| AuthorityIndex((step * stride % size) as u16))
+        .filter_map(|step| committee.get_index(step * stride % size))
         .filter(|&leader| !is_suspended(penalties, leader))
         .collect();
 
@@ -120,18 +120,69 @@ pub(crate) fn compute_penalties(
         let penalty = Penalty { leader, fault_count, penalized_at: number, is_suspended: true };
         penalties.insert(leader, penalty);
     }
-    // A majority keeps leading, so that some leaders are honest whoever was penalized.
+    let mut penalties = Vec::from_iter(penalties.into_values());
+    limit_suspensions(committee, &mut penalties);
+    penalties
+}
+
+/// Whether `offender` is a member that can still be excluded. At most f are, since more would show
+/// that the proofs or the accusers are beyond the fault model.
+pub(crate) fn can_exclude(
+    committee: &Committee,
+    penalties: &[Penalty],
+    offender: AuthorityIndex,
+) -> bool {
+    let mut exclusions = penalties.iter().filter(|penalty| penalty.is_exclusion());
+    committee.contains(offender)
+        && exclusions.clone().count() < committee.max_faulty()
+        && exclusions.all(|exclusion| exclusion.leader != offender)
+}
+
+/// Suspends `leader` for good, in the cut `penalized_at`.
+pub(crate) fn add_exclusion(
+    committee: &Committee,
+    penalties: &mut Vec<Penalty>,
+    leader: AuthorityIndex,
+    penalized_at: CheckpointNumber,
+) {
+    penalties.retain(|penalty| penalty.leader != leader);
+    penalties.push(Penalty {
+        leader,
+        fault_count: Penalty::EXCLUSION,
+        penalized_at,
+        is_suspended: true,
+    });
+    penalties.sort_by_key(|penalty| penalty.leader);
+    limit_suspensions(committee, penalties);
+}
+
+/// Makes the `penalties` of a closing cut those of the `next` committee, whose f may be lower.
+pub(crate) fn adapt_penalties(next: &Committee, penalties: &mut Vec<Penalty>) {
+    let mut exclusion_count = 0;
+    penalties.retain(|penalty| next.contains(penalty.leader));
+    penalties.retain(|penalty| {
+        exclusion_count += usize::from(penalty.is_exclusion());
+        !penalty.is_exclusion() || exclusion_count <= next.max_faulty()
+    });
+    limit_suspensions(next, penalties);
+}
+
+/// A majority keeps leading, so that some leaders are honest whoever was penalized. The suspensions
+/// that would end first are lifted, and so never an exclusion.
+fn limit_suspensions(committee: &Committee, penalties: &mut [Penalty]) {
     let mut suspended: Vec<_> =
-        penalties.values_mut().filter(|penalty| penalty.is_suspended).collect();
+        penalties.iter_mut().filter(|penalty| penalty.is_suspended).collect();
     suspended.sort_by_key(|penalty| Reverse(compute_end(penalty, 1)));
     for penalty in suspended.into_iter().skip(committee.size() - committee.majority()) {
         penalty.is_suspended = false;
     }
-    penalties.into_values().collect()
 }
 
 /// Returns the cut that follows the last fault by `factor` lengths of the suspension.
 fn compute_end(penalty: &Penalty, factor: u64) -> CheckpointNumber {
+    if penalty.is_exclusion() {
+        return CheckpointNumber(u64::MAX);
+    }
     let length = BASE_SUSPENSION << (2 * (penalty.fault_count - 1));
     CheckpointNumber(penalty.penalized_at.0 + factor * length)
 }

@@ -18,6 +18,7 @@ mod check;
 mod check_slots;
 mod client;
 mod clock;
+mod closing_rules;
 mod continuity;
 mod cut_rules;
 mod durable;

@@ -26,7 +26,7 @@ pub(crate) struct OverdueReports {
     confirmed_bytes: BTreeMap<AuthorityIndex, u64>,
     reporters: BTreeMap<CutEntry, AuthoritySet>,
     /// By sender, the number of its reports in `reporters`.
-    report_counts: Vec<usize>,
+    report_counts: BTreeMap<AuthorityIndex, usize>,
     /// The confirmed entries, each with its due time once a quorum has reported it.
     confirmed: BTreeMap<CutEntry, Option<Duration>>,
     /// The confirmed entries that the pool may lack, by due time.
@@ -41,7 +41,7 @@ impl OverdueReports {
             pull_bytes_per_second: limits.stream_rate.byte_count * PULL_RATE_MULTIPLE,
             confirmed_bytes: BTreeMap::new(),
             reporters: BTreeMap::new(),
-            report_counts: vec![0; committee.size()],
+            report_counts: BTreeMap::new(),
             confirmed: BTreeMap::new(),
             missing: BTreeSet::new(),
         }
@@ -49,7 +49,7 @@ impl OverdueReports {
 
     /// Returns `false` for a repeat, and for a report beyond the sender's limit.
     pub fn add_report(&mut self, now: Duration, sender: AuthorityIndex, entry: CutEntry) -> bool {
-        let report_count = &mut self.report_counts[sender.as_usize()];
+        let report_count = self.report_counts.entry(sender).or_default();
         if *report_count == MAX_REPORTS_PER_SENDER {
             return false;
         }
@@ -95,13 +95,13 @@ impl OverdueReports {
         is_held: impl Fn(&CutEntry) -> bool,
     ) -> impl Iterator<Item = (&CutEntry, AuthoritySet)> {
         self.missing.retain(|(_, entry)| !is_held(entry));
-        self.missing.iter().map(|(_, entry)| (entry, self.reporters[entry]))
+        self.missing.iter().map(|(_, entry)| (entry, self.reporters[entry].clone()))
     }
 
     pub fn remove_entry(&mut self, entry: &CutEntry) {
         let Some(reporters) = self.reporters.remove(entry) else { return };
-        for (index, report_count) in (0..).zip(&mut self.report_counts) {
-            *report_count -= usize::from(reporters.contains(AuthorityIndex(index)));
+        for (&index, report_count) in &mut self.report_counts {
+            *report_count -= usize::from(reporters.contains(index));
         }
         if self.confirmed.remove(entry).is_some() {
             *self.confirmed_bytes.entry(entry.owner).or_default() -= u64::from(entry.byte_count);

@@ -40,6 +40,15 @@ impl Pacing {
         }
     }
 
+    /// Takes the intervals of another era, and keeps the measurements.
+    pub fn enter_era(&mut self, now: Duration, limits: &Limits, authority_count: usize) {
+        let Self { batch_interval, check_interval, .. } = Self::new(now, limits, authority_count);
+        (self.batch_interval, self.check_interval) = (batch_interval, check_interval);
+        // A standby has seen no finalization, which must not count as a stall.
+        self.last_finalization_time = now;
+        self.update_slowdown(now);
+    }
+
     pub fn record_finalization(&mut self, now: Duration) {
         self.finalization_intervals.add_sample(now - self.last_finalization_time);
         self.last_finalization_time = now;

@@ -48,29 +48,38 @@ type StreamPosition = (AuthorityIndex, u64, u64);
 
 pub(crate) struct CommitmentPool {
     quorum: usize,
+    authority_count: usize,
     owner_cap: Cost,
     commitments: BTreeMap<CommitmentDigest, HeldCommitment>,
     positions: BTreeMap<StreamPosition, CommitmentDigest>,
     /// By owner, the commitments with [`Retention::Unordered`] in arrival order.
-    unordered: Vec<Vec<CutEntry>>,
+    unordered: BTreeMap<AuthorityIndex, Vec<CutEntry>>,
     /// The `Have`s for commitments that this authority does not hold.
     unmatched_holders: BTreeMap<CommitmentDigest, AuthoritySet>,
     /// By sender, its digests in `unmatched_holders`, oldest first.
-    unmatched_by_sender: Vec<VecDeque<CommitmentDigest>>,
+    unmatched_by_sender: BTreeMap<AuthorityIndex, VecDeque<CommitmentDigest>>,
 }
 
 impl CommitmentPool {
     pub fn new(limits: &Limits, committee: &Committee) -> Self {
-        let authority_count = committee.size();
         Self {
             quorum: committee.quorum(),
+            authority_count: committee.size(),
             owner_cap: limits.compute_stream_cost().multiply(RECEIVER_BACKLOG_SECONDS),
             commitments: BTreeMap::new(),
             positions: BTreeMap::new(),
-            unordered: vec![Vec::new(); authority_count],
+            unordered: BTreeMap::new(),
             unmatched_holders: BTreeMap::new(),
-            unmatched_by_sender: vec![VecDeque::new(); authority_count],
+            unmatched_by_sender: BTreeMap::new(),
         }
+    }
+
+    /// Keeps the commitments, and forgets the `Have`s that no longer count toward a quorum.
+    pub fn enter_era(&mut self, limits: &Limits, committee: &Committee) {
+        let Self { commitments, positions, unordered, .. } =
+            std::mem::replace(self, Self::new(limits, committee));
+        (self.commitments, self.positions, self.unordered) = (commitments, positions, unordered);
+        self.commitments.values_mut().for_each(|held| held.holders.retain_members(committee));
     }
 
     pub fn get(&self, digest: &CommitmentDigest) -> Option<&HeldCommitment> {
@@ -83,12 +92,15 @@ impl CommitmentPool {
 
     /// Iterates over the unordered commitments of `owner`, oldest first.
     pub fn iter_unordered(&self, owner: AuthorityIndex) -> impl Iterator<Item = &HeldCommitment> {
-        self.unordered[owner.as_usize()].iter().filter_map(|entry| self.get(&entry.digest))
+        self.iter_unordered_entries(owner).filter_map(|entry| self.get(&entry.digest))
+    }
+
+    fn iter_unordered_entries(&self, owner: AuthorityIndex) -> impl Iterator<Item = &CutEntry> {
+        self.unordered.get(&owner).into_iter().flatten()
     }
 
     pub fn compute_unordered_cost(&self, owner: AuthorityIndex) -> Cost {
-        self.unordered[owner.as_usize()]
-            .iter()
+        self.iter_unordered_entries(owner)
             .fold(Cost::default(), |sum, entry| sum + Cost::from_entry(entry))
     }
 
@@ -113,7 +125,7 @@ impl CommitmentPool {
     ) -> CommitmentDigest {
         let entry = batch.commitment.to_cut_entry();
         if retention == Retention::Unordered {
-            self.unordered[entry.owner.as_usize()].push(entry);
+            self.unordered.entry(entry.owner).or_default().push(entry);
         }
         self.positions.insert(get_position(&batch.commitment), entry.digest);
         let holders = self.unmatched_holders.remove(&entry.digest).unwrap_or_default();
@@ -145,8 +157,8 @@ impl CommitmentPool {
             }
             return is_new_quorum;
         }
-        let queue = &mut self.unmatched_by_sender[holder.as_usize()];
-        if queue.len() >= UNMATCHED_HAVES_PER_STREAM * self.unordered.len()
+        let queue = self.unmatched_by_sender.entry(holder).or_default();
+        if queue.len() >= UNMATCHED_HAVES_PER_STREAM * self.authority_count
             && let Some(oldest) = queue.pop_front()
             && let Some(holders) = self.unmatched_holders.get_mut(&oldest)
         {
@@ -162,7 +174,7 @@ impl CommitmentPool {
 
     /// Returns the authorities that have acknowledged a commitment which the pool lacks.
     pub fn get_unmatched_holders(&self, digest: &CommitmentDigest) -> AuthoritySet {
-        self.unmatched_holders.get(digest).copied().unwrap_or_default()
+        self.unmatched_holders.get(digest).cloned().unwrap_or_default()
     }
 
     pub fn take_unpublished_updates(&mut self, digest: &CommitmentDigest) -> Vec<CheckedUpdate> {
@@ -176,22 +188,25 @@ impl CommitmentPool {
     pub fn mark_ordered(&mut self, digest: &CommitmentDigest, number: CheckpointNumber) {
         if let Some(held) = self.commitments.get_mut(digest) {
             held.retention = Retention::Ordered(number);
-            self.unordered[held.entry.owner.as_usize()].retain(|entry| entry.digest != *digest);
+            self.unordered
+                .entry(held.entry.owner)
+                .or_default()
+                .retain(|entry| entry.digest != *digest);
         }
     }
 
     /// Removes and returns the commitments that are ordered at or before `released_through`, the
-    /// unordered ones that have expired at `certified_time_ms`, and the proposed ones that are
+    /// unordered ones that no cut `can_order` any more, and the proposed ones that are
     /// not in `proposed_digests`.
     pub fn prune(
         &mut self,
         released_through: CheckpointNumber,
-        certified_time_ms: u64,
+        can_order: impl Fn(&CutEntry) -> bool,
         proposed_digests: &BTreeSet<CommitmentDigest>,
     ) -> Vec<HeldCommitment> {
         let is_obsolete =
             |digest: &CommitmentDigest, held: &mut HeldCommitment| match held.retention {
-                Retention::Unordered => held.entry.expires_at_ms <= certified_time_ms,
+                Retention::Unordered => !can_order(&held.entry),
                 Retention::Proposed => !proposed_digests.contains(digest),
                 Retention::Ordered(number) => number <= released_through,
             };
@@ -200,8 +215,8 @@ impl CommitmentPool {
         for held in &removed {
             self.positions.remove(&get_position(&held.batch.commitment));
         }
-        for entries in &mut self.unordered {
-            entries.retain(|entry| entry.expires_at_ms > certified_time_ms);
+        for entries in self.unordered.values_mut() {
+            entries.retain(&can_order);
         }
         removed
     }

@@ -164,13 +164,16 @@ impl Puller {
                 attempt_count: 0,
                 deadline: now + FIRST_PULL_DELAY,
             };
-            let pull = previous.remove(&target).map_or(new_pull, |pull| Pull {
-                is_in_window,
-                priority,
-                holders,
-                max_attempt_count,
-                ..pull
-            });
+            let pull = match previous.remove(&target) {
+                Some(pull) => Pull {
+                    is_in_window,
+                    priority,
+                    holders: new_pull.holders,
+                    max_attempt_count,
+                    ..pull
+                },
+                None => new_pull,
+            };
             self.pulls.entry(target).or_insert(pull);
         }
     }

@@ -41,6 +41,11 @@ impl OwnStream {
         }
     }
 
+    /// The open commitment must be empty.
+    pub fn set_limits(&mut self, limits: Limits) {
+        (self.limits, self.budget) = (limits, Budget::new(limits.compute_stream_cost(), 1));
+    }
+
     pub fn get_budget(&self) -> &Budget {
         &self.budget
     }

@@ -10,7 +10,7 @@ use quorumsync_ledger::testing::TestChain;
 use quorumsync_node::authority::{
     AuthorityExecutor, UnfenceError, UnfenceOptions, initialize, unfence,
 };
-use quorumsync_ordering::{Consensus, ConsensusConfig, SimplexVerifier};
+use quorumsync_ordering::{Consensus, ConsensusConfig, FinalizationVerifier};
 use quorumsync_storage::{
     Corruption, DataDirectory, FileSystem, MemoryFileSystem, StorageError, StoreOptions,
     StoreReader, StoreWriter, Wal, file_system::OpenMode, open_store,
@@ -90,7 +90,7 @@ impl Fixture {
             genesis: genesis.clone(),
             eras: eras.clone(),
             identity: Arc::new(self.ledger.derive_identity(AuthorityIndex(0))),
-            verifier: Arc::new(SimplexVerifier::new(eras.get_committee().clone())),
+            verifier: Arc::new(FinalizationVerifier),
             generate_seed: Box::new(|| [1; 32]),
             certificate_timeout: Duration::ZERO,
             core_count: NonZeroUsize::MIN,
@@ -107,6 +107,7 @@ impl Fixture {
         let (executor, mut machine) = self.create_machine(&directory);
         let config = ConsensusConfig {
             committee: self.ledger.eras.get_committee().clone(),
+            index: AuthorityIndex(0),
             key: self.ledger.derive_identity(AuthorityIndex(0)).key().clone(),
             seed: [2; 32],
         };

@@ -18,7 +18,7 @@ use commonware_utils::{
     channel::{oneshot, ring},
     ordered::Set,
 };
-use quorumsync_types::{AuthorityIndex, ConsensusEvent, CutDigest, Finalization, ProposalContext};
+use quorumsync_types::{ConsensusEvent, CutDigest, Finalization, ProposalContext};
 
 use crate::{
     peer::Peer,
@@ -127,7 +127,7 @@ impl Blocker for Application {
 
 /// The leaders of consecutive views, repeated without end. Never empty.
 #[derive(Clone)]
-pub(crate) struct LeaderSchedule(pub Vec<AuthorityIndex>);
+pub(crate) struct LeaderSchedule(pub Vec<Participant>);
 
 impl elector::Config<VoteScheme> for LeaderSchedule {
     type Elector = Self;
@@ -146,7 +146,7 @@ impl Elector<VoteScheme> for LeaderSchedule {
 
     fn elect(&self, round: EngineRound, (): ()) -> Participant {
         let schedule_index = round.view().get() % self.0.len() as u64;
-        Participant::new(self.0[schedule_index as usize].0.into())
+        self.0[schedule_index as usize]
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use commonware_cryptography::certificate::Scheme;
 use commonware_utils::channel::oneshot;
 use parking_lot::Mutex;
 use quorumsync_storage::{DataDirectory, StorageError};
@@ -32,7 +33,9 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const BLOCK_DURATION: Duration = Duration::from_secs(5);
 
 pub struct ConsensusConfig {
+    /// Need not contain `index`. No engine can start until a later committee does.
     pub committee: Arc<Committee>,
+    pub index: AuthorityIndex,
     pub key: SecretKey,
     /// Seeds the engine's choice of peers to fetch from.
     pub seed: [u8; 32],
@@ -44,6 +47,7 @@ pub struct ConsensusConfig {
 /// `now` is a reading of one monotonic clock. Do not call it from an asynchronous task: it blocks.
 pub struct Consensus {
     index: AuthorityIndex,
+    key: SecretKey,
     scheme: VoteScheme,
     rng: ChaCha20Rng,
     journal: Arc<Mutex<Journal>>,
@@ -78,9 +82,7 @@ impl Consensus {
 
     /// Opens the journal in any condition. The first event reports that condition.
     pub fn open(directory: &DataDirectory, config: ConsensusConfig) -> Result<Self, OrderingError> {
-        let ConsensusConfig { committee, key, seed } = config;
-        let create_key_error = || OrderingError::UnknownKey(key.public_key());
-        let index = committee.find_index(&key.public_key()).ok_or_else(create_key_error)?;
+        let ConsensusConfig { committee, index, key, seed } = config;
         let journal = Journal::open(directory, index)?;
         Ok(Self {
             index,
@@ -88,7 +90,8 @@ impl Consensus {
             timeouts: TimeoutPolicy::new(committee.max_faulty()),
             slowdown: SlowdownEstimator::new(committee.max_faulty()),
             view_deadline: ViewDeadline::new(committee.max_faulty()),
-            scheme: VoteScheme::new_signer(committee, &key).ok_or_else(create_key_error)?,
+            scheme: create_scheme(committee, &key),
+            key,
             rng: ChaCha20Rng::from_seed(seed),
             events: vec![ConsensusEvent::JournalOpened(journal.get_state())],
             journal: Arc::new(Mutex::new(journal)),
@@ -115,6 +118,7 @@ impl Consensus {
                 self.journal.lock().discard_content();
                 self.events.push(ConsensusEvent::JournalDiscarded);
             }
+            ConsensusCommand::SetCommittee(committee) => self.set_committee(committee),
             ConsensusCommand::Start { floor, leaders, discard_journal } => {
                 self.start_engine(&floor, leaders, discard_journal)?;
             }
@@ -229,6 +233,7 @@ impl Consensus {
     fn deliver_message(&mut self, sender: AuthorityIndex, message: ConsensusMessage) {
         let is_blocked = self.blocked_until.get(&sender).is_some_and(|&time| self.now < time);
         if (!is_blocked || message.get_vote_round().is_some())
+            && self.scheme.get_committee().contains(sender)
             && let Some(engine) = self.get_running_engine()
         {
             engine.deliver_message(sender, message);
@@ -243,12 +248,25 @@ impl Consensus {
         }
     }
 
+    /// Keeps the measurements, since most members and links usually stay.
+    fn set_committee(&mut self, committee: Arc<Committee>) {
+        self.engine = None;
+        self.request_limit = RequestLimit::new(committee.size() as u64);
+        self.timeouts.max_faulty = committee.max_faulty();
+        self.slowdown.max_faulty = committee.max_faulty();
+        self.view_deadline.max_faulty = committee.max_faulty();
+        self.scheme = create_scheme(committee, &self.key);
+    }
+
     fn start_engine(
         &mut self,
         floor: &ConsensusFloor,
         leaders: Vec<AuthorityIndex>,
         discard_journal: bool,
     ) -> Result<(), OrderingError> {
+        if self.scheme.me().is_none() {
+            return Err(OrderingError::UnknownKey(self.key.public_key()));
+        }
         self.engine = None;
         self.pending_verdict = None;
         self.slowdown.set_leaders(leaders.clone());
@@ -276,8 +294,9 @@ impl Consensus {
     fn refinalize_cut(&mut self, round: Round, digest: CutDigest) {
         // No engine looks below its floor, so `parent_view` only has to be the same for all voters.
         let proposal = VotedProposal { round, parent_view: round.view.saturating_sub(1), digest };
-        let own_vote = sign_with_scheme(&self.scheme, VoteBody::Finalize(proposal));
-        let own_vote = own_vote.expect("the scheme has a key");
+        let Some(own_vote) = sign_with_scheme(&self.scheme, VoteBody::Finalize(proposal)) else {
+            return;
+        };
         let messages = self.early_messages.iter_messages().chain([(self.index, &own_vote)]);
         let verifier = SimplexVerifier::new(self.scheme.get_committee().clone());
         let finalization = verifier.assemble_finalization(proposal, messages);
@@ -340,4 +359,9 @@ impl Consensus {
             Output::Finalized(_) => None,
         }
     }
+}
+
+fn create_scheme(committee: Arc<Committee>, key: &SecretKey) -> VoteScheme {
+    VoteScheme::new_signer(committee.clone(), key)
+        .unwrap_or_else(|| VoteScheme::new_verifier(committee))
 }

@@ -21,7 +21,7 @@ use crate::{
     application::{Application, LeaderSchedule, Output},
     network::{ChannelReceiver, ChannelSender, Inbox},
     runtime::Runtime,
-    scheme::VoteScheme,
+    scheme::{VoteScheme, find_participant},
     timeouts,
     votes::{EngineDigest, decode_verified_finalization},
 };
@@ -52,15 +52,17 @@ impl Engine {
         leaders: Vec<AuthorityIndex>,
     ) -> Result<Self, OrderingError> {
         let committee = scheme.get_committee();
-        if leaders.is_empty() || leaders.iter().any(|&leader| committee.get_key(leader).is_err()) {
+        let schedule: Option<Vec<_>> =
+            leaders.iter().map(|&leader| find_participant(committee, leader)).collect();
+        let Some(schedule) = schedule.filter(|schedule| !schedule.is_empty()) else {
             return Err(OrderingError::InvalidLeaders(leaders));
-        }
+        };
         let epoch = floor.get_round().epoch;
         let (output_sender, outputs) = mpsc::channel();
         let application = Application::new(output_sender.clone());
         let config = simplex::Config {
             scheme: scheme.clone(),
-            elector: LeaderSchedule(leaders),
+            elector: LeaderSchedule(schedule),
             blocker: application.clone(),
             automaton: application.clone(),
             relay: application.clone(),

@@ -2,8 +2,9 @@
 //!
 //! [`Consensus`] turns the library's asynchronous actors into one deterministic state machine. It
 //! takes commands and the time, blocks only on its journal, and starts no thread. A node runs it
-//! with [`spawn_consensus_thread`]; the simulator calls it directly. [`SimplexVerifier`] checks
-//! consensus signatures without an engine. No commonware type appears in this crate's interface.
+//! with [`spawn_consensus_thread`]; the simulator calls it directly. [`SimplexVerifier`] and
+//! [`FinalizationVerifier`] check consensus signatures without an engine. No commonware type appears
+//! in this crate's interface.
 
 mod adoption;
 mod application;
@@ -29,6 +30,6 @@ pub use error::OrderingError;
 pub use journal::SUBDIRECTORY as JOURNAL_SUBDIRECTORY;
 pub use thread::{ConsensusHandle, spawn_consensus_thread};
 pub use votes::{
-    SimplexVerifier, VoteBody, VotedProposal, create_certificate, create_invalid_certificate,
-    decode_vote, sign_vote,
+    FinalizationVerifier, SimplexVerifier, VoteBody, VotedProposal, create_certificate,
+    create_invalid_certificate, decode_vote, sign_vote,
 };

@@ -11,7 +11,7 @@ use quorumsync_types::AuthorityIndex;
 /// An [`AuthorityIndex`] in the role of the engine's identity key.
 ///
 /// The engine numbers participants by sorting their identities. The index is big-endian, so the
-/// engine's numbers equal the committee's.
+/// engine's numbers are the positions in the committee.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Peer([u8; 2]);
 

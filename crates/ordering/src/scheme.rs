@@ -27,6 +27,14 @@ const NOTARIZE_DOMAIN: Domain = Domain::new("simplex-notarize");
 const NULLIFY_DOMAIN: Domain = Domain::new("simplex-nullify");
 const FINALIZE_DOMAIN: Domain = Domain::new("simplex-finalize");
 
+/// The engine numbers the members from 0, whereas their indexes may have gaps.
+pub(crate) fn find_participant(
+    committee: &Committee,
+    index: AuthorityIndex,
+) -> Option<Participant> {
+    committee.find_position(index).map(Participant::from_usize)
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct VoteScheme {
     committee: Arc<Committee>,
@@ -43,7 +51,7 @@ impl VoteScheme {
     /// Returns `None` if `key` is not in `committee`.
     pub fn new_signer(committee: Arc<Committee>, key: &SecretKey) -> Option<Self> {
         let index = committee.find_index(&key.public_key())?;
-        let signer = Some((Participant::new(index.0.into()), key.clone()));
+        let signer = Some((find_participant(&committee, index)?, key.clone()));
         Some(Self { signer, ..Self::new_verifier(committee) })
     }
 
@@ -66,7 +74,7 @@ impl VoteScheme {
         signer: Participant,
         signature: &Lazy<ed25519::Signature>,
     ) -> Option<SignatureCheck> {
-        let index = AuthorityIndex(usize::from(signer).try_into().ok()?);
+        let index = self.committee.get_index(signer.into())?;
         let key = self.committee.get_key(index).ok()?;
         let signature = Signature(signature.get()?.as_ref().try_into().ok()?);
         Some(SignatureCheck { key, digest, signature })

@@ -15,7 +15,7 @@ const MAX_SLOWDOWN: u32 = 16;
 
 #[derive(Default)]
 pub(crate) struct SlowdownEstimator {
-    max_faulty: usize,
+    pub max_faulty: usize,
     leaders: Vec<AuthorityIndex>,
     /// From the proposal to the finalization, in the last finalized view of each of `leaders`.
     finalization_times: BTreeMap<AuthorityIndex, Duration>,

@@ -20,7 +20,7 @@ const MAX_MULTIPLIER: u32 = 32;
 const FAST_VIEW_THRESHOLD: u32 = 3;
 
 pub(crate) struct TimeoutPolicy {
-    max_faulty: usize,
+    pub max_faulty: usize,
     multiplier: u32,
     /// The highest view that has ended, and when it did.
     last_view: u64,

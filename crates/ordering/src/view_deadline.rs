@@ -35,7 +35,7 @@ struct EndedView {
 pub(crate) struct ViewDeadline {
     /// Multiplies the fixed timeouts.
     pub slowdown: u32,
-    max_faulty: usize,
+    pub max_faulty: usize,
     /// From the proposal of a finalized view to its notarization.
     voting_times: Samples<32>,
     /// The upper quartile of `voting_times`.

@@ -20,7 +20,7 @@ use quorumsync_types::{
     Finalization, Round, SecretKey,
 };
 
-use crate::scheme::VoteScheme;
+use crate::scheme::{VoteScheme, find_participant};
 
 /// Carries a [`CutDigest`] through the engine, which never computes one.
 pub(crate) type EngineDigest = commonware_cryptography::blake3::Digest;
@@ -155,8 +155,8 @@ pub fn create_certificate(
         Some(attestation.signature)
     };
     let scheme = VoteScheme::new_signer(committee.clone(), keys.first()?)?;
-    let indexes = committee.indexes().skip(committee.size().checked_sub(keys.len())?);
-    let signers = indexes.map(|index| Participant::new(index.0.into()));
+    let positions = committee.size().checked_sub(keys.len())?..committee.size();
+    let signers = positions.map(Participant::from_usize);
     let certificate = Certificate {
         signers: Signers::try_from((scheme.participants(), signers)).ok()?,
         signatures: keys.iter().map(sign_body).collect::<Option<_>>()?,
@@ -177,7 +177,7 @@ pub fn create_certificate(
     Some(ConsensusMessage { epoch, channel: ConsensusChannel::Certificate, payload })
 }
 
-/// Verifies the signatures that [`crate::Consensus`] creates.
+/// Verifies the votes that [`crate::Consensus`] creates.
 pub struct SimplexVerifier(VoteScheme);
 
 impl SimplexVerifier {
@@ -223,15 +223,19 @@ impl SimplexVerifier {
             }
         };
         let is_valid = message.get_vote_round() == Some(round)
-            && usize::from(attestation.signer) == signer.as_usize()
+            && Some(attestation.signer) == find_participant(self.0.get_committee(), signer)
             && self.0.verify_attestation(&mut rand::rng(), subject, attestation, &Sequential);
         is_valid.then_some(round)
     }
 }
 
-impl ConsensusVerifier for SimplexVerifier {
-    fn verify_finalization(&self, finalization: &Finalization) -> bool {
-        decode_verified_finalization(&self.0, finalization).is_some()
+/// Verifies the finalizations of any committee.
+pub struct FinalizationVerifier;
+
+impl ConsensusVerifier for FinalizationVerifier {
+    fn verify_finalization(&self, committee: &Arc<Committee>, finalization: &Finalization) -> bool {
+        let scheme = VoteScheme::new_verifier(committee.clone());
+        decode_verified_finalization(&scheme, finalization).is_some()
     }
 }
 

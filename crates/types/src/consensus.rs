@@ -2,10 +2,12 @@
 //!
 //! Consensus sees cut digests only. The authority sends and fetches the cuts themselves.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{AuthorityIndex, CutDigest};
+use crate::{AuthorityIndex, Committee, CutDigest, EraNumber};
 
 /// A position in consensus, ordered by epoch and then by view. View 0 is the epoch's genesis.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -13,6 +15,12 @@ use crate::{AuthorityIndex, CutDigest};
 pub struct Round {
     pub epoch: u64,
     pub view: u64,
+}
+
+impl Round {
+    pub fn get_era(self) -> EraNumber {
+        EraNumber::from_epoch(self.epoch)
+    }
 }
 
 /// The kind of a [`ConsensusMessage`].
@@ -88,6 +96,8 @@ pub struct ProposalContext {
 pub enum ConsensusCommand {
     /// Empties the journal without starting an engine. Only valid before the first `Start`.
     DiscardJournal,
+    /// Stops the running engine for good. The next `Start` has this committee's votes.
+    SetCommittee(Arc<Committee>),
     /// Starts voting, and replaces the running engine if there is one. Until the first `Start`,
     /// only `Refinalize` signs anything.
     Start {
@@ -158,6 +168,6 @@ pub enum ConsensusEvent {
 
 /// Checks consensus signatures with no engine running.
 pub trait ConsensusVerifier: Send + Sync {
-    /// Whether `proof` holds a quorum's votes to finalize `digest` in `round`.
-    fn verify_finalization(&self, finalization: &Finalization) -> bool;
+    /// Whether `proof` holds the votes of a quorum of `committee` to finalize `digest` in `round`.
+    fn verify_finalization(&self, committee: &Arc<Committee>, finalization: &Finalization) -> bool;
 }

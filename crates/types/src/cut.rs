@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AuthorityIndex, CheckpointNumber, CheckpointVersion, CommitmentDigest, CutDigest, Domain,
-    EraClosure, EraNumber, InvalidData, Round, Signable, Signed,
+    EraClosure, EraNumber, EraTable, InvalidData, Round, Signable, Signed,
 };
 
 /// The least time between one proposal and an honest leader's next, unless a view has failed.
@@ -69,6 +69,12 @@ impl Cut {
 
     pub fn get_round(&self) -> Round {
         Round { epoch: self.epoch, view: self.view }
+    }
+
+    /// Returns what the stream of `owner` may still order, if that is a member of this cut's era.
+    pub fn find_allowance(&self, eras: &EraTable, owner: AuthorityIndex) -> Option<Allowance> {
+        let position = eras.get_era(self.get_era())?.committee.find_position(owner)?;
+        self.allowances.get(position).copied()
     }
 
     pub fn get_child_epoch(&self) -> u64 {
@@ -215,4 +221,13 @@ pub struct Penalty {
     pub penalized_at: CheckpointNumber,
     /// A suspended authority leads no view.
     pub is_suspended: bool,
+}
+
+impl Penalty {
+    /// The `fault_count` of a proven offender, whose suspension never ends.
+    pub const EXCLUSION: u8 = u8::MAX;
+
+    pub fn is_exclusion(&self) -> bool {
+        self.fault_count == Self::EXCLUSION
+    }
 }

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, iter::once, sync::Arc};
 use quorumsync_ledger::AdmissionView;
 use quorumsync_types::{
     AuthorityIndex, CommitmentBatch, CutEntry, EraTable, Evidence, IncidentKind, InvalidData,
-    SignatureCheck, SignedClaim, Update, UpdateDigest, UpdateView, VerifiedEvidence, verify_batch,
+    Signable, SignatureCheck, SignedClaim, Update, UpdateDigest, UpdateView, VerifiedEvidence,
+    verify_batch,
 };
 
 use super::{CheckedUpdate, check_admission};
@@ -111,7 +112,12 @@ fn parse_commitment(
     let parsed: Result<Vec<_>, _> = bodies.iter().cloned().map(Update::parse).collect();
     let updates = parsed.map_err(to_invalid_message)?;
     check_totals(&received.entry, &updates).map_err(to_invalid_message)?;
-    checks.push(commitment.to_signature_check(eras.get_committee()).map_err(to_invalid_message)?);
+    // The owner may have left the committee since this check was issued.
+    checks.push(SignatureCheck {
+        key: eras.get_key(commitment.signer).map_err(to_invalid_message)?,
+        digest: commitment.body.compute_signing_digest(eras.ledger_id()),
+        signature: commitment.signature,
+    });
     if !received.is_attested {
         let views = Vec::from_iter(updates.iter().map(Update::view));
         checks.extend(UpdateView::create_signature_checks(&views, eras.ledger_id()));
@@ -155,7 +161,7 @@ fn check_totals(entry: &CutEntry, updates: &[Update]) -> Result<(), InvalidData>
 /// Finds an invalid signature of the owner, or a committed body with an invalid encoding or signature.
 fn verify_signatures_singly(batch: &CommitmentBatch, eras: &EraTable) -> Result<(), Fault> {
     let to_unsigned_garbage = |error| Fault::Unproven(IncidentKind::UnsignedGarbage, error);
-    batch.commitment.verify(eras.get_committee()).map_err(to_unsigned_garbage)?;
+    eras.verify_signature(&batch.commitment).map_err(to_unsigned_garbage)?;
     let digests = BTreeSet::from_iter(&batch.commitment.body.update_digests);
     let invalid_body = batch.bodies.iter().find(|body| {
         digests.contains(&UpdateDigest::compute(body))

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     chain::{HashedCut, MAX_UNCERTIFIED_CUTS, MAX_UNSTORED_CUTS, collect_commitments},
     cut_rules::is_statement_recent,
-    leaders::{can_penalize, compute_leader_schedule, get_leader},
+    leaders::{can_penalize, get_leader},
 };
 
 /// A commitment that has had a quorum of `Have`s here for this long has one at the leader too.
@@ -74,8 +74,8 @@ impl LeaderMonitor {
         if cut.entries.iter().any(|entry| entry.owner == context.index) {
             return;
         }
-        let (proposed, allowance) =
-            (collect_commitments(ancestors), cut.allowances[context.index.as_usize()]);
+        let proposed = collect_commitments(ancestors);
+        let allowance = cut.find_allowance(&context.eras, context.index).unwrap_or_default();
         let oldest = replica.pool.iter_unordered(context.index).find(|held| {
             held.available_time.is_some()
                 && held.entry.expires_at_ms > cut.timestamp_ms
@@ -110,9 +110,8 @@ impl LeaderMonitor {
         let median = self.proposal_intervals.compute_percentile(50).max(CUT_INTERVAL);
         if duration > median * 3 / 2 + replica.pacing.get_proposal_tolerance()
             && proposal_time > pacing_end_time + PACING_MARGIN
+            && let Some(schedule) = context.compute_schedule(cut.epoch, &parent.penalties)
         {
-            let schedule =
-                compute_leader_schedule(&context.committee, cut.epoch, &parent.penalties);
             self.faults.insert(get_leader(&schedule, cut.view), parent.number);
         }
     }
@@ -120,9 +119,9 @@ impl LeaderMonitor {
     /// Blames the leader of `round`. Its view failed as a skipped one does, but leaves no gap in the chain.
     pub fn record_stalled_view(&mut self, context: &Context, replica: &Replica, round: Round) {
         let head = replica.chain.get_head();
-        if round.epoch == head.get_child_epoch() {
-            let schedule =
-                compute_leader_schedule(&context.committee, round.epoch, &head.penalties);
+        if round.epoch == head.get_child_epoch()
+            && let Some(schedule) = context.compute_schedule(round.epoch, &head.penalties)
+        {
             self.faults.insert(get_leader(&schedule, round.view), head.number);
         }
     }

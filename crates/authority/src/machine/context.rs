@@ -9,13 +9,13 @@ use std::{
 
 use quorumsync_types::{
     AuthorityCounters, AuthorityIndex, AuthorityMessage, CheckpointNumber, Committee,
-    ConsensusCommand, Cut, EraNumber, EraTable, Evidence, ForkRecord, Identity, Incident,
-    IncidentKind, Message, NodeId, Now, Signable, Signed, VerifiedEvidence,
+    ConsensusCommand, Cut, CutEntry, Era, EraNumber, EraTable, Evidence, ForkRecord, Identity,
+    Incident, IncidentKind, Message, NodeId, Now, Penalty, Signable, Signed, VerifiedEvidence,
 };
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    Action, Limits,
+    Action, Limits, compute_leader_schedule,
     timings::{Milestone, StageTimings},
 };
 
@@ -32,6 +32,8 @@ pub(super) struct Context {
     /// Of that era, like `limits`.
     pub committee: Arc<Committee>,
     pub limits: Limits,
+    /// The members other than this authority.
+    pub peers: Vec<NodeId>,
     /// The time of the input that is being handled.
     pub now: Now,
     pub rng: ChaCha20Rng,
@@ -47,9 +49,11 @@ impl Context {
     /// Panics if `identity` is a mirror's.
     pub fn new(identity: Arc<Identity>, eras: Arc<EraTable>, rng: ChaCha20Rng, now: Now) -> Self {
         let era = eras.get_current();
+        let index = identity.node_id().as_authority().expect("identity must be an authority's");
         Self {
-            index: identity.node_id().as_authority().expect("identity must be an authority's"),
+            index,
             era: era.number(),
+            peers: list_peers(era, index),
             committee: era.committee.clone(),
             limits: Limits::new(era),
             identity,
@@ -64,9 +68,54 @@ impl Context {
         }
     }
 
-    /// Whether `index` is another member of the committee.
+    pub fn enter_era(&mut self, era: &Era) {
+        (self.era, self.committee) = (era.number(), era.committee.clone());
+        (self.limits, self.peers) = (Limits::new(era), list_peers(era, self.index));
+    }
+
+    pub fn get_era(&self) -> &Era {
+        self.eras.get_era(self.era).expect("the table only grows")
+    }
+
+    /// Returns the checkpoint that closed the previous era, or genesis.
+    pub fn get_era_base(&self) -> CheckpointNumber {
+        self.get_era().first_checkpoint.previous()
+    }
+
+    /// Whether this authority is a member, and implements the era's rules.
+    pub fn is_voter(&self) -> bool {
+        self.committee.contains(self.index) && self.get_era().is_supported()
+    }
+
+    /// Whether this authority is a voter, and `index` is another member.
     pub fn is_peer(&self, index: AuthorityIndex) -> bool {
-        index != self.index && self.committee.get_key(index).is_ok()
+        index != self.index && self.committee.contains(index) && self.is_voter()
+    }
+
+    /// Whether `index` is a member or a standby.
+    pub fn is_listed(&self, index: AuthorityIndex) -> bool {
+        self.committee.contains(index) || self.get_era().is_standby(index)
+    }
+
+    /// Whether a cut of this era may name `entry`, whatever its time and allowances.
+    pub fn accepts_entry(&self, entry: &CutEntry) -> bool {
+        self.committee.contains(entry.owner) && self.limits.allows_commitment(entry)
+    }
+
+    /// Returns the members and the standbys, without this authority.
+    pub fn list_other_authorities(&self) -> Vec<AuthorityIndex> {
+        let listed = self.get_era().descriptor.iter_authorities().map(|authority| authority.index);
+        listed.filter(|&index| index != self.index).collect()
+    }
+
+    /// Returns the leaders of `epoch`, unless it belongs to another era.
+    pub fn compute_schedule(
+        &self,
+        epoch: u64,
+        penalties: &[Penalty],
+    ) -> Option<Vec<AuthorityIndex>> {
+        (EraNumber::from_epoch(epoch) == self.era)
+            .then(|| compute_leader_schedule(&self.committee, epoch, penalties))
     }
 
     /// Returns a map with one entry for each other member of the committee.
@@ -93,6 +142,13 @@ impl Context {
 
     pub fn broadcast_message(&mut self, message: AuthorityMessage) {
         self.push_action(Action::Broadcast(Message::Authority(message)));
+    }
+
+    pub fn send_to_standbys(&mut self, create_message: impl Fn() -> AuthorityMessage) {
+        let standbys = self.get_era().descriptor.standbys.iter().map(|standby| standby.index);
+        for standby in Vec::from_iter(standbys) {
+            self.send_message(standby, create_message());
+        }
     }
 
     pub fn send_consensus_command(&mut self, command: ConsensusCommand) {
@@ -144,7 +200,7 @@ impl Context {
         kind: IncidentKind,
         detail: impl Display,
     ) {
-        if self.is_peer(offender) && !self.is_backed_off(offender) {
+        if offender != self.index && self.is_listed(offender) && !self.is_backed_off(offender) {
             self.next_incident_times.insert(offender, self.now.monotonic + INCIDENT_INTERVAL);
             self.push_action(Action::ReportIncident(Incident {
                 peer: offender.into(),
@@ -154,4 +210,8 @@ impl Context {
             }));
         }
     }
+}
+
+fn list_peers(era: &Era, own_index: AuthorityIndex) -> Vec<NodeId> {
+    era.committee.indexes().filter(|&index| index != own_index).map(NodeId::from).collect()
 }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use quorumsync_types::{
-    AuthorityMessage, ConsensusCommand, ConsensusFloor, CutDigest, JournalState, Round,
+    AuthorityMessage, ConsensusCommand, ConsensusFloor, CutDigest, EraNumber, JournalState, Round,
 };
 
 use super::{
@@ -92,6 +92,9 @@ impl Engine {
         {
             return;
         }
+        // The epoch after a closing cut starts only once the table has its era.
+        let leaders = context.compute_schedule(epoch, &head.penalties);
+        let Some(leaders) = leaders.filter(|_| context.is_voter()) else { return };
         let finalization = replica.log.get_finalization().cloned();
         let floor = match &finalization {
             Some(newest) if newest.round.epoch == epoch => {
@@ -101,7 +104,6 @@ impl Engine {
             // The head came from the store, and peers will send a finalization of its epoch.
             _ => return,
         };
-        let leaders = compute_leader_schedule(&context.committee, epoch, &head.penalties);
         replica.log.signing_state.epoch_start = Some(EpochStart { floor, leaders });
         self.epoch_write = replica.log.store_signing_state();
         // The old engine stops, and with it the messages that would bring its peers this far.
@@ -118,6 +120,7 @@ impl Engine {
     pub fn start_engine(&mut self, context: &mut Context, replica: &Replica) {
         let epoch = replica.log.signing_state.get_epoch();
         if self.running_epoch == Some(epoch)
+            || EraNumber::from_epoch(epoch) != context.era
             || !replica.log.writes.is_durable(self.epoch_write)
             || replica.log.is_fence_overridden()
             || !replica.log.writes.is_durable(self.override_end_write)

@@ -9,10 +9,7 @@ use quorumsync_types::{
 
 use super::{context::Context, replica::Replica, sending::StreamSender};
 use crate::{
-    LogRecord, WriteId,
-    check::CheckedUpdate,
-    leaders::{compute_leader_schedule, get_leader},
-    pool::Retention,
+    LogRecord, WriteId, check::CheckedUpdate, leaders::get_leader, pool::Retention,
     timings::Milestone,
 };
 
@@ -68,6 +65,9 @@ impl Availability {
         replica: &mut Replica,
         sender: &mut StreamSender,
     ) {
+        if !context.is_voter() {
+            return self.unacknowledged.clear();
+        }
         let max_expires_at_ms =
             context.limits.compute_max_expiry(replica.heights.certified_time_ms);
         let mut acknowledged = Vec::new();
@@ -112,6 +112,9 @@ impl Availability {
 
     pub fn broadcast_have(&mut self, context: &mut Context, replica: &mut Replica) {
         self.last_have_time = context.now.monotonic;
+        if !context.is_voter() {
+            return self.unannounced.clear();
+        }
         let digest_count = self.unannounced.len().min(MAX_HAVE_DIGESTS);
         let digests = self.unannounced.drain(..digest_count).collect();
         if compute_clock_reading(context, replica) != context.now.unix_ms {
@@ -127,14 +130,10 @@ impl Availability {
     /// Lists the acknowledged, unordered commitments again for the peers that reconnected.
     pub fn repeat_haves(&mut self, context: &mut Context, replica: &mut Replica) {
         let recipients = mem::take(&mut self.reconnected_peers);
-        if recipients.is_empty() {
+        if recipients.is_empty() || !context.is_voter() {
             return;
         }
-        let outstanding = replica.pool.iter().filter(|held| {
-            held.retention == Retention::Unordered && held.holders.contains(context.index)
-        });
-        let digests: Vec<_> = outstanding.map(|held| held.entry.digest).collect();
-        for digests in digests.chunks(MAX_HAVE_DIGESTS) {
+        for digests in list_outstanding(context, replica).chunks(MAX_HAVE_DIGESTS) {
             let have = create_have(context, replica, digests.to_vec());
             for &recipient in &recipients {
                 context.send_message(recipient, have.clone());
@@ -143,20 +142,42 @@ impl Availability {
     }
 }
 
+/// Sends `peer` the acknowledged, unordered commitments, and a `Have` even if there are none.
+pub(super) fn send_outstanding_haves(
+    context: &mut Context,
+    replica: &mut Replica,
+    peer: AuthorityIndex,
+) {
+    let digests = list_outstanding(context, replica);
+    for digests in digests.chunks(MAX_HAVE_DIGESTS).chain(digests.is_empty().then_some(&[][..])) {
+        let have = create_have(context, replica, digests.to_vec());
+        context.send_message(peer, have);
+    }
+}
+
+fn list_outstanding(context: &Context, replica: &Replica) -> Vec<CommitmentDigest> {
+    let outstanding = replica.pool.iter().filter(|held| {
+        held.retention == Retention::Unordered && held.holders.contains(context.index)
+    });
+    outstanding.map(|held| held.entry.digest).collect()
+}
+
+/// Returns whether `have` is the first to show that `peer` has followed into this era.
 pub(super) fn receive_have(
     context: &mut Context,
     replica: &mut Replica,
     sender: &mut StreamSender,
     peer: AuthorityIndex,
     have: Have,
-) {
+) -> bool {
     if have.clock.signer != peer || have.digests.len() > MAX_HAVE_DIGESTS {
         let detail = format!(
             "Have has {} digests and the clock of authority {}",
             have.digests.len(),
             have.clock.signer
         );
-        return context.report_incident(peer, IncidentKind::InvalidMessage, detail);
+        context.report_incident(peer, IncidentKind::InvalidMessage, detail);
+        return false;
     }
     let report = (context.now.monotonic, have.progress);
     replica.peers.entry(peer).and_modify(|peer| peer.last_report = Some(report));
@@ -169,6 +190,8 @@ pub(super) fn receive_have(
         }
         record_holder(context, replica, sender, digest, peer);
     }
+    have.progress.finalized_round.get_era() == context.era
+        && replica.peers.get_mut(&peer).is_some_and(|peer| mem::take(&mut peer.is_entry_pending))
 }
 
 fn record_holder(
@@ -192,8 +215,9 @@ fn notify_next_leaders(
     digests: Vec<CommitmentDigest>,
 ) {
     let head = replica.chain.get_head();
-    let schedule =
-        compute_leader_schedule(&context.committee, head.get_child_epoch(), &head.penalties);
+    let Some(schedule) = context.compute_schedule(head.get_child_epoch(), &head.penalties) else {
+        return;
+    };
     let next_view = if head.ends_epoch { 1 } else { head.view + 1 };
     let have = create_have(context, replica, digests);
     for leader in [next_view, next_view + 1].map(|view| get_leader(&schedule, view)) {

@@ -37,14 +37,17 @@ impl Inclusion {
 
     /// Skips streams without allowance, whose backlog no leader can order.
     pub fn report_overdue_commitments(&mut self, context: &mut Context, replica: &Replica) {
-        if replica.pacing.is_overloaded() {
+        if replica.pacing.is_overloaded() || !context.is_voter() {
             return;
         }
         let now = context.now.monotonic;
-        let streams = context.committee.indexes().zip(&replica.chain.get_head().allowances);
-        let entries: Vec<_> = streams
-            .filter(|(_, allowance)| context.limits.covers_any_commitment(allowance))
-            .flat_map(|(owner, _)| replica.pool.iter_unordered(owner))
+        let has_allowance = |&owner: &AuthorityIndex| {
+            let allowance = replica.chain.get_head().find_allowance(&context.eras, owner);
+            allowance.is_some_and(|allowance| context.limits.covers_any_commitment(&allowance))
+        };
+        let entries: Vec<_> = (context.committee.indexes())
+            .filter(has_allowance)
+            .flat_map(|owner| replica.pool.iter_unordered(owner))
             .filter(|held| held.available_time.is_some_and(|time| time + OVERDUE_AGE <= now))
             .map(|held| held.entry)
             .filter(|&entry| self.overdue.add_report(now, context.index, entry))
@@ -65,6 +68,7 @@ impl Inclusion {
     ) {
         for entry in entries {
             if entry.expires_at_ms > replica.heights.certified_time_ms
+                && context.accepts_entry(&entry)
                 && replica.chain.find_ordered(&entry).is_none()
             {
                 self.overdue.add_report(context.now.monotonic, sender, entry);

@@ -2,13 +2,16 @@
 //!
 //! A part's fields are private to its file. Its methods take the [`Context`] for the time and the
 //! outputs, the [`Replica`] for the data that parts share, and any other part that they read or
-//! change. Only this file, `network` and `pipeline` see all of them.
+//! change. Only this file, `handover`, `network` and `pipeline` see all of them.
 
+mod accusations;
 mod checkpoints;
 mod complaints;
 mod context;
 mod epochs;
+mod era_change;
 mod freshness;
+mod handover;
 mod haves;
 mod inclusion;
 mod network;
@@ -27,16 +30,21 @@ mod submissions;
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{AuthorityStatus, ConsensusVerifier, EraTable, Genesis, Identity, Now};
+use quorumsync_types::{
+    AuthorityStatus, BehindCause, Committee, ConsensusVerifier, EraTable, Genesis, Identity,
+    NodeId, Now, SyncStatus,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
 use self::{
+    accusations::Accusations,
     checkpoints::Checkpoints,
     complaints::LeaderMonitor,
     context::Context,
     epochs::Engine,
+    era_change::EraChanges,
     freshness::FreshnessService,
     haves::Availability,
     inclusion::Inclusion,
@@ -64,7 +72,7 @@ type SeedGenerator = Box<dyn FnMut() -> [u8; 32] + Send>;
 pub struct AuthorityConfig {
     pub genesis: Arc<Genesis>,
     pub eras: Arc<EraTable>,
-    /// Must be an authority's.
+    /// Must be an authority's: a member's, a standby's or a retired one's.
     pub identity: Arc<Identity>,
     pub verifier: Arc<dyn ConsensusVerifier>,
     /// The stream's incarnation and the fence nonce derive from its results, which must not follow
@@ -98,7 +106,9 @@ pub struct Authority {
     proposals: Proposals,
     inclusion: Inclusion,
     monitor: LeaderMonitor,
+    accusations: Accusations,
     peer_finalizations: PeerFinalizations,
+    era_changes: EraChanges,
 
     checkpoints: Checkpoints,
     recovery: Recovery,
@@ -111,7 +121,7 @@ impl Authority {
     pub fn new(mut config: AuthorityConfig, recovered: RecoveredState, now: Now) -> Self {
         let rng = ChaCha20Rng::from_seed((config.generate_seed)());
         let mut context = Context::new(config.identity, config.eras, rng, now);
-        let log = Log::new(recovered.signing_state, recovered.finalization);
+        let log = Log::new(context.era, recovered.signing_state, recovered.finalization);
         let mut authority = Self {
             replica: Replica::new(&context, &config.genesis, log, recovered.stored_through),
             recovery: Recovery::new(
@@ -133,6 +143,8 @@ impl Authority {
             inclusion: Inclusion::new(&context),
             monitor: LeaderMonitor::default(),
             peer_finalizations: PeerFinalizations::new(config.verifier),
+            accusations: Accusations::default(),
+            era_changes: EraChanges::default(),
             checkpoints: Checkpoints::default(),
             probes: ProbeResponder::new(config.max_direct_mirrors),
             freshness: FreshnessService::new(&context),
@@ -141,6 +153,7 @@ impl Authority {
         if let Some(certificate) = recovered.certificate {
             authority.record_certificate(certificate);
         }
+        authority.record_parent_certificate();
         recovered.records.into_iter().for_each(|record| authority.restore_record(record));
         authority.advance_chain();
         authority.start_jobs();
@@ -242,7 +255,27 @@ impl Authority {
     }
 
     pub fn get_status(&self) -> AuthorityStatus {
-        create_status(&self.context, &self.replica, &self.recovery)
+        create_status(&self.context, &self.replica, &self.recovery, &self.era_changes)
+    }
+
+    /// The committee of the era that this machine serves.
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.context.committee
+    }
+
+    /// The recipients of [`Action::Broadcast`]: the members other than this authority.
+    pub fn get_peers(&self) -> &[NodeId] {
+        &self.context.peers
+    }
+
+    /// Takes sync's proven offenders and the state of its history. Call it several times a second.
+    pub fn observe_sync_status(&mut self, status: &SyncStatus) {
+        self.accusations.set_offenders(&status.banned_peers);
+        let lacks_history = matches!(
+            status.behind,
+            Some(BehindCause::IncompleteHistory | BehindCause::AwaitingSnapshot)
+        );
+        self.era_changes.holds_history = !lacks_history && status.damaged_item_count == 0;
     }
 
     /// Whether this authority has stopped counting among the f faulty ones, however old its disk was.
@@ -266,7 +299,9 @@ impl Authority {
         self.submissions.remove_expired(now);
         replica.recent_updates.remove_expired(now);
         self.checkpoints.retry_checkpoints(context, replica);
+        self.era_changes.retry_change(context, replica, recovery);
         if replica.heights.is_ledger_current() {
+            self.accusations.broadcast_accusations(context, replica);
             self.sender.resend_commitments(context, replica);
             self.availability.repeat_haves(context, replica);
         }

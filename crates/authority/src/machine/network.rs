@@ -1,11 +1,13 @@
 //! Routes network events through the ingress limits to the parts that handle them.
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, ConsensusCommand, Envelope, IncidentKind, Lane, Lease,
-    Message, NetworkEvent, NodeId, Now,
+    AuthorityIndex, AuthorityMessage, ConsensusCommand, Envelope, IncidentKind, InvalidData, Lane,
+    Lease, Message, NetworkEvent, NodeId, Now,
 };
 
-use super::{Authority, haves::receive_have, ordering::receive_cut, receiving::Delivered};
+use super::{
+    Authority, context::Context, haves::receive_have, ordering::receive_cut, receiving::Delivered,
+};
 use crate::ingress::has_quorum_signatures;
 
 impl Authority {
@@ -24,12 +26,14 @@ impl Authority {
                 if context.is_peer(index) {
                     self.availability.record_reconnection(index);
                 }
+                replica.connected.insert(index);
                 recovery.check_continuity(context, replica, index, true);
             }
             NetworkEvent::Connected { peer: peer @ NodeId::Mirror(_), lane: Lane::Control } => {
                 self.probes.record_mirror_connection(context, recovery, peer)
             }
             NetworkEvent::Disconnected { peer: NodeId::Authority(index), lane: Lane::Control } => {
+                replica.connected.remove(&index);
                 recovery.check_continuity(context, replica, index, false);
             }
             NetworkEvent::Connected { peer: NodeId::Authority(index), lane: Lane::Live } => {
@@ -47,7 +51,9 @@ impl Authority {
 
     pub(super) fn dispatch_message(&mut self, Envelope { sender, message, lease, .. }: Envelope) {
         let Self { context, replica, recovery, .. } = self;
-        match (message, sender.as_authority().filter(|&index| context.is_peer(index))) {
+        let is_listed =
+            |&index: &AuthorityIndex| index != context.index && context.is_listed(index);
+        match (message, sender.as_authority().filter(is_listed)) {
             (Message::Probe { nonce }, _) => {
                 self.probes.answer_probe(context, replica, recovery, sender, nonce)
             }
@@ -57,13 +63,17 @@ impl Authority {
             (message, Some(peer))
                 if has_quorum_signatures(&message) && context.is_backed_off(peer) => {}
             (Message::Consensus(message), Some(sender))
-                if recovery.is_active()
-                    || self.engine.is_running()
-                    || replica.log.is_fence_overridden() =>
+                if is_handover_epoch(context, message.epoch)
+                    || (context.is_peer(sender)
+                        && (recovery.is_active()
+                            || self.engine.is_running()
+                            || replica.log.is_fence_overridden())) =>
             {
                 context.send_consensus_command(ConsensusCommand::Deliver { sender, message });
             }
-            (Message::Authority(message), Some(peer)) => {
+            (Message::Authority(message), Some(peer))
+                if context.is_peer(peer) || concerns_standbys(&message) =>
+            {
                 self.dispatch_authority_message(peer, message, lease)
             }
             _ => {}
@@ -87,7 +97,9 @@ impl Authority {
                 self.reception.receive_commitment(context, replica, puller, availability, delivered)
             }
             AuthorityMessage::Have(have) => {
-                receive_have(context, replica, &mut self.sender, peer, have)
+                if receive_have(context, replica, &mut self.sender, peer, have) {
+                    self.handle_peer_entry(peer);
+                }
             }
             AuthorityMessage::WallClock { unix_ms } => {
                 replica.clock_readings.record_wall_clock(context.now, peer, unix_ms)
@@ -131,6 +143,8 @@ impl Authority {
                 if certificate.header.number > replica.heights.get_certified_through() {
                     match certificate.verify(&context.eras) {
                         Ok(certificate) => self.accept_certificate(certificate),
+                        // Sync fetches the eras.
+                        Err(InvalidData::UnknownEra(_)) => {}
                         Err(error) => {
                             context.report_incident(peer, IncidentKind::InvalidMessage, error)
                         }
@@ -140,9 +154,21 @@ impl Authority {
             AuthorityMessage::Complaint(complaint) => {
                 self.monitor.receive_complaint(context, peer, complaint)
             }
+            AuthorityMessage::Accusation(statement) => {
+                self.accusations.receive_accusation(context, peer, statement)
+            }
+            AuthorityMessage::EraChange(approved) => {
+                self.era_changes.receive_change(context, replica, peer, approved)
+            }
+            AuthorityMessage::EraReadiness(statement) => {
+                self.era_changes.receive_readiness(context, peer, statement)
+            }
             AuthorityMessage::Fence(nonce) => recovery.receive_fence_request(context, peer, nonce),
             AuthorityMessage::StartCheck { nonce, finalized_round } => {
                 recovery.answer_start_check(context, replica, peer, nonce, finalized_round)
+            }
+            AuthorityMessage::StartCheckReply { .. } if !context.is_peer(peer) => {
+                recovery.record_standby_reply(peer)
             }
             AuthorityMessage::StartCheckReply { nonce, incarnation, height } => {
                 recovery.record_continuity_reply(peer, nonce);
@@ -159,4 +185,23 @@ impl Authority {
             }
         }
     }
+}
+
+/// Whether `epoch` begins this era or the next. Members enter it at slightly different times, so
+/// consensus keeps the messages that precede its engine.
+fn is_handover_epoch(context: &Context, epoch: u64) -> bool {
+    epoch > 0 && [context.era, context.era.next()].iter().any(|era| era.to_first_epoch() == epoch)
+}
+
+/// Whether `message` may pass between authorities that are not both members.
+fn concerns_standbys(message: &AuthorityMessage) -> bool {
+    use AuthorityMessage::{Certificate, EraChange, EraReadiness, StartCheck, StartCheckReply};
+    matches!(
+        message,
+        Certificate(_)
+            | EraChange(_)
+            | EraReadiness(_)
+            | StartCheck { .. }
+            | StartCheckReply { .. }
+    )
 }

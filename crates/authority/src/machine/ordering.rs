@@ -46,11 +46,12 @@ impl PeerFinalizations {
         finalization: Finalization,
     ) -> bool {
         if finalization.round <= replica.log.get_finalized_round()
+            || finalization.round.get_era() != context.era
             || self.is_deferred(&finalization)
         {
             return false;
         }
-        if !self.verifier.verify_finalization(&finalization) {
+        if !self.verifier.verify_finalization(&context.committee, &finalization) {
             let detail =
                 format!("finalization of view {} does not verify", finalization.round.view);
             context.report_incident(sender, IncidentKind::InvalidMessage, detail);
@@ -213,7 +214,11 @@ pub(super) fn receive_cut(
     sender: AuthorityIndex,
     cut: Arc<Cut>,
 ) -> bool {
+    // The sender may have entered an era that this authority is about to learn.
+    let Some(era) = context.eras.get_era(cut.get_era()) else { return false };
+    let authority_count = era.committee.size();
     let mut per_authority_lengths = [
+        cut.accusations.len(),
         cut.clock_readings.len(),
         // One is `Cut::VERSION_MARKER`.
         cut.allowances.len().saturating_sub(1),
@@ -224,7 +229,7 @@ pub(super) fn receive_cut(
     .into_iter()
     .chain(cut.complaints.iter().map(|complaint| complaint.body.leaders.len()));
     if cut.entries.len() > MAX_CUT_ENTRIES
-        || per_authority_lengths.any(|length| length > context.committee.size())
+        || per_authority_lengths.any(|length| length > authority_count)
     {
         context.report_incident(
             sender,

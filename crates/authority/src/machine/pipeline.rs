@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quorumsync_types::{
-    Certificate, CheckpointNumber, ConsensusEvent, Cut, IncidentKind, Message, Now,
-    VerifiedCertificate,
+    AuthorityMessage, Certificate, CheckpointNumber, ConsensusEvent, Cut, IncidentKind, Message,
+    Now, VerifiedCertificate,
 };
 
 use super::{
@@ -76,7 +76,7 @@ impl Authority {
         }
         let Self { context, replica, recovery, engine, checkpoints, .. } = self;
         checkpoints.start_ledger_job(context, replica);
-        if recovery.can_sign_checkpoints() {
+        if recovery.can_sign_checkpoints() && replica.chain.get_head().get_era() <= context.era {
             checkpoints.sign_checkpoints(context, replica);
         }
         if recovery.advance_recovery(context, replica, engine) {
@@ -101,7 +101,9 @@ impl Authority {
         let mut followers = ChainFollowers { recovery, inclusion, monitor };
         missing.extend(followers.extend_finalized_chain(context, replica));
         missing.extend(list_missing_ordered_commitments(context, replica));
-        let mut sources = ProposalSources { recovery, inclusion, monitor };
+        let (accusations, era_changes) = (&self.accusations, &self.era_changes);
+        let mut sources =
+            ProposalSources { recovery, inclusion, monitor, accusations, era_changes };
         missing.extend(self.proposals.advance_proposal(context, replica, &mut sources));
         missing.extend(inclusion.list_missing_overdue_commitments(replica));
         self.puller.set_targets(context.now.monotonic, missing, |target| {
@@ -145,16 +147,25 @@ impl Authority {
         let certificate = self.checkpoints.find_next_certificate(&self.context, &self.replica);
         let Some(certificate) = certificate else { return false };
         self.record_certificate(certificate.clone());
+        // Standbys see no votes, and must not lag when they become members.
+        self.context.send_to_standbys(|| {
+            AuthorityMessage::Certificate(certificate.to_certificate().into())
+        });
         self.checkpoints.submit_window(&mut self.context, &self.replica, certificate);
         true
     }
 
     pub(super) fn accept_certificate(&mut self, certificate: VerifiedCertificate) {
-        if certificate.header.number > self.replica.heights.built_through {
+        self.observe_certificate(certificate);
+        self.advance_chain();
+    }
+
+    pub(super) fn observe_certificate(&mut self, certificate: VerifiedCertificate) {
+        let heights = &self.replica.heights;
+        if certificate.header.number > heights.built_through.max(heights.stored_through) {
             self.context.push_action(Action::ObserveCertificate(certificate.clone()));
         }
         self.record_certificate(certificate);
-        self.advance_chain();
     }
 
     pub(super) fn record_certificate(&mut self, certificate: VerifiedCertificate) {
@@ -169,7 +180,7 @@ impl Authority {
         self.checkpoints.record_stored_through(context, replica, stored_through);
         let Some(settled_time_ms) = replica.find_settled_time_ms() else { return };
         let overdue_digests = self.inclusion.prune_reports(settled_time_ms);
-        for held in replica.prune_history(settled_time_ms, overdue_digests) {
+        for held in replica.prune_history(context, settled_time_ms, overdue_digests) {
             self.sender.release_commitment(context, &held);
         }
         self.raise_certified_time(settled_time_ms);

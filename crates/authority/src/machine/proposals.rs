@@ -8,9 +8,11 @@ use quorumsync_types::{
 };
 
 use super::{
+    accusations::Accusations,
     complaints::LeaderMonitor,
     context::Context,
     epochs::Engine,
+    era_change::EraChanges,
     inclusion::Inclusion,
     pulls::{MissingData, list_missing_commitments},
     recovery::Recovery,
@@ -35,6 +37,8 @@ pub(super) struct ProposalSources<'a> {
     pub recovery: &'a Recovery,
     pub inclusion: &'a Inclusion,
     pub monitor: &'a mut LeaderMonitor,
+    pub accusations: &'a Accusations,
+    pub era_changes: &'a EraChanges,
 }
 
 struct Proposal {
@@ -234,7 +238,11 @@ impl Proposals {
             .take(size);
         let streams = owners.map(|owner| sources.inclusion.iter_proposable_entries(replica, owner));
         let cut = apply_rules(context, replica, request, &ancestors, |rules| {
-            rules.create_cut(clock_readings, fences, complaints, streams)
+            rules.extend_cut(
+                rules.create_cut(clock_readings, fences, complaints, streams),
+                sources.accusations.select_statements(context, rules.parent),
+                sources.era_changes.create_closure(context.now.monotonic),
+            )
         });
         let cut = HashedCut::new(Arc::new(cut));
         context.broadcast_message(AuthorityMessage::Cut(cut.cut.clone()));
@@ -382,6 +390,7 @@ fn apply_rules<T>(
 ) -> T {
     let unfinalized = collect_commitments(ancestors);
     apply(CutRules {
+        eras: &context.eras,
         committee: &context.committee,
         limits: &context.limits,
         context: request,

@@ -66,6 +66,12 @@ impl Reception {
         }
     }
 
+    /// Drops the queue, whose size follows from the limits. Owners resend when a peer has entered.
+    pub fn enter_era(&mut self, limits: &Limits) {
+        let (running_check_count, suspects) = (self.running_check_count, self.suspects.clone());
+        *self = Self { running_check_count, suspects, ..Self::new(limits) };
+    }
+
     pub fn is_awaiting_check(&self, target: PullTarget) -> bool {
         self.awaiting_check.contains(&target)
     }
@@ -102,7 +108,7 @@ impl Reception {
             replica.heights.is_builder_loaded && replica.can_append_records(&context.limits);
         let body_byte_count: usize = batch.bodies.iter().map(|body| body.len()).sum();
         let is_well_formed = (1..=MAX_COMMITMENT_UPDATES).contains(&(entry.update_count as usize))
-            && context.committee.get_key(entry.owner).is_ok();
+            && context.committee.contains(entry.owner);
         // Neither a size, a full cap nor a false `byte_count` or `expires_at_ms` may prevent a proof.
         let may_be_evidence = body_byte_count < entry.byte_count as usize
             || !context.limits.allows_commitment(&entry)
@@ -236,7 +242,7 @@ fn choose_retention(
     puller: &Puller,
     entry: &CutEntry,
 ) -> Option<Retention> {
-    if replica.pool.get(&entry.digest).is_some() || !context.limits.allows_commitment(entry) {
+    if replica.pool.get(&entry.digest).is_some() || !context.accepts_entry(entry) {
         None
     } else if let Some(number) = replica.chain.find_ordered(entry) {
         (number > replica.heights.built_through).then_some(Retention::Ordered(number))

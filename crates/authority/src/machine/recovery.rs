@@ -1,7 +1,10 @@
 //! From a start to readiness. No disk can show that it is the newest, so every start treats its
 //! disk as possibly old. docs/protocol.md gives the safety argument.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, AuthorityPhase, CheckpointNumber, ConsensusCommand,
@@ -33,7 +36,9 @@ pub(super) struct Recovery {
     /// Start checks omit it, because reaching it may need the vote of the authority that asks.
     min_probe_height: CheckpointNumber,
     certificate_wait: CertificateWait,
-    absent_authorities: Vec<AuthorityIndex>,
+    /// The authorities for which the start check after `unfence` does not wait: those that the
+    /// operator has named, and the standbys that have answered.
+    exempt_authorities: BTreeSet<AuthorityIndex>,
     continuity: ContinuityMonitor,
     generate_seed: SeedGenerator,
 }
@@ -44,6 +49,8 @@ enum Phase {
     Checking(StartCheck),
     Fenced,
     Active,
+    /// Has no vote in this era, and no fence.
+    Idle,
 }
 
 enum NonceState {
@@ -69,14 +76,17 @@ impl Recovery {
             fence_requests: [(context.index, nonce)].into(),
             min_probe_height: CheckpointNumber::GENESIS,
             certificate_wait: CertificateWait::new(certificate_timeout),
-            absent_authorities,
-            continuity: ContinuityMonitor::new(&context.committee),
+            exempt_authorities: absent_authorities.into_iter().collect(),
+            continuity: ContinuityMonitor::new(&context.committee, &BTreeSet::new()),
             generate_seed,
         }
     }
 
-    pub fn get_phase(&self) -> AuthorityPhase {
+    pub fn get_phase(&self, context: &Context) -> AuthorityPhase {
         match self.phase {
+            _ if !context.is_listed(context.index) => AuthorityPhase::Retired,
+            _ if !context.get_era().is_supported() => AuthorityPhase::UpgradeRequired,
+            Phase::Idle => AuthorityPhase::Standby,
             Phase::OpeningJournal | Phase::Checking(_) => AuthorityPhase::Starting,
             Phase::Fenced => AuthorityPhase::Fenced,
             Phase::Active => AuthorityPhase::Active,
@@ -119,9 +129,18 @@ impl Recovery {
             && matches!(self.nonce_state, NonceState::Stored(write) if replica.log.writes.is_durable(write))
     }
 
+    /// Whether this authority would need no more than a start check to vote in the next era.
+    pub fn can_enter_era_at_once(&self, replica: &Replica) -> bool {
+        self.is_ready(replica)
+            || (matches!(self.phase, Phase::Idle) && replica.heights.is_ledger_current())
+    }
+
     pub fn find_recovery_step(&self, context: &Context, replica: &Replica) -> Option<RecoveryStep> {
         Some(match (&self.phase, &self.nonce_state) {
             _ if self.is_ready(replica) => return None,
+            (Phase::Idle, _) if replica.heights.is_ledger_current() => return None,
+            (Phase::Idle, _) => RecoveryStep::CatchingUp,
+            (Phase::Fenced, _) if !context.is_voter() => RecoveryStep::AwaitingMembership,
             (Phase::OpeningJournal, _) => RecoveryStep::AwaitingQuorum,
             (Phase::Checking(check), _) => match self.find_required_height(context, replica, check)
             {
@@ -151,12 +170,15 @@ impl Recovery {
         check: &StartCheck,
     ) -> Result<CheckpointNumber, RecoveryStep> {
         let height = check.find_required_height().ok_or(RecoveryStep::AwaitingQuorum)?;
-        let Recovery { nonce_state, certificate_wait, absent_authorities, .. } = self;
+        let height = height.max(context.get_era_base());
+        let Recovery { nonce_state, certificate_wait, exempt_authorities, .. } = self;
         let is_awaited =
-            |index| !check.has_reply_from(index) && !absent_authorities.contains(&index);
+            |index| !check.has_reply_from(index) && !exempt_authorities.contains(&index);
         if !matches!(nonce_state, NonceState::Unordered) {
             Ok(height)
-        } else if replica.log.is_fence_overridden() && context.committee.indexes().any(is_awaited) {
+        } else if replica.log.is_fence_overridden()
+            && context.list_other_authorities().into_iter().any(is_awaited)
+        {
             Err(RecoveryStep::AwaitingAuthorities)
         } else if !certificate_wait.has_ended(context.now.monotonic) {
             Err(RecoveryStep::AwaitingCertificates)
@@ -206,7 +228,42 @@ impl Recovery {
         self.send_recovery_requests(context, replica);
     }
 
+    /// Recovers as after a restart, with the quorum of the era that `context` now has.
+    ///
+    /// The wait for certificates protects against a whole quorum on old disks. A process that was
+    /// active has had its wait, and one that `has_reported_readiness` saw the previous era running.
+    pub fn enter_era(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        engine: &mut Engine,
+        has_reported_readiness: bool,
+    ) {
+        let skips_wait = self.is_confirmed_active() || has_reported_readiness;
+        self.continuity = ContinuityMonitor::new(&context.committee, &replica.connected);
+        self.fence_requests.retain(|&signer, _| context.committee.contains(signer));
+        self.renew_nonce(context);
+        match self.phase {
+            _ if replica.log.is_fence_overridden() => {
+                replica.log.signing_state.fence = FenceState::Fenced;
+                if !matches!(self.phase, Phase::OpeningJournal) {
+                    self.raise_fence(context, replica, engine, "`unfence` was for a closed era");
+                }
+            }
+            Phase::OpeningJournal | Phase::Fenced => {}
+            Phase::Checking(_) | Phase::Active | Phase::Idle => self.begin_start_check(context),
+        }
+        if skips_wait {
+            self.certificate_wait.skip_wait(context.now.monotonic);
+        }
+        self.send_recovery_requests(context, replica);
+    }
+
     fn begin_start_check(&mut self, context: &Context) {
+        if !context.is_voter() {
+            self.phase = Phase::Idle;
+            return;
+        }
         let check = StartCheck::new(context.committee.quorum(), context.index, self.nonce.body);
         self.phase = Phase::Checking(check);
         self.certificate_wait.begin_check(context.now);
@@ -219,6 +276,9 @@ impl Recovery {
         peer: AuthorityIndex,
         is_connected: bool,
     ) {
+        if !context.is_peer(peer) {
+            return;
+        }
         let continuity = &mut self.continuity;
         let was_unconfirmed = continuity.is_unconfirmed();
         if continuity.record_change(context.now.monotonic, peer, is_connected) {
@@ -241,14 +301,18 @@ impl Recovery {
     fn restart_recovery(&mut self, context: &mut Context, replica: &Replica) {
         self.continuity.reset_tracking();
         tracing::info!("repeating the start check after losing the connections to the authorities");
-        context.rng = ChaCha20Rng::from_seed((self.generate_seed)());
-        self.nonce = create_nonce(context);
-        self.nonce_state = NonceState::Unordered;
-        self.fence_requests.insert(context.index, self.nonce);
+        self.renew_nonce(context);
         if matches!(self.phase, Phase::Checking(_) | Phase::Active) {
             self.begin_start_check(context);
         }
         self.send_recovery_requests(context, replica);
+    }
+
+    fn renew_nonce(&mut self, context: &mut Context) {
+        context.rng = ChaCha20Rng::from_seed((self.generate_seed)());
+        self.nonce = create_nonce(context);
+        self.nonce_state = NonceState::Unordered;
+        self.fence_requests.insert(context.index, self.nonce);
     }
 
     fn raise_fence(
@@ -266,6 +330,9 @@ impl Recovery {
     }
 
     fn send_recovery_requests(&mut self, context: &mut Context, replica: &Replica) {
+        if !context.is_voter() {
+            return;
+        }
         if let NonceState::Unordered = self.nonce_state {
             context.broadcast_message(AuthorityMessage::Fence(self.nonce));
         }
@@ -284,6 +351,12 @@ impl Recovery {
         }
     }
 
+    pub fn repeat_fence_request(&self, context: &mut Context, recipient: AuthorityIndex) {
+        if let NonceState::Unordered = self.nonce_state {
+            context.send_message(recipient, AuthorityMessage::Fence(self.nonce));
+        }
+    }
+
     fn send_start_check(&mut self, context: &mut Context, replica: &Replica) {
         let (height, finalized_round) =
             (replica.heights.get_reported_height(), replica.log.get_finalized_round());
@@ -291,7 +364,12 @@ impl Recovery {
         let nonce = context.rng.random();
         check.add_request(nonce);
         check.record_reply(context.index, nonce, self.nonce.body, height);
-        context.broadcast_message(AuthorityMessage::StartCheck { nonce, finalized_round });
+        let create_request = || AuthorityMessage::StartCheck { nonce, finalized_round };
+        context.broadcast_message(create_request());
+        // A standby may be the only one that holds the certificate which closed this era.
+        if replica.log.is_fence_overridden() {
+            context.send_to_standbys(create_request);
+        }
     }
 
     /// Answers in every phase, or a restart of the whole cluster could never finish.
@@ -313,6 +391,10 @@ impl Recovery {
         let (incarnation, height) = (self.nonce.body, replica.heights.get_reported_height());
         context
             .send_message(sender, AuthorityMessage::StartCheckReply { nonce, incarnation, height });
+    }
+
+    pub fn record_standby_reply(&mut self, sender: AuthorityIndex) {
+        self.exempt_authorities.insert(sender);
     }
 
     pub fn record_continuity_reply(&mut self, sender: AuthorityIndex, nonce: u64) {
@@ -395,11 +477,14 @@ impl Recovery {
             self.continuity.start_tracking();
         }
         let can_vote = match &self.phase {
-            Phase::Checking(check) => self
-                .find_required_height(context, replica, check)
-                .is_ok_and(|height| has_reached(replica, height)),
+            Phase::Checking(check) => {
+                replica.heights.stored_through >= context.get_era_base()
+                    && replica.has_quorum_entered(context)
+                    && (self.find_required_height(context, replica, check))
+                        .is_ok_and(|height| has_reached(replica, height))
+            }
             Phase::Fenced => matches!(self.nonce_state, NonceState::Stored(_)),
-            Phase::OpeningJournal | Phase::Active => false,
+            Phase::OpeningJournal | Phase::Active | Phase::Idle => false,
         };
         if can_vote {
             self.enter_active_phase(context, replica, engine);

@@ -110,6 +110,12 @@ impl StreamSender {
         }
     }
 
+    /// The open commitment must be empty.
+    pub fn enter_era(&mut self, context: &Context) {
+        self.stream.set_limits(context.limits);
+        self.deliveries = context.create_peer_map(|| Delivery::new(&context.limits));
+    }
+
     pub fn get_budget(&self) -> &Budget {
         self.stream.get_budget()
     }
@@ -251,6 +257,24 @@ impl StreamSender {
             delivery.next_resend_time = now + RESEND_DELAY;
             let sent_at_ns = now.as_nanos() as u64;
             context.send_message(index, AuthorityMessage::StreamMarker { sent_at_ns });
+        }
+    }
+
+    /// Sends `peer` at once the unordered commitments that it has not acknowledged.
+    pub fn send_unacknowledged(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        peer: AuthorityIndex,
+    ) {
+        let Some(delivery) = self.deliveries.get_mut(&peer) else { return };
+        let now = context.now.monotonic;
+        for held in replica.pool.iter_unordered(context.index) {
+            if !held.holders.contains(peer) && delivery.budget.is_ready(now) {
+                delivery.budget.charge(now, Cost::from_entry(&held.entry));
+                context.counters.commitments_resent += 1;
+                context.send_message(peer, AuthorityMessage::Commitment(held.batch.clone()));
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use quorumsync_types::{AuthorityStatus, BusyTimes};
 
-use super::{context::Context, recovery::Recovery, replica::Replica};
+use super::{context::Context, era_change::EraChanges, recovery::Recovery, replica::Replica};
 use crate::MAX_CLOCK_OFFSET_MS;
 
 /// Certified time may lag by `max_ttl_ms` over this divisor: half of what default expiries allow.
@@ -12,6 +12,7 @@ pub(super) fn create_status(
     context: &Context,
     replica: &Replica,
     recovery: &Recovery,
+    era_changes: &EraChanges,
 ) -> AuthorityStatus {
     let clock_offset_ms = replica.clock_readings.compute_offset_ms(context.now);
     let unordered_costs =
@@ -27,11 +28,15 @@ pub(super) fn create_status(
         _ => MAX_CLOCK_OFFSET_MS.max(context.limits.max_ttl_ms / CERTIFIED_TIME_LAG_DIVISOR),
     };
     let suspensions = head.penalties.iter().filter(|penalty| penalty.is_suspended);
+    let exclusions = head.penalties.iter().filter(|penalty| penalty.is_exclusion());
     AuthorityStatus {
-        phase: recovery.get_phase(),
+        phase: recovery.get_phase(context),
         recovery_step: recovery.find_recovery_step(context, replica),
-        epoch: head.get_child_epoch(),
+        era: context.era,
+        era_change: era_changes.get_status(context.now.monotonic),
+        epoch: head.get_child_epoch().saturating_sub(context.era.to_first_epoch()),
         suspended_leaders: suspensions.map(|penalty| penalty.leader).collect(),
+        excluded_leaders: exclusions.map(|penalty| penalty.leader).collect(),
         finalized_view: replica.log.get_finalized_round().view,
         finalized_through: head.number,
         built_through: replica.heights.built_through,

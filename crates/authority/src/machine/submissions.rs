@@ -57,6 +57,10 @@ impl Submissions {
         }
     }
 
+    pub fn set_limits(&mut self, limits: &Limits) {
+        self.intake.set_limits(limits);
+    }
+
     /// An update that `is_pending` is accepted at once.
     pub fn add_submission(
         &mut self,
@@ -199,6 +203,10 @@ fn select_new_update(
     sender: &StreamSender,
     checked: Option<CheckedUpdate>,
 ) -> Result<Option<CheckedUpdate>, Rejection> {
+    // This authority may have left the committee during the check.
+    if !context.is_voter() {
+        return Err(Rejection::Unavailable);
+    }
     let new_update = checked.filter(|checked| {
         !sender.contains_update(checked.update.bytes())
             && !is_pending_elsewhere(context, replica, &checked.digest)
@@ -218,7 +226,7 @@ fn is_pending_elsewhere(context: &Context, replica: &Replica, digest: &UpdateDig
     let Some(held) = replica.pool.get(&commitment) else { return false };
     let owner = held.entry.owner;
     let is_overdrawn = || {
-        replica.chain.get_head().allowances.get(owner.as_usize()).is_some_and(|allowance| {
+        replica.chain.get_head().find_allowance(&context.eras, owner).is_some_and(|allowance| {
             let backlog = replica.pool.compute_unordered_cost(owner);
             backlog.digest_count > allowance.update_count
                 || backlog.byte_count > allowance.byte_count

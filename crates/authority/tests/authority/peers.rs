@@ -16,7 +16,7 @@ pub const VALID_PROOF: Bytes = Bytes::from_static(b"valid");
 pub struct FakeVerifier;
 
 impl ConsensusVerifier for FakeVerifier {
-    fn verify_finalization(&self, finalization: &Finalization) -> bool {
+    fn verify_finalization(&self, _: &Arc<Committee>, finalization: &Finalization) -> bool {
         finalization.proof == VALID_PROOF
     }
 }
@@ -125,6 +125,7 @@ impl Peers {
 
     pub fn apply_rules<T>(&self, failed_view_count: u64, apply: impl FnOnce(CutRules) -> T) -> T {
         apply(CutRules {
+            eras: &self.ledger.eras,
             committee: self.ledger.eras.get_committee(),
             limits: &self.limits,
             context: self.create_context(failed_view_count),

@@ -10,12 +10,12 @@ use quorumsync_authority::{
     SubmissionResults,
 };
 use quorumsync_ordering::{
-    Consensus, ConsensusConfig, ConsensusHandle, OrderingError, SimplexVerifier,
+    Consensus, ConsensusConfig, ConsensusHandle, FinalizationVerifier, OrderingError,
     spawn_consensus_thread,
 };
 use quorumsync_storage::StorageError;
 use quorumsync_transport::Outbound;
-use quorumsync_types::{AuthorityPhase, AuthorityStatus, Lease, NodeId, Now};
+use quorumsync_types::{AuthorityPhase, AuthorityStatus, Lease, Now};
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -26,7 +26,7 @@ use tokio::{
 use super::{
     AuthorityExecutor, AuthorityHandle,
     busy_times::{BusyTimeRecorder, WorkKind},
-    handle::Submission,
+    handle::{EraChangeRequest, Submission},
 };
 use crate::{
     NodeContext, NodeError,
@@ -50,14 +50,17 @@ pub(crate) fn start(
 ) -> Result<(AuthorityHandle, impl Future<Output = Result<(), NodeError>>), NodeError> {
     let (executor, machine) = create_executor_and_machine(&context)?;
     let config = ConsensusConfig {
-        committee: context.eras.get_committee().clone(),
+        committee: machine.get_committee().clone(),
+        index: context.identity.node_id().as_authority().expect("identity is an authority's"),
         key: context.identity.key().clone(),
         seed: rand::random(),
     };
     let consensus = Consensus::open(&context.directory, config)?;
     let (submission_sender, submissions) = mpsc::channel(MAX_QUEUED_SUBMISSIONS);
     let (status, status_receiver) = watch::channel(machine.get_status());
-    let authorities = context.eras.get_committee().indexes().map(NodeId::from);
+    let (era_change_sender, era_changes) = mpsc::channel(1);
+    let (era_sender, new_eras) = watch::channel(());
+    context.eras.add_observer(move |_| era_sender.send_replace(()));
     let executor = Arc::new(executor);
     let driver = Driver {
         machine,
@@ -65,9 +68,10 @@ pub(crate) fn start(
         consensus: spawn_consensus_thread(consensus).map_err(NodeError::Runtime)?,
         sync,
         outbound: context.outbound.clone(),
-        peers: authorities.filter(|&peer| peer != context.identity.node_id()).collect(),
         events,
         submissions,
+        era_changes,
+        new_eras,
         replies: HashMap::new(),
         next_submission_id: 0,
         has_reported_fork: false,
@@ -79,6 +83,7 @@ pub(crate) fn start(
     Ok((
         AuthorityHandle {
             submissions: submission_sender,
+            era_changes: era_change_sender,
             status: status_receiver,
             admission: executor.get_admission_view(),
         },
@@ -93,7 +98,7 @@ fn create_executor_and_machine(
         genesis: context.genesis.clone(),
         eras: context.eras.clone(),
         identity: context.identity.clone(),
-        verifier: Arc::new(SimplexVerifier::new(context.eras.get_committee().clone())),
+        verifier: Arc::new(FinalizationVerifier),
         generate_seed: Box::new(|| UnwrapErr(SysRng).random()),
         certificate_timeout: CERTIFICATE_TIMEOUT,
         core_count: available_parallelism().unwrap_or(NonZeroUsize::MIN),
@@ -120,10 +125,11 @@ struct Driver {
     consensus: ConsensusHandle,
     sync: SyncHandle,
     outbound: Arc<dyn Outbound>,
-    /// All other authorities.
-    peers: Vec<NodeId>,
     events: EventReceiver,
     submissions: mpsc::Receiver<Submission>,
+    era_changes: mpsc::Receiver<EraChangeRequest>,
+    /// Changes whenever the table grows.
+    new_eras: watch::Receiver<()>,
     /// The submissions that the machine has not answered yet.
     replies: HashMap<SubmissionId, oneshot::Sender<SubmissionResults>>,
     next_submission_id: u64,
@@ -166,6 +172,7 @@ impl Driver {
         stored_through.mark_changed();
         let mut certificates = self.sync.watch_received_certificate();
         certificates.mark_changed();
+        self.new_eras.mark_changed();
         let (mut events, mut status_timer) = (Vec::new(), create_status_timer());
         self.advance_machine();
         while !self.has_reported_fork {
@@ -189,6 +196,15 @@ impl Driver {
                     now = read_clock();
                     self.start_submission(now, submission);
                 }
+                Some((approved, reply)) = self.era_changes.recv() => {
+                    now = read_clock();
+                    // The client may have disconnected.
+                    let _ = reply.send(machine.handle_era_change(now, approved));
+                }
+                Ok(()) = self.new_eras.changed() => {
+                    now = read_clock();
+                    machine.handle_new_era(now);
+                }
                 Ok(()) = stored_through.changed() => {
                     now = read_clock();
                     let number = *stored_through.borrow_and_update();
@@ -202,6 +218,7 @@ impl Driver {
                 }
                 _ = status_timer.tick() => {
                     now = read_clock();
+                    machine.observe_sync_status(&self.sync.get_status());
                     self.publish_status();
                 }
                 () = sleep_until(machine.get_deadline()) => now = read_clock(),
@@ -241,7 +258,9 @@ impl Driver {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Send(peer, message) => self.outbound.send(peer, message, Lease::default()),
-            Action::Broadcast(message) => self.outbound.multicast(&self.peers, message),
+            Action::Broadcast(message) => {
+                self.outbound.multicast(self.machine.get_peers(), message)
+            }
             Action::Consensus(command) => self.consensus.send_command(command),
             Action::Execute(job) => {
                 let (executor, busy_times) = (self.executor.clone(), self.busy_times.clone());

@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumsync_authority::{
-    Authority, AuthorityConfig, BuildJob, Completion, Job, RecoveredState, WriteBatch,
+    Authority, AuthorityConfig, BuildJob, Completion, FenceState, Job, RecoveredState, WriteBatch,
 };
 use quorumsync_ledger::{AdmissionView, CheckpointBuilder};
 use quorumsync_storage::{DataDirectory, StorageError, StoreReader};
@@ -46,7 +46,13 @@ impl AuthorityExecutor {
         now: Now,
     ) -> Result<(Self, Authority), StorageError> {
         let index = config.identity.node_id().as_authority().expect("identity is an authority's");
-        let (signing_log, signing_state) = SigningLog::open(directory, index)?;
+        let (signing_log, mut signing_state) = SigningLog::open(directory, index)?;
+        if let Some(state) = &mut signing_state
+            && state.fence.is_overridden()
+            && signing_log.unfenced_era != config.eras.get_current().number()
+        {
+            state.fence = FenceState::Fenced;
+        }
         let (pending_log, records) = PendingLog::open(directory)?;
         let eras = config.eras.clone();
         let recovered = RecoveredState {

@@ -6,13 +6,16 @@ use bytes::Bytes;
 use quorumsync_authority::{ClientId, Rejection, SubmissionResults};
 use quorumsync_ledger::AdmissionView;
 use quorumsync_storage::UpdateLookup;
-use quorumsync_types::{AuthorityStatus, CheckpointNumber, UpdateId};
+use quorumsync_types::{
+    ApprovedEraChange, AuthorityStatus, CheckpointNumber, InvalidData, UpdateId,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// Submits updates to the authority machine, and reads its published status. Cloning is cheap.
 #[derive(Clone)]
 pub struct AuthorityHandle {
     pub(super) submissions: mpsc::Sender<Submission>,
+    pub(super) era_changes: mpsc::Sender<EraChangeRequest>,
     pub(super) status: watch::Receiver<AuthorityStatus>,
     pub(super) admission: Arc<OnceLock<AdmissionView>>,
 }
@@ -23,7 +26,18 @@ pub(super) struct Submission {
     pub reply: oneshot::Sender<SubmissionResults>,
 }
 
+pub(super) type EraChangeRequest = (ApprovedEraChange, oneshot::Sender<Result<(), InvalidData>>);
+
 impl AuthorityHandle {
+    /// Makes `approved` the pending change of all members and standbys, unless it is invalid or a
+    /// later one is pending. The era closes once enough of its members are ready.
+    pub async fn submit_era_change(&self, approved: ApprovedEraChange) -> Result<(), InvalidData> {
+        let (reply, result) = oneshot::channel();
+        // A stopped task drops `reply`, which the next line reports.
+        drop(self.era_changes.send((approved, reply)).await);
+        result.await.unwrap_or_else(|_| Err(InvalidData::malformed("authority", "it has halted")))
+    }
+
     /// Returns one result per encoded update. `Ok` means that it is pending or already saved.
     pub async fn submit_updates(&self, client: ClientId, bodies: Vec<Bytes>) -> SubmissionResults {
         let update_count = bodies.len();

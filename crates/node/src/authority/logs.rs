@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use quorumsync_authority::{FenceState, LogRecord, SigningState, WriteBatch, WriteId};
 use quorumsync_ordering::{JOURNAL_SUBDIRECTORY, adopt_journal};
 use quorumsync_storage::{Anchor, DataDirectory, FileIdentity, StorageError, Wal};
-use quorumsync_types::{AuthorityIndex, decode, encode};
+use quorumsync_types::{AuthorityIndex, EraNumber, decode, encode};
 
 const SIGNING_LOG_NAME: &str = "signing";
 /// Raise it with any change to the encoding of [`SigningRecord`] or of the consensus journal. The
@@ -40,7 +40,8 @@ pub(crate) fn prepare_logs(
     SigningLog::load(directory, owner).map(drop)
 }
 
-/// In format version 1, a record ended after `state` or after `owner`.
+/// In format version 1, a record ended after `state` or after `owner`. The era of an `unfence`
+/// follows the record, unless it is 0.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SigningRecord {
     state: SigningState,
@@ -70,6 +71,8 @@ pub(super) struct SigningLog {
     anchor: Option<Anchor>,
     /// The `--absent` of the last `unfence`.
     pub absent_authorities: Vec<AuthorityIndex>,
+    /// The era of the last `unfence`, which lifts no fence in any other.
+    pub unfenced_era: EraNumber,
     segment_byte_count: usize,
     /// The value of the last record. After a full disk, that record is not yet synced.
     newest: Option<SigningState>,
@@ -103,6 +106,7 @@ impl SigningLog {
             owner,
             anchor: None,
             absent_authorities: Vec::new(),
+            unfenced_era: EraNumber::GENESIS,
             segment_byte_count: 0,
             newest: None,
             rejection: None,
@@ -117,8 +121,10 @@ impl SigningLog {
     }
 
     fn load_record(&mut self, payload: &[u8]) -> Result<Option<Rejection>, StorageError> {
-        let (state, owner, identity) = if let Ok(record) = decode::<SigningRecord>(payload) {
-            self.absent_authorities = record.absent_authorities;
+        let current = decode::<(SigningRecord, EraNumber)>(payload)
+            .or_else(|_| decode(payload).map(|record| (record, EraNumber::GENESIS)));
+        let (state, owner, identity) = if let Ok((record, era)) = current {
+            (self.absent_authorities, self.unfenced_era) = (record.absent_authorities, era);
             (record.state, Some(record.owner), Some(record.anchor))
         } else if let Ok((state, owner)) = decode(payload) {
             (state, Some(owner), None)
@@ -211,7 +217,10 @@ impl SigningLog {
             anchor: anchor.get_identity(),
             absent_authorities: self.absent_authorities.clone(),
         };
-        let payload = encode(&record);
+        let payload = match self.unfenced_era {
+            EraNumber::GENESIS => encode(&record),
+            era => encode(&(&record, era)),
+        };
         self.wal.append(&payload);
         self.segment_byte_count += payload.len();
         self.newest = Some(record.state);

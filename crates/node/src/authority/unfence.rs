@@ -4,7 +4,9 @@ use quorumsync_authority::{FenceState, SigningState};
 use quorumsync_storage::{
     DataDirectory, MaintenanceStatus, StorageError, StoreReader, StoreWriter,
 };
-use quorumsync_types::{AuthorityIndex, CheckpointDigest, CheckpointNumber, EraTable};
+use quorumsync_types::{
+    AuthorityIndex, CheckpointDigest, CheckpointHeader, CheckpointNumber, Era, EraNumber, EraTable,
+};
 
 use super::{
     logged_cuts::LoggedCuts,
@@ -41,6 +43,13 @@ pub enum UnfenceError {
          another, or import a store that `verify` accepts"
     )]
     IncompleteHistory,
+    #[error(
+        "the checkpoint after --checkpoint belongs to era {named}, but the newest era known here is \
+         {newest}; a closed era cannot resume, so let the authority fetch the later checkpoints"
+    )]
+    WrongEra { named: EraNumber, newest: EraNumber },
+    #[error("this authority is not a member of era {0}")]
+    NotMember(EraNumber),
     #[error("--absent names {0}, which is not the index of another authority")]
     UnknownAuthority(AuthorityIndex),
     #[error(transparent)]
@@ -59,13 +68,15 @@ pub fn unfence(
     index: AuthorityIndex,
     options: UnfenceOptions,
 ) -> Result<(), UnfenceError> {
-    let is_unknown = |other: &&AuthorityIndex| {
-        **other == index || other.as_usize() >= eras.get_committee().size()
+    let era = eras.get_current();
+    let is_unknown = |&&other: &&AuthorityIndex| {
+        other == index || era.descriptor.find_authority(other).is_none()
     };
     if let Some(&unknown) = options.absent_authorities.iter().find(is_unknown) {
         return Err(UnfenceError::UnknownAuthority(unknown));
     }
     check_store(store, &options)?;
+    check_era(era, &store.get_stored_header(), index)?;
     check_history(writer, store)?;
     let (mut log, state) = SigningLog::open(directory, index)?;
     let state = match (state, log.get_copied_state()) {
@@ -75,8 +86,21 @@ pub fn unfence(
         }
         (None, _) => SigningState::new(FenceState::Fenced),
     };
-    log.absent_authorities = options.absent_authorities;
+    (log.absent_authorities, log.unfenced_era) = (options.absent_authorities, era.number());
     Ok(log.store_state(&SigningState { fence: state.fence.to_overridden(), ..state })?)
+}
+
+/// The digest of `last` covers its era, so the operator has named the era of the next checkpoint.
+fn check_era(
+    era: &Era,
+    last: &CheckpointHeader,
+    index: AuthorityIndex,
+) -> Result<(), UnfenceError> {
+    let named = if last.next_era.is_some() { last.era.next() } else { last.era };
+    if named != era.number() {
+        return Err(UnfenceError::WrongEra { named, newest: era.number() });
+    }
+    if era.is_member(index) { Ok(()) } else { Err(UnfenceError::NotMember(named)) }
 }
 
 fn check_store(store: &StoreReader, options: &UnfenceOptions) -> Result<(), UnfenceError> {

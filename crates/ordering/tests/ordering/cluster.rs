@@ -244,6 +244,7 @@ pub fn open_consensus(ledger: &TestLedger, index: usize, disk: &MemoryFileSystem
     let directory = DataDirectory::open(Arc::new(disk.clone()), ledger.eras.ledger_id());
     let config = ConsensusConfig {
         committee: ledger.eras.get_committee().clone(),
+        index: AuthorityIndex(index as u16),
         key: ledger.derive_identity(AuthorityIndex(index as u16)).key().clone(),
         seed: [index as u8; 32],
     };

@@ -1,4 +1,6 @@
-use quorumsync_ordering::{SimplexVerifier, VoteBody, VotedProposal, decode_vote, sign_vote};
+use quorumsync_ordering::{
+    FinalizationVerifier, SimplexVerifier, VoteBody, VotedProposal, decode_vote, sign_vote,
+};
 use quorumsync_types::{
     AuthorityIndex, ConsensusChannel, ConsensusMessage, ConsensusVerifier, CutDigest, Finalization,
     Round, testing::TestLedger,
@@ -45,13 +47,18 @@ fn vote_verifies_only_for_its_signer_round_content_and_ledger() {
 fn finalization_verifies_only_unchanged() {
     let mut cluster = Cluster::start(2);
     cluster.finalize_views(2);
-    let verifier = SimplexVerifier::new(cluster.ledger.eras.get_committee().clone());
+    let committee = cluster.ledger.eras.get_committee();
     let valid = cluster.get_newest_finalization();
-    assert!(verifier.verify_finalization(&valid));
+    assert!(FinalizationVerifier.verify_finalization(committee, &valid));
     for proof in flip_each_byte(&valid.proof) {
-        assert!(!verifier.verify_finalization(&Finalization { proof, ..valid }));
+        assert!(
+            !FinalizationVerifier.verify_finalization(committee, &Finalization { proof, ..valid })
+        );
     }
     let (digest, round) = (CutDigest([1; 32]), Round { epoch: 0, view: 99 });
-    assert!(!verifier.verify_finalization(&Finalization { digest, ..valid.clone() }));
-    assert!(!verifier.verify_finalization(&Finalization { round, ..valid }));
+    assert!(
+        !FinalizationVerifier
+            .verify_finalization(committee, &Finalization { digest, ..valid.clone() })
+    );
+    assert!(!FinalizationVerifier.verify_finalization(committee, &Finalization { round, ..valid }));
 }

@@ -8,17 +8,18 @@ use quorumsync_authority::{
     SubmissionId,
 };
 use quorumsync_node::{NodeError, authority::AuthorityExecutor};
-use quorumsync_ordering::{Consensus, ConsensusConfig, SimplexVerifier};
+use quorumsync_ordering::{Consensus, ConsensusConfig, FinalizationVerifier};
 use quorumsync_storage::{DataDirectory, StoreReader};
 use quorumsync_sync::Command;
 use quorumsync_types::{
-    CheckpointNumber, ConsensusEvent, Identity, NetworkEvent, NodeId, Now, encoded_len,
-    testing::TestLedger,
+    CheckpointNumber, ConsensusEvent, Identity, NetworkEvent, Now, encoded_len, testing::TestLedger,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Effect, Environment, Input, sync::SyncTask};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) enum AuthorityInput {
     Network(NetworkEvent),
@@ -32,8 +33,7 @@ pub(crate) struct AuthorityTask {
     pub machine: Authority,
     pub consensus: Consensus,
     executor: AuthorityExecutor,
-    /// All other authorities.
-    peers: Vec<NodeId>,
+    next_status_time: Duration,
     submission_count: u64,
     stored_through: Option<CheckpointNumber>,
     /// When the newest events of consensus reach the machine. Later ones must not overtake them.
@@ -57,7 +57,7 @@ impl AuthorityTask {
             genesis: ledger.genesis.clone(),
             eras: eras.clone(),
             identity: identity.clone(),
-            verifier: Arc::new(SimplexVerifier::new(eras.get_committee().clone())),
+            verifier: Arc::new(FinalizationVerifier),
             generate_seed: Box::new(move || seed_rng.random()),
             certificate_timeout: if skips_wait { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
             core_count: NonZeroUsize::new(4).expect("4 is not zero"),
@@ -73,16 +73,16 @@ impl AuthorityTask {
             environment.now,
         )?;
         let config = ConsensusConfig {
-            committee: eras.get_committee().clone(),
+            committee: machine.get_committee().clone(),
+            index: identity.node_id().as_authority().expect("the host is an authority"),
             key: identity.key().clone(),
             seed: rng.random(),
         };
-        let authorities = eras.get_committee().indexes().map(NodeId::from);
         Ok(Self {
             machine,
             consensus: Consensus::open(directory, config)?,
             executor,
-            peers: authorities.filter(|&peer| peer != identity.node_id()).collect(),
+            next_status_time: Duration::ZERO,
             submission_count: 0,
             stored_through: None,
             consensus_output_time: Duration::ZERO,
@@ -137,6 +137,11 @@ impl AuthorityTask {
         sync: &mut SyncTask,
     ) -> Result<(), NodeError> {
         let now = environment.now;
+        self.machine.handle_new_era(now);
+        if self.next_status_time <= now.monotonic {
+            self.next_status_time = now.monotonic + STATUS_INTERVAL;
+            self.machine.observe_sync_status(&sync.machine.get_status());
+        }
         if self.machine.get_deadline() <= now.monotonic {
             self.machine.handle_timeout(now);
         }
@@ -167,7 +172,9 @@ impl AuthorityTask {
         let mut command_sync = |command| sync.queue_command(command);
         match action {
             Action::Send(peer, message) => environment.send_message(vec![peer], message),
-            Action::Broadcast(message) => environment.send_message(self.peers.clone(), message),
+            Action::Broadcast(message) => {
+                environment.send_message(self.machine.get_peers().to_vec(), message)
+            }
             Action::Consensus(command) => self.consensus.handle_command(now.monotonic, command)?,
             Action::Execute(Job::Write(batch)) => {
                 let time = environment.reserve_write(encoded_len(&batch.records));

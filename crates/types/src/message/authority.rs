@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Certificate, CheckpointNumber, CheckpointVote, ClockReading, CommitmentBatch, CommitmentDigest,
-    Complaint, Cut, CutDigest, CutEntry, FenceNonce, Finalization, Lane, Round, Signed,
-    SignedClaim,
+    Accusation, ApprovedEraChange, Certificate, CheckpointNumber, CheckpointVote, ClockReading,
+    CommitmentBatch, CommitmentDigest, Complaint, Cut, CutDigest, CutEntry, EraReadiness,
+    FenceNonce, Finalization, Lane, Round, Signed, SignedClaim,
 };
 
 /// The most digests in one [`Have`].
@@ -73,6 +73,11 @@ pub enum AuthorityMessage {
     StreamMarkerReply {
         sent_at_ns: u64,
     },
+    /// The pending change, for members and standbys.
+    EraChange(Arc<ApprovedEraChange>),
+    /// Replaces the sender's previous statement. A standby sends it too.
+    EraReadiness(Signed<EraReadiness>),
+    Accusation(Signed<Accusation>),
 }
 
 impl AuthorityMessage {
@@ -98,6 +103,7 @@ pub struct Have {
 /// The newest finalization and certificate that an authority knows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AuthorityProgress {
+    /// At least view 0 of the first epoch of the era that the authority has entered.
     pub finalized_round: Round,
     pub certified_through: CheckpointNumber,
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AuthorityIndex, BehindCause, CheckpointNumber, Samples};
+use crate::{AuthorityIndex, BehindCause, CheckpointNumber, EraDigest, EraNumber, Samples};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuthorityStatus {
@@ -13,10 +13,19 @@ pub struct AuthorityStatus {
     /// What this start still waits for; null once it has stored a checkpoint that holds its nonce.
     /// Until then, an authority whose disk is old counts among the f faulty ones.
     pub recovery_step: Option<RecoveryStep>,
-    /// The epoch of the next cut. It rises whenever the leader schedule changes.
+    /// The newest era that this authority knows.
+    #[serde(default)]
+    pub era: EraNumber,
+    /// The approved change that waits for its members to be ready.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub era_change: Option<EraChangeStatus>,
+    /// The epoch of the next cut within its era. It rises whenever the leader schedule changes.
     pub epoch: u64,
     /// The authorities that lead no view of `epoch` because they failed, delayed or censored.
     pub suspended_leaders: Vec<AuthorityIndex>,
+    /// Those of `suspended_leaders` that never lead again, because of a proof against them.
+    #[serde(default)]
+    pub excluded_leaders: Vec<AuthorityIndex>,
     /// The view of the newest known finalization. Each epoch counts from 1.
     pub finalized_view: u64,
     /// The newest finalized cut whose ancestors are all known.
@@ -53,6 +62,11 @@ impl AuthorityStatus {
         let state = match self.phase {
             _ if self.is_disk_full => return Some(BehindCause::DiskFull.to_string()),
             AuthorityPhase::Halted => return Some("halted by a fork".to_owned()),
+            AuthorityPhase::Retired => return Some(format!("not listed in era {}", self.era)),
+            AuthorityPhase::UpgradeRequired => {
+                return Some(format!("this release lacks the rules of era {}", self.era));
+            }
+            AuthorityPhase::Standby => "standby",
             AuthorityPhase::Starting => "starting",
             AuthorityPhase::Fenced => "fenced",
             AuthorityPhase::Active => "recovering",
@@ -65,6 +79,16 @@ impl AuthorityStatus {
             _ => format!("{state}: {step}"),
         })
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EraChangeStatus {
+    /// Of the next era.
+    pub digest: EraDigest,
+    pub expires_at_ms: u64,
+    pub required_ready_count: u16,
+    /// The members of the next era that are ready. A standby knows only about itself.
+    pub ready_members: Vec<AuthorityIndex>,
 }
 
 /// The elapsed milliseconds of each kind of work since the process started. Only signature checks
@@ -121,6 +145,12 @@ pub enum AuthorityPhase {
     /// Its signing state was missing, damaged or copied. Waits for the others to finalize its nonce.
     Fenced,
     Active,
+    /// Follows the ledger without a vote, until an era makes it a member.
+    Standby,
+    /// The newest era does not list it. It only serves the history that it has.
+    Retired,
+    /// The newest era has rules that this release does not implement.
+    UpgradeRequired,
     /// Stopped for good, because the ledger has forked.
     Halted,
 }
@@ -135,6 +165,7 @@ pub enum RecoveryStep {
     CatchingUp,
     AwaitingFinalization,
     AwaitingNonce,
+    AwaitingMembership,
 }
 
 impl fmt::Display for RecoveryStep {
@@ -150,6 +181,9 @@ impl fmt::Display for RecoveryStep {
                 "no peer has sent the finalization of its newest checkpoint"
             }
             Self::AwaitingNonce => "no checkpoint holds the nonce of this start yet",
+            Self::AwaitingMembership => {
+                "a standby's fence is lifted only once it is a member; a new key needs `init`"
+            }
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use quorumsync_types::{CheckpointNumber, CutDigest, Finalization, Round};
+use quorumsync_types::{CheckpointNumber, CutDigest, EraNumber, Finalization, Round};
 
 use crate::{
     FenceState, LogRecord, SigningState, WriteId,
@@ -25,10 +25,13 @@ pub(crate) struct Log {
     /// [`crate::RecoveredState::finalization`], for peers' start checks. Only an unfenced authority
     /// builds on it: any other may have been absent while an unfenced quorum replaced that cut.
     recovered_finalization: Option<Finalization>,
+    /// The machine's era. Its parent's closing certificate stands in for every earlier finalization.
+    pub era: EraNumber,
 }
 
 impl Log {
     pub fn new(
+        era: EraNumber,
         signing_state: Option<SigningState>,
         recovered_finalization: Option<Finalization>,
     ) -> Self {
@@ -42,6 +45,7 @@ impl Log {
             logged_finalizations: VecDeque::new(),
             replaced_finalizations: VecDeque::new(),
             recovered_finalization,
+            era,
         };
         if log.is_fence_overridden()
             && let Some(finalization) = log.recovered_finalization.take()
@@ -52,10 +56,7 @@ impl Log {
     }
 
     pub fn is_fence_overridden(&self) -> bool {
-        matches!(
-            self.signing_state.fence,
-            FenceState::Overridden | FenceState::OverriddenWhileClear
-        )
+        self.signing_state.fence.is_overridden()
     }
 
     pub fn store_signing_state(&mut self) -> WriteId {
@@ -93,7 +94,8 @@ impl Log {
     }
 
     pub fn get_finalized_round(&self) -> Round {
-        self.get_finalization().map(|finalization| finalization.round).unwrap_or_default()
+        let era_start = Round { epoch: self.era.to_first_epoch(), view: 0 };
+        self.get_finalization().map_or(era_start, |finalization| finalization.round.max(era_start))
     }
 
     /// Returns the finalization that answers a start check.

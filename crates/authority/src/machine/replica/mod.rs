@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, AuthorityProgress, CheckpointNumber, CommitmentDigest,
-    FeedBatch, Finalization, Genesis,
+    CutEntry, FeedBatch, Finalization, Genesis,
 };
 
 pub(super) use self::{
@@ -37,8 +37,10 @@ pub(super) struct Replica {
     pub chain: CutChain,
     pub heights: Heights,
     pub log: Log,
-    /// All authorities but this one.
+    /// All members but this authority.
     pub peers: BTreeMap<AuthorityIndex, Peer>,
+    /// The authorities of any era to which a control connection is open.
+    pub connected: BTreeSet<AuthorityIndex>,
     pub clock_readings: ClockReadings,
     pub pacing: Pacing,
 }
@@ -59,9 +61,25 @@ impl Replica {
             heights: Heights { stored_through, signed_through, ..Heights::default() },
             log,
             peers: context.create_peer_map(Peer::default),
+            connected: BTreeSet::new(),
             clock_readings: ClockReadings::new(*now, stored_through.0 > 0),
             pacing: Pacing::new(now.monotonic, limits, committee.size()),
         }
+    }
+
+    pub fn enter_era(&mut self, context: &Context) {
+        let Context { committee, limits, now, .. } = context;
+        self.log.era = context.era;
+        self.pool.enter_era(limits, committee);
+        self.peers = context.create_peer_map(|| Peer { is_entry_pending: true, ..Peer::default() });
+        self.clock_readings.retain_members(committee);
+        self.pacing.enter_era(now.monotonic, limits, committee.size());
+    }
+
+    /// Whether a quorum has entered the era, as far as this authority has to wait for that.
+    pub fn has_quorum_entered(&self, context: &Context) -> bool {
+        self.peers.values().filter(|peer| peer.is_entry_pending).count()
+            <= context.committee.max_faulty()
     }
 
     pub fn get_progress(&self) -> AuthorityProgress {
@@ -126,6 +144,7 @@ impl Replica {
     /// the released commitments.
     pub fn prune_history(
         &mut self,
+        context: &Context,
         settled_time_ms: u64,
         mut overdue_digests: BTreeSet<CommitmentDigest>,
     ) -> Vec<HeldCommitment> {
@@ -133,7 +152,13 @@ impl Replica {
         let released_through = CheckpointNumber(settled_through.0.saturating_sub(RETAINED_CUTS));
         self.chain.prune_finalized(released_through, settled_time_ms);
         overdue_digests.extend(self.chain.collect_candidate_commitments());
-        self.pool.prune(released_through, settled_time_ms, &overdue_digests)
+        // Until the previous era is settled, one of its cuts may name any commitment.
+        let is_previous_era_settled = settled_through >= context.get_era_base();
+        let can_order = |entry: &CutEntry| {
+            entry.expires_at_ms > settled_time_ms
+                && (!is_previous_era_settled || context.accepts_entry(entry))
+        };
+        self.pool.prune(released_through, can_order, &overdue_digests)
     }
 
     pub fn start_disk_jobs(&mut self, context: &mut Context) {

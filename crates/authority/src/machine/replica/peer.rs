@@ -13,6 +13,8 @@ pub(crate) struct Peer {
     pub last_report: Option<(Duration, AuthorityProgress)>,
     /// The newest checkpoint for which the peer has sent a vote. Unverified.
     pub signed_through: CheckpointNumber,
+    /// Set from this process's change of era until a `Have` shows that the peer has entered too.
+    pub is_entry_pending: bool,
 }
 
 impl Peer {
