@@ -233,7 +233,8 @@ impl OpenSegment {
             directory.sync_directory(name)?;
         }
         scrubber.add_synced_bytes(self.number, self.synced_length, &self.unsynced);
-        self.synced_length += std::mem::take(&mut self.unsynced).len();
+        self.synced_length += self.unsynced.len();
+        self.unsynced.clear();
         Ok(())
     }
 }
