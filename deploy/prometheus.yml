@@ -61,7 +61,8 @@ scrape_configs:
           quorumsync_problem;(archive_damaged|archive_failed|\
           authority_unreachable|behind|certified_time_skewed|clock_skewed|connection_limit|\
           connection_rejected|damaged_data|disk_full|disk_hung|disk_slow|duplicate_identity|invalid_messages|\
-          ledger_forked|ledger_stalled|log_output_blocked|not_voting|proven_offender|shared_address|task_stalled)"
+          ledger_forked|ledger_stalled|log_output_blocked|not_voting|proven_offender|shared_address|task_stalled|\
+          era_conflict|upgrade_required)"
 
   - <<: *node
     job_name: authority-1

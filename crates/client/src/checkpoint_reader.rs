@@ -95,7 +95,8 @@ impl CheckpointReader {
             check_accounts(&checkpoint, accounts)?;
         }
         if self.query.proof {
-            let header = checkpoint.verify(&self.eras)?;
+            let verify_checkpoint = || checkpoint.verify(&self.eras);
+            let header = self.mirror.verify_in_any_era(&self.eras, verify_checkpoint).await?;
             let is_whole = checkpoint.updates.len() == header.update_count as usize;
             require_match(is_whole || self.query.accounts.is_some(), "the update count", number)?;
         }

@@ -7,6 +7,8 @@
 
 pub mod api;
 mod checkpoint_reader;
+mod era_file;
+mod eras;
 mod error;
 mod mirrors;
 mod node;
@@ -20,6 +22,7 @@ mod subscription;
 mod verified_reads;
 mod watermarks;
 
+pub use era_file::*;
 pub use error::*;
 pub use mirrors::*;
 pub use node::*;

@@ -178,7 +178,7 @@ impl NodeClient {
         fetch_json(self.build_request(Method::GET, "v1/evidence"), ReplyLimits::LARGEST).await
     }
 
-    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+    pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         let url = format!("{}/{path}", self.url.as_str().trim_end_matches('/'));
         let headers = self.authorization.iter().map(|value| (AUTHORIZATION, value.clone()));
         self.http.request(method, url).headers(headers.collect())
@@ -215,7 +215,7 @@ async fn read_json<T: DeserializeOwned>(
     Ok(limits.decode_json(&limits.read_body(response).await?)?)
 }
 
-async fn fetch_json<T: DeserializeOwned>(
+pub(crate) async fn fetch_json<T: DeserializeOwned>(
     request: RequestBuilder,
     limits: ReplyLimits,
 ) -> Result<T, ClientError> {

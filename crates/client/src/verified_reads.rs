@@ -13,6 +13,7 @@ use crate::{
         ApiError, BalancesReply, Consistency, ErrorCode, FreshnessProof, ReadContext, UpdateReply,
         UpdateStatus,
     },
+    eras::check_era,
 };
 
 /// The age that the latest checkpoint may have by the client's clock: the 5 s after which nodes report
@@ -33,8 +34,9 @@ impl NodeClient {
     ) -> Result<BalancesReply, ClientError> {
         let (sent_at_ms, consistency) = (read_unix_ms(), add_nonce(consistency));
         let reply = self.get_balances(accounts, consistency.with_proof()).await?;
-        let header =
-            reply.verify_with(|checkpoint| self.proof_cache.verify_checkpoint(checkpoint, eras))?;
+        let verify_reply =
+            || reply.verify_with(|checkpoint| self.proof_cache.verify_checkpoint(checkpoint, eras));
+        let header = self.verify_in_any_era(eras, verify_reply).await?;
         self.verify_freshness(reply.freshness.as_ref(), &header, consistency, eras)?;
         let has_accounts = reply.balances.iter().map(|entry| &entry.account).eq(accounts);
         require_match(has_accounts, "the request", reply.context.checkpoint)?;
@@ -64,7 +66,7 @@ impl NodeClient {
             self.verify_freshness(reply.freshness.as_ref(), &header, consistency, eras)
         };
         if reply.status == UpdateStatus::Saved || reply.update.is_some() || reply.proof.is_some() {
-            let update = reply.verify(eras)?;
+            let update = self.verify_in_any_era(eras, || reply.verify(eras)).await?;
             require_match(update.id == id, "the request", context.checkpoint)?;
             if update.checkpoint != context.checkpoint
                 || matches!(consistency, Consistency::Fresh(_))
@@ -104,7 +106,8 @@ impl NodeClient {
         number: CheckpointNumber,
         eras: &EraTable,
     ) -> Result<Manifest, ClientError> {
-        let manifest = self.get_checkpoint(number).await?.verify(eras)?;
+        let reply = self.get_checkpoint(number).await?;
+        let manifest = self.verify_in_any_era(eras, || reply.verify(eras)).await?;
         require_match(manifest.header.number == number, "the request", manifest.header.number)?;
         Ok(manifest)
     }
@@ -116,6 +119,7 @@ impl NodeClient {
         consistency: Consistency,
         eras: &EraTable,
     ) -> Result<(), ClientError> {
+        check_era(context, consistency, eras)?;
         let is_in_range = match consistency {
             Consistency::Current | Consistency::Fresh(_) | Consistency::Bounded(_) => true,
             Consistency::AtLeast(number) => context.checkpoint >= number,
@@ -175,7 +179,8 @@ impl NodeClient {
                     }
                     _ => error,
                 })?;
-            next = reply.proof.decode_value::<AbsenceProof>()?.verify(eras, id, through)?;
+            let proof = reply.proof.decode_value::<AbsenceProof>()?;
+            next = self.verify_in_any_era(eras, || proof.verify(eras, id, through)).await?;
         }
         Ok(())
     }

@@ -7,7 +7,9 @@ use std::{
 };
 
 use quorumsync_transport::Transport;
-use quorumsync_types::{Domain, EraTable, MirrorId, Revocation};
+use quorumsync_types::{
+    Credential, Domain, EraTable, Identity, MirrorCertificate, MirrorId, Revocation,
+};
 use rustls::{
     CertificateError, RootCertStore, ServerConfig,
     client::verify_server_cert_signed_by_trust_anchor,
@@ -20,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     NodeError, Settings, TlsSettings,
-    files::{access_file, read_json, read_secret, read_text},
+    files::{access_file, read_json, read_pinned_eras, read_secret, read_text},
 };
 
 /// Shorter tokens could be guessed.
@@ -82,15 +84,21 @@ pub(crate) struct PolicyReloader {
     /// The settings of the policy in force.
     pub settings: Settings,
     pub eras: Arc<EraTable>,
+    pub identity: Arc<Identity>,
     pub current: watch::Sender<AccessPolicy>,
 }
 
 impl PolicyReloader {
     /// Cancelling it loses no signal. `transport` is `None` until the node has one.
     pub async fn handle_signals(&mut self, transport: Option<&Transport>) {
-        let Self { signals, settings, eras, current } = self;
+        let Self { signals, settings, eras, identity, current } = self;
         while signals.recv().await.is_some() {
-            let result = load_edited_policy(&current.borrow(), settings, eras);
+            let result = read_pinned_eras(&settings.genesis, eras).and_then(|()| {
+                let certificate = read_new_certificate(settings, eras, identity)?;
+                let policy = load_edited_policy(&current.borrow(), settings, eras)?;
+                certificate.into_iter().for_each(|it| identity.replace_certificate(it));
+                Ok(policy)
+            });
             match result {
                 Ok(policy) => {
                     if let Some(transport) = transport {
@@ -103,6 +111,21 @@ impl PolicyReloader {
             }
         }
     }
+}
+
+/// Returns a mirror's certificate if its file has changed.
+fn read_new_certificate(
+    settings: &Settings,
+    eras: &EraTable,
+    identity: &Identity,
+) -> Result<Option<MirrorCertificate>, NodeError> {
+    let Some(path) = &settings.certificate else { return Ok(None) };
+    let certificate = read_json(path)?;
+    if identity.credential() == Credential::Mirror(certificate) {
+        return Ok(None);
+    }
+    access_file(path, || Ok(identity.check_certificate(certificate, eras)?))?;
+    Ok(Some(certificate))
 }
 
 /// Changes `applied` only on success.
@@ -208,7 +231,10 @@ fn read_token_digests(
     Ok(digests)
 }
 
-fn read_revoked_mirrors(path: &Path, eras: &EraTable) -> Result<BTreeSet<MirrorId>, NodeError> {
+pub(crate) fn read_revoked_mirrors(
+    path: &Path,
+    eras: &EraTable,
+) -> Result<BTreeSet<MirrorId>, NodeError> {
     let revocations: Vec<Revocation> = read_json(path)?;
     access_file(path, || {
         revocations.iter().map(|revocation| Ok(revocation.verify(eras)?)).collect()

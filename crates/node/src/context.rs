@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorumsync_storage::{DataDirectory, EvidenceStore, StoreReader};
+use quorumsync_storage::{DataDirectory, EraStore, EvidenceStore, StoreReader};
 use quorumsync_transport::Outbound;
 use quorumsync_types::{EraTable, Genesis, Identity};
 use quorumsync_wire::Codec;
@@ -21,6 +21,7 @@ pub struct NodeContext {
     /// Only on a node with an archive.
     pub archive_source: Option<Arc<ArchiveSource>>,
     pub evidence: EvidenceStore,
+    pub era_store: EraStore,
     /// Knows the address of every authority.
     pub outbound: Arc<dyn Outbound>,
 }

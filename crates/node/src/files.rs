@@ -6,10 +6,12 @@ use std::{
     io::{Read, Seek, SeekFrom, Write},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
+    sync::Arc,
 };
 
 use quorumsync_archive::Credentials;
-use quorumsync_types::{Genesis, GenesisAccounts, PublicKey, SecretKey};
+use quorumsync_client::{locate_era_file, open_era_file, read_era_file};
+use quorumsync_types::{EraTable, Genesis, GenesisAccounts, PublicKey, SecretKey};
 use rayon::prelude::*;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -41,6 +43,27 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, NodeError> {
     let genesis: Genesis = read_json(path)?;
     access_file(path, || Ok(genesis.validate()?))?;
     Ok(genesis)
+}
+
+/// Returns the genesis at `path`, with the eras of the file beside it, which saves any later ones.
+pub fn open_ledger(path: &Path) -> Result<(Genesis, Arc<EraTable>), NodeError> {
+    let (genesis, era_path) = (read_genesis(path)?, locate_era_file(path));
+    let eras = access_file(&era_path, || Ok(open_era_file(&genesis, &era_path)?))?;
+    Ok((genesis, eras))
+}
+
+/// Like [`open_ledger`], for a caller that must write nothing.
+pub fn read_ledger(path: &Path) -> Result<(Genesis, Arc<EraTable>), NodeError> {
+    let genesis = read_genesis(path)?;
+    let eras = genesis.to_era_table();
+    read_pinned_eras(path, &eras)?;
+    Ok((genesis, eras.into()))
+}
+
+/// Adds the eras of the file beside `genesis_path`, if there is one.
+pub(crate) fn read_pinned_eras(genesis_path: &Path, eras: &EraTable) -> Result<(), NodeError> {
+    let path = locate_era_file(genesis_path);
+    access_file(&path, || Ok(read_era_file(&path, eras)?))
 }
 
 /// Fills a large buffer on all cores, since the first touch of its pages costs more than the read.

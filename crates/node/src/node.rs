@@ -9,11 +9,13 @@ use std::{
 use futures::{FutureExt, future::pending};
 use quorumsync_authority::{FenceState, Limits, SigningState};
 use quorumsync_storage::{
-    DataDirectory, DiskFileSystem, DiskMonitor, EvidenceStore, StorageError, TimedFileSystem,
-    open_store,
+    DataDirectory, DiskFileSystem, DiskMonitor, EraStore, EvidenceStore, StorageError,
+    TimedFileSystem, open_store,
 };
 use quorumsync_transport::{Transport, TransportConfig};
-use quorumsync_types::{Credential, EraTable, Genesis, Identity, InvalidData};
+use quorumsync_types::{
+    CheckpointNumber, Credential, EraNumber, EraTable, Genesis, Identity, InvalidData, SecretKey,
+};
 use quorumsync_wire::Codec;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -22,7 +24,7 @@ use tokio::{
 
 use crate::{
     Middleware, NodeContext, NodeError, Settings,
-    access::{AccessPolicy, PolicyReloader},
+    access::{AccessPolicy, PolicyReloader, read_revoked_mirrors},
     archive::{self, ArchiveSource, ReplyFilter},
     authority,
     descriptor_budget::DescriptorBudget,
@@ -30,6 +32,7 @@ use crate::{
     event_queues::create_event_queues,
     files, genesis_keys,
     http::{self, HttpDrain, HttpServer, StorageMonitors, Throttle},
+    known_eras::{fetch_missing_eras, load_stored_eras},
     memory_budget::MemoryBudget,
     preflight, process_limits,
     routing::EventRouter,
@@ -53,28 +56,51 @@ pub struct Node {
 impl Node {
     /// Reads a settings file and the files that it names.
     pub fn load(settings_path: &Path) -> Result<Self, NodeError> {
-        let settings = Settings::load(settings_path)?;
-        let genesis = files::read_genesis(&settings.genesis)?;
-        let eras = genesis.to_era_table();
+        let (settings, genesis, eras) = load_ledger(settings_path)?;
+        let key = files::read_key(&settings.key)?;
+        Self::new(settings, genesis, eras, key)
+    }
+
+    /// Like [`Self::load`], but asks peers for later eras if the known ones do not have the node's
+    /// key, or the operator key of its certificate or of a revocation.
+    pub async fn load_with_peers(settings_path: &Path) -> Result<Self, NodeError> {
+        let (settings, genesis, eras) = load_ledger(settings_path)?;
+        let key = files::read_key(&settings.key)?;
+        let is_sufficient = || {
+            let mut revocations = settings.revocations.iter();
+            load_identity(&settings, &eras, key.clone()).is_ok()
+                && revocations.all(|path| read_revoked_mirrors(path, &eras).is_ok())
+        };
+        fetch_missing_eras(&settings, &key, &eras, is_sufficient).await;
+        Self::new(settings, genesis, eras, key)
+    }
+
+    fn new(
+        settings: Settings,
+        genesis: Genesis,
+        eras: Arc<EraTable>,
+        key: SecretKey,
+    ) -> Result<Self, NodeError> {
         let (address_count, authority_count) =
-            (settings.authority_addresses.len(), eras.get_committee().size());
-        if address_count != authority_count {
+            (settings.authority_addresses.len(), genesis.authority_keys.len());
+        // Each later era has its own addresses.
+        if address_count != authority_count && eras.get_current().number() == EraNumber::GENESIS {
             let detail =
                 format!("{address_count} entries, but genesis has {authority_count} authorities");
-            return files::access_file(settings_path, || {
+            return files::access_file(&settings.path, || {
                 Err(InvalidData::malformed("authority_addresses", detail).into())
             });
         }
         if settings.certificate.is_none() {
-            files::access_file(settings_path, || {
+            files::access_file(&settings.path, || {
                 Ok(settings.storage.check_authority_retention(eras.max_ttl_ms())?)
             })?;
         }
-        let identity = load_identity(&settings, &eras)?;
+        let identity = load_identity(&settings, &eras, key)?;
         Ok(Self {
             settings,
             genesis: genesis.into(),
-            eras: eras.into(),
+            eras,
             identity: identity.into(),
             codec: Codec::default(),
         })
@@ -145,8 +171,8 @@ impl Node {
         let archive_source =
             (archive_objects.clone()).map(|objects| Arc::new(ArchiveSource::new(objects, &self)));
         let max_open_files = process_limits::raise_open_file_limit();
-        let descriptors =
-            DescriptorBudget::new(max_open_files, self.eras.get_committee().size(), thread_count)?;
+        let authority_count = self.eras.get_current().descriptor.iter_authorities().count();
+        let descriptors = DescriptorBudget::new(max_open_files, authority_count, thread_count)?;
         #[cfg(target_os = "linux")]
         process_limits::limit_huge_pages(self.genesis.account_count);
         let disk = DiskMonitor::default();
@@ -171,7 +197,9 @@ impl Node {
             if let Some(index) = identity.node_id().as_authority() {
                 authority::prepare_logs(&directory, index)?;
             }
-            Ok((writer, store, EvidenceStore::open(&directory, &eras)?))
+            let era_store = EraStore::load(&directory, eras.clone())?;
+            era_store.recover_eras(&store)?;
+            Ok((writer, store, era_store, EvidenceStore::open(&directory, &eras)?))
         };
         let (policy_sender, access_policy) = watch::channel(access_policy);
         let server = HttpServer {
@@ -192,9 +220,10 @@ impl Node {
             signals: reload_signals,
             settings: settings.clone(),
             eras: eras.clone(),
+            identity: identity.clone(),
             current: policy_sender,
         };
-        let (store_writer, store, evidence) = tokio::select! {
+        let (store_writer, store, era_store, evidence) = tokio::select! {
             biased;
             result = retry_while_disk_full(open_storage, report_full_disk) => result?,
             // Signals end only with the runtime.
@@ -221,8 +250,9 @@ impl Node {
         transport.set_advertised_address(settings.get_advertised_address());
         access_policy.borrow().apply_revocations(&transport);
         let outbound = middleware.wrap_outbound(transport.clone());
-        for (index, address) in eras.get_committee().indexes().zip(&settings.authority_addresses) {
-            outbound.set_address(index.into(), address.clone());
+        let genesis_era = eras.find_era(CheckpointNumber::GENESIS);
+        for (index, address) in genesis_era.committee.indexes().zip(&settings.authority_addresses) {
+            transport.set_default_address(index.into(), address.clone());
         }
 
         let context = Arc::new(NodeContext {
@@ -235,6 +265,7 @@ impl Node {
             store,
             archive_source,
             evidence,
+            era_store,
             outbound,
         });
         let (sync, sync_task) = sync::start(&context, store_writer, sync_events);
@@ -310,8 +341,18 @@ async fn retry_while_disk_full<T>(
     }
 }
 
-fn load_identity(settings: &Settings, eras: &EraTable) -> Result<Identity, NodeError> {
-    let key = files::read_key(&settings.key)?;
+fn load_ledger(settings_path: &Path) -> Result<(Settings, Genesis, Arc<EraTable>), NodeError> {
+    let settings = Settings::load(settings_path)?;
+    let (genesis, eras) = files::read_ledger(&settings.genesis)?;
+    load_stored_eras(&settings.data_directory, &eras)?;
+    Ok((settings, genesis, eras))
+}
+
+fn load_identity(
+    settings: &Settings,
+    eras: &EraTable,
+    key: SecretKey,
+) -> Result<Identity, NodeError> {
     match &settings.certificate {
         Some(path) => {
             let credential = Credential::Mirror(files::read_json(path)?);
@@ -319,9 +360,9 @@ fn load_identity(settings: &Settings, eras: &EraTable) -> Result<Identity, NodeE
         }
         None => files::access_file(&settings.key, || {
             let public_key = key.public_key();
-            let index = eras.get_committee().find_index(&public_key).ok_or_else(|| {
+            let index = eras.find_index(&public_key).ok_or_else(|| {
                 format!(
-                    "public key {public_key} is not in genesis; \
+                    "public key {public_key} is not in genesis, nor in a later era that is known here; \
                      a mirror needs the `certificate` setting"
                 )
             })?;

@@ -3,7 +3,7 @@
 use std::io;
 
 use quorumsync_ledger::LedgerError;
-use quorumsync_types::{CheckpointNumber, LedgerId};
+use quorumsync_types::{CheckpointNumber, InvalidData, LedgerId};
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
 
@@ -40,6 +40,8 @@ pub enum StorageError {
     WrongLedger { path: String, expected: LedgerId, found: LedgerId },
     #[error("{path} has format version {found}, but this release supports version {supported}")]
     UnsupportedVersion { path: String, supported: u16, found: u16 },
+    #[error("{path} contradicts the eras that this node was given: {error}")]
+    ConflictingEras { path: String, error: InvalidData },
     #[error("data directory {path} is locked by another process")]
     Locked { path: String },
     #[error("data directory {path} is already in use: init found {entry:?}, expected no file")]

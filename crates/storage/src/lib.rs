@@ -10,6 +10,7 @@
 mod anchor;
 mod directory;
 mod envelope;
+mod eras;
 mod error;
 mod evidence;
 pub mod file_system;
@@ -22,6 +23,7 @@ mod wal;
 
 pub use anchor::Anchor;
 pub use directory::DataDirectory;
+pub use eras::EraStore;
 pub use error::StorageError;
 pub use evidence::{EvidenceStore, MAX_PROOFS_PER_OFFENDER, StoredEvidence};
 pub use file_system::{

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
-    Certificate, CheckpointNumber, CheckpointProof, IncidentKind, NodeId, SyncMessage,
+    Certificate, CheckpointNumber, CheckpointProof, IncidentKind, InvalidData, NodeId, SyncMessage,
     VerifiedCertificate,
 };
 
@@ -88,8 +88,10 @@ impl CertificateExchange {
                 self.received = Some(certificate);
             }
             Err(error) => {
-                self.next_times.insert(peer, state.now() + TUNING.long_period);
-                events.report_incident(peer, IncidentKind::InvalidMessage, error);
+                if !matches!(error, InvalidData::UnknownEra(_)) {
+                    self.next_times.insert(peer, state.now() + TUNING.long_period);
+                }
+                events.report_invalid(peer, IncidentKind::InvalidMessage, error);
             }
         }
     }

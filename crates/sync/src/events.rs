@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use quorumsync_types::{
-    CheckpointNumber, IncidentKind, Lane, Message, NodeId, SyncCounters, SyncMessage,
+    CheckpointNumber, IncidentKind, InvalidData, Lane, Message, NodeId, SyncCounters, SyncMessage,
     VerifiedEvidence,
 };
 
@@ -28,6 +28,8 @@ pub(crate) enum Event {
     Timeout(NodeId),
     /// Records an incident. One that shows invalid data also starts a back-off.
     Incident(NodeId, IncidentKind, String),
+    /// The peer has sent data of an era that this replica lacks.
+    UnknownEra(NodeId),
     Evidence(VerifiedEvidence),
     Received {
         id: NodeId,
@@ -81,6 +83,14 @@ impl Events {
 
     pub fn report_incident(&mut self, peer: NodeId, kind: IncidentKind, detail: impl ToString) {
         self.emit(Event::Incident(peer, kind, detail.to_string()));
+    }
+
+    /// Blames `peer` for `error`, unless that may be due to an era that this replica lacks.
+    pub fn report_invalid(&mut self, peer: NodeId, kind: IncidentKind, error: InvalidData) {
+        match error {
+            InvalidData::UnknownEra(_) => self.emit(Event::UnknownEra(peer)),
+            error => self.report_incident(peer, kind, error),
+        }
     }
 
     /// Reports wrong data that `peer` sent for `subject`.

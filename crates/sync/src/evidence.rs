@@ -11,7 +11,8 @@ use std::{
 };
 
 use quorumsync_types::{
-    DataRequest, Evidence, Incident, IncidentKind, NodeId, SyncMessage, VerifiedEvidence,
+    Credential, DataRequest, EraTable, Evidence, Incident, IncidentKind, NodeId, SyncMessage,
+    VerifiedEvidence,
 };
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -30,6 +31,8 @@ const MAX_LISTED_OFFENDERS: usize = 1024;
 pub(crate) struct EvidenceExchange {
     /// Offenders whose proof is on disk, and so can be served.
     saved_offenders: BTreeSet<NodeId>,
+    /// Links each offender to the key that offended.
+    credentials: BTreeMap<NodeId, Credential>,
     /// The deadline of each request, by peer and offender.
     requests: BTreeMap<(NodeId, NodeId), Duration>,
     /// At most one entry per certified identity, since any node may send proofs.
@@ -48,6 +51,7 @@ impl EvidenceExchange {
             Default::default();
         Self {
             saved_offenders,
+            credentials: BTreeMap::new(),
             requests,
             back_off_until,
             unsaved_evidence,
@@ -56,6 +60,28 @@ impl EvidenceExchange {
             has_saved_in_tick: false,
             rng,
         }
+    }
+
+    /// Returns whether `evidence` bans its offender. A ban names a key, and reaches a mirror's ID only
+    /// while a current operator key certifies that link: a leaked one can link any key to any ID.
+    pub fn record_offender(&mut self, eras: &EraTable, evidence: &Evidence) -> bool {
+        let credential = evidence.get_credential();
+        let is_certified = credential.verify(eras).is_ok();
+        if is_certified {
+            self.credentials.insert(evidence.offender(), credential);
+        }
+        is_certified
+    }
+
+    /// Forgets and returns the offenders whose certificate is from a retired operator key.
+    pub fn remove_uncertified_offenders(&mut self, state: &State) -> Vec<NodeId> {
+        let is_uncertified = |_: &NodeId, credential: &mut Credential| {
+            credential.verify(&state.config.eras).is_err()
+        };
+        let offenders =
+            Vec::from_iter(self.credentials.extract_if(.., is_uncertified).map(|it| it.0));
+        self.saved_offenders.retain(|offender| !offenders.contains(offender));
+        offenders
     }
 
     /// Saves the first incident of a tick at once, and the others at the next tick.
@@ -144,7 +170,7 @@ impl EvidenceExchange {
             Ok(evidence) => events.emit(Event::Evidence(evidence)),
             Err(error) => {
                 self.back_off_until.insert(peer, now + TUNING.long_period);
-                events.report_incident(peer, IncidentKind::InvalidMessage, error);
+                events.report_invalid(peer, IncidentKind::InvalidMessage, error);
             }
         }
         true

@@ -2,7 +2,8 @@
 //!
 //! Poll replies name their sender's last checkpoint. A replica that holds another header at that
 //! number sends its certificate, and the recipient then holds both branches. Only verified
-//! certificates halt a replica, so f faulty authorities cannot.
+//! certificates halt a replica, so f faulty authorities cannot. Nor can the keys of a closed era,
+//! whose certificates yield only evidence.
 //!
 //! Stores lack some certificates, so the two in a proof may differ in number and accuse nobody. A
 //! halted replica therefore sends its certificates one by one, newest first, for peers to match.
@@ -50,6 +51,15 @@ pub(crate) struct ForkMonitor {
     next_check_times: BTreeMap<(NodeId, CheckKind), Duration>,
 }
 
+/// Reports the authorities that signed both certificates of `proof`.
+pub(crate) fn report_signers(state: &State, events: &mut Events, proof: &ForkProof) {
+    for evidence in proof.list_evidence().filter(|evidence| !state.peers.is_proven(evidence)) {
+        if let Ok(evidence) = evidence.verify(&state.config.eras) {
+            events.emit(Event::Evidence(evidence));
+        }
+    }
+}
+
 impl ForkMonitor {
     pub fn get_forked_at(&self) -> Option<CheckpointNumber> {
         self.record.as_ref().map(|record| record.number)
@@ -58,11 +68,7 @@ impl ForkMonitor {
     /// Halts the replica. The caller has verified `record`.
     pub fn record_fork(&mut self, state: &State, events: &mut Events, record: ForkRecord) {
         if let Some(proof) = record.proof.as_deref().filter(|proof| self.is_new(state, proof)) {
-            for evidence in proof.list_evidence() {
-                if let Ok(evidence) = evidence.verify(&state.config.eras) {
-                    events.emit(Event::Evidence(evidence));
-                }
-            }
+            report_signers(state, events, proof);
             self.proofs.push_front(proof.clone());
         }
         let has_proof = record.proof.is_some();
@@ -74,13 +80,17 @@ impl ForkMonitor {
         }
     }
 
-    /// Halts the replica, whose chain the verified `checkpoint` contradicts.
+    /// Halts the replica, whose chain the verified `checkpoint` contradicts, unless retired keys may
+    /// have signed that.
     pub fn record_conflict(
         &mut self,
         state: &State,
         events: &mut Events,
         checkpoint: CheckpointProof,
     ) {
+        if !state.is_binding(&checkpoint.certificate.header) {
+            return;
+        }
         let number = checkpoint.get_header().number;
         self.record_fork(state, events, ForkRecord { number, proof: None });
         self.conflicting_checkpoint = Some(checkpoint);
@@ -136,9 +146,10 @@ impl ForkMonitor {
         let mut error = None;
         if self.is_new(state, &proof) {
             match proof.verify(&state.config.eras) {
-                Ok(number) => {
+                Ok(number) if proof.0.iter().all(|it| state.is_binding(&it.certificate.header)) => {
                     self.record_fork(state, events, ForkRecord { number, proof: Some(proof) })
                 }
+                Ok(_) => report_signers(state, events, &proof),
                 Err(cause) => error = Some(cause),
             }
         }
@@ -165,8 +176,13 @@ impl ForkMonitor {
                 self.finish_check(state, events, peer, CheckKind::Checkpoint, error);
                 if let Some(local) = local {
                     let number = local.get_header().number.min(remote.get_header().number);
-                    let proof = Some(Box::new(ForkProof([*local, *remote])));
-                    self.record_fork(state, events, ForkRecord { number, proof });
+                    let is_binding = state.is_binding(&remote.certificate.header);
+                    let proof = Box::new(ForkProof([*local, *remote]));
+                    if is_binding {
+                        self.record_fork(state, events, ForkRecord { number, proof: Some(proof) });
+                    } else {
+                        report_signers(state, events, &proof);
+                    }
                 }
             }
             Comparison::Announcement(_) => {
@@ -255,10 +271,11 @@ impl ForkMonitor {
         kind: CheckKind,
         error: Option<InvalidData>,
     ) {
-        let delay = if error.is_some() { TUNING.long_period } else { 2 * TUNING.tick };
+        let is_invalid = !matches!(error, None | Some(InvalidData::UnknownEra(_)));
+        let delay = if is_invalid { TUNING.long_period } else { 2 * TUNING.tick };
         self.next_check_times.insert((peer, kind), state.now() + delay);
         if let Some(error) = error {
-            events.report_incident(peer, IncidentKind::InvalidMessage, error);
+            events.report_invalid(peer, IncidentKind::InvalidMessage, error);
         }
     }
 }

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition,
-    DataRequest, Digest, FeedBatch, ForkRecord, Incident, InvalidData, Lane, Message, NodeId,
-    Nonce, Outcome, SignedClaim, Snapshot, VerifiedCertificate, VerifiedChunk, VerifiedEvidence,
-    VerifiedWindow,
+    DataRequest, Digest, EraTransition, FeedBatch, ForkRecord, Incident, InvalidData, Lane,
+    Message, NodeId, Nonce, Outcome, SignedClaim, Snapshot, VerifiedCertificate, VerifiedChunk,
+    VerifiedEvidence, VerifiedWindow,
 };
 
 pub use crate::verification::{CheckedChunk, ExpectedChunk, VerificationBatch};
@@ -85,6 +85,8 @@ pub enum Job {
     SaveIncidents(Vec<Incident>),
     Compare(Comparison),
     SaveFork(ForkRecord),
+    /// Saves the era table, and a transition that contradicts it if there is one.
+    SaveEras(Option<Box<EraTransition>>),
 }
 
 /// A request for the store's proof of a checkpoint that may lie on one branch of a fork.
@@ -130,6 +132,10 @@ pub enum Completion {
     /// The peer's checkpoint is valid and contradicts the store, which has no certificate of its own.
     ConflictFound(NodeId, Box<CheckpointProof>),
     ForkSaved {
+        /// `false` if the disk was full.
+        is_saved: bool,
+    },
+    ErasSaved {
         /// `false` if the disk was full.
         is_saved: bool,
     },

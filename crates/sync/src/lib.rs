@@ -12,6 +12,7 @@
 //! | `live` | prefetches updates through a relay tree, and corrects them with an IBLT |
 //! | `freshness`, `relayed_probes` | establish that no later checkpoint was certified |
 //! | `continuity` | tells when this process may be an old memory image |
+//! | `eras` | exchanges and saves the chain of committees |
 //! | `evidence`, `fork` | prove offences, and halt on a second certified chain |
 //!
 //! These parts share no mutable state. Each reads the `State` and emits `Events`, which the machine
@@ -25,6 +26,7 @@ mod chunk_set;
 mod clock;
 mod config;
 mod continuity;
+mod eras;
 mod estimator;
 mod events;
 mod evidence;

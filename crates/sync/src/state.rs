@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::NodeId;
+use quorumsync_types::{CheckpointHeader, NodeId};
 
 use crate::{
     SyncConfig,
@@ -37,6 +37,13 @@ impl State {
     /// Tells whether `id` is an authority of the newest era. Only those count toward f + 1 or a quorum.
     pub fn is_member(&self, id: NodeId) -> bool {
         self.config.eras.is_member(id)
+    }
+
+    /// Tells whether a valid certificate of `header` is beyond the power of retired keys: it is of the
+    /// newest era, or `header` is on the chain of eras.
+    pub fn is_binding(&self, header: &CheckpointHeader) -> bool {
+        let next_era = self.config.eras.get_era(header.era.next());
+        next_era.is_none_or(|era| era.is_preceded_by(header))
     }
 
     pub fn list_usable_peers(&self) -> impl Iterator<Item = &Peer> + Clone {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{Envelope, Lane, Lease, Message, NetworkEvent};
+use quorumsync_types::{Credential, Envelope, EraNumber, Lane, Lease, Message, NetworkEvent};
 use quorumsync_wire::PackedHeader;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -20,7 +20,7 @@ use crate::{
     arrival::ArrivalReporter,
     error::catch_panic,
     frame::{Frame, GENESIS_KEYS_TAG, append_bytes, check_length, read_body, read_length},
-    handshake::Stream,
+    handshake::{AuthenticatedPeer, Stream},
     link::{ConnectionHandle, Direction, Link, QueuedFrame},
     liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, STALL_TIMEOUT},
     overhead::OverheadLimit,
@@ -41,8 +41,20 @@ const HANDOFF_BYTES: usize = 1 << 20;
 
 /// What admits a connection. It is held until the socket is closed.
 pub(crate) struct ConnectionPermit {
-    pub _descriptor: OwnedSemaphorePermit,
-    pub process: Arc<PeerProcess>,
+    _descriptor: OwnedSemaphorePermit,
+    process: Arc<PeerProcess>,
+    credential: Credential,
+    verified_in: EraNumber,
+}
+
+impl ConnectionPermit {
+    pub fn new(
+        &AuthenticatedPeer { credential, verified_in, .. }: &AuthenticatedPeer,
+        descriptor: OwnedSemaphorePermit,
+        process: Arc<PeerProcess>,
+    ) -> Self {
+        Self { _descriptor: descriptor, process, credential, verified_in }
+    }
 }
 
 /// Serves `link` over `stream` until either side closes the connection, or it stalls.
@@ -54,7 +66,12 @@ pub(crate) async fn run_connection(
     permit: ConnectionPermit,
 ) {
     let (inbound, connected_at) = (&*endpoint.inbound, Instant::now());
-    let Some(connection) = link.add_connection(direction, inbound) else { return };
+    let Some(connection) = link.add_connection(direction, permit.credential, inbound) else {
+        return;
+    };
+    if permit.verified_in != endpoint.eras.get_current().number() {
+        link.disconnect_uncertified(&endpoint.eras);
+    }
     endpoint.peers.record_handshake(link.peer);
     let error = tokio::select! {
         biased;

@@ -87,7 +87,7 @@ async fn dial_peer(
             Ok((stream, peer)) => {
                 link.known_addresses.lock().prefer_address(address);
                 let process = endpoint.processes.admit_process(&peer)?;
-                return Ok((stream, ConnectionPermit { _descriptor: descriptor, process }));
+                return Ok((stream, ConnectionPermit::new(&peer, descriptor, process)));
             }
             Err(error @ ConnectionError::Refused(_)) => return Err(error),
             Err(error) => last_error = error,
@@ -101,7 +101,7 @@ async fn dial_address(
     link: &Link,
     address: SocketAddr,
 ) -> Result<(Stream, AuthenticatedPeer), ConnectionError> {
-    if link.peer.is_authority() {
+    if link.is_listed {
         endpoint.authority_sources.lock().entry(link.peer).or_insert(address.ip().to_canonical());
     }
     let stream = connect_socket(endpoint.source_address, address).await?;
@@ -114,7 +114,10 @@ async fn dial_address(
     handshake.await
 }
 
-async fn connect_socket(source: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {
+pub(crate) async fn connect_socket(
+    source: Option<IpAddr>,
+    address: SocketAddr,
+) -> io::Result<TcpStream> {
     let socket = create_socket(address)?;
     if let Some(source) = source {
         socket.bind(SocketAddr::new(source, 0))?;

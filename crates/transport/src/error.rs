@@ -57,11 +57,13 @@ pub(crate) enum ConnectionError {
     WrongPeer { expected: NodeId, actual: NodeId },
     #[error("the peer's TLS key is not the key of {claimed}")]
     WrongKey { claimed: NodeId },
+    #[error("the peer presented no credential")]
+    NoCredential,
     #[error("frame length {byte_count} exceeds the limit of {limit} bytes")]
     FrameTooLarge { byte_count: usize, limit: usize },
     #[error("a message of lane {actual:?} arrived on lane {expected:?}")]
     WrongLane { expected: Lane, actual: Lane },
-    #[error("a message with tag {tag} is allowed only between authorities")]
+    #[error("a message with tag {tag} is allowed only between current authorities")]
     WrongRole { tag: u8 },
     #[error("the connection's task panicked; the log has the message")]
     Panicked,
@@ -83,6 +85,7 @@ impl ConnectionError {
             | Self::WrongLedger { .. }
             | Self::WrongPeer { .. }
             | Self::WrongKey { .. }
+            | Self::NoCredential
             | Self::FrameTooLarge { .. }
             | Self::WrongLane { .. }
             | Self::WrongRole { .. }

@@ -1,5 +1,5 @@
-//! Turns a TCP stream into an authenticated connection: TLS, one hello in each direction, and the
-//! listener's admission or refusal.
+//! Turns a TCP stream into an authenticated connection: TLS, one hello in each direction, the eras
+//! that one side lacks, and the listener's admission or refusal.
 
 use std::{
     io,
@@ -9,7 +9,10 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumsync_types::{Credential, EraTable, Identity, Lane, LedgerId, NodeId, decode, encode};
+use quorumsync_types::{
+    Credential, EraNumber, EraTable, EraTransition, Identity, Lane, LedgerId, MAX_TRANSITION_BYTES,
+    NodeId, SecretKey, decode, encode,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -30,6 +33,8 @@ use crate::{
 const PROTOCOL_VERSION: u16 = 7;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(7);
 const MAX_FRAME_BYTES: usize = 512;
+/// Bounds what an unauthenticated peer can request. The next handshake continues the chain.
+const MAX_ERAS_PER_HANDSHAKE: u32 = 32;
 
 pub(crate) type Stream = TlsStream<Socket>;
 
@@ -38,14 +43,26 @@ pub(crate) type Stream = TlsStream<Socket>;
 struct Hello {
     protocol_version: u16,
     ledger_id: LedgerId,
-    /// The encoding of (`Lane`, `Credential`, [`AuthenticatedPeer::started_at_ns`], the node that
-    /// a dialer expects).
+    /// The encoding of the sender's newest `EraNumber` and an `Option<Introduction>`.
     body: Vec<u8>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Introduction {
+    /// A dialer ignores the listener's.
+    lane: Lane,
+    credential: Credential,
+    started_at_ns: u64,
+    /// The node that a dialer expects.
+    expected: Option<NodeId>,
 }
 
 /// The other side of a connection.
 pub(crate) struct AuthenticatedPeer {
     pub id: NodeId,
+    pub credential: Credential,
+    /// The newest era when `credential` was verified.
+    pub verified_in: EraNumber,
     pub lane: Lane,
     /// The Unix time at which its process started, by its own claim.
     pub started_at_ns: u64,
@@ -55,7 +72,7 @@ pub(crate) struct AuthenticatedPeer {
 pub(crate) struct Authenticator {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
-    pub credential: Credential,
+    pub identity: Identity,
     pub protocol_version: u16,
     started_at_ns: u64,
     eras: Arc<EraTable>,
@@ -67,7 +84,7 @@ impl Authenticator {
         Ok(Self {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
-            credential: identity.credential(),
+            identity: identity.clone(),
             protocol_version: PROTOCOL_VERSION,
             started_at_ns: UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
             eras,
@@ -85,12 +102,11 @@ impl Authenticator {
             let address = stream.peer_addr()?.ip();
             let mut stream =
                 self.connector.connect(address.into(), Socket::new(stream)?).await?.into();
-            self.write_hello(&mut stream, lane, Some(expected)).await?;
-            let peer = self.read_hello(&mut stream, address).await?;
+            let peer = self.authenticate_peer(&mut stream, address, (lane, Some(expected))).await?;
             if peer.id != expected {
                 return Err(ConnectionError::WrongPeer { expected, actual: peer.id });
             }
-            let refusal: Option<Refusal> = read_frame(&mut stream).await?;
+            let refusal: Option<Refusal> = read_frame(&mut stream, MAX_FRAME_BYTES).await?;
             refusal.map_or(Ok((stream, peer)), |refusal| Err(refusal.into()))
         })
         .await
@@ -105,63 +121,97 @@ impl Authenticator {
         run_handshake(async {
             let address = stream.peer_addr()?.ip();
             let mut stream = self.acceptor.accept(Socket::new(stream)?).await?.into();
-            // Written first, so that a dialer of another ledger or version learns why it is refused.
-            // The dialer ignores the lane in it.
-            self.write_hello(&mut stream, Lane::Control, None).await?;
-            let admission = admit_peer(&self.read_hello(&mut stream, address).await?);
+            let peer = self.authenticate_peer(&mut stream, address, (Lane::Control, None)).await?;
+            let admission = admit_peer(&peer);
             write_frame(&mut stream, Frame::encode(&admission.as_ref().err())).await?;
             Ok((stream, admission?))
         })
         .await
     }
 
-    async fn write_hello(
-        &self,
-        stream: &mut Stream,
-        lane: Lane,
-        expected: Option<NodeId>,
-    ) -> io::Result<()> {
-        let hello = Hello {
-            protocol_version: self.protocol_version,
-            ledger_id: self.eras.ledger_id(),
-            body: encode(&(lane, self.credential, self.started_at_ns, expected)),
-        };
-        write_frame(stream, Frame::encode(&hello)).await
-    }
-
-    async fn read_hello(
+    async fn authenticate_peer(
         &self,
         stream: &mut Stream,
         address: IpAddr,
+        (lane, expected): (Lane, Option<NodeId>),
     ) -> Result<AuthenticatedPeer, ConnectionError> {
-        let Hello { protocol_version, ledger_id, body } = read_frame(stream).await?;
-        if protocol_version != self.protocol_version {
-            return Err(ConnectionError::WrongVersion {
-                local: self.protocol_version,
-                remote: protocol_version,
-            });
-        }
-        let local = self.eras.ledger_id();
-        if ledger_id != local {
-            return Err(ConnectionError::WrongLedger { local, remote: ledger_id });
-        }
-        let (lane, credential, started_at_ns, expected): (Lane, Credential, u64, Option<NodeId>) =
-            decode(&body)?;
+        let (credential, started_at_ns) = (self.identity.credential(), self.started_at_ns);
+        let introduction = Introduction { lane, credential, started_at_ns, expected };
+        let remote = exchange_hellos(stream, self.protocol_version, &self.eras, Some(introduction));
+        let Introduction { lane, credential, started_at_ns, expected } =
+            remote.await?.ok_or(ConnectionError::NoCredential)?;
+        let verified_in = self.eras.get_current().number();
         if tls::get_peer_key(stream.get_ref().1) != Some(credential.verify(&self.eras)?) {
             return Err(ConnectionError::WrongKey { claimed: credential.node_id() });
         }
         // A misdirected connection must not replace the one that its dialer has to this node.
-        let actual = self.credential.node_id();
+        let actual = self.identity.node_id();
         if let Some(expected) = expected.filter(|&expected| expected != actual) {
             return Err(ConnectionError::WrongPeer { expected, actual });
         }
-        Ok(AuthenticatedPeer {
-            id: credential.node_id(),
-            lane,
-            started_at_ns,
-            address: address.to_canonical(),
-        })
+        let (id, address) = (credential.node_id(), address.to_canonical());
+        Ok(AuthenticatedPeer { id, credential, verified_in, lane, started_at_ns, address })
     }
+}
+
+/// Runs handshakes without an introduction until one adds no full page of eras.
+pub(crate) async fn request_eras<F: Future<Output = io::Result<TcpStream>>>(
+    key: &SecretKey,
+    eras: &EraTable,
+    connect: impl Fn() -> F,
+) -> Result<(), ConnectionError> {
+    let (client, _) = tls::create_configs(key).map_err(io::Error::other)?;
+    let connector = TlsConnector::from(Arc::new(client));
+    loop {
+        let known = eras.get_current().number();
+        let stream = connect().await?;
+        run_handshake(async {
+            let name = stream.peer_addr()?.ip().into();
+            let mut stream = connector.connect(name, Socket::new(stream)?).await?.into();
+            exchange_hellos(&mut stream, PROTOCOL_VERSION, eras, None).await
+        })
+        .await?;
+        if eras.get_current().number().0 - known.0 < MAX_ERAS_PER_HANDSHAKE {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns the other side's unverified introduction. The side with the later era first sends what the
+/// other lacks, since that one may need it to verify a key, or to find any current authority.
+async fn exchange_hellos(
+    stream: &mut Stream,
+    protocol_version: u16,
+    eras: &EraTable,
+    introduction: Option<Introduction>,
+) -> Result<Option<Introduction>, ConnectionError> {
+    let (ledger_id, local_era) = (eras.ledger_id(), eras.get_current().number());
+    // Written first, so that a peer of another ledger or version learns why it is refused.
+    let hello = Hello { protocol_version, ledger_id, body: encode(&(local_era, introduction)) };
+    write_frame(stream, Frame::encode(&hello)).await?;
+    let hello: Hello = read_frame(stream, MAX_FRAME_BYTES).await?;
+    if hello.protocol_version != protocol_version {
+        let (local, remote) = (protocol_version, hello.protocol_version);
+        return Err(ConnectionError::WrongVersion { local, remote });
+    }
+    if hello.ledger_id != ledger_id {
+        return Err(ConnectionError::WrongLedger { local: ledger_id, remote: hello.ledger_id });
+    }
+    let (remote_era, introduction): (EraNumber, _) = decode(&hello.body)?;
+    let count_eras = |from: EraNumber, to: EraNumber| {
+        to.0.saturating_sub(from.0).min(MAX_ERAS_PER_HANDSHAKE) as usize
+    };
+    for transition in eras.iter_transitions(remote_era).take(count_eras(remote_era, local_era)) {
+        write_frame(stream, Frame::encode(&transition)).await?;
+    }
+    for _ in 0..count_eras(local_era, remote_era) {
+        let transition: EraTransition = read_frame(stream, MAX_TRANSITION_BYTES).await?;
+        // A repeat of a known era is cheap to send, so only a new one is worth its signature checks.
+        if transition.next.number > eras.get_current().number() {
+            eras.add_transition(transition)?;
+        }
+    }
+    Ok(introduction)
 }
 
 async fn run_handshake<T>(
@@ -176,8 +226,11 @@ async fn write_frame(stream: &mut Stream, frame: Frame) -> io::Result<()> {
     stream.flush().await
 }
 
-async fn read_frame<T: BorshDeserialize>(stream: &mut Stream) -> Result<T, ConnectionError> {
-    let mut body = vec![0; read_length(stream, MAX_FRAME_BYTES).await?];
+async fn read_frame<T: BorshDeserialize>(
+    stream: &mut Stream,
+    max_byte_count: usize,
+) -> Result<T, ConnectionError> {
+    let mut body = vec![0; read_length(stream, max_byte_count).await?];
     stream.read_exact(&mut body).await?;
     Ok(decode(&body)?)
 }

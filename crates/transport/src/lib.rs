@@ -12,6 +12,7 @@ mod arrival;
 mod connection;
 mod descriptors;
 mod dialer;
+mod eras;
 mod error;
 mod failure;
 mod frame;
@@ -38,6 +39,7 @@ mod transport;
 
 pub use arrival::ARRIVAL_REPORT_INTERVAL;
 pub use descriptors::DESCRIPTORS_PER_AUTHORITY;
+pub use eras::fetch_eras;
 use error::ConnectionError;
 pub use error::TransportError;
 pub use failure::{FailureKind, PeerFailure};

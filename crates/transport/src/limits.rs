@@ -22,11 +22,16 @@ pub struct LaneLimits {
 impl LaneLimits {
     /// The limits on what `sender` sends on `lane`.
     pub const fn new(sender: NodeId, lane: Lane) -> Self {
-        let (max_message_bytes, receive_budget, send_budget) = match (lane, sender) {
-            (Lane::Control, NodeId::Authority(_)) => (MIB, 512 * KIB, 4 * MIB),
-            (Lane::Control, NodeId::Mirror(_)) => (256 * KIB, 128 * KIB, MIB),
-            (Lane::Live | Lane::Bulk, NodeId::Authority(_)) => (8 * MIB, 4 * MIB, 32 * MIB),
-            (Lane::Live | Lane::Bulk, NodeId::Mirror(_)) => (5 * MIB, 4 * MIB, 32 * MIB),
+        Self::for_role(sender.is_authority(), lane)
+    }
+
+    /// A retired authority has a mirror's limits.
+    pub(crate) const fn for_role(is_authority: bool, lane: Lane) -> Self {
+        let (max_message_bytes, receive_budget, send_budget) = match (lane, is_authority) {
+            (Lane::Control, true) => (MIB, 512 * KIB, 4 * MIB),
+            (Lane::Control, false) => (256 * KIB, 128 * KIB, MIB),
+            (Lane::Live | Lane::Bulk, true) => (8 * MIB, 4 * MIB, 32 * MIB),
+            (Lane::Live | Lane::Bulk, false) => (5 * MIB, 4 * MIB, 32 * MIB),
         };
         Self { max_message_bytes, receive_budget, send_budget }
     }

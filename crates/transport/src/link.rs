@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumsync_types::{Lane, Lease, NetworkEvent, NodeId, TokenBucket};
+use quorumsync_types::{Credential, EraTable, Lane, Lease, NetworkEvent, NodeId, TokenBucket};
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
@@ -27,6 +27,7 @@ pub(crate) enum Direction {
 /// A link's means of signalling the task of one connection.
 pub(crate) struct ConnectionHandle {
     direction: Direction,
+    credential: Credential,
     pub frames_queued: Notify,
     pub closed: CancellationToken,
     /// Whether the peer has announced them on this connection.
@@ -45,6 +46,8 @@ pub(crate) struct QueuedFrame {
 /// because the older one may be a remnant of the peer's previous process.
 pub(crate) struct Link {
     pub peer: NodeId,
+    /// Whether the newest era lists `peer` as a member or a standby. A change replaces the link.
+    pub is_listed: bool,
     pub lane: Lane,
     pub receive_limits: LaneLimits,
     /// Permits are held by the leases of received messages, so reconnecting gains a peer nothing.
@@ -54,8 +57,8 @@ pub(crate) struct Link {
     /// Wakes [`Self::wait_for_dial_request`].
     dial_requested: Notify,
     send_limits: LaneLimits,
-    /// Whether both ends are authorities. They reconnect with nothing to send, which prompts both
-    /// sides to resend.
+    /// Whether this node is an authority, and the peer a listed one. They reconnect with nothing to
+    /// send, which prompts both sides to resend.
     pub is_permanent: bool,
     created_at: Instant,
     state: Mutex<LinkState>,
@@ -78,20 +81,21 @@ struct LinkState {
 impl Link {
     pub fn new(
         local: NodeId,
-        peer: NodeId,
+        (peer, is_listed): (NodeId, bool),
         lane: Lane,
         known_addresses: Arc<Mutex<KnownAddresses>>,
     ) -> Self {
-        let receive_limits = LaneLimits::new(peer, lane);
+        let receive_limits = LaneLimits::for_role(is_listed, lane);
         Self {
             peer,
+            is_listed,
             lane,
             receive_limits,
             receive_budget: Arc::new(Semaphore::new(receive_limits.receive_budget)),
             known_addresses,
             dial_requested: Notify::new(),
             send_limits: LaneLimits::new(local, lane),
-            is_permanent: local.is_authority() && peer.is_authority(),
+            is_permanent: local.is_authority() && is_listed,
             created_at: Instant::now(),
             state: Mutex::new(LinkState {
                 queue: VecDeque::new(),
@@ -200,6 +204,16 @@ impl Link {
         self.discard_undeliverable_frames();
     }
 
+    /// Closes the connections whose certificate is from an operator key that is now retired.
+    pub fn disconnect_uncertified(&self, eras: &EraTable) {
+        let connections = self.state.lock().connections.clone();
+        for connection in connections {
+            if connection.credential.verify(eras).is_err() {
+                connection.closed.cancel();
+            }
+        }
+    }
+
     /// Disconnects, ends the dialer, and refuses all later frames and connections.
     pub fn close(&self) {
         self.state.lock().is_closed = true;
@@ -212,6 +226,7 @@ impl Link {
     pub fn add_connection(
         &self,
         direction: Direction,
+        credential: Credential,
         inbound: &dyn Inbound,
     ) -> Option<Arc<ConnectionHandle>> {
         let _event_order = self.event_order.lock();
@@ -227,6 +242,7 @@ impl Link {
         }
         let connection = Arc::new(ConnectionHandle {
             direction,
+            credential,
             frames_queued: Notify::new(),
             closed: CancellationToken::new(),
             peer_has_genesis_keys: AtomicBool::new(false),

@@ -32,7 +32,7 @@ pub(crate) async fn run_listener(endpoint: Arc<Endpoint>, listener: TcpListener)
                 handshakes.retain(|handshake| !handshake.task.is_finished());
                 let task = endpoint.spawn_task(accept_connection(endpoint.clone(), stream));
                 handshakes.push(Handshake { source: source.ip().to_canonical(), task });
-                if handshakes.len() > endpoint.descriptors.max_handshakes {
+                if handshakes.len() > endpoint.descriptors.get_max_handshakes() {
                     evict_handshake(&endpoint, &mut handshakes).await;
                 }
             }
@@ -80,15 +80,15 @@ fn admit_peer(
     peer: &AuthenticatedPeer,
 ) -> Result<(Arc<Link>, ConnectionPermit), Refusal> {
     let link = endpoint.peers.retain_peer(peer.id)[peer.lane as usize].clone();
-    // Only a revocation closes the links of a retained peer.
-    if link.is_closed() {
+    // Only a revocation closes the links of a retained mirror.
+    if link.is_closed() && !peer.id.is_authority() {
         return Err(Refusal::Revoked);
     }
-    if peer.id.is_authority() {
+    if link.is_listed {
         endpoint.authority_sources.lock().insert(peer.id, peer.address);
     }
     let process = endpoint.processes.admit_process(peer)?;
     let descriptor = (endpoint.descriptors.try_acquire(peer.id, Direction::Accepted))
         .ok_or(Refusal::NoDescriptor)?;
-    Ok((link, ConnectionPermit { _descriptor: descriptor, process }))
+    Ok((link, ConnectionPermit::new(peer, descriptor, process)))
 }

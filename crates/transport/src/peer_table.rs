@@ -1,12 +1,15 @@
 //! The links of all known peers.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use quorumsync_types::{Lane, NodeId};
+use quorumsync_types::{EraTable, Lane, NodeId};
 use tokio::time::Instant;
 
-use crate::{ConnectionError, FailureKind, PeerFailure, failure::FailureTracker, link::Link};
+use crate::{
+    ConnectionError, FailureKind, PeerFailure, failure::FailureTracker, link::Link,
+    resolver::KnownAddresses,
+};
 
 /// Mirrors are added and removed all the time, so their entries cannot tell that an error is a repeat.
 const MIRROR_LOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -24,13 +27,14 @@ struct PeerEntry {
 /// Methods return links instead of acting on them, because a link drops leases, whose code may send.
 pub(crate) struct PeerTable {
     local: NodeId,
+    eras: Arc<EraTable>,
     entries: Mutex<HashMap<NodeId, PeerEntry>>,
     mirror_error_logged_at: Mutex<Option<Instant>>,
 }
 
 impl PeerTable {
-    pub fn new(local: NodeId) -> Self {
-        Self { local, entries: Mutex::default(), mirror_error_logged_at: Mutex::default() }
+    pub fn new(local: NodeId, eras: Arc<EraTable>) -> Self {
+        Self { local, eras, entries: Mutex::default(), mirror_error_logged_at: Mutex::default() }
     }
 
     /// Returns `None` for an unknown peer and for the local node.
@@ -56,10 +60,38 @@ impl PeerTable {
         let mut entries = self.entries.lock();
         let Some(entry) = entries.get_mut(&peer) else { return };
         for link in entry.links.iter_mut().filter(|link| link.is_closed()) {
-            let open_link = Link::new(self.local, peer, link.lane, link.known_addresses.clone());
-            link.get_address().into_iter().for_each(|address| open_link.set_address(address));
-            *link = Arc::new(open_link);
+            self.replace_link(link);
         }
+    }
+
+    /// Replaces the links of the authorities that the newest era adds or retires. Returns the old
+    /// ones, which the caller closes.
+    pub fn replace_outdated_links(&self) -> Vec<Arc<Link>> {
+        let (mut entries, era) = (self.entries.lock(), self.eras.get_current());
+        let links = entries.values_mut().flat_map(|entry| &mut entry.links);
+        let outdated = links.filter(|link| link.is_listed != era.is_listed(link.peer));
+        outdated.map(|link| self.replace_link(link)).collect()
+    }
+
+    pub fn list_links(&self) -> Vec<Arc<Link>> {
+        self.entries.lock().values().flat_map(|entry| entry.links.clone()).collect()
+    }
+
+    /// Returns the previous value of `link`.
+    fn replace_link(&self, link: &mut Arc<Link>) -> Arc<Link> {
+        let open_link = self.create_link(link.peer, link.lane, &link.known_addresses);
+        link.get_address().into_iter().for_each(|address| open_link.set_address(address));
+        mem::replace(link, open_link)
+    }
+
+    fn create_link(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        addresses: &Arc<Mutex<KnownAddresses>>,
+    ) -> Arc<Link> {
+        let is_listed = self.eras.get_current().is_listed(peer);
+        Link::new(self.local, (peer, is_listed), lane, addresses.clone()).into()
     }
 
     /// Removes `peer` and returns its links, unless it is retained.
@@ -98,7 +130,7 @@ impl PeerTable {
         }
         if matches!(failure.kind, Mismatch | Revoked | DuplicateIdentity)
             && entries.values().all(|entry| entry.failures.get_latest_error() != Some(&failure))
-            && (link.peer.is_authority() || self.admit_mirror_log_line())
+            && (link.is_listed || self.admit_mirror_log_line())
         {
             tracing::error!("cannot connect to {}: {error}", link.peer);
         }
@@ -120,10 +152,8 @@ impl PeerTable {
         let mut entries = self.entries.lock();
         let entry = entries.entry(peer).or_insert_with(|| {
             let addresses = Arc::default();
-            let create_link =
-                |lane| Link::new(self.local, peer, lane, Arc::clone(&addresses)).into();
             PeerEntry {
-                links: Lane::ALL.map(create_link),
+                links: Lane::ALL.map(|lane| self.create_link(peer, lane, &addresses)),
                 is_retained,
                 failures: FailureTracker::default(),
             }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumsync_types::{EraTable, Identity, Lane, Lease, Message, MirrorId, NodeId};
+use quorumsync_types::{EraNumber, EraTable, Identity, Lane, Lease, Message, MirrorId, NodeId};
 use quorumsync_wire::Codec;
 use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::sync::CancellationToken;
@@ -66,20 +66,23 @@ impl Transport {
             .map_err(|error| TransportError::Listen { address, error })?;
         let endpoint = Arc::new(Endpoint {
             descriptors: DescriptorPools::new(
-                config.eras.get_committee().size(),
+                config.eras.get_current().descriptor.iter_authorities().count(),
                 config.shared_descriptor_count,
             ),
             processes: ProcessTable::default(),
             authority_sources: Mutex::default(),
-            authenticator: Authenticator::new(&config.identity, config.eras)?,
+            authenticator: Authenticator::new(&config.identity, config.eras.clone())?,
             inbound,
             name_service,
             packer: MessagePacker::new(config.codec),
             source_address: config.source_address,
-            peers: PeerTable::new(config.identity.node_id()),
+            peers: PeerTable::new(config.identity.node_id(), config.eras.clone()),
+            applied_era: Mutex::new(config.eras.get_current().number()),
+            eras: config.eras,
             runtime: tokio::runtime::Handle::current(),
             shutdown: CancellationToken::new(),
         });
+        endpoint.follow_eras();
         endpoint.spawn_task(run_listener(endpoint.clone(), listener));
         Ok(Arc::new(Self { endpoint, local_address, shared_address: Mutex::default() }))
     }
@@ -92,6 +95,19 @@ impl Transport {
     pub fn get_failure(&self, peer: NodeId) -> Option<PeerFailure> {
         let Endpoint { processes, peers, .. } = &*self.endpoint;
         processes.find_duplicate(Instant::now(), peer).or_else(|| peers.get_failure(peer))
+    }
+
+    /// Sets the address of an authority of genesis, unless a later era gives one.
+    pub fn set_default_address(&self, peer: NodeId, address: String) {
+        let _era_changes = self.endpoint.applied_era.lock();
+        if self.get_address(peer).is_none() {
+            self.set_address(peer, address);
+        }
+    }
+
+    /// Returns the `host:port` at which `peer` is dialed.
+    pub fn get_address(&self, peer: NodeId) -> Option<String> {
+        self.endpoint.peers.get_link(peer, Lane::Control)?.get_address()
     }
 
     /// Sets the `host:port` that this node gives to its peers.
@@ -173,6 +189,9 @@ impl Drop for Transport {
 /// What the transport's tasks share.
 pub(crate) struct Endpoint {
     pub authenticator: Authenticator,
+    pub eras: Arc<EraTable>,
+    /// The era that links and connections reflect. Its lock serializes their changes.
+    pub applied_era: Mutex<EraNumber>,
     pub inbound: Arc<dyn Inbound>,
     pub name_service: NameService,
     pub packer: MessagePacker,

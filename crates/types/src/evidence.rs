@@ -74,7 +74,7 @@ impl SignedClaim {
 
     pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
         self.server
-            .verify(eras)?
+            .verify_in_any_era(eras)?
             .verify(self.claim.compute_signing_digest(eras.ledger_id()), &self.signature)
     }
 }
@@ -105,13 +105,7 @@ impl Evidence {
 
     /// The node that this evidence accuses.
     pub fn offender(&self) -> NodeId {
-        match self {
-            Self::WrongChunk { claim, .. } | Self::WrongUpdates { claim } => claim.server.node_id(),
-            Self::InvalidUpdate { commitment, .. }
-            | Self::OversizedUpdate { commitment, .. }
-            | Self::ConflictingCommitments([commitment, _]) => commitment.signer.into(),
-            Self::ConflictingHeaders([vote, _]) => vote.signer.into(),
-        }
+        self.get_credential().node_id()
     }
 
     /// A stable name for the variant.
@@ -125,8 +119,25 @@ impl Evidence {
         }
     }
 
+    /// Links the offender to the key that committed the offence.
+    pub fn get_credential(&self) -> Credential {
+        match self {
+            Self::WrongChunk { claim, .. } | Self::WrongUpdates { claim } => claim.server,
+            Self::InvalidUpdate { commitment, .. }
+            | Self::OversizedUpdate { commitment, .. }
+            | Self::ConflictingCommitments([commitment, _]) => {
+                Credential::Authority(commitment.signer)
+            }
+            Self::ConflictingHeaders([vote, _]) => Credential::Authority(vote.signer),
+        }
+    }
+
     /// Returns a proof of the same offence in at most [`MAX_EVIDENCE_BYTES`].
+    ///
+    /// Unlike [`Self::verify_file`], it refuses a retired operator key. Whoever holds one could
+    /// certify keys of their own under every mirror's ID, and then accuse them.
     pub fn verify(self, eras: &EraTable) -> Result<VerifiedEvidence, InvalidData> {
+        self.get_credential().verify(eras)?;
         let evidence = self.into_compact();
         let byte_count = encoded_len(&evidence);
         if byte_count > MAX_EVIDENCE_BYTES {

@@ -1,10 +1,13 @@
 //! How a node proves who it is.
 
+use std::{collections::BTreeSet, iter, sync::Arc};
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuthorityIndex, Domain, EraTable, InvalidData, LedgerId, MirrorId, NodeId, PublicKey,
+    AuthorityIndex, Domain, Era, EraTable, InvalidData, LedgerId, MirrorId, NodeId, PublicKey,
     SecretKey, Signable, Signature, SigningDigest,
 };
 
@@ -57,10 +60,10 @@ impl Revocation {
         }
     }
 
-    /// Returns the revoked mirror if the operator signed this revocation.
+    /// Returns the revoked mirror if the operator of any era signed this revocation.
     pub fn verify(&self, eras: &EraTable) -> Result<MirrorId, InvalidData> {
         let digest = RevokedMirror(self.id).compute_signing_digest(eras.ledger_id());
-        verify_operator_signature(eras, digest, &self.signature).map(|()| self.id)
+        verify_operator_signature(eras.iter(), digest, &self.signature).map(|()| self.id)
     }
 }
 
@@ -71,13 +74,13 @@ impl EraTable {
     }
 }
 
-fn verify_operator_signature(
-    eras: &EraTable,
+fn verify_operator_signature<'a>(
+    eras: impl Iterator<Item = &'a Era>,
     digest: SigningDigest,
     signature: &Signature,
 ) -> Result<(), InvalidData> {
-    let mut keys = eras.get_current().descriptor.operator_keys.iter();
-    keys.find_map(|key| key.verify(digest, signature).ok()).ok_or(InvalidData::Signature)
+    let keys = BTreeSet::from_iter(eras.flat_map(|era| &era.descriptor.operator_keys));
+    keys.iter().find_map(|key| key.verify(digest, signature).ok()).ok_or(InvalidData::Signature)
 }
 
 /// Links a node ID to a public key, given only the [`EraTable`].
@@ -95,23 +98,37 @@ impl Credential {
         }
     }
 
-    /// Returns the node's key if an era lists it or the operator has certified it.
+    /// Returns the node's key if an era lists it, or an operator key of the newest era certifies it.
     pub fn verify(&self, eras: &EraTable) -> Result<PublicKey, InvalidData> {
+        self.verify_with_operators(eras, iter::once(eras.get_current()))
+    }
+
+    /// Like [`Self::verify`], but also accepts a retired operator key. That may have leaked, so the
+    /// result attributes old signatures, and must admit nobody.
+    pub fn verify_in_any_era(&self, eras: &EraTable) -> Result<PublicKey, InvalidData> {
+        self.verify_with_operators(eras, eras.iter())
+    }
+
+    fn verify_with_operators<'a>(
+        &self,
+        eras: &EraTable,
+        operator_eras: impl Iterator<Item = &'a Era>,
+    ) -> Result<PublicKey, InvalidData> {
         match *self {
             Self::Authority(index) => eras.get_key(index),
             Self::Mirror(MirrorCertificate { id, key, signature }) => {
                 let digest = (id, key).compute_signing_digest(eras.ledger_id());
-                verify_operator_signature(eras, digest, &signature).map(|()| key)
+                verify_operator_signature(operator_eras, digest, &signature).map(|()| key)
             }
         }
     }
 }
 
-/// This node's private key with the credential that matches it.
+/// This node's private key with the credential that matches it. Clones share the credential.
 #[derive(Clone, Debug)]
 pub struct Identity {
     key: SecretKey,
-    credential: Credential,
+    credential: Arc<RwLock<Credential>>,
     ledger_id: LedgerId,
 }
 
@@ -127,15 +144,33 @@ impl Identity {
                 format!("{} has public key {expected}, not {actual}", credential.node_id());
             return Err(InvalidData::malformed("key", detail));
         }
-        Ok(Self { key, credential, ledger_id: eras.ledger_id() })
+        Ok(Self { key, credential: Arc::new(credential.into()), ledger_id: eras.ledger_id() })
+    }
+
+    /// Checks that `certificate` can replace this mirror's, as after a rotation of the operator key.
+    pub fn check_certificate(
+        &self,
+        certificate: MirrorCertificate,
+        eras: &EraTable,
+    ) -> Result<(), InvalidData> {
+        let actual = Self::new(self.key.clone(), Credential::Mirror(certificate), eras)?.node_id();
+        if actual == self.node_id() {
+            return Ok(());
+        }
+        Err(InvalidData::malformed("id", format!("{actual}, but this node is {}", self.node_id())))
+    }
+
+    /// `certificate` must have passed [`Self::check_certificate`].
+    pub fn replace_certificate(&self, certificate: MirrorCertificate) {
+        *self.credential.write() = Credential::Mirror(certificate);
     }
 
     pub fn node_id(&self) -> NodeId {
-        self.credential.node_id()
+        self.credential().node_id()
     }
 
     pub fn credential(&self) -> Credential {
-        self.credential
+        *self.credential.read()
     }
 
     pub fn key(&self) -> &SecretKey {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use quorumsync_node::files::{edit_json, read_genesis, read_key, write_json};
+use quorumsync_node::files::{edit_json, read_key, read_ledger, write_json};
 use quorumsync_types::{LedgerId, MirrorCertificate, MirrorId, PublicKey, Revocation, SecretKey};
 
 use crate::public_key::parse_public_key;
@@ -49,14 +49,16 @@ pub struct Subject {
 
 impl Subject {
     fn load_operator_key(&self) -> Result<(SecretKey, LedgerId)> {
-        let (key, genesis) = (read_key(&self.key)?, read_genesis(&self.genesis)?);
-        let (actual, expected) = (key.public_key(), genesis.operator_key);
+        let (key, (_, eras)) = (read_key(&self.key)?, read_ledger(&self.genesis)?);
+        let (actual, era) = (key.public_key(), &eras.get_current().descriptor);
         ensure!(
-            actual == expected,
-            "{} has public key {actual}, but the operator's is {expected}",
-            self.key.display()
+            era.operator_keys.contains(&actual),
+            "{} has public key {actual}, but the operator's is {} in era {}",
+            self.key.display(),
+            Vec::from_iter(era.operator_keys.iter().map(ToString::to_string)).join(" or "),
+            era.number
         );
-        Ok((key, genesis.compute_ledger_id()))
+        Ok((key, eras.ledger_id()))
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use quorumsync_client::{NodeClient, Url, escape_node_text};
-use quorumsync_node::files::{access_file, read_genesis};
+use quorumsync_node::files::{access_file, read_ledger};
 use quorumsync_types::{Digest, Domain, Evidence};
 use walkdir::{DirEntry, WalkDir};
 
@@ -16,7 +16,7 @@ use crate::node_url::NodeUrlParser;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Verify evidence files offline, against genesis alone
+    /// Verify evidence files offline, against genesis and the eras.json beside it
     Verify {
         /// A node's `evidence` directory, or files from it
         #[arg(required = true)]
@@ -54,7 +54,7 @@ fn list_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
 }
 
 fn verify_files(paths: &[PathBuf], genesis_path: &Path) -> Result<()> {
-    let eras = read_genesis(genesis_path)?.to_era_table();
+    let (_, eras) = read_ledger(genesis_path)?;
     if paths.is_empty() {
         writeln!(stdout(), "no evidence files")?;
     }

@@ -100,10 +100,10 @@ impl Command {
             Self::Key(command) => command.run(),
             Self::Genesis(arguments) => arguments.run(),
             Self::Certificate(command) => command.run(),
-            Self::Init(arguments) => arguments.initialize(),
+            Self::Init(arguments) => arguments.initialize().await,
             Self::Authority(arguments) => run_node(arguments, node::Role::Authority).await,
             Self::Mirror(arguments) => run_node(arguments, node::Role::Mirror).await,
-            Self::Unfence(arguments) => arguments.unfence(),
+            Self::Unfence(arguments) => arguments.unfence().await,
         }
     }
 }

@@ -34,8 +34,8 @@ pub enum Role {
 }
 
 impl Arguments {
-    pub fn initialize(&self) -> Result<()> {
-        let node = Node::load(&self.settings)?;
+    pub async fn initialize(&self) -> Result<()> {
+        let node = Node::load_with_peers(&self.settings).await?;
         check_genesis_time(&node.genesis)?;
         node.initialize()?;
         writeln!(
@@ -48,12 +48,12 @@ impl Arguments {
     }
 
     pub async fn run(&self, role: Role, drain: HttpDrain) -> Result<()> {
-        let node = self.load_node(role)?;
+        let node = self.load_node(role).await?;
         Ok(node.run_with_drain((), drain).await?)
     }
 
-    fn load_node(&self, role: Role) -> Result<Node> {
-        let node = Node::load(&self.settings)?;
+    async fn load_node(&self, role: Role) -> Result<Node> {
+        let node = Node::load_with_peers(&self.settings).await?;
         let id = node.identity.node_id();
         ensure!(
             id.is_authority() == (role == Role::Authority),
@@ -80,9 +80,9 @@ pub struct UnfenceArguments {
 }
 
 impl UnfenceArguments {
-    pub fn unfence(self) -> Result<()> {
+    pub async fn unfence(self) -> Result<()> {
         let Self { node, checkpoint, digest, absent: absent_authorities } = self;
-        let node = node.load_node(Role::Authority)?;
+        let node = node.load_node(Role::Authority).await?;
         node.unfence(UnfenceOptions { checkpoint, digest, absent_authorities })?;
         let id = node.identity.node_id();
         writeln!(stdout(), "{id} votes after checkpoint {checkpoint} from its next start")?;

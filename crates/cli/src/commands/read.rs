@@ -4,6 +4,7 @@ use std::{
     io::{BufWriter, Write, stdout},
     ops::RangeInclusive,
     path::PathBuf,
+    sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -12,7 +13,7 @@ use quorumsync_client::{
     MirrorClient, Url,
     api::{Consistency, ConsistencyLabel, ReadContext, Timestamp, UpdateStatus},
 };
-use quorumsync_node::files::read_genesis;
+use quorumsync_node::files::open_ledger;
 use quorumsync_types::{AccountId, CheckpointNumber, EraTable, Nonce, UpdateId, read_unix_ms};
 use serde::Serialize;
 use serde_json::Value;
@@ -160,9 +161,9 @@ impl Options {
     }
 
     /// Returns `None` unless the answer is to be verified.
-    fn load_eras(&self) -> Result<Option<EraTable>> {
+    fn load_eras(&self) -> Result<Option<Arc<EraTable>>> {
         let path = self.genesis.as_deref().filter(|_| self.verify);
-        Ok(path.map(read_genesis).transpose()?.map(|genesis| genesis.to_era_table()))
+        Ok(path.map(open_ledger).transpose()?.map(|(_, eras)| eras))
     }
 
     fn print_context(&self, context: &ReadContext) -> Result<()> {

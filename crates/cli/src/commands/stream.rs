@@ -10,7 +10,7 @@ use quorumsync_client::{
     Subscription,
     api::{AccountList, StreamEvent, StreamQuery},
 };
-use quorumsync_node::files::read_genesis;
+use quorumsync_node::files::open_ledger;
 use quorumsync_types::{AccountId, CheckpointNumber};
 
 use super::read::Mirrors;
@@ -38,10 +38,10 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
-        let eras = read_genesis(&self.genesis)?.to_era_table();
+        let (_, eras) = open_ledger(&self.genesis)?;
         let (from, accounts) = (self.from.0, self.accounts.map(AccountList));
         let query = StreamQuery { from, accounts, proof: self.verify };
-        let mut subscription = Subscription::new(self.mirrors.connect()?, eras.into(), query);
+        let mut subscription = Subscription::new(self.mirrors.connect()?, eras, query);
         for _ in from..=self.through.map_or(u64::MAX, |number| number.0) {
             let event = StreamEvent::Checkpoint(subscription.receive_checkpoint().await?);
             writeln!(stdout(), "{}", serde_json::to_string(&event)?)?;

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumsync_client::{Client, DEFAULT_TTL, MirrorClient, Receipt, RetryPolicy, Url};
-use quorumsync_node::files::{read_genesis, read_key};
+use quorumsync_node::files::{open_ledger, read_key};
 use quorumsync_types::{
     AccountId, CheckpointNumber, EraTable, Operation, Outcome, PublicKey, Update, UpdateId,
     read_unix_ms,
@@ -69,7 +69,7 @@ impl Arguments {
             (None, None, Some(key)) => Operation::OpenAccount { key },
             _ => bail!("give either --to with --amount, or --open-account"),
         };
-        let genesis = read_genesis(&self.genesis)?;
+        let (genesis, eras) = open_ledger(&self.genesis)?;
         let max_ttl = Duration::from_millis(genesis.parameters.max_ttl_ms);
         ensure!(
             *self.ttl <= max_ttl,
@@ -93,14 +93,15 @@ impl Arguments {
         eprintln!("submitting update {id}");
 
         let policy = RetryPolicy { timeout: *self.ttl, ..RetryPolicy::default() };
-        let client = Client::new(&genesis, self.authorities.clone())?.with_retry_policy(policy);
+        let client = Client::new(&genesis, self.authorities.clone())?;
+        let client = client.with_eras(eras.clone()).with_retry_policy(policy);
         let Receipt { digest, checkpoint, outcome, .. } =
             client.submit(&[update]).await.remove(0)?;
         let mut reply =
             json!({ "id": id, "digest": digest, "checkpoint": checkpoint, "outcome": outcome });
         let mut text = format!("saved in checkpoint {checkpoint} (receipt verified): {outcome}");
         if self.open_account.is_some() && outcome == Outcome::Applied {
-            let account = self.find_account(&genesis.to_era_table(), checkpoint, id).await;
+            let account = self.find_account(&eras, checkpoint, id).await;
             let account = account.with_context(|| {
                 format!(
                     "the account is open; get its number with `quorumsync update {id} --verify`"

@@ -7,7 +7,7 @@ use quorumsync_types::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Base64;
+use super::{Base64, EraStatus};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StatusReply {
@@ -15,6 +15,9 @@ pub struct StatusReply {
     pub node: NodeId,
     pub zone: String,
     pub version: String,
+    /// Absent on a node of version 0.1.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub era: Option<EraStatus>,
     /// The checkpoint through which a mirror is provably complete. It never moves backward, so it
     /// is null after every start until one freshness probe is satisfied.
     pub watermark: Option<CheckpointNumber>,

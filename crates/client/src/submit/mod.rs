@@ -99,6 +99,12 @@ impl Client {
         })
     }
 
+    /// Verifies with `eras`, such as those of [`crate::open_era_file`], and appends to them.
+    #[must_use]
+    pub fn with_eras(self, eras: Arc<EraTable>) -> Self {
+        Self { eras, ..self }
+    }
+
     #[must_use]
     pub fn with_retry_policy(self, policy: RetryPolicy) -> Self {
         let [resend_after, timeout] =
@@ -185,7 +191,12 @@ impl Client {
         );
         let send_attempt = |attempt: Attempt| async move {
             let bodies = attempt.indexes.iter().map(|&index| updates[index].bytes().clone());
-            let reply = self.authorities[attempt.authority].post_updates(bodies.collect(), true);
+            let authority = &self.authorities[attempt.authority];
+            let reply = async {
+                let reply = authority.post_updates(bodies.collect(), true).await?;
+                authority.update_eras_for(&reply, &self.eras).await;
+                Ok(reply)
+            };
             (Instant::now(), self.await_reply(attempt.authority, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();

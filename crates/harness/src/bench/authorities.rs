@@ -75,6 +75,7 @@ impl MockAuthority {
             ),
             Message::Sync(SyncMessage::Poll { .. }) => SyncMessage::PollReply(PollReply {
                 head: None,
+                era: Default::default(),
                 zone: self.mirrors[0].1.zone.clone(),
                 holdings: Holdings::default(),
                 offenders: Vec::new(),

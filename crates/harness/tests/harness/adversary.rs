@@ -249,8 +249,13 @@ fn junk_feed_is_pushed_once_a_peer_holds_any_proof() {
     let mut attacker = Attacker::new(Behavior::JunkFeed, 1.0, 1.0);
     for (offenders, expected_recipients) in [(vec![], vec![]), (vec![AUTHORITY_3], vec![MIRROR_0])]
     {
-        let reply =
-            PollReply { zone: String::new(), holdings: Holdings::default(), offenders, head: None };
+        let reply = PollReply {
+            era: Default::default(),
+            zone: String::new(),
+            holdings: Holdings::default(),
+            offenders,
+            head: None,
+        };
         let message = Message::Sync(SyncMessage::PollReply(reply));
         let envelope = Envelope {
             sender: MIRROR_0,

@@ -8,13 +8,13 @@ use super::HealthInputs;
 /// Failures of mirrors are left out: any number of them may be faulty, and sync replaces them.
 pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
     let HealthInputs { context, transport, .. } = inputs;
-    let find_problem = |(peer, address): (NodeId, &String)| {
+    let find_problem = |peer: NodeId| {
         let PeerFailure { kind, detail } = transport.get_failure(peer)?;
+        let address = transport.get_address(peer)?;
         Some(Problem::new(to_problem_kind(kind), format!("{peer}: {detail} (address {address})")))
     };
     let authorities = context.eras.get_committee().indexes().map(NodeId::from);
-    let mut problems: Vec<_> =
-        authorities.zip(&context.settings.authority_addresses).filter_map(find_problem).collect();
+    let mut problems: Vec<_> = authorities.filter_map(find_problem).collect();
     if let Some(peer) = transport.find_peer_with_same_address() {
         let address = context.settings.get_advertised_address();
         let detail = format!(

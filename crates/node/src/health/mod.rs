@@ -6,6 +6,7 @@
 mod connections;
 mod damaged_files;
 mod disk;
+mod eras;
 mod fork;
 mod invalid_messages;
 mod log_output;
@@ -55,6 +56,7 @@ pub(crate) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
     let (now, data_directory) = (read_clock().monotonic, &inputs.context.settings.data_directory);
     let mut problems = Vec::new();
     problems.extend(connections::list_problems(inputs));
+    problems.extend(eras::list_problems(inputs));
     problems.extend(log_output::find_problem());
     problems.extend(inputs.sync.forked_at.map(describe_fork));
     problems.extend(damaged_files::list_problems(&inputs.context.directory));

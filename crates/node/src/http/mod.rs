@@ -10,6 +10,7 @@ mod client_input;
 mod consistency;
 mod drain;
 mod encoded_json;
+mod eras;
 mod error;
 mod extract;
 mod fair_limit;
@@ -105,6 +106,7 @@ pub(crate) fn create_router(
         .merge(role_routes)
         .routes(routes!(checkpoints::get_checkpoint))
         .routes(routes!(checkpoints::get_chunk))
+        .routes(routes!(eras::get_eras))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_evidence))
         .routes(routes!(status::check_liveness))

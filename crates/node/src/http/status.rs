@@ -43,6 +43,7 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
         node: context.identity.node_id(),
         zone: context.settings.zone.clone(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
+        era: Some(context.eras.get_current().into()),
         watermark: sync.watermark,
         stored_through: stored_header.number,
         lag_ms: read_unix_ms().wrapping_sub(stored_header.timestamp_ms).cast_signed(),

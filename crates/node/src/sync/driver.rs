@@ -39,6 +39,7 @@ pub fn start(
         writer,
         store,
         evidence,
+        context.era_store.clone(),
         read_clock(),
     );
     executor.set_archive_source(context.archive_source.clone());

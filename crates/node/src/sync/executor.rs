@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quorumsync_storage::{
-    Damage, EvidenceStore, LogWriter, StorageError, StoreReader, StoreWriter,
+    Damage, EraStore, EvidenceStore, LogWriter, StorageError, StoreReader, StoreWriter,
 };
 use quorumsync_sync::{
     Command, Completion, DamageList, ExpectedChunk, Job, SyncConfig, SyncMachine,
@@ -30,6 +30,7 @@ pub struct SyncExecutor {
     store: StoreReader,
     evidence: EvidenceStore,
     eras: Arc<EraTable>,
+    era_store: EraStore,
     responder: Responder,
 }
 
@@ -40,6 +41,7 @@ impl SyncExecutor {
         writer: StoreWriter,
         store: StoreReader,
         evidence: EvidenceStore,
+        era_store: EraStore,
         now: Now,
     ) -> (Self, SyncMachine) {
         let eras = config.eras.clone();
@@ -62,10 +64,24 @@ impl SyncExecutor {
         if let Some(record) = evidence.get_recovered_fork() {
             machine.handle_command(now, Command::ReportFork(record.clone()));
         }
+        if let Some(transition) = era_store.get_conflict() {
+            machine.restore_era_conflict(transition);
+        }
         for proof in evidence.list_evidence() {
             machine.handle_command(now, Command::ReportEvidence(proof.evidence));
         }
-        (Self { writer: Mutex::new(writer), log_writer, store, evidence, eras, responder }, machine)
+        (
+            Self {
+                writer: Mutex::new(writer),
+                log_writer,
+                store,
+                evidence,
+                eras,
+                era_store,
+                responder,
+            },
+            machine,
+        )
     }
 
     pub(super) fn set_archive_source(&mut self, source: Option<Arc<ArchiveSource>>) {
@@ -78,6 +94,7 @@ impl SyncExecutor {
             Job::Store(batch) => {
                 if batch.run_maintenance {
                     self.evidence.scrub_proofs()?;
+                    self.era_store.scrub_file()?;
                 }
                 let report = write_batch(&mut self.writer.lock(), &self.store, batch)?;
                 Completion::Stored(Box::new(report))
@@ -108,6 +125,10 @@ impl SyncExecutor {
             Job::SaveFork(record) => Completion::ForkSaved {
                 is_saved: skip_recoverable(self.evidence.save_fork(&record))?.is_some(),
             },
+            Job::SaveEras(conflict) => {
+                let result = self.era_store.save_eras(conflict.map(|conflict| *conflict));
+                Completion::ErasSaved { is_saved: skip_recoverable(result)?.is_some() }
+            }
             Job::SaveIncidents(incidents) => {
                 for incident in incidents {
                     skip_recoverable(self.evidence.save_incident(incident))?;

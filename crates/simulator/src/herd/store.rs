@@ -92,6 +92,7 @@ impl SizeOnlyStore {
             Job::SaveIncidents(_) => Completion::IncidentsSaved,
             Job::Compare(comparison) => Completion::Compared(comparison, Ok(None)),
             Job::SaveFork(_) => unreachable!("all replicas share one chain"),
+            Job::SaveEras(_) => Completion::ErasSaved { is_saved: true },
         }
     }
 

@@ -3,7 +3,9 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use quorumsync_node::{MAX_EVENT_BATCH, sync::SyncExecutor};
-use quorumsync_storage::{DataDirectory, EvidenceStore, StorageError, StoreOptions, open_store};
+use quorumsync_storage::{
+    DataDirectory, EraStore, EvidenceStore, StorageError, StoreOptions, open_store,
+};
 use quorumsync_sync::{Action, Command, Completion, Job, Payload, SyncConfig, SyncMachine};
 use quorumsync_types::{
     CheckpointHeader, Contact, Identity, Message, NetworkEvent, SyncMessage, testing::TestLedger,
@@ -58,12 +60,15 @@ impl SyncTask {
         let balances = ledger.create_accounts().balances;
         let (writer, reader) =
             open_store(directory, &ledger.genesis, move || Ok(balances.clone()), options)?;
+        let era_store = EraStore::load(directory, ledger.eras.clone())?;
+        era_store.recover_eras(&reader)?;
         let evidence = EvidenceStore::open(directory, &ledger.eras)?;
         let (executor, machine) = SyncExecutor::create_with_machine(
             create_config(environment, ledger, identity),
             writer,
             reader.clone(),
             evidence.clone(),
+            era_store,
             environment.now,
         );
         let stored = reader.get_stored_header();
@@ -239,7 +244,7 @@ impl SyncTask {
             Job::SaveIncidents(incidents) => {
                 environment.effects.push(Effect::SaveIncidents(incidents.clone()))
             }
-            Job::SaveFork(_) => {}
+            Job::SaveFork(_) | Job::SaveEras(_) => {}
             _ => return self.start_read(environment, job),
         }
         continue_write(environment, PendingWrite { job, cpu_time, byte_count });

@@ -220,7 +220,7 @@ impl SnapshotDownload {
                     let candidate = Candidate { assembler, sources: BTreeSet::new() };
                     self.candidates.insert(header.number, candidate);
                 }
-                Err(error) => events.report_incident(peer, IncidentKind::UnsignedGarbage, error),
+                Err(error) => events.report_invalid(peer, IncidentKind::UnsignedGarbage, error),
             }
         }
         let number = chosen_number.map_or(header.number, |number| number.min(header.number));

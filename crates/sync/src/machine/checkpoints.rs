@@ -35,6 +35,7 @@ impl SyncMachine {
         self.certificates.record_certificate(window.certificate());
         if self.snapshot.as_ref().is_some_and(|download| !download.has_window_capacity())
             || self.fork.get_forked_at().is_some()
+            || !self.is_supported(window.last_number())
             || !(window.first_number()..=window.last_number()).contains(&next)
         {
             return false;
@@ -63,7 +64,10 @@ impl SyncMachine {
 
     pub(super) fn store_checkpoint(&mut self, window: VerifiedWindow, chunks: Vec<VerifiedChunk>) {
         self.state.progress.raise_target(window.last_number());
-        if self.store_queue.is_full() || self.fork.get_forked_at().is_some() {
+        if self.enter_next_era(&window).is_err()
+            || self.store_queue.is_full()
+            || self.fork.get_forked_at().is_some()
+        {
             return;
         }
         let is_extended = self.has_manifest_capacity() && self.extend_manifests(&window);
@@ -264,7 +268,7 @@ impl SyncMachine {
         } else {
             Duration::ZERO
         };
-        self.has_manifest_capacity().then_some(WindowDemand {
+        (self.has_manifest_capacity() && self.is_supported(first)).then_some(WindowDemand {
             first,
             delay,
             feed_parent: self.subscription.parent(),

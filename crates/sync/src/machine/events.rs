@@ -6,6 +6,7 @@ use rand::Rng;
 use super::SyncMachine;
 use crate::{
     Action, Job,
+    eras::request_eras,
     events::{DeliveryPath, Event},
     progress::Mode,
 };
@@ -69,8 +70,15 @@ impl SyncMachine {
                     self.record_incident(Incident { peer, kind, unix_ms, detail });
                 }
             }
+            Event::UnknownEra(id) => {
+                request_eras(&self.state, &mut self.events, id);
+                // Anybody can name a later era, and must not remain the preferred source by it.
+                self.apply_event(Event::Timeout(id));
+            }
             Event::Evidence(evidence) => {
-                if peers.ban_offender(&evidence) {
+                if self.evidence.record_offender(&self.state.config.eras, &evidence)
+                    && peers.ban_offender(&evidence)
+                {
                     let (offender, kind) = (evidence.offender(), evidence.kind());
                     tracing::warn!(%offender, kind, "banning a peer that is proven faulty");
                     self.events.start_job(Job::SaveEvidence(evidence));

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use quorumsync_types::{
-    CheckpointNumber, DataRequest, Envelope, Evidence, FeedFrame, FreshnessMessage, Holdings,
-    IncidentKind, Lane, ManifestWindow, Message, NodeId, PollReply, Signed, SyncMessage,
+    CheckpointNumber, DataRequest, Envelope, EraHead, Evidence, FeedFrame, FreshnessMessage,
+    Holdings, IncidentKind, Lane, ManifestWindow, Message, NodeId, PollReply, Signed, SyncMessage,
     UpdatesReply,
 };
 
 use super::SyncMachine;
 use crate::{
+    eras::EraExchange,
     events::{DeliveryPath, Event},
     fetch::Key,
     live::Summary,
@@ -213,6 +214,10 @@ impl SyncMachine {
                     || self.fork.handle_checkpoint(state, events, peer, checkpoint);
             }
             SyncMessage::Fork(proof) => self.fork.handle_proof(state, events, peer, proof),
+            SyncMessage::EraHead(head) => self.handle_era_head(peer, head),
+            SyncMessage::Era(transition) => {
+                self.era_exchange.handle_transition(state, events, peer, *transition)
+            }
         }
         true
     }
@@ -220,6 +225,12 @@ impl SyncMachine {
     fn send_control_reply(&mut self, peer: NodeId, reply: SyncMessage) {
         self.ingress.charge_reply(self.state.clock.reading.monotonic, peer, &reply);
         self.events.send_message(peer, reply);
+    }
+
+    fn handle_era_head(&mut self, peer: NodeId, head: EraHead) {
+        if let Some(reply) = EraExchange::answer_head(&self.state, head) {
+            self.send_control_reply(peer, reply);
+        }
     }
 
     fn handle_poll(&mut self, peer: NodeId, follow: bool) {
@@ -239,6 +250,7 @@ impl SyncMachine {
             ),
             offenders: self.evidence.sample_offenders(),
             head: Some(state.progress.stored.to_vote()),
+            era: state.config.eras.get_current().to_head().into(),
         };
         self.send_control_reply(peer, SyncMessage::PollReply(reply));
     }
@@ -253,8 +265,13 @@ impl SyncMachine {
             now,
         );
         self.handle_holdings(id, reply.holdings);
+        self.handle_era_head(id, *reply.era);
         let (state, events) = (&self.state, &mut self.events);
         Poller::handle_reply(state, events, id);
+        // Whether a proof is valid depends on the era.
+        if reply.era.number != state.config.eras.get_current().number() {
+            return;
+        }
         self.evidence.request_proofs(state, events, id, &reply.offenders);
         if let Some(offender) = self.evidence.choose_proof_to_push(state, id, &reply.offenders) {
             self.uploads.enqueue_request(
@@ -330,13 +347,14 @@ impl SyncMachine {
         if !is_requested && !is_push {
             return false;
         }
-        let (state, events) = (&self.state, &mut self.events);
         // A reply that is no longer needed is verified too, since it affects the next requests.
-        let window = match window.verify(&state.config.eras) {
+        let result = self.verify_window(window);
+        let (state, events) = (&self.state, &mut self.events);
+        let window = match result {
             Ok(window) => window,
             Err(error) => {
                 self.fetcher.cancel_request(key, peer);
-                events.report_incident(peer, IncidentKind::UnsignedGarbage, error);
+                events.report_invalid(peer, IncidentKind::UnsignedGarbage, error);
                 if is_from_parent {
                     self.subscription.cancel_subscription(state, events);
                 }

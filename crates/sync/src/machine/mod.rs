@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod chunks;
+mod eras;
 mod events;
 mod messages;
 mod mirror_sources;
@@ -14,14 +15,15 @@ use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Message, NetworkEvent, NodeId, Now, SyncMessage,
     VerifiedCertificate, encoded_len,
 };
-use rand::{Rng, RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::{mirror_sources::MirrorSources, snapshots::SnapshotPolicy};
+use self::{eras::AppliedEra, mirror_sources::MirrorSources, snapshots::SnapshotPolicy};
 use crate::{
     Action, Command, Completion, Job, NonceGenerator, SyncConfig,
     certificates::CertificateExchange,
     clock::Clock,
+    eras::EraExchange,
     events::{Event, Events},
     evidence::EvidenceExchange,
     fetch::{Fetcher, Repairer, SnapshotDownload},
@@ -32,7 +34,7 @@ use crate::{
         FeedCongestion, FeedDelay, FeedPool, FeedRelay, IncompleteGuesses, ParentTimeout,
         Reconciler, Subscription,
     },
-    peers::{Directory, Discovery, PeerTable, Poller, register_with},
+    peers::{Directory, Discovery, PeerTable, Poller},
     progress::{Mode, Progress},
     serve::{Advertiser, IngressLimiter, UploadScheduler},
     state::State,
@@ -93,6 +95,8 @@ pub struct SyncMachine {
     late_claims: LateClaims,
     fork: ForkMonitor,
     certificates: CertificateExchange,
+    era_exchange: EraExchange,
+    applied_era: Option<AppliedEra>,
 }
 
 impl SyncMachine {
@@ -134,6 +138,8 @@ impl SyncMachine {
             late_claims: LateClaims::default(),
             fork: ForkMonitor::default(),
             certificates: CertificateExchange::default(),
+            era_exchange: EraExchange::default(),
+            applied_era: None,
             state: State {
                 config,
                 clock: Clock::new(now),
@@ -240,6 +246,7 @@ impl SyncMachine {
                 self.fork.handle_conflict(state, events, peer, *checkpoint)
             }
             Completion::ForkSaved { is_saved } => self.fork.handle_saved(events, is_saved),
+            Completion::ErasSaved { is_saved } => self.era_exchange.handle_saved(events, is_saved),
         }
         self.apply_events();
     }
@@ -250,6 +257,7 @@ impl SyncMachine {
     /// of a probe, and a later time would make a stale answer look fresh.
     pub fn advance(&mut self, now: Now) {
         self.set_time(now);
+        self.follow_eras();
         self.start_verifications();
         self.run_periodic_tasks();
         if self.get_forked_at().is_some() {
@@ -302,13 +310,7 @@ impl SyncMachine {
         for (id, address) in self.state.config.static_peers.clone() {
             self.apply_event(Event::AddPeer { id: id.into(), address, is_inbound: false });
         }
-        let (own_id, now) = (self.state.node_id(), self.state.now());
-        let authorities = self.state.config.eras.get_committee().indexes().map(NodeId::from);
-        for id in Vec::from_iter(authorities.filter(|&id| id != own_id)) {
-            self.state.peers.add_peer(id, false, self.rng.next_u32(), now);
-            register_with(&self.state, &mut self.events, id);
-            self.apply_event(Event::Poll { id, follow: false });
-        }
+        self.follow_eras();
     }
 
     fn schedule_audit(&mut self) {
@@ -329,6 +331,7 @@ impl SyncMachine {
             tracing::trace!(?mode, ?jitter, stored = %stored.number, "{}", self.fetcher.describe_pipelines(state));
             self.evidence.handle_tick(events, now);
             self.late_claims.handle_tick(events);
+            self.era_exchange.start_save(events);
             self.poller.handle_tick(state, events, self.subscription.parent());
             if is_mirror {
                 let is_in_use = |id| {

@@ -47,7 +47,9 @@ impl SyncMachine {
     }
 
     fn may_answer_reads(&self) -> bool {
-        self.get_forked_at().is_none() && !self.repairer.may_lack_history
+        self.get_forked_at().is_none()
+            && !self.repairer.may_lack_history
+            && self.state.config.eras.has_era_after(&self.state.progress.stored)
     }
 
     /// Sets the [`crate::StoreReport::is_history_complete`] that holds until the next report.
@@ -91,6 +93,7 @@ impl SyncMachine {
             target: progress.target,
             behind: self.find_behind_cause().filter(|_| self.get_forked_at().is_none()),
             forked_at: self.get_forked_at(),
+            conflicting_era: self.era_exchange.get_conflicting_era(),
             missing_bytes: progress.estimate_bytes(progress.target.0 - progress.stored.number.0),
             bytes_per_second: progress.useful_bytes.get_rate(now) as u64,
             time_left_s: progress.estimate_time_left_s(now),

@@ -313,6 +313,11 @@ impl PeerTable {
         self.offences.entry(evidence.offender()).or_default().insert(evidence.kind())
     }
 
+    pub fn lift_ban(&mut self, id: NodeId) {
+        self.offences.remove(&id);
+        self.get_mut(id).into_iter().for_each(|peer| peer.is_banned = false);
+    }
+
     /// Tells whether evidence of the same kind against the same offender is known.
     pub fn is_proven(&self, evidence: &Evidence) -> bool {
         self.offences.get(&evidence.offender()).is_some_and(|kinds| kinds.contains(evidence.kind()))

@@ -88,7 +88,10 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::AckRequest { .. }
         | SyncMessage::FeedMarker { .. }
         | SyncMessage::Ack { .. } => 1,
-        SyncMessage::Evidence(_) | SyncMessage::Checkpoint(_) | SyncMessage::Fork(_) => proof_cost,
+        SyncMessage::Evidence(_)
+        | SyncMessage::Checkpoint(_)
+        | SyncMessage::Fork(_)
+        | SyncMessage::Era(_) => proof_cost,
         SyncMessage::PollReply(PollReply { holdings, offenders, .. }) => {
             frequent_cost + (holdings.new_chunks.len() + offenders.len()) as u64 / 4
         }
@@ -98,6 +101,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::Unsubscribe
         | SyncMessage::SketchOffer(_) => frequent_cost,
         SyncMessage::Register(_)
+        | SyncMessage::EraHead(_)
         | SyncMessage::PeersRequest { .. }
         | SyncMessage::Peers(_)
         | SyncMessage::Subscribe(_)

@@ -49,7 +49,7 @@ async fn credential_of_another_key_is_rejected() {
     let create_authenticator =
         |node| Authenticator::new(&ledger.derive_identity(node), ledger.eras.clone()).unwrap();
     let (server, mut client) = (create_authenticator(SERVER), create_authenticator(MIRROR));
-    client.credential = ledger.derive_identity(AUTHORITY).credential();
+    client.identity = ledger.derive_identity(AUTHORITY);
     let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let dialed = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (accepted, _) = listener.accept().await.unwrap();

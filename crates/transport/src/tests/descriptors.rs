@@ -74,6 +74,6 @@ fn handshakes_of_600_mirrors_fit_within_the_descriptor_budget() {
     let [dialed, accepted] = [Direction::Dialed, Direction::Accepted].map(|direction| {
         Vec::from_iter(std::iter::from_fn(|| pools.try_acquire(MIRROR, direction)))
     });
-    assert!(pools.max_handshakes >= expected && accepted.len() >= expected);
-    assert_eq!(pools.max_handshakes + dialed.len() + accepted.len(), descriptor_count);
+    assert!(pools.get_max_handshakes() >= expected && accepted.len() >= expected);
+    assert_eq!(pools.get_max_handshakes() + dialed.len() + accepted.len(), descriptor_count);
 }

@@ -1,6 +1,6 @@
 //! Two processes with the identity of one node.
 
-use quorumsync_types::Lane;
+use quorumsync_types::{Credential, EraNumber, Lane};
 
 use super::*;
 use crate::{handshake::AuthenticatedPeer, processes::ProcessTable};
@@ -73,7 +73,11 @@ fn processes_of_an_authority_that_evict_each_other_are_reported_until_one_stops(
         let (now, started_at_ns) = (origin + Duration::from_secs(second), second % 2);
         if second < 12 {
             let (id, address) = (AUTHORITY, Ipv4Addr::LOCALHOST.into());
-            let peer = AuthenticatedPeer { id, lane: Lane::Control, started_at_ns, address };
+            let (credential, verified_in) =
+                (Credential::Authority(AuthorityIndex(1)), EraNumber(0));
+            let lane = Lane::Control;
+            let peer =
+                AuthenticatedPeer { id, credential, verified_in, lane, started_at_ns, address };
             _connection = Some(table.record_authority(now, &peer));
         }
         let is_reported = table.find_duplicate(now, AUTHORITY).is_some();

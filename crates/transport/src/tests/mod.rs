@@ -6,6 +6,7 @@ mod authentication;
 mod delivery;
 mod descriptors;
 mod duplicates;
+mod eras;
 mod failures;
 mod frames;
 mod lifecycle;

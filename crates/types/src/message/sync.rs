@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, Evidence,
-    FeedFrame, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Outcome, Signed, SignedClaim,
-    SnapshotOffer, SnapshotPart, UpdateDigest, deserialize_bounded_vec,
+    CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, EraHead,
+    EraTransition, Evidence, FeedFrame, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Outcome,
+    Signed, SignedClaim, SnapshotOffer, SnapshotPart, UpdateDigest, deserialize_bounded_vec,
 };
 
 /// The most nodes in a sample of peers or in a feed path.
@@ -106,6 +106,9 @@ pub enum SyncMessage {
         checkpoint: CheckpointNumber,
         outcomes: Vec<Outcome>,
     },
+    /// Asks for the era after this one, or for the recipient's own version of it.
+    EraHead(EraHead),
+    Era(Box<EraTransition>),
 }
 
 impl SyncMessage {
@@ -121,6 +124,8 @@ impl SyncMessage {
             | Self::ChunkRequest(_)
             | Self::Checkpoint(_)
             | Self::Fork(_)
+            | Self::EraHead(_)
+            | Self::Era(_)
             | Self::Withdrawal(_)
             | Self::Busy(_)
             | Self::Ack { .. } => Lane::Control,
@@ -210,6 +215,8 @@ pub struct PollReply {
     pub offenders: Vec<NodeId>,
     /// The sender's last stored checkpoint. A mismatch starts an exchange of certificates.
     pub head: Option<CheckpointVote>,
+    /// The sender's newest era. A mismatch starts an exchange of eras.
+    pub era: Box<EraHead>,
 }
 
 /// A request that the server answers from its disk, in fair order.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Certificate, CheckpointHeader, CheckpointNumber, EraTable, InvalidData, MAX_WINDOW_MANIFESTS,
-    Manifest,
+    Manifest, require_match,
 };
 
 /// A certificate, and the headers that link an earlier checkpoint to it.
@@ -40,6 +40,12 @@ impl CheckpointProof {
             ));
         }
         self.certificate.clone().verify(eras)?.verify_ancestors(self.ancestors.iter())?;
+        // This keeps the leaked keys of a closed era from proving anything about a later time.
+        let header = &self.certificate.header;
+        let closing = eras.get_era(header.era.next()).and_then(|it| it.parent_certificate.as_ref());
+        let is_in_era =
+            closing.is_none_or(|it| self.get_header().timestamp_ms <= it.header.timestamp_ms);
+        require_match(is_in_era, "the end of the era", header.number)?;
         Ok(*self.get_header())
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crate::{
     CheckpointHeader, CheckpointProof, ChunkDescriptor, Domain, EraTable, InvalidData,
     MAX_WINDOW_BYTES, Outcome, SliceProof, Update, VerifiedChunk, deserialize_bounded_vec,
-    get_element_range,
+    get_element_range, require_match,
 };
 
 /// No manifest lists more chunks.
@@ -103,7 +103,12 @@ impl InclusionProof {
     ) -> Result<(CheckpointHeader, Vec<ProvenUpdate>), InvalidData> {
         let header = self.checkpoint.verify(eras)?;
         let outcomes = self.outcomes.verify(Domain::OUTCOMES, &header.outcomes_root.0)?;
-        let add_outcome = |(index, update)| {
+        // The leaked keys of a closed era could otherwise certify an update that was signed since.
+        let is_closed = header.era < eras.get_current().number();
+        let max_expiry_ms = header.timestamp_ms.saturating_add(eras.max_ttl_ms());
+        let add_outcome = |(index, update): (usize, Update)| {
+            let is_admissible = !is_closed || update.id().expires_at_ms <= max_expiry_ms;
+            require_match(is_admissible, "an update's expiry", header.number)?;
             outcomes.get_element(index).map(|outcome| ProvenUpdate { update, outcome })
         };
         let updates = reveal_updates(&header, &self.chunk_list, &self.chunks)?;

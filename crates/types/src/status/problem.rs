@@ -33,6 +33,8 @@ impl fmt::Display for Problem {
 pub enum ProblemKind {
     /// Two different checkpoints with one number are certified.
     LedgerForked,
+    /// The newest era has rules that this release does not implement.
+    UpgradeRequired,
     DiskFull,
     /// A disk operation has not returned for seconds.
     DiskHung,
@@ -62,6 +64,8 @@ pub enum ProblemKind {
     LogOutputBlocked,
     /// Another authority recently sent this one messages that break the protocol.
     InvalidMessages,
+    /// A quorum of one era has certified two different closing checkpoints.
+    EraConflict,
     ProvenOffender,
     ClockSkewed,
 }
@@ -74,6 +78,7 @@ impl ProblemKind {
     pub fn fails_readiness(self) -> bool {
         match self {
             Self::LedgerForked
+            | Self::UpgradeRequired
             | Self::DiskFull
             | Self::DiskHung
             | Self::TaskStalled
@@ -92,6 +97,7 @@ impl ProblemKind {
             | Self::ConnectionLimit
             | Self::LogOutputBlocked
             | Self::InvalidMessages
+            | Self::EraConflict
             | Self::ProvenOffender
             | Self::ClockSkewed => false,
         }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CheckpointNumber, NodeId, Percentiles};
+use crate::{CheckpointNumber, EraNumber, NodeId, Percentiles};
 
 /// A replica's progress.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -27,6 +27,9 @@ pub struct SyncStatus {
     /// A checkpoint of which this node has met two versions. It has then halted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forked_at: Option<CheckpointNumber>,
+    /// An era of which this node has met two versions. It stays with the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conflicting_era: Option<EraNumber>,
     /// Bytes to download through `target`; an estimate while its header is unknown.
     pub missing_bytes: u64,
     /// The recent rate of verified chunk bytes.

@@ -12,7 +12,7 @@ use quorumsync_node::sync::{self, SyncHandle};
 use quorumsync_node::{EventSender, create_event_queues};
 use quorumsync_node::{NodeContext, NodeError, Settings};
 use quorumsync_storage::{
-    DataDirectory, DiskFileSystem, EvidenceStore, StoreOptions, StoreReader, open_store,
+    DataDirectory, DiskFileSystem, EraStore, EvidenceStore, StoreOptions, StoreReader, open_store,
 };
 use quorumsync_transport::{Inbound, Outbound, Transport, TransportConfig};
 use quorumsync_types::{
@@ -75,6 +75,7 @@ impl Source {
         settings.sync.serve_mbit_s = Some(NonZeroU32::MAX);
         let outbound = filter.clone();
         let context = NodeContext {
+            era_store: EraStore::load(&directory, eras.clone())?,
             settings,
             archive_source: None,
             genesis,

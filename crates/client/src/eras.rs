@@ -1,0 +1,71 @@
+//! Follows the chain of eras, from whichever node first presents a certificate of a later one.
+
+use quorumsync_types::{EraTable, InclusionProof, InvalidData};
+
+use crate::{
+    ClientError, NodeClient,
+    api::{ApiError, Consistency, ErasReply, ErrorCode, ReadContext, SubmitReply},
+    node::fetch_json,
+    reply::ReplyLimits,
+};
+
+impl NodeClient {
+    /// Verifies the eras that this node has beyond `eras`, and appends them. The verified reads and
+    /// [`crate::Client`] call it when they meet a later era.
+    pub async fn update_eras(&self, eras: &EraTable) -> Result<(), ClientError> {
+        loop {
+            let known = eras.get_current().number();
+            let request =
+                self.build_request(reqwest::Method::GET, &format!("v1/eras?after={known}"));
+            let ErasReply { newest, transitions } = fetch_json(request, ReplyLimits::PAGE).await?;
+            eras.add_transitions(transitions)?;
+            let reached = eras.get_current().number();
+            if reached == known || reached >= newest {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Runs `verify` on a reply of this node, and again after an update if that is of a later era.
+    pub async fn verify_in_any_era<T>(
+        &self,
+        eras: &EraTable,
+        verify: impl Fn() -> Result<T, InvalidData>,
+    ) -> Result<T, ClientError> {
+        match verify() {
+            Err(InvalidData::UnknownEra(_)) => self.update_eras(eras).await?,
+            result => return Ok(result?),
+        }
+        Ok(verify()?)
+    }
+
+    /// Fetches the eras that the proofs of `reply` name. Their verification reports a failure.
+    pub(crate) async fn update_eras_for(&self, reply: &SubmitReply, eras: &EraTable) {
+        let mut proofs =
+            reply.proofs.iter().map_while(|it| it.decode_value::<InclusionProof>().ok());
+        if proofs.any(|proof| !eras.has_era_after(&proof.checkpoint.certificate.header)) {
+            let _ = self.update_eras(eras).await;
+        }
+    }
+}
+
+/// Refuses an answer that claims freshness at a checkpoint of a closed era. Its keys may have leaked.
+pub(crate) fn check_era(
+    context: &ReadContext,
+    consistency: Consistency,
+    eras: &EraTable,
+) -> Result<(), ApiError> {
+    let era = eras.get_current();
+    let accepts_old =
+        matches!(consistency, Consistency::AtLeast(_) | Consistency::AsOf(_) | Consistency::At(_));
+    if accepts_old || context.checkpoint >= era.first_checkpoint {
+        return Ok(());
+    }
+    let message = format!(
+        "checkpoint {} precedes era {}, which began at checkpoint {}",
+        context.checkpoint,
+        era.number(),
+        era.first_checkpoint
+    );
+    Err(ApiError::new(ErrorCode::Behind, message))
+}

@@ -1,0 +1,45 @@
+//! The eras that a node knows before it starts.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use quorumsync_storage::{DataDirectory, EraStore, StorageError, file_system::ReadOnlyFileSystem};
+use quorumsync_transport::{PeerFailure, fetch_eras};
+use quorumsync_types::{EraTable, SecretKey};
+
+use crate::Settings;
+
+/// Allows for a connection attempt and a handshake with a peer that is far away.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Adds the eras of the data directory at `path`, without a lock or a write. Whoever opens the
+/// directory later reports why it is unusable.
+pub fn load_stored_eras(path: &Path, eras: &Arc<EraTable>) -> Result<(), StorageError> {
+    let file_system = ReadOnlyFileSystem::open(path).ok();
+    let open_directory = |it| DataDirectory::open(Arc::new(it), eras.ledger_id()).ok();
+    let directory = file_system.and_then(open_directory);
+    directory.map_or(Ok(()), |directory| EraStore::load(&directory, eras.clone()).map(drop))
+}
+
+/// Asks every known address for later eras, until `is_sufficient` holds or none is left.
+pub(crate) async fn fetch_missing_eras(
+    settings: &Settings,
+    key: &SecretKey,
+    eras: &EraTable,
+    is_sufficient: impl Fn() -> bool,
+) {
+    let listed = eras.get_current().descriptor.iter_authorities().map(|it| &it.address);
+    let static_peers = settings.sync.peers.iter().map(|peer| &peer.address);
+    let addresses = listed.chain(&settings.authority_addresses).chain(static_peers);
+    let fetch_from = async |address: &String| {
+        let result = fetch_eras(key, eras, settings.source_address, address).await;
+        if let Err(PeerFailure { detail, .. }) = result {
+            tracing::debug!(address, detail, "cannot fetch eras");
+        }
+    };
+    let mut fetches = FuturesUnordered::from_iter(
+        addresses.filter(|address| !address.is_empty()).map(fetch_from),
+    );
+    let fetch_all = async { while !is_sufficient() && fetches.next().await.is_some() {} };
+    let _ = tokio::time::timeout(FETCH_TIMEOUT, fetch_all).await;
+}
