@@ -9,7 +9,8 @@ use futures::{
 use parking_lot::Mutex;
 use quorumsync_types::{AccountId, CheckpointNumber, EraTable, UpdateId};
 use reqwest::Url;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     ClientError, NodeClient,
@@ -26,6 +27,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// How long a read waits for a mirror that has reached another's unverified answer, before it accepts
 /// a `current` answer below that. All mirrors are asked by then.
 const CONTRADICTION_DELAY: Duration = Duration::from_millis(600);
+/// After one mirror has refused a request itself, another counts as hung if `/livez` takes this long.
+const LIVENESS_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_PARALLEL_BATCHES: usize = 8;
 
 /// A client of several mirrors of one ledger. Clones share their connections and their state.
@@ -135,6 +138,8 @@ impl MirrorClient {
 
     /// Returns the first successful result of `read`, which may run on several mirrors at once. If
     /// all fail, a transient error takes precedence, since the caller may then repeat the read.
+    ///
+    /// A 400 or 404 may be a lie, so the read still waits for each slow mirror, but not for a hung one.
     pub async fn read_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
@@ -142,10 +147,17 @@ impl MirrorClient {
         let order = self.state.lock().order.clone();
         let (mut reads, mut errors) = (FuturesUnordered::new(), Vec::new());
         let (mut asked_count, mut hedge_at, mut delay) = (0, Instant::now(), HEDGE_DELAY);
-        while errors.len() < order.len() {
+        let (refused, mut failure_count) = (&CancellationToken::new(), 0);
+        while failure_count < order.len() {
             if asked_count < order.len() && Instant::now() >= hedge_at {
-                let (rank, result) = (asked_count, read(&self.mirrors[order[asked_count]]));
-                reads.push(async move { (rank, result.await) });
+                let (rank, mirror) = (asked_count, &self.mirrors[order[asked_count]]);
+                let result = read(mirror);
+                reads.push(async move {
+                    tokio::select! {
+                        result = result => (rank, result.map_err(Some)),
+                        () = wait_until_hung(mirror, refused) => (rank, Err(None)),
+                    }
+                });
                 (asked_count, hedge_at, delay) = (rank + 1, Instant::now() + delay, delay / 2);
             }
             tokio::select! {
@@ -155,9 +167,16 @@ impl MirrorClient {
                         return Ok(value);
                     }
                     Err(error) => {
+                        (failure_count, hedge_at) = (failure_count + 1, Instant::now());
+                        let Some(error) = error else {
+                            self.demote_mirrors(&[order[rank]]);
+                            continue;
+                        };
                         self.log_failure(&self.mirrors[order[rank]], &error);
+                        if matches!(error.code().map(ErrorCode::http_status), Some(400 | 404)) {
+                            refused.cancel();
+                        }
                         errors.push(error);
-                        hedge_at = Instant::now();
                     }
                 },
                 () = sleep_until(hedge_at), if asked_count < order.len() => {}
@@ -237,6 +256,14 @@ impl MirrorClient {
             }
             _ => tracing::debug!(url = %mirror.url(), ?error, "a read from a mirror failed"),
         }
+    }
+}
+
+/// Completes once `refused` is cancelled and `mirror` then leaves a liveness request unanswered.
+async fn wait_until_hung(mirror: &NodeClient, refused: &CancellationToken) {
+    refused.cancelled().await;
+    while timeout(LIVENESS_TIMEOUT, mirror.check_liveness()).await.is_ok() {
+        sleep(LIVENESS_TIMEOUT).await;
     }
 }
 

@@ -174,6 +174,10 @@ impl NodeClient {
         fetch_json(request, ReplyLimits::STATUS).await.map(StatusReply::with_implied_problems)
     }
 
+    pub async fn check_liveness(&self) -> Result<(), ClientError> {
+        send_request(self.build_request(Method::GET, "livez")).await.map(drop)
+    }
+
     pub async fn get_evidence(&self) -> Result<EvidenceReply, ClientError> {
         fetch_json(self.build_request(Method::GET, "v1/evidence"), ReplyLimits::LARGEST).await
     }

@@ -318,3 +318,27 @@ async fn stream_fails_if_every_mirror_lies() {
     let result = subscribe(client).receive_checkpoint().await;
     assert!(matches!(result, Err(ClientError::Verification(_))), "{result:?}");
 }
+
+#[tokio::test]
+async fn refusal_waits_for_a_slow_mirror_but_not_for_a_hung_one() {
+    let refuse = async || (StatusCode::NOT_FOUND, Json(ApiError::new(ErrorCode::NotFound, "none")));
+    let answer_slowly = async || {
+        sleep(2 * MAX_LATENCY).await;
+        Json(create_balances_reply(&LEDGER, LATEST, read_unix_ms(), Consistency::Current))
+    };
+    let routers = [
+        Router::new().fallback(refuse),
+        Router::new().fallback(pending::<()>),
+        Router::new().route("/v1/balances", post(answer_slowly)),
+    ];
+    let mirrors = join_all(routers.map(start_mirror)).await;
+    let read_balances = async |indexes: [usize; 2]| {
+        let client = MirrorClient::new(indexes.map(|index| mirrors[index].url().clone()).into());
+        client.unwrap().get_balances(&ACCOUNTS, Consistency::Current).await
+    };
+    for indexes in [[0, 1], [1, 0]] {
+        // The hung request would end after 15 s, with a transient error that takes precedence.
+        assert_eq!(read_balances(indexes).await.unwrap_err().code(), Some(ErrorCode::NotFound));
+    }
+    assert_eq!(read_balances([0, 2]).await.unwrap().context.checkpoint, LATEST);
+}

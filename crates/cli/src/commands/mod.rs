@@ -7,6 +7,7 @@ mod genesis;
 mod key;
 mod node;
 mod read;
+mod sign;
 mod source;
 mod status;
 mod stream;
@@ -29,7 +30,9 @@ use tokio::task::block_in_place;
 pub enum Command {
     /// Create keys and genesis, and run a cluster on this machine until Ctrl-C
     Testnet(testnet::Arguments),
-    /// Sign an update, submit it, and verify its receipt
+    /// Sign an update without using the network
+    Sign(sign::Arguments),
+    /// Submit a new or an already signed update, and verify its receipt
     Submit(submit::Arguments),
     /// Read balances from a mirror
     Balance {
@@ -89,6 +92,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Testnet(arguments) => arguments.run().await,
+            Self::Sign(arguments) => arguments.run(),
             Self::Submit(arguments) => arguments.run().await,
             Self::Balance { accounts, options } => options.print_balances(&accounts).await,
             Self::Update { id, options } => options.print_update(id).await,

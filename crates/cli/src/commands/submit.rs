@@ -6,43 +6,29 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use quorumsync_client::{Client, DEFAULT_TTL, MirrorClient, Receipt, RetryPolicy, Url};
-use quorumsync_node::files::{open_ledger, read_key};
+use anyhow::{Context, Result, anyhow, ensure};
+use quorumsync_client::{Client, MirrorClient, Receipt, RetryPolicy, Url};
+use quorumsync_node::files::open_ledger;
 use quorumsync_types::{
-    AccountId, CheckpointNumber, EraTable, Operation, Outcome, PublicKey, Update, UpdateId,
-    read_unix_ms,
+    AccountId, CheckpointNumber, EraTable, Operation, Outcome, UpdateId, read_unix_ms,
 };
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::{node_url::NodeUrlParser, public_key::parse_public_key};
+use super::sign::{UpdateArguments, read_signed_update};
+use crate::node_url::NodeUrlParser;
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
+/// An authority still returns the receipt of a saved update that has expired.
+const MIN_SIGNED_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The payer's account number
-    #[arg(long, value_name = "ACCOUNT")]
-    from: AccountId,
-    /// The payee's account number
-    #[arg(long, value_name = "ACCOUNT")]
-    to: Option<AccountId>,
-    /// The amount to transfer
-    #[arg(long)]
-    amount: Option<u64>,
-    /// Open an account for this public key instead; the payer must be the registrar
-    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
-    open_account: Option<PublicKey>,
-    /// Text that is saved with the update
-    #[arg(long, default_value = "")]
-    memo: String,
-    /// The payer's private key file
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
-    /// The time after which the update expires if it is not saved
-    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_TTL.into())]
-    ttl: humantime::Duration,
+    /// Send the update that `sign` wrote to this file. It is saved at most once, however often it is sent
+    #[arg(long, value_name = "FILE", conflicts_with = "UpdateArguments")]
+    signed: Option<PathBuf>,
+    #[command(flatten)]
+    update: Option<UpdateArguments>,
     /// The ledger's genesis file
     #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
     genesis: PathBuf,
@@ -64,35 +50,22 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
-        let operation = match (self.to, self.amount, self.open_account) {
-            (Some(payee), Some(amount), None) => Operation::Transfer { payee, amount },
-            (None, None, Some(key)) => Operation::OpenAccount { key },
-            _ => bail!("give either --to with --amount, or --open-account"),
-        };
         let (genesis, eras) = open_ledger(&self.genesis)?;
-        let max_ttl = Duration::from_millis(genesis.parameters.max_ttl_ms);
-        ensure!(
-            *self.ttl <= max_ttl,
-            "--ttl {} exceeds the ledger's limit of {}",
-            self.ttl,
-            humantime::format_duration(max_ttl)
-        );
-        let id = UpdateId {
-            expires_at_ms: read_unix_ms() + self.ttl.as_millis() as u64,
-            payer: self.from,
-            nonce: rand::random(),
+        let (update, min_timeout) = match &self.signed {
+            Some(path) => (read_signed_update(path)?, MIN_SIGNED_TIMEOUT),
+            None => {
+                let update = self.update.as_ref().context("give --signed, or --from and --key")?;
+                (update.sign_update(&genesis)?, Duration::ZERO)
+            }
         };
-        let update = Update::sign(
-            id,
-            operation,
-            self.memo.as_bytes(),
-            &read_key(&self.key)?,
-            genesis.compute_ledger_id(),
-        )?;
+        let id = update.id();
+        let is_opening = matches!(update.view().operation, Operation::OpenAccount { .. });
         // After an interruption, only this ID can tell whether the payment was made.
         eprintln!("submitting update {id}");
 
-        let policy = RetryPolicy { timeout: *self.ttl, ..RetryPolicy::default() };
+        let ttl_ms = id.expires_at_ms.saturating_sub(read_unix_ms());
+        let ttl = Duration::from_millis(ttl_ms.min(genesis.parameters.max_ttl_ms));
+        let policy = RetryPolicy { timeout: ttl.max(min_timeout), ..RetryPolicy::default() };
         let client = Client::new(&genesis, self.authorities.clone())?;
         let client = client.with_eras(eras.clone()).with_retry_policy(policy);
         let Receipt { digest, checkpoint, outcome, .. } =
@@ -100,7 +73,7 @@ impl Arguments {
         let mut reply =
             json!({ "id": id, "digest": digest, "checkpoint": checkpoint, "outcome": outcome });
         let mut text = format!("saved in checkpoint {checkpoint} (receipt verified): {outcome}");
-        if self.open_account.is_some() && outcome == Outcome::Applied {
+        if is_opening && outcome == Outcome::Applied {
             let account = self.find_account(&eras, checkpoint, id).await;
             let account = account.with_context(|| {
                 format!(

@@ -9,6 +9,8 @@ use crate::archive::{History, HistoryResult};
 
 /// The Unix time of 2001 in seconds. A ledger needs eight years for that many checkpoints.
 const MIN_MISTAKEN_NUMBER: u64 = 1_000_000_000;
+/// How far ahead of the node's time an `at` may be. It allows for skewed clocks.
+const MAX_FUTURE_MS: u64 = 300_000;
 
 impl Caller {
     /// Returns the consistency of `query`, with a time replaced by its checkpoint.
@@ -30,6 +32,11 @@ impl Caller {
                 Err(ApiError::invalid_field("at", detail).into())
             }
             Consistency::At(time) => {
+                let now_ms = read_unix_ms().max(self.context.store.get_stored_header().timestamp_ms);
+                if time.0 > now_ms + MAX_FUTURE_MS {
+                    let detail = format!("{} ms is in the future; it is now {now_ms}", time.0);
+                    return Err(ApiError::invalid_field("at", detail).into());
+                }
                 self.wait_for_consistency(Consistency::At(time)).await?;
                 let find_checkpoint = move |history: &History| {
                     let end = history.store.get_stored_through();
