@@ -53,7 +53,8 @@ class Withdrawal:
     def _read_status(self, update_id: str) -> str:
         url = f"{self.cluster.get_url(MIRROR)}/v1/updates/{update_id}"
         reply = wait_until(
-            lambda: reply.json() if (reply := httpx.get(url)).is_success else None, "a read succeeds"
+            lambda: reply.json() if (reply := httpx.get(url)).is_success else None,
+            "a read succeeds",
         )
         return str(reply["update"]["outcome"] if "update" in reply else reply["status"])
 

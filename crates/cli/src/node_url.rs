@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 
 use clap::{Arg, Command, Error, builder::TypedValueParser, error::ErrorKind};
-use quorumsync_client::Url;
+use quorumsync_client::{Url, parse_node_url};
 
 /// Unlike clap's own parsers, it does not print an invalid value, which may hold a token.
 #[derive(Clone)]
@@ -13,12 +13,7 @@ impl TypedValueParser for NodeUrlParser {
     type Value = Url;
 
     fn parse_ref(&self, command: &Command, _: Option<&Arg>, value: &OsStr) -> Result<Url, Error> {
-        let text = value.to_string_lossy();
-        let url = Url::parse(&text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-        url.ok_or_else(|| {
-            let address = text.rsplit('@').next().unwrap_or_default();
-            let message = format!("the URL of {address:?} must be http[s]://[TOKEN@]HOST:PORT");
-            command.clone().error(ErrorKind::InvalidValue, message)
-        })
+        parse_node_url(&value.to_string_lossy())
+            .map_err(|error| command.clone().error(ErrorKind::InvalidValue, error.message))
     }
 }

@@ -7,6 +7,7 @@
 
 pub mod api;
 mod checkpoint_reader;
+mod downloads;
 mod era_file;
 mod eras;
 mod error;
@@ -15,6 +16,7 @@ mod node;
 mod node_text;
 mod opened_account;
 mod proof_cache;
+pub mod proof_file;
 mod receipt;
 mod reply;
 mod signer;

@@ -16,7 +16,7 @@ use crate::{
     ClientError, NodeClient,
     api::{
         ApiError, BalancesReply, Consistency, ConsistencyLabel, ErrorCode, HistoryQuery,
-        HistoryReply, MAX_ACCOUNTS_PER_REQUEST, ReadContext, ReadQuery, UpdateReply,
+        HistoryReply, MAX_ACCOUNTS_PER_REQUEST, ReadContext, UpdateReply,
     },
     watermarks::Watermarks,
 };
@@ -128,11 +128,24 @@ impl MirrorClient {
         account: AccountId,
         query: HistoryQuery,
     ) -> Result<HistoryReply, ClientError> {
-        let read = |mirror, consistency: Consistency| {
-            let ReadQuery { max_staleness_ms, at_least, .. } = consistency.into();
-            let query = HistoryQuery { max_staleness_ms, at_least, ..query };
-            NodeClient::get_history(mirror, account, query)
+        let read = |mirror, consistency| {
+            NodeClient::get_history(mirror, account, query.with_consistency(consistency))
         };
+        self.read_monotonically(query.to_consistency()?, false, read, |reply| &reply.context).await
+    }
+
+    /// See [`NodeClient::get_verified_history`].
+    pub async fn get_verified_history(
+        &self,
+        account: AccountId,
+        query: HistoryQuery,
+        eras: &EraTable,
+    ) -> Result<HistoryReply, ClientError> {
+        let read = |mirror, consistency| {
+            let query = query.with_consistency(consistency);
+            NodeClient::get_verified_history(mirror, account, query, eras)
+        };
+        // No proof covers the page's own checkpoint.
         self.read_monotonically(query.to_consistency()?, false, read, |reply| &reply.context).await
     }
 
@@ -145,9 +158,9 @@ impl MirrorClient {
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
         let order = self.state.lock().order.clone();
+        let (refused, mut failure_count) = (&CancellationToken::new(), 0);
         let (mut reads, mut errors) = (FuturesUnordered::new(), Vec::new());
         let (mut asked_count, mut hedge_at, mut delay) = (0, Instant::now(), HEDGE_DELAY);
-        let (refused, mut failure_count) = (&CancellationToken::new(), 0);
         while failure_count < order.len() {
             if asked_count < order.len() && Instant::now() >= hedge_at {
                 let (rank, mirror) = (asked_count, &self.mirrors[order[asked_count]]);

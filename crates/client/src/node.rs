@@ -3,7 +3,9 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{AccountId, CheckpointNumber, ChunkPosition, UpdateId};
+use quorumsync_types::{
+    AccountId, CheckpointNumber, ChunkPosition, EraTable, UpdateId, require_match,
+};
 use reqwest::{
     Method, RequestBuilder, Response, Url,
     header::{AUTHORIZATION, HeaderValue},
@@ -14,8 +16,8 @@ use crate::{
     ClientError,
     api::{
         AbsenceQuery, AbsenceReply, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
-        CheckpointReply, EvidenceReply, HistoryQuery, HistoryReply, ReadQuery, StatusReply,
-        StreamQuery, SubmitQuery, SubmitReply, SubmitRequest, UpdateReply,
+        CheckpointReply, ErrorCode, EvidenceReply, HistoryQuery, HistoryReply, ReadQuery,
+        StatusReply, StreamQuery, SubmitQuery, SubmitReply, SubmitRequest, UpdateReply,
     },
     proof_cache::ProofCache,
     reply::ReplyLimits,
@@ -50,6 +52,16 @@ pub fn create_proxy_aware_builder() -> reqwest::ClientBuilder {
         .connect_timeout(CONNECT_TIMEOUT)
         .read_timeout(READ_TIMEOUT)
         .redirect(reqwest::redirect::Policy::none())
+}
+
+/// The error names an invalid URL without its token.
+pub fn parse_node_url(text: &str) -> Result<Url, ApiError> {
+    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| {
+        let address = text.rsplit('@').next().unwrap_or_default();
+        let message = format!("the URL of {address:?} must be http[s]://[TOKEN@]HOST:PORT");
+        ApiError::new(ErrorCode::InvalidRequest, message)
+    })
 }
 
 impl NodeClient {
@@ -143,7 +155,22 @@ impl NodeClient {
         query: HistoryQuery,
     ) -> Result<HistoryReply, ClientError> {
         let request = self.build_request(Method::GET, &format!("v1/accounts/{account}/history"));
-        fetch_json(request.query(&query), ReplyLimits::PAGE).await
+        let limits = if query.proof { ReplyLimits::PROVEN_PAGE } else { ReplyLimits::PAGE };
+        fetch_json(request.query(&query), limits).await
+    }
+
+    /// Like [`Self::get_history`], with the checks of [`HistoryReply::verify`].
+    pub async fn get_verified_history(
+        &self,
+        account: AccountId,
+        query: HistoryQuery,
+        eras: &EraTable,
+    ) -> Result<HistoryReply, ClientError> {
+        let reply = self.get_history(account, HistoryQuery { proof: true, ..query }).await?;
+        require_match(reply.account == account, "the request", reply.context.checkpoint)?;
+        let order = query.order.unwrap_or_default();
+        self.verify_in_any_era(eras, || reply.verify(order, eras)).await?;
+        Ok(reply)
     }
 
     pub(crate) async fn open_stream(&self, query: &StreamQuery) -> Result<Response, ClientError> {
@@ -165,8 +192,16 @@ impl NodeClient {
     /// Returns a chunk in its wire format.
     pub async fn get_chunk(&self, position: ChunkPosition) -> Result<Bytes, ClientError> {
         let path = format!("v1/checkpoints/{}/chunks/{}", position.checkpoint, position.index);
-        let response = send_request(self.build_request(Method::GET, &path)).await?;
-        ReplyLimits::CHUNK.read_body(response).await.map(Bytes::from)
+        self.fetch_bytes(&path, ReplyLimits::CHUNK).await
+    }
+
+    pub(crate) async fn fetch_bytes(
+        &self,
+        path: &str,
+        limits: ReplyLimits,
+    ) -> Result<Bytes, ClientError> {
+        let response = send_request(self.build_request(Method::GET, path)).await?;
+        limits.read_body(response).await.map(Bytes::from)
     }
 
     pub async fn get_status(&self) -> Result<StatusReply, ClientError> {

@@ -35,6 +35,6 @@ pub use store::{
     Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, LogWriter, MaintenanceStatus,
     OfflineStore, PastState, Payload, SavedUpdate, ServedChunk, StoreFlusher, StoreOptions,
     StoreReader, StoreWriter, UpdateLocation, UpdateLookup, UpdateSearch, inspect_store,
-    is_in_history, open_store,
+    open_store,
 };
 pub use wal::{Wal, WalRecord, WalRecovery};

@@ -128,6 +128,14 @@ impl<'a> UpdateView<'a> {
         UpdateDigest::compute(self.bytes)
     }
 
+    /// Tells whether the update is in the history of an account that `is_selected` accepts. A failed
+    /// transfer is in the payer's history alone, so no payee mistakes it for a deposit.
+    pub fn is_in_history(&self, outcome: Outcome, is_selected: impl Fn(AccountId) -> bool) -> bool {
+        is_selected(self.id.payer)
+            || matches!((self.operation, outcome),
+                (Operation::Transfer { payee, .. }, Outcome::Applied) if is_selected(payee))
+    }
+
     pub fn to_update(&self) -> Update {
         Update(Bytes::copy_from_slice(self.bytes))
     }

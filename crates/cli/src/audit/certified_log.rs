@@ -1,14 +1,16 @@
 //! Reads checkpoints from a history, and checks them against their certificates.
 
-use std::thread::Scope;
+use std::{sync::Arc, thread::Scope};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressIterator, ProgressStyle};
 use pariter::IteratorExt;
 use quorumsync_archive::ArchiveError;
+use quorumsync_client::ClientError;
 use quorumsync_storage::StorageError;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, EraTable, Genesis, Manifest, ManifestWindow,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, Chunk, EraTable, Genesis, Manifest,
+    ManifestWindow,
 };
 
 use super::History;
@@ -21,7 +23,7 @@ pub struct Checkpoint {
 
 pub struct CertifiedLog {
     pub genesis: Genesis,
-    pub eras: EraTable,
+    pub eras: Arc<EraTable>,
     pub history: Box<dyn History>,
 }
 
@@ -30,10 +32,6 @@ pub(super) fn describe_damage(number: CheckpointNumber) -> String {
 }
 
 impl CertifiedLog {
-    pub fn new(genesis: Genesis, history: Box<dyn History>) -> Self {
-        Self { eras: genesis.to_era_table(), genesis, history }
-    }
-
     /// Yields the results of `prepare` for the checkpoints `first` through `last`, in order.
     /// Threads of `scope` read, check and prepare them, a few per core ahead of the caller.
     pub fn scan_checkpoints<'scope, 'env, T: Send + 'env>(
@@ -54,7 +52,7 @@ impl CertifiedLog {
                 .and_then(&prepare)
                 .map_err(|error| attribute_error(error, number))
         };
-        self.read_windows(first)
+        self.read_windows(first, last)
             .parallel_map_scoped(scope, |window| self.verify_window(window?))
             .flat_map(|manifests| match manifests {
                 Ok(manifests) => manifests.into_iter().map(Ok).collect(),
@@ -69,14 +67,40 @@ impl CertifiedLog {
         Ok(self.verify_window(self.read_window(number)?)?[0].header)
     }
 
+    pub fn prove_checkpoint(&self, number: CheckpointNumber) -> Result<CheckpointProof> {
+        let window = self.read_window(number)?;
+        let proof = CheckpointProof::build(number, &window.manifests, &window.certificate);
+        proof.verify(&self.eras).with_context(|| describe_damage(number))?;
+        Ok(proof)
+    }
+
+    /// Returns the first held checkpoint before `end` whose time is after `timestamp_ms`, or `end`.
+    pub fn find_first_after(
+        &self,
+        timestamp_ms: u64,
+        mut end: CheckpointNumber,
+    ) -> Result<CheckpointNumber> {
+        let mut start = self.history.get_pruned_through().next();
+        while start < end {
+            let middle = CheckpointNumber(start.0.midpoint(end.0));
+            if self.read_header(middle)?.timestamp_ms <= timestamp_ms {
+                start = middle.next();
+            } else {
+                end = middle;
+            }
+        }
+        Ok(end)
+    }
+
     /// Ends after the first error.
     fn read_windows(
         &self,
         first: CheckpointNumber,
+        last: CheckpointNumber,
     ) -> impl Iterator<Item = Result<ManifestWindow>> {
         let mut next_number = Some(first.0);
         std::iter::from_fn(move || {
-            let number = next_number?;
+            let number = next_number.filter(|&number| number <= last.0)?;
             let window = self.read_window(CheckpointNumber(number));
             next_number = window.as_ref().ok().map(|window| number + window.manifests.len() as u64);
             Some(window)
@@ -103,6 +127,7 @@ impl CertifiedLog {
 fn attribute_error(error: anyhow::Error, number: CheckpointNumber) -> anyhow::Error {
     if matches!(error.downcast_ref(), Some(StorageError::Pruned { .. }))
         || matches!(error.downcast_ref(), Some(ArchiveError::Unavailable { .. }))
+        || error.is::<ClientError>()
     {
         return error;
     }

@@ -11,8 +11,8 @@ use quorumsync_ledger::LedgerState;
 use quorumsync_node::files::{create_balance_loader, read_accounts};
 use quorumsync_storage::{OfflineStore, Payload, file_system::ReadOnlyFileSystem};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, Genesis, GenesisAccounts, Manifest, ManifestWindow,
-    VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, Chunk, EraTable, Genesis, GenesisAccounts, Manifest,
+    ManifestWindow, Snapshot, VerifiedChunk,
 };
 
 /// A ledger's history, which is trusted for nothing.
@@ -23,8 +23,8 @@ pub trait History: Sync {
     /// Returns the last checkpoint that was stored completely.
     fn get_committed_through(&self) -> CheckpointNumber;
 
-    /// Fails if the history is known to start after genesis.
-    fn require_all_history(&self) -> Result<()>;
+    /// Returns the last checkpoint that is known to be pruned, or genesis.
+    fn get_pruned_through(&self) -> CheckpointNumber;
 
     /// Reads from `first` through the next checkpoint that has a certificate.
     fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow>;
@@ -37,6 +37,21 @@ pub trait History: Sync {
     fn load_state(&self, number: CheckpointNumber) -> Result<(CheckpointHeader, LedgerState)>;
 
     fn read_accounts(&self) -> Result<GenesisAccounts>;
+
+    /// Returns the state of `snapshot`, or else that of genesis.
+    fn convert_snapshot(
+        &self,
+        genesis: &Genesis,
+        snapshot: Option<Snapshot>,
+    ) -> Result<(CheckpointHeader, LedgerState)> {
+        let (header, balances, keys) = match snapshot {
+            Some(snapshot) => {
+                (*snapshot.header(), snapshot.to_balances(), snapshot.to_opened_keys())
+            }
+            None => (genesis.to_header(), self.read_accounts()?.balances, Vec::new()),
+        };
+        Ok((header, LedgerState::from_columns(genesis, &header, balances, keys)?))
+    }
 }
 
 pub struct DirectoryHistory {
@@ -64,8 +79,8 @@ impl History for DirectoryHistory {
         self.store.get_committed_through()
     }
 
-    fn require_all_history(&self) -> Result<()> {
-        Ok(self.store.require_all_history()?)
+    fn get_pruned_through(&self) -> CheckpointNumber {
+        self.store.get_pruned_through()
     }
 
     fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow> {
@@ -118,10 +133,11 @@ impl ArchiveHistory {
     pub fn open(
         location: &Location,
         genesis: &Genesis,
+        eras: Arc<EraTable>,
         accounts_path: Option<PathBuf>,
     ) -> Result<Self> {
-        let (eras, genesis) = (genesis.to_era_table(), Arc::new(genesis.clone()));
-        let reader = ArchiveReader::new(Objects::new(location)?, genesis.clone(), eras.into());
+        let genesis = Arc::new(genesis.clone());
+        let reader = ArchiveReader::new(Objects::new(location)?, genesis.clone(), eras);
         reader.check_marker()?;
         Ok(Self { last: reader.find_last_number()?, reader, genesis, accounts_path })
     }
@@ -136,8 +152,8 @@ impl History for ArchiveHistory {
         self.last
     }
 
-    fn require_all_history(&self) -> Result<()> {
-        Ok(())
+    fn get_pruned_through(&self) -> CheckpointNumber {
+        CheckpointNumber::GENESIS
     }
 
     fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow> {
@@ -153,13 +169,7 @@ impl History for ArchiveHistory {
     }
 
     fn load_state(&self, number: CheckpointNumber) -> Result<(CheckpointHeader, LedgerState)> {
-        let (header, balances, keys) = match self.reader.read_snapshot(number)? {
-            Some(snapshot) => {
-                (*snapshot.header(), snapshot.to_balances(), snapshot.to_opened_keys())
-            }
-            None => (self.genesis.to_header(), self.read_accounts()?.balances, Vec::new()),
-        };
-        Ok((header, LedgerState::from_columns(&self.genesis, &header, balances, keys)?))
+        self.convert_snapshot(&self.genesis, self.reader.read_snapshot(number)?)
     }
 
     fn read_accounts(&self) -> Result<GenesisAccounts> {

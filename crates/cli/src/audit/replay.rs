@@ -87,6 +87,10 @@ impl<'a> Replay<'a> {
         Ok(self.state.get_balances())
     }
 
+    pub fn into_state(self) -> (CheckpointHeader, LedgerState) {
+        (self.header, self.state)
+    }
+
     /// After one error every later call fails too, because its parent is missing.
     fn execute_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(Checkpoint, Vec<Outcome>)> {
         let header = checkpoint.manifest.header;

@@ -1,15 +1,19 @@
-//! Repeats the authorities' work from genesis.
+//! Repeats the authorities' work from genesis or a certified state.
 
 use std::{sync::Arc, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumsync_ledger::{CheckpointBuilder, RootBatch, list_decoded};
+use quorumsync_storage::StorageError;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, DecodedUpdates, GenesisAccounts, LedgerId, Manifest,
-    PublicKey, Update, describe_chunks, find_invalid_signatures, pack_chunks,
+    CheckpointHeader, CheckpointNumber, DecodedUpdates, LedgerId, Manifest, PublicKey, Update,
+    describe_chunks, find_invalid_signatures, pack_chunks,
 };
 
-use super::certified_log::{CertifiedLog, Checkpoint, describe_damage};
+use super::{
+    Replay,
+    certified_log::{CertifiedLog, Checkpoint, describe_damage},
+};
 
 /// What the serial stage needs of a checkpoint whose signatures, order and packing are verified.
 struct VerifiedPayload {
@@ -18,21 +22,28 @@ struct VerifiedPayload {
     signers: Vec<PublicKey>,
 }
 
-/// Verifies every checkpoint through `last`, and returns the header of `last`.
+pub struct VerifiedRange {
+    /// The checkpoint before the first verified one.
+    pub parent: CheckpointHeader,
+    pub last: CheckpointHeader,
+    /// Set if a pruned checkpoint, up to this one, may hold an ID that had not expired at `parent`.
+    pub unknown_ids_through: Option<CheckpointNumber>,
+}
+
+/// Verifies the checkpoints `first` through `last`.
 ///
 /// Beyond what a mirror checks, it verifies client signatures and admission, for which a mirror
 /// relies on the quorum. So it also detects a history that a faulty quorum certified.
 pub fn verify_log(
     log: &CertifiedLog,
-    accounts: GenesisAccounts,
-    last: CheckpointNumber,
-) -> Result<CheckpointHeader> {
-    log.history.require_all_history().context("verification starts at genesis")?;
-    let mut builder = CheckpointBuilder::from_genesis(&log.genesis, accounts)?;
+    [first, last]: [CheckpointNumber; 2],
+) -> Result<VerifiedRange> {
+    let (mut builder, unknown_ids_through) = create_builder(log, first.previous())?;
+    let parent = *builder.get_header();
     let mut roots = RootBatch::default();
     let prepare = |checkpoint| verify_payload(checkpoint, log.eras.ledger_id());
     let result = thread::scope(|scope| {
-        for payload in log.scan_checkpoints(scope, [CheckpointNumber(1), last], prepare) {
+        for payload in log.scan_checkpoints(scope, [first, last], prepare) {
             let number = builder.get_header().number.next();
             rebuild_checkpoint(&mut builder, &mut roots, payload?)
                 .with_context(|| describe_damage(number))?;
@@ -50,7 +61,37 @@ pub fn verify_log(
         "balances sum to {supply}, but genesis states a supply of {}",
         log.genesis.supply
     );
-    Ok(*builder.get_header())
+    Ok(VerifiedRange { parent, last: *builder.get_header(), unknown_ids_through })
+}
+
+/// Returns a builder at checkpoint `number`, and [`VerifiedRange::unknown_ids_through`].
+fn create_builder(
+    log: &CertifiedLog,
+    number: CheckpointNumber,
+) -> Result<(CheckpointBuilder, Option<CheckpointNumber>)> {
+    let (accounts, through) = (log.history.read_accounts()?, log.history.get_pruned_through());
+    if number == CheckpointNumber::GENESIS {
+        if through > number {
+            let hint = "verification starts at genesis unless --from names a later checkpoint";
+            return Err(StorageError::Pruned { through }).context(hint);
+        }
+        return Ok((CheckpointBuilder::from_genesis(&log.genesis, accounts)?, None));
+    }
+    let replay = Replay::load(log, number)?;
+    replay.confirm_balances()?;
+    let (header, state) = replay.into_state();
+    let mut builder = CheckpointBuilder::from_state(&log.genesis, accounts.keys, header, state);
+    let expired_ms = header.timestamp_ms.saturating_sub(log.eras.max_ttl_ms());
+    let first = log.find_first_after(expired_ms, number.next())?;
+    thread::scope(|scope| {
+        let decode_chunks = |checkpoint: Checkpoint| Ok(list_decoded(&checkpoint.chunks)?);
+        log.scan_checkpoints(scope, [first, number], decode_chunks).try_for_each(|chunks| {
+            chunks?.iter().for_each(|chunk| builder.record_admitted_ids(&chunk.ids));
+            anyhow::Ok(())
+        })
+    })?;
+    let has_unknown_ids = through > CheckpointNumber::GENESIS && first == through.next();
+    Ok((builder, has_unknown_ids.then_some(through)))
 }
 
 /// Checks all that does not depend on earlier checkpoints.

@@ -7,15 +7,19 @@ use std::{
 
 use anyhow::{Result, ensure};
 use pariter::IteratorExt;
-use quorumsync_client::api::Amount;
+use quorumsync_client::{
+    api::{Amount, Base64, Timestamp},
+    proof_file::{BalanceRow, ProofLine, StateProof},
+};
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointNumber, Chunk, Operation, Outcome, PublicKey,
+    AccountId, CheckpointHeader, CheckpointNumber, Chunk, EraNumber, Operation, Outcome, PublicKey,
     UpdateDigest, UpdateId, UpdateView,
 };
 use serde::Serialize;
+use tokio::task::block_in_place;
 
-use super::source::Source;
-use crate::audit::{Checkpoint, Replay};
+use super::{source::Source, statement};
+use crate::audit::{CertifiedLog, Checkpoint, Replay};
 
 /// Balances are encoded on all cores, this many at a time.
 const BALANCES_PER_BLOCK: usize = 1 << 14;
@@ -29,9 +33,17 @@ pub enum Command {
         /// The checkpoint [default: the last one committed]
         #[arg(long, value_name = "CHECKPOINT")]
         as_of: Option<CheckpointNumber>,
+        /// The last checkpoint until this time instead, such as 2027-03-31T23:59:59.999Z
+        #[arg(long, value_name = "TIME", conflicts_with = "as_of")]
+        at: Option<Timestamp>,
         #[arg(long, value_enum, default_value_t, ignore_case = true)]
         format: Format,
+        /// Print JSON Lines with the proof that `verify` checks offline
+        #[arg(long, conflicts_with = "format")]
+        proof: bool,
     },
+    /// Print an account's opening balance, updates and closing balance for a period, from a mirror
+    Statement(statement::Arguments),
     /// Print the updates of a range of checkpoints, in execution order
     Updates {
         #[command(flatten)]
@@ -48,21 +60,63 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         match self {
-            Self::Balances { source, as_of, format } => export_balances(&source, as_of, format),
+            Self::Balances { source, as_of, at, format, proof } => block_in_place(|| {
+                let (log, last) = source.open_log(as_of)?;
+                let number = at.map_or(Ok(last), |time| find_checkpoint_at(&log, time, last))?;
+                let replay = Replay::load(&log, number)?;
+                if proof {
+                    return export_proven_balances(&log, replay, at.is_some());
+                }
+                let balances = replay.confirm_balances()?;
+                format.print_header("checkpoint,account,balance")?;
+                print_balances(number, balances, format)
+            }),
+            Self::Statement(arguments) => arguments.run().await,
             Self::Updates { source, from, through, format } => {
-                export_updates(&source, from, through, format)
+                block_in_place(|| export_updates(&source, from, through, format))
             }
         }
     }
 }
 
-fn export_balances(source: &Source, as_of: Option<CheckpointNumber>, format: Format) -> Result<()> {
-    let (log, checkpoint) = source.open_log(as_of)?;
-    let replay = Replay::load(&log, checkpoint)?;
-    let balances = replay.confirm_balances()?;
-    format.print_header(BalanceRow::COLUMNS)?;
+/// Returns the last checkpoint whose certified time is not after `time`.
+fn find_checkpoint_at(
+    log: &CertifiedLog,
+    time: Timestamp,
+    last: CheckpointNumber,
+) -> Result<CheckpointNumber> {
+    let next = log.find_first_after(time.0, last.next())?;
+    ensure!(next <= last, "no checkpoint through {last} is later than --at {} ms", time.0);
+    let number = next.previous();
+    let is_held = match number {
+        CheckpointNumber::GENESIS => log.genesis.timestamp_ms <= time.0,
+        _ => number > log.history.get_pruned_through(),
+    };
+    ensure!(is_held, "--at {} ms precedes the history, which starts at checkpoint {next}", time.0);
+    Ok(number)
+}
+
+fn export_proven_balances(log: &CertifiedLog, replay: Replay, proves_next: bool) -> Result<()> {
+    let (header, state) = replay.into_state();
+    let checkpoint = header.number;
+    ensure!(checkpoint.0 > 0, "checkpoint 0 is genesis, which has no proof; see its accounts file");
+    ensure!(!state.has_legacy_root(), "checkpoint {checkpoint} has a legacy root, and no proof");
+    let proof = state.open_balances(&[]).into_proof(log.prove_checkpoint(checkpoint)?);
+    let next_proof = proves_next.then(|| log.prove_checkpoint(checkpoint.next())).transpose()?;
+    let line = ProofLine::Balances(StateProof {
+        checkpoint,
+        timestamp_ms: header.timestamp_ms,
+        proof: Base64::from_value(&proof),
+        next_proof: next_proof.as_ref().map(Base64::from_value),
+        eras: log.eras.iter_transitions(EraNumber::GENESIS).collect(),
+    });
+    print_block(Format::Jsonl.encode_rows([line].iter())?)?;
+    print_balances(checkpoint, state.get_balances(), Format::Jsonl)
+}
+
+fn print_balances(checkpoint: CheckpointNumber, balances: &[u64], format: Format) -> Result<()> {
     let encode_block =
         |(balances, first_account): (&[u64], u64)| {
             format.encode_rows((first_account..).zip(balances).map(|(account, &balance)| {
@@ -101,17 +155,6 @@ fn export_updates(
 
 fn print_block(block: Vec<u8>) -> Result<()> {
     Ok(stdout().write_all(&block)?)
-}
-
-#[derive(Serialize)]
-struct BalanceRow {
-    checkpoint: CheckpointNumber,
-    account: AccountId,
-    balance: Amount,
-}
-
-impl BalanceRow {
-    const COLUMNS: &str = "checkpoint,account,balance";
 }
 
 #[derive(Serialize)]
@@ -173,14 +216,14 @@ pub enum Format {
 }
 
 impl Format {
-    fn print_header(self, columns: &str) -> Result<()> {
+    pub fn print_header(self, columns: &str) -> Result<()> {
         if let Self::Csv = self {
             writeln!(stdout(), "{columns}")?;
         }
         Ok(())
     }
 
-    fn encode_rows(self, mut rows: impl Iterator<Item = impl Serialize>) -> Result<Vec<u8>> {
+    pub fn encode_rows(self, mut rows: impl Iterator<Item = impl Serialize>) -> Result<Vec<u8>> {
         let mut block = Vec::new();
         match self {
             Self::Csv => {

@@ -9,6 +9,7 @@ mod node;
 mod read;
 mod sign;
 mod source;
+mod statement;
 mod status;
 mod stream;
 mod submit;
@@ -56,9 +57,9 @@ pub enum Command {
     /// Work with proofs of misbehavior
     #[command(subcommand)]
     Evidence(evidence::Command),
-    /// Verify every certificate, hash, signature and balance in a data directory or an archive
+    /// Verify every certificate, hash, signature and balance in a data directory, an archive, a mirror or a proof file
     Verify(verify::Arguments),
-    /// Print certified balances or updates from a data directory or an archive
+    /// Print certified balances, updates or an account's statement
     #[command(subcommand)]
     Export(export::Command),
     /// Work with the key of a node, an operator or an account
@@ -100,7 +101,7 @@ impl Command {
             Self::Status(arguments) => arguments.run().await,
             Self::Evidence(command) => command.run().await,
             Self::Verify(arguments) => block_in_place(|| arguments.run()),
-            Self::Export(command) => block_in_place(|| command.run()),
+            Self::Export(command) => command.run().await,
             Self::Key(command) => command.run(),
             Self::Genesis(arguments) => arguments.run(),
             Self::Certificate(command) => command.run(),

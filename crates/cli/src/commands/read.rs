@@ -5,7 +5,7 @@ use std::{
     ops::RangeInclusive,
     path::PathBuf,
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -171,8 +171,7 @@ impl Options {
         if !self.verify {
             return Ok(writeln!(stdout(), "checkpoint {checkpoint} ({consistency})")?);
         }
-        let time = UNIX_EPOCH + Duration::from_millis(timestamp_ms);
-        let time = humantime::format_rfc3339_millis(time);
+        let time = Timestamp(timestamp_ms).to_rfc3339();
         writeln!(stdout(), "verified at checkpoint {checkpoint}, of certified time {time}")?;
         if consistency == ConsistencyLabel::Current {
             writeln!(stdout(), "verified as current: a quorum knew no later checkpoint")?;

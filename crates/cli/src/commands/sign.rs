@@ -106,6 +106,11 @@ pub fn read_signed_update(path: &Path) -> Result<Update> {
     let SignedUpdate { id, update } = read_json(path)?;
     let update = Update::parse(update.0).with_context(|| path.display().to_string())?;
     // A caller asks a mirror about `id`, and signs again if that has expired.
-    ensure!(update.id() == id, "{}: id is {id}, but the update has {}", path.display(), update.id());
+    ensure!(
+        update.id() == id,
+        "{}: id is {id}, but the update has {}",
+        path.display(),
+        update.id()
+    );
     Ok(update)
 }

@@ -1,19 +1,26 @@
-//! The arguments that name a data directory or an archive to audit.
+//! The arguments that name a data directory, an archive or mirrors to audit.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Result, ensure};
 use quorumsync_archive::{Location, S3Options, is_archive_directory};
-use quorumsync_node::files::{read_credentials, read_genesis};
-use quorumsync_types::{CheckpointNumber, Genesis};
+use quorumsync_client::{MirrorClient, parse_node_url};
+use quorumsync_node::{
+    files::{read_credentials, read_ledger},
+    load_stored_eras,
+};
+use quorumsync_types::{CheckpointNumber, EraTable, Genesis};
 
-use crate::audit::{ArchiveHistory, CertifiedLog, DirectoryHistory, History};
+use crate::audit::{ArchiveHistory, CertifiedLog, DirectoryHistory, History, MirrorHistory};
 
 #[derive(clap::Args)]
 pub struct Source {
-    /// A node's data directory, or an archive's directory or s3://BUCKET/PREFIX. It is only read; the
-    /// node may be running
-    #[arg(value_name = "DIRECTORY_OR_URL")]
+    /// A node's data directory, an archive's directory or s3://BUCKET/PREFIX, or mirrors' URLs separated
+    /// by commas; for `verify` also a proof file. It is only read; the node may be running
+    #[arg(value_name = "SOURCE")]
     path: PathBuf,
     /// The ledger's genesis file
     #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
@@ -36,12 +43,44 @@ pub struct Source {
 }
 
 impl Source {
-    fn open_history(&self, genesis: &Genesis) -> Result<Box<dyn History>> {
+    pub fn read_ledger(&self) -> Result<(Genesis, Arc<EraTable>)> {
+        Ok(read_ledger(&self.genesis)?)
+    }
+
+    /// Returns the path if it names a file or a pipe.
+    pub fn get_file_path(&self) -> Option<&Path> {
+        (self.path.exists() && !self.path.is_dir()).then_some(&self.path)
+    }
+
+    fn is_mirror(&self) -> bool {
+        ["http://", "https://"].iter().any(|scheme| self.path.to_string_lossy().starts_with(scheme))
+    }
+
+    /// A mirror's URL may hold a token.
+    fn get_name(&self) -> String {
+        if self.is_mirror() { "the mirror".to_owned() } else { self.path.display().to_string() }
+    }
+
+    fn open_history(
+        &self,
+        genesis: &Genesis,
+        eras: &Arc<EraTable>,
+        last: Option<CheckpointNumber>,
+    ) -> Result<Box<dyn History>> {
         let url = self.path.to_string_lossy();
+        let accounts_path =
+            self.accounts.clone().unwrap_or_else(|| self.genesis.with_file_name("accounts.bin"));
+        if self.is_mirror() {
+            let urls = url.split(',').map(parse_node_url).collect::<Result<_, _>>()?;
+            let mirrors = MirrorClient::new(urls)?;
+            let history = MirrorHistory::open(mirrors, genesis, eras.clone(), accounts_path, last)?;
+            return Ok(Box::new(history));
+        }
         if !url.contains("://") && !is_archive_directory(&self.path) {
-            let accounts_path = (self.accounts.clone())
-                .unwrap_or_else(|| self.genesis.with_file_name("accounts.bin"));
-            return Ok(Box::new(DirectoryHistory::open(&self.path, genesis, accounts_path)?));
+            let history = DirectoryHistory::open(&self.path, genesis, accounts_path)?;
+            // Read second, so that they cover every checkpoint of a running node's history.
+            load_stored_eras(&self.path, eras)?;
+            return Ok(Box::new(history));
         }
         let options = S3Options {
             endpoint: self.endpoint.clone(),
@@ -50,7 +89,8 @@ impl Source {
             allow_insecure: self.allow_insecure,
         };
         let location = Location::parse(&url, Path::new(""), options)?;
-        let history = ArchiveHistory::open(&location, genesis, self.accounts.clone())?;
+        let history =
+            ArchiveHistory::open(&location, genesis, eras.clone(), self.accounts.clone())?;
         ensure!(
             history.get_manifests_through() > CheckpointNumber::GENESIS,
             "{url} is not an archive, or holds no checkpoint"
@@ -73,9 +113,10 @@ impl Source {
         &self,
         last: Option<CheckpointNumber>,
     ) -> Result<(CertifiedLog, CheckpointNumber)> {
-        let genesis = read_genesis(&self.genesis)?;
-        let log = CertifiedLog::new(genesis.clone(), self.open_history(&genesis)?);
-        let (held_through, path) = (log.history.get_manifests_through(), self.path.display());
+        let (genesis, eras) = self.read_ledger()?;
+        let history = self.open_history(&genesis, &eras, last)?;
+        let log = CertifiedLog { genesis, eras, history };
+        let (held_through, path) = (log.history.get_manifests_through(), self.get_name());
         let committed_through = log.history.get_committed_through();
         ensure!(
             held_through.max(committed_through) > CheckpointNumber::GENESIS,
@@ -97,7 +138,7 @@ impl Source {
         log: &CertifiedLog,
         last: CheckpointNumber,
     ) -> Result<()> {
-        let (held_through, path) = (log.history.get_manifests_through(), self.path.display());
+        let (held_through, path) = (log.history.get_manifests_through(), self.get_name());
         ensure!(last <= held_through, "checkpoint {} is missing from {path}", held_through.next());
         Ok(())
     }

@@ -1,41 +1,96 @@
 //! `verify`.
 
-use std::io::{Write, stdout};
+use std::{
+    fs::File,
+    io::{BufReader, Write, stdout},
+    path::{Path, PathBuf},
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail, ensure};
+use quorumsync_client::proof_file::{ProofReport, verify_proof_file};
 use quorumsync_types::CheckpointNumber;
 
 use super::source::Source;
-use crate::audit::verify_log;
+use crate::audit::{check_completeness, verify_log};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     source: Source,
+    /// Start at this checkpoint, from the certified state before it, instead of at genesis
+    #[arg(long, value_name = "CHECKPOINT")]
+    from: Option<CheckpointNumber>,
     /// Require this checkpoint and stop there; without it, a history that was cut short passes
     #[arg(long, value_name = "CHECKPOINT")]
     through: Option<CheckpointNumber>,
+    /// Verify this statement instead, and read every update of its period to prove that it is complete
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "through"])]
+    statement: Option<PathBuf>,
 }
 
 impl Arguments {
     pub fn run(self) -> Result<()> {
+        let report = match (&self.statement, self.source.get_file_path()) {
+            (Some(path), _) => self.verify_statement(path)?,
+            (None, Some(path)) => {
+                let has_range = self.from.or(self.through).is_some();
+                ensure!(!has_range, "--from and --through do not apply to a proof file");
+                self.verify_file(path)?
+            }
+            (None, None) => return self.verify_history(),
+        };
+        Ok(writeln!(stdout(), "verified {report}")?)
+    }
+
+    fn verify_file(&self, path: &Path) -> Result<ProofReport> {
+        let (_, eras) = self.source.read_ledger()?;
+        let verify_file =
+            || anyhow::Ok(verify_proof_file(BufReader::new(File::open(path)?), &eras)?);
+        verify_file().with_context(|| path.display().to_string())
+    }
+
+    fn verify_statement(&self, path: &Path) -> Result<ProofReport> {
+        let ProofReport::Statement(mut statement) = self.verify_file(path)? else {
+            bail!("--statement {} is not a statement", path.display());
+        };
+        let (log, _) = self.source.open_log(Some(statement.closing.header.number))?;
+        check_completeness(&log, &statement)?;
+        statement.is_complete = true;
+        Ok(ProofReport::Statement(statement))
+    }
+
+    fn verify_history(&self) -> Result<()> {
         let (log, last) = self.source.open_partial_log(self.through)?;
-        let accounts = log.history.read_accounts()?;
+        let first = self.from.unwrap_or(CheckpointNumber(1));
+        let is_in_range = self.from.is_none() || (1..=last.0).contains(&first.0);
+        ensure!(is_in_range, "--from {first} is outside 1 to {last}");
         // Damage within the log precedes a missing end.
-        let header = verify_log(&log, accounts, last.min(log.history.get_manifests_through()))?;
+        let held_through = last.min(log.history.get_manifests_through());
+        let verified = verify_log(&log, [first, held_through])?;
         self.source.require_manifests_through(&log, last)?;
+        let (header, mut output) = (verified.last, stdout());
+        let start = if first.0 > 1 { format!("from checkpoint {first} ") } else { String::new() };
+        let digest = header.compute_digest();
+        writeln!(output, "verified {start}through checkpoint {last} with digest {digest}")?;
         writeln!(
-            stdout(),
-            "verified through checkpoint {last} with digest {}",
-            header.compute_digest()
-        )?;
-        writeln!(
-            stdout(),
+            output,
             "{} updates, {} accounts, supply {}",
-            header.cumulative_update_count,
+            header.cumulative_update_count - verified.parent.cumulative_update_count,
             header.account_count,
             log.genesis.supply
         )?;
+        if first.0 > 1 {
+            let parent = first.previous();
+            writeln!(output, "not verified: how the certified state of checkpoint {parent} arose")?;
+        }
+        if let Some(number) = verified.unknown_ids_through {
+            writeln!(
+                output,
+                "not verified: that no update of the first {} ms repeats an ID of the pruned \
+                 checkpoints through {number}",
+                log.eras.max_ttl_ms()
+            )?;
+        }
         Ok(())
     }
 }

@@ -191,8 +191,13 @@ fn verify_rejects_a_history_that_a_faulty_quorum_certified() {
         (ascending.chunks(1).flat_map(pack_chunks).collect(), "not the canonical packing"),
     ] {
         let root = store_payloads(&ledger, vec![first_payload.clone(), invalid]);
-        let error = run_audit(&root, "verify").unwrap_err();
-        assert!(error.contains("checkpoint 2 is damaged") && error.contains(expected), "{error}");
+        for command in ["verify", "verify --from 2"] {
+            let error = run_audit(&root, command).unwrap_err();
+            assert!(
+                error.contains("checkpoint 2 is damaged") && error.contains(expected),
+                "{error}"
+            );
+        }
     }
 }
 

@@ -31,6 +31,8 @@ async fn bad_requests_and_frames_get_errors_and_do_not_affect_valid_updates() {
         (get("v1/accounts/1/balance?as_of=1800000000"), 400, "give a time as `at`"),
         (get("v1/accounts/1/balance?as_of=1800000000000"), 400, "give a time as `at`"),
         (get("v1/accounts/1/balance?at=2027-03-31"), 400, "2027-03-31T23:59:59Z"),
+        (get("v1/accounts/1/balance?at=9999-01-01T00:00:00Z"), 400, "is in the future"),
+        (get("v1/checkpoints/0/state"), 400, "0 is genesis"),
         (get("v1/accounts/1/balance?at=1800000000"), 400, "precedes this ledger's genesis"),
         (get("v1/accounts/1/history?order=newest"), 400, "expected `asc` or `desc`"),
         (get("v1/accounts/1/balance?asof=1"), 400, "unknown field `asof`"),

@@ -68,6 +68,30 @@ fn commands_work_against_a_testnet_that_stops_on_interrupt() {
     }
 }
 
+#[test]
+fn signed_file_is_paid_once_however_often_it_is_submitted() {
+    let cluster = Cluster::start();
+    let sign = "sign --key account-0.key --from 0 --to 1 --amount 25 --output signed.json";
+    assert_eq!(cluster.run_command(sign), Ok(String::new()));
+    assert!(cluster.run_command(sign).unwrap_err().contains("signed.json: File exists"));
+    let receipt = cluster.run_command("submit --signed signed.json --json").unwrap();
+    assert_eq!(cluster.run_command("submit --signed signed.json --json"), Ok(receipt));
+    assert!(cluster.run_read("balance 1").ends_with("account 1: 1000000025\n"));
+
+    let path = cluster.directory.path().join("signed.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("-0-", "-1-")).unwrap();
+    for (arguments, expected) in [
+        ("submit --signed signed.json".to_owned(), "but the update has"),
+        ("submit --signed signed.json --amount 1".to_owned(), "cannot be used with"),
+        ("submit --json".to_owned(), "--from"),
+        (format!("{sign} --ttl 1h"), "1h exceeds the ledger's limit of 3m"),
+        (format!("{sign} --expires-at 2020-01-01T00:00:00Z"), "is in the past"),
+    ] {
+        let error = cluster.run_command(&arguments).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
 #[tokio::test]
 async fn opened_accounts_are_reported_with_their_numbers() {
     let (cluster, key) = (Cluster::start(), SecretKey::from_seed([1; 32]).public_key());

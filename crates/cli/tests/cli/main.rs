@@ -23,6 +23,7 @@ mod http_framing;
 mod hung_reads;
 mod incomplete_copy;
 mod legacy_root;
+mod mirror_audit;
 mod partition;
 mod past_balances;
 mod paused_mirror;

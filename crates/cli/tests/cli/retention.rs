@@ -85,6 +85,18 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
     let reply =
         retry_while_behind(|| mirror.get_update(new.id, Consistency::Current.with_proof())).await;
     assert_eq!(reply.verify(&ledger.eras).unwrap().checkpoint, new.checkpoint);
+
+    let number = new.checkpoint;
+    for source in [mirror_urls[1].as_str(), "mirror-1/data"] {
+        let run_verify = |options: &str| {
+            let arguments = format!("verify {source} --genesis genesis.json --through {number}");
+            run_command(create_command(&(arguments + options)).current_dir(&directory))
+        };
+        assert!(run_verify("").unwrap_err().contains("--from names a later checkpoint"));
+        let output = run_verify(&format!(" --from {number}")).unwrap();
+        assert!(output.contains("\n1 updates, 100 accounts"), "{output}");
+        assert!(output.contains("repeats an ID of the pruned checkpoints"), "{output}");
+    }
 }
 
 #[tokio::test]

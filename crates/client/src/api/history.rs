@@ -2,11 +2,13 @@
 
 use std::{fmt, str::FromStr};
 
-use quorumsync_types::{AccountId, CheckpointNumber, InvalidData};
+use quorumsync_types::{AccountId, CheckpointNumber, EraTable, InvalidData, require_match};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Amount, ApiError, Consistency, ReadContext, ReadQuery, UpdateRecord};
+use super::{
+    Amount, ApiError, Base64, Consistency, ReadContext, ReadQuery, UpdateRecord, verify_records,
+};
 
 /// The most entries in one page.
 pub const MAX_HISTORY_LIMIT: usize = 1_000;
@@ -28,6 +30,9 @@ pub struct HistoryQuery {
     pub max_staleness_ms: Option<u64>,
     /// Accept an answer at this checkpoint or any later one.
     pub at_least: Option<u64>,
+    /// Add proofs that the entries are saved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub proof: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -44,6 +49,12 @@ impl HistoryQuery {
     pub fn to_consistency(self) -> Result<Consistency, ApiError> {
         let Self { max_staleness_ms, at_least, .. } = self;
         ReadQuery { max_staleness_ms, at_least, ..ReadQuery::default() }.to_consistency()
+    }
+
+    /// `consistency` must be `Current`, `Bounded` or `AtLeast`.
+    pub(crate) fn with_consistency(self, consistency: Consistency) -> Self {
+        let ReadQuery { max_staleness_ms, at_least, .. } = consistency.into();
+        Self { max_staleness_ms, at_least, ..self }
     }
 }
 
@@ -95,10 +106,52 @@ pub struct HistoryReply {
     pub account: AccountId,
     /// The work for one page is bounded, so a page can be short although `has_more` is set.
     pub entries: Vec<HistoryRecord>,
+    /// With `proof`, one encoded `InclusionProof` for each checkpoint of `entries`, in their order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proofs: Vec<Base64>,
     /// False once the history is complete through the reply's checkpoint, or with `desc` back to genesis.
     pub has_more: bool,
     /// Where to continue, now or later.
     pub next: HistoryCursor,
+}
+
+impl HistoryReply {
+    /// Splits `entries` by checkpoint.
+    pub fn list_groups(&self) -> impl Iterator<Item = &[HistoryRecord]> {
+        self.entries.chunk_by(|left, right| left.update.checkpoint == right.update.checkpoint)
+    }
+
+    /// Verifies that each entry is saved, is in the account's history, and is listed once and in
+    /// `order`. No proof covers `balance_after`, the reply's checkpoint, or that no entry is missing.
+    pub fn verify(&self, order: HistoryOrder, eras: &EraTable) -> Result<(), InvalidData> {
+        let number = self.context.checkpoint;
+        eras.check_ledger_id(self.context.ledger_id)?;
+        require_match(self.list_groups().count() == self.proofs.len(), "the proof count", number)?;
+        let is_selected =
+            |entry: &HistoryRecord| entry.update.is_in_history(|other| other == self.account);
+        require_match(self.entries.iter().all(is_selected), "the entries' account", number)?;
+        let mut numbers = Vec::from_iter(self.entries.iter().map(|entry| entry.update.checkpoint));
+        if order == HistoryOrder::Desc {
+            numbers.reverse();
+        }
+        require_match(numbers.is_sorted(), "the entries' order", number)?;
+        self.list_groups().zip(&self.proofs).try_for_each(|(entries, proof)| match order {
+            HistoryOrder::Asc => verify_entries(entries.iter(), proof, eras),
+            HistoryOrder::Desc => verify_entries(entries.iter().rev(), proof, eras),
+        })
+    }
+}
+
+/// Verifies that `proof` reveals exactly `entries`, which are in execution order.
+pub(crate) fn verify_entries<'a>(
+    mut entries: impl Iterator<Item = &'a HistoryRecord> + Clone,
+    proof: &Base64,
+    eras: &EraTable,
+) -> Result<(), InvalidData> {
+    let updates = Vec::from_iter(entries.clone().map(|entry| entry.update.clone()));
+    let header = verify_records(&updates, Some(proof), eras)?;
+    let has_time = entries.all(|entry| entry.timestamp_ms == header.timestamp_ms);
+    require_match(has_time, "timestamp_ms", header.number)
 }
 
 /// An update that the account paid, with any outcome, or an applied transfer that it received.

@@ -1,6 +1,9 @@
 //! Values that JSON carries as strings.
 
-use std::{str::FromStr, time::UNIX_EPOCH};
+use std::{
+    str::FromStr,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,6 +37,13 @@ impl TryFrom<String> for Amount {
 #[serde(into = "String", try_from = "String")]
 #[schema(value_type = String)]
 pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// Panics after the year 9999, which no certified time reaches.
+    pub fn to_rfc3339(self) -> String {
+        humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(self.0)).to_string()
+    }
+}
 
 impl FromStr for Timestamp {
     type Err = InvalidData;

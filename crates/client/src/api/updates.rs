@@ -49,6 +49,22 @@ impl UpdateRecord {
         }
     }
 
+    /// Returns the payee and the amount if the update moved funds.
+    pub fn get_applied_transfer(&self) -> Option<(AccountId, u64)> {
+        match (self.operation, self.outcome) {
+            (OperationRecord::Transfer { payee, amount }, Outcome::Applied) => {
+                Some((payee, amount.0))
+            }
+            _ => None,
+        }
+    }
+
+    /// Tells whether the update is in the history of an account that `is_selected` accepts.
+    pub fn is_in_history(&self, is_selected: impl Fn(AccountId) -> bool) -> bool {
+        is_selected(self.payer)
+            || self.get_applied_transfer().is_some_and(|(payee, _)| is_selected(payee))
+    }
+
     pub fn is_applied_opening(&self) -> bool {
         matches!(
             (self.operation, self.outcome),

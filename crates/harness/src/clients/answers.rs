@@ -47,7 +47,8 @@ pub async fn fetch_history_page(
 ) -> AnswerResult {
     let ReadQuery { max_staleness_ms, at_least, .. } = consistency.into();
     let (cursor, limit) = (Some(cursor), Some(HISTORY_PAGE_LIMIT));
-    let query = HistoryQuery { cursor, limit, max_staleness_ms, at_least, order: None };
+    let query =
+        HistoryQuery { cursor, limit, max_staleness_ms, at_least, ..HistoryQuery::default() };
     let reply = mirror.get_history(account, query).await?;
     let updates = (reply.entries.iter())
         .map(|entry| convert_update(&entry.update, Some(entry.balance_after.0)))

@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use quorumsync_archive::{ArchiveError, ArchiveReader};
-use quorumsync_storage::{SavedUpdate, StorageError, StoreReader, is_in_history};
+use quorumsync_storage::{SavedUpdate, StorageError, StoreReader};
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, ChunkSlice,
-    InclusionProof, Manifest, VerifiedChunk,
+    InclusionProof, Manifest, ManifestWindow, Outcome, VerifiedChunk,
 };
 
 use super::{ArchiveSource, source::ReadFailure};
@@ -55,6 +55,18 @@ impl History<'_> {
         })
     }
 
+    pub fn read_window(&self, first: CheckpointNumber) -> HistoryResult<ManifestWindow> {
+        let not_stored = StorageError::NotStored { part: "manifest", number: first };
+        let stored = self.store.read_window(first).and_then(|window| window.ok_or(not_stored));
+        self.complete_read(first, stored, |archive| archive.read_window(first))
+    }
+
+    pub fn read_outcomes(&self, number: CheckpointNumber) -> HistoryResult<Vec<Outcome>> {
+        let stored =
+            self.store.require_manifest(number).and_then(|_| self.store.read_outcomes(number));
+        self.complete_read(number, stored, |archive| archive.read_outcomes(number))
+    }
+
     pub fn read_chunk(&self, position: ChunkPosition) -> HistoryResult<Option<VerifiedChunk>> {
         self.complete_read(position.checkpoint, self.store.read_chunk(position), |archive| {
             archive.read_chunk(position)
@@ -71,7 +83,9 @@ impl History<'_> {
             // Every update of a certified chunk parses.
             let views = chunks.iter().flat_map(|chunk| chunk.updates().flatten());
             let selected = views.zip(outcomes).zip(0..).filter(|((view, outcome), _)| {
-                accounts.is_none_or(|accounts| is_in_history(view, *outcome, accounts))
+                view.is_in_history(*outcome, |account| {
+                    accounts.is_none_or(|set| set.contains(&account))
+                })
             });
             Ok(Vec::from_iter(selected.map(|((view, outcome), index)| SavedUpdate {
                 checkpoint: number,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorumsync_client::api::{ApiError, Base64, CheckpointReply, Consistency, ErrorCode};
-use quorumsync_types::{CheckpointNumber, ChunkPosition};
+use quorumsync_types::{CheckpointNumber, ChunkPosition, encode};
 
 use super::{
     caller::Caller,
@@ -16,7 +16,7 @@ use crate::archive::{History, HistoryResult};
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}",
-    params(("number" = u64, Path, minimum = 1)),
+    params(("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64)),
     responses((status = 200, body = CheckpointReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_checkpoint(
@@ -44,7 +44,10 @@ fn read_checkpoint(history: &History, number: CheckpointNumber) -> HistoryResult
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}/chunks/{index}",
-    params(("number" = u64, Path, minimum = 1), ("index" = u32, Path)),
+    params(
+        ("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64),
+        ("index" = u32, Path, maximum = 4_294_967_295_u32),
+    ),
     responses(
         (status = 200, content_type = "application/octet-stream"),
         (status = "default", body = ApiError),
@@ -60,4 +63,44 @@ pub(super) async fn get_chunk(
         Some(chunk) => Ok(chunk.bytes().clone()),
         None => Err(HttpError::new(ErrorCode::NotFound, format!("{position} does not exist"))),
     }
+}
+
+/// Read one byte for each update of a checkpoint: its outcome.
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/{number}/outcomes",
+    params(("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64)),
+    responses(
+        (status = 200, content_type = "application/octet-stream"),
+        (status = "default", body = ApiError),
+    ),
+)]
+pub(super) async fn get_outcomes(
+    caller: Caller,
+    Path(number): Path<CheckpointNumber>,
+) -> HttpResult<Bytes> {
+    caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
+    caller
+        .read_history(move |history| {
+            Ok(history.read_outcomes(number)?.iter().map(|&outcome| outcome as u8).collect())
+        })
+        .await
+}
+
+/// Read up to 256 manifests from this checkpoint on with one certificate, as an encoded `Window`.
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/{number}/window",
+    params(("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64)),
+    responses(
+        (status = 200, content_type = "application/octet-stream"),
+        (status = "default", body = ApiError),
+    ),
+)]
+pub(super) async fn get_window(
+    caller: Caller,
+    Path(number): Path<CheckpointNumber>,
+) -> HttpResult<Bytes> {
+    caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
+    caller.read_history(move |history| Ok(encode(&history.read_window(number)?).into())).await
 }

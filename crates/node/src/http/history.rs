@@ -1,8 +1,8 @@
 //! The account history route.
 
 use quorumsync_client::api::{
-    Amount, ApiError, Consistency, HistoryCursor, HistoryOrder, HistoryQuery, HistoryRecord,
-    HistoryReply, MAX_HISTORY_LIMIT, ReadContext,
+    Amount, ApiError, Base64, Consistency, HistoryCursor, HistoryOrder, HistoryQuery,
+    HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT, ReadContext,
 };
 use quorumsync_storage::{StoreReader, UpdateLocation};
 use quorumsync_types::{AccountId, CheckpointNumber};
@@ -29,7 +29,7 @@ pub(super) async fn get_history(
     Path(account): Path<AccountId>,
     Query(query): Query<HistoryQuery>,
 ) -> HttpResult<EncodedJson> {
-    let HistoryQuery { cursor, limit, order, .. } = query;
+    let HistoryQuery { cursor, limit, order, proof, .. } = query;
     let (order, limit) = (order.unwrap_or_default(), limit.unwrap_or(DEFAULT_LIMIT));
     if !(1..=MAX_HISTORY_LIMIT).contains(&limit) {
         return Err(ApiError::invalid_field(
@@ -65,9 +65,14 @@ pub(super) async fn get_history(
                 .max(cursor.unwrap_or_default()),
             HistoryOrder::Desc => next.unwrap_or_default(),
         };
-        let mut entries = Vec::new();
+        let (mut entries, mut proofs) = (Vec::new(), Vec::new());
         for group in page.entries.chunk_by(|a, b| a.saved.checkpoint == b.saved.checkpoint) {
-            let timestamp_ms = store.read_header(group[0].saved.checkpoint)?.timestamp_ms;
+            let number = group[0].saved.checkpoint;
+            if proof {
+                let indexes = Vec::from_iter(group.iter().map(|entry| entry.saved.index));
+                proofs.push(Base64::from_value(&store.prove_inclusion(number, &indexes)?));
+            }
+            let timestamp_ms = store.read_header(number)?.timestamp_ms;
             entries.extend(group.iter().map(|entry| HistoryRecord {
                 update: create_record(&entry.saved),
                 timestamp_ms,
@@ -79,6 +84,7 @@ pub(super) async fn get_history(
                 .with_pruned_through(store.get_pruned_through()),
             account,
             entries,
+            proofs,
             has_more: page.next.is_some(),
             next,
         })))

@@ -24,6 +24,7 @@ mod read_pool;
 mod request_meter;
 mod server;
 mod state;
+mod states;
 mod status;
 mod stream;
 mod submission;
@@ -98,6 +99,9 @@ pub(crate) fn create_router(
             .routes(routes!(balances::get_balances).layer(body_limit))
             .routes(routes!(absence::get_absence))
             .routes(routes!(history::get_history))
+            .routes(routes!(states::get_state_offer))
+            .routes(routes!(states::get_balance_part))
+            .routes(routes!(states::get_key_part))
             .routes(routes!(stream::stream_checkpoints))
             .routes(routes!(updates::get_update)),
     };
@@ -106,6 +110,8 @@ pub(crate) fn create_router(
         .merge(role_routes)
         .routes(routes!(checkpoints::get_checkpoint))
         .routes(routes!(checkpoints::get_chunk))
+        .routes(routes!(checkpoints::get_outcomes))
+        .routes(routes!(checkpoints::get_window))
         .routes(routes!(eras::get_eras))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_evidence))

@@ -32,7 +32,8 @@ impl Caller {
                 Err(ApiError::invalid_field("at", detail).into())
             }
             Consistency::At(time) => {
-                let now_ms = read_unix_ms().max(self.context.store.get_stored_header().timestamp_ms);
+                let now_ms =
+                    read_unix_ms().max(self.context.store.get_stored_header().timestamp_ms);
                 if time.0 > now_ms + MAX_FUTURE_MS {
                     let detail = format!("{} ms is in the future; it is now {now_ms}", time.0);
                     return Err(ApiError::invalid_field("at", detail).into());

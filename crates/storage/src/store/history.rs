@@ -9,7 +9,7 @@ use std::{
 use quorumsync_ledger::LedgerError;
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, Manifest, Operation, Outcome, Update, UpdateId,
-    UpdateView, VerifiedChunk,
+    VerifiedChunk,
 };
 
 use super::{
@@ -232,6 +232,7 @@ impl StoreReader {
             .filter(|accounts| accounts.len() * BYTES_PER_LOOKUP < manifest.count_chunk_bytes())
             .map(|accounts| index.find_update_indexes(run_files, number, accounts))
             .transpose()?;
+        let is_selected = |account| accounts.is_none_or(|accounts| accounts.contains(&account));
         let mut selected = Vec::new();
         for slot in ChunkSlot::list_slots(&manifest) {
             let first = slot.descriptor.first_update_index;
@@ -243,7 +244,7 @@ impl StoreReader {
             for (update, index) in self.read_slot(&slot)?.updates().zip(indexes) {
                 let (view, outcome) =
                     (update.map_err(LedgerError::from)?, outcomes[index as usize]);
-                if accounts.is_none_or(|accounts| is_in_history(&view, outcome, accounts)) {
+                if view.is_in_history(outcome, is_selected) {
                     let update = view.to_update();
                     selected.push(SavedUpdate { checkpoint: number, index, update, outcome });
                 }
@@ -323,17 +324,6 @@ impl SavedUpdate {
         let get_amount_of = |party| if party == account { amount } else { 0 };
         balance_before - get_amount_of(update.id.payer) + get_amount_of(payee)
     }
-}
-
-/// A failed transfer is in the payer's history alone, so no payee mistakes it for a deposit.
-pub fn is_in_history(
-    update: &UpdateView<'_>,
-    outcome: Outcome,
-    accounts: &BTreeSet<AccountId>,
-) -> bool {
-    accounts.contains(&update.id.payer)
-        || matches!((update.operation, outcome),
-            (Operation::Transfer { payee, .. }, Outcome::Applied) if accounts.contains(&payee))
 }
 
 /// Returns the slot of the chunk with update `index` of `manifest`, and the index within it.

@@ -37,7 +37,7 @@ use std::{io, sync::Arc};
 pub use chunk_log::ServedChunk;
 pub use damage::Damage;
 pub use flusher::{FlushTarget, StoreFlusher};
-pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch, is_in_history};
+pub use history::{HistoryEntry, HistoryPage, SavedUpdate, UpdateSearch};
 pub use index::{UpdateLocation, UpdateLookup};
 pub use offline::{OfflineStore, Payload};
 pub use past_state::PastState;

@@ -165,11 +165,8 @@ impl OfflineStore {
         state.into_replay(&self.genesis, base.header).map(Some)
     }
 
-    /// Fails if the store is pruned or started from a snapshot.
-    pub fn require_all_history(&self) -> Result<()> {
-        match self.pruned_through {
-            CheckpointNumber::GENESIS => Ok(()),
-            through => Err(StorageError::Pruned { through }),
-        }
+    /// Returns the last checkpoint whose updates the store lacks; genesis if it has all history.
+    pub fn get_pruned_through(&self) -> CheckpointNumber {
+        self.pruned_through
     }
 }

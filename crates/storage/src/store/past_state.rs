@@ -1,8 +1,11 @@
 //! The whole state at an earlier checkpoint, from which its balances are proven.
 
+use std::sync::OnceLock;
+
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
-    AccountId, BalanceProof, CheckpointHeader, CheckpointNumber, CheckpointProof, PublicKey,
+    AccountId, BalanceProof, CheckpointHeader, CheckpointNumber, CheckpointProof, Digest,
+    PublicKey, SnapshotDigests, SnapshotOffer, SnapshotPart, extend_keys_digest, hash_balance_part,
 };
 
 use super::{Balances, StoreReader};
@@ -15,6 +18,9 @@ const BALANCES_PER_COPY: usize = 1 << 18;
 pub struct PastState {
     checkpoint: CheckpointProof,
     state: LedgerState,
+    genesis_keys_digest: Digest,
+    /// The digests of the snapshot, and the digest that each of its key parts extends.
+    digests: OnceLock<(SnapshotDigests, Vec<Digest>)>,
 }
 
 impl PastState {
@@ -26,6 +32,49 @@ impl PastState {
         let balances = accounts.iter().map(|&account| self.state.get_balance(account)).collect();
         let proof = self.state.open_balances(accounts).into_proof(self.checkpoint.clone());
         (Balances { header: *self.header(), balances }, proof)
+    }
+
+    /// Describes this state as a snapshot. The first call hashes all of it.
+    pub fn create_offer(&self) -> SnapshotOffer {
+        SnapshotOffer { checkpoint: self.checkpoint.clone(), digests: self.get_digests().0.clone() }
+    }
+
+    /// Returns `None` if the state has no such `part`.
+    pub fn encode_part(&self, part: SnapshotPart) -> Option<Vec<u8>> {
+        let (_, bytes) = self.get_part(part)?;
+        Some(match part {
+            SnapshotPart::Balances(_) => bytes.to_vec(),
+            SnapshotPart::OpenedKeys(index) => {
+                [&self.get_digests().1[index as usize].0, bytes].concat()
+            }
+        })
+    }
+
+    /// Returns the bytes of `part` with their offset in its column.
+    fn get_part(&self, part: SnapshotPart) -> Option<(usize, &[u8])> {
+        let column: &[u8] = match part {
+            SnapshotPart::Balances(_) => bytemuck::cast_slice(self.state.get_balances()),
+            SnapshotPart::OpenedKeys(_) => bytemuck::cast_slice(self.state.get_opened_keys()),
+        };
+        part.get_range(column.len()).map(|range| (range.start, &column[range]))
+    }
+
+    fn get_digests(&self) -> &(SnapshotDigests, Vec<Digest>) {
+        self.digests.get_or_init(|| {
+            let list_parts = |to_part: fn(u32) -> SnapshotPart| {
+                (0..).map_while(move |index| self.get_part(to_part(index)))
+            };
+            let balance_parts = list_parts(SnapshotPart::Balances)
+                .map(|(offset, bytes)| hash_balance_part(self.header(), offset, bytes))
+                .collect();
+            let (mut keys_digest, mut key_links) = (self.genesis_keys_digest, Vec::new());
+            for (_, bytes) in list_parts(SnapshotPart::OpenedKeys) {
+                key_links.push(keys_digest);
+                keys_digest =
+                    bytemuck::cast_slice(bytes).chunks(1).fold(keys_digest, extend_keys_digest);
+            }
+            (SnapshotDigests { balance_parts, keys_digest }, key_links)
+        })
     }
 }
 
@@ -72,7 +121,8 @@ impl StoreReader {
         }
         let state = LedgerState::from_columns(&shared.genesis, header, balances, opened_keys)
             .map_err(|_| StorageError::Unavailable { part: "state root", number })?;
-        Ok(PastState { checkpoint, state })
+        let genesis_keys_digest = shared.genesis.keys_digest;
+        Ok(PastState { checkpoint, state, genesis_keys_digest, digests: OnceLock::new() })
     }
 
     /// Returns prefixes of the columns. Their parts may be of different checkpoints.

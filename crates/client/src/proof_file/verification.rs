@@ -1,0 +1,211 @@
+//! Verifies a proof file offline, on all cores.
+
+use std::{
+    io::{self, BufRead, Read},
+    thread,
+};
+
+use pariter::IteratorExt;
+use quorumsync_types::{
+    BalanceProof, CheckpointHeader, Digest, EraTable, InvalidData, UpdateId, compute_balances_root,
+    require_match,
+};
+use serde::de::DeserializeOwned;
+
+use super::{
+    BalanceRow, ProofLine, ProofReport, ProvenCheckpoint, StatementBalance, StatementReport,
+    StreamReport,
+    statement::{ProvenBalance, RunningBalance},
+};
+use crate::{
+    api::{HistoryRecord, verify_entries},
+    escape_node_text,
+};
+
+/// One core verifies the lines of about this many bytes at a time.
+const BLOCK_BYTES: u64 = 256 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProofFileError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("line {line_number}: {cause}")]
+    InvalidLine { line_number: usize, cause: InvalidData },
+    #[error(transparent)]
+    InvalidFile(#[from] InvalidData),
+}
+
+/// What a [`ProofLine`] proves by itself.
+enum ProvenLine {
+    Balances { checkpoint: ProvenCheckpoint, balances_root: Digest },
+    Opening(ProvenBalance),
+    Entries(Vec<HistoryRecord>),
+    Closing(ProvenBalance),
+    Checkpoint { header: CheckpointHeader, listed_count: u64 },
+}
+
+/// Verifies all balances of a checkpoint, a statement, or the lines of a stream with proofs. It adds
+/// the eras that the file proves to `eras`; a stream holds none.
+pub fn verify_proof_file(
+    mut input: impl BufRead,
+    eras: &EraTable,
+) -> Result<ProofReport, ProofFileError> {
+    let mut line = String::new();
+    input.read_line(&mut line)?;
+    let first = verify_first_line(line.trim_start_matches('\u{feff}'), eras)
+        .map_err(|cause| ProofFileError::InvalidLine { line_number: 1, cause })?;
+    match first {
+        ProvenLine::Balances { checkpoint, balances_root } => {
+            verify_balances(input, checkpoint, balances_root)
+        }
+        ProvenLine::Opening(opening) => {
+            verify_statement(input, opening, eras).map(ProofReport::Statement)
+        }
+        ProvenLine::Checkpoint { header, listed_count } => {
+            verify_stream(input, header, listed_count, eras).map(ProofReport::Stream)
+        }
+        _ => Err(InvalidData::malformed("statement", "its opening line is missing").into()),
+    }
+}
+
+fn verify_balances(
+    input: impl BufRead,
+    checkpoint: ProvenCheckpoint,
+    balances_root: Digest,
+) -> Result<ProofReport, ProofFileError> {
+    let CheckpointHeader { number, account_count, .. } = checkpoint.header;
+    let mut balances = Vec::new();
+    process_lines(input, decode_line, |row: BalanceRow| {
+        if (row.checkpoint, row.account.0) != (number, balances.len() as u64) {
+            let detail = format!("expected account {} at checkpoint {number}", balances.len());
+            return Err(InvalidData::malformed("row", detail));
+        }
+        balances.push(row.balance.0);
+        Ok(())
+    })?;
+    if balances.len() as u64 != account_count {
+        let detail =
+            format!("{} accounts, but checkpoint {number} has {account_count}", balances.len());
+        return Err(InvalidData::malformed("balances", detail).into());
+    }
+    require_match(compute_balances_root(&balances) == balances_root, "a balance", number)?;
+    Ok(ProofReport::Balances { checkpoint, supply: balances.into_iter().map(u128::from).sum() })
+}
+
+fn verify_statement(
+    input: impl BufRead,
+    opening: ProvenBalance,
+    eras: &EraTable,
+) -> Result<StatementReport, ProofFileError> {
+    let (mut running, mut closing) = (RunningBalance::new(opening), None);
+    let mut entry_ids = Vec::<UpdateId>::new();
+    let add_line = |line| match (line, closing) {
+        (ProvenLine::Entries(entries), None) => {
+            entry_ids.extend(entries.iter().map(|entry| entry.update.id));
+            entries.iter().try_for_each(|entry| running.add_entry(entry))
+        }
+        (ProvenLine::Closing(balance), None) => {
+            closing = Some(balance);
+            Ok(())
+        }
+        _ => Err(InvalidData::malformed("type", "expected entries, and then one closing line")),
+    };
+    process_lines(input, |line| verify_line(line, eras), add_line)?;
+    let closing = closing
+        .ok_or_else(|| InvalidData::malformed("statement", "its closing line is missing"))?;
+    Ok(running.finish(closing, entry_ids)?)
+}
+
+fn verify_stream(
+    input: impl BufRead,
+    header: CheckpointHeader,
+    listed_count: u64,
+    eras: &EraTable,
+) -> Result<StreamReport, ProofFileError> {
+    let first = ProvenCheckpoint { header, next_timestamp_ms: None };
+    let unlisted_count = u64::from(header.update_count) - listed_count;
+    let mut report = StreamReport { first, last: first, listed_count, unlisted_count };
+    let add_line = |line| match line {
+        ProvenLine::Checkpoint { header, listed_count }
+            if header.parent_digest == report.last.header.compute_digest() =>
+        {
+            report.last.header = header;
+            report.listed_count += listed_count;
+            report.unlisted_count += u64::from(header.update_count) - listed_count;
+            Ok(())
+        }
+        _ => {
+            let detail = format!("expected checkpoint {}", report.last.header.number.next());
+            Err(InvalidData::malformed("stream", detail))
+        }
+    };
+    process_lines(input, |line| verify_line(line, eras), add_line)?;
+    Ok(report)
+}
+
+fn verify_first_line(line: &str, eras: &EraTable) -> Result<ProvenLine, InvalidData> {
+    if let ProofLine::Balances(state) | ProofLine::Opening(StatementBalance { state, .. }) =
+        decode_line(line)?
+    {
+        eras.add_transitions(state.eras)?;
+    }
+    verify_line(line, eras)
+}
+
+fn verify_line(line: &str, eras: &EraTable) -> Result<ProvenLine, InvalidData> {
+    Ok(match decode_line(line)? {
+        ProofLine::Balances(state) => {
+            let proof = state.proof.decode_value::<BalanceProof>()?;
+            let checkpoint = state.verify_times(proof.verify(eras, &[])?.0, eras)?;
+            ProvenLine::Balances { checkpoint, balances_root: proof.balances_root }
+        }
+        ProofLine::Opening(balance) => ProvenLine::Opening(balance.verify(eras)?),
+        ProofLine::Entries { entries, proof } => {
+            verify_entries(entries.iter(), &proof, eras)?;
+            ProvenLine::Entries(entries)
+        }
+        ProofLine::Closing(balance) => ProvenLine::Closing(balance.verify(eras)?),
+        ProofLine::Checkpoint(line) => ProvenLine::Checkpoint {
+            header: line.verify(eras)?,
+            listed_count: line.updates.len() as u64,
+        },
+    })
+}
+
+fn decode_line<T: DeserializeOwned>(line: &str) -> Result<T, InvalidData> {
+    serde_json::from_str(line).map_err(|error| {
+        InvalidData::malformed("line of a proof file", escape_node_text(&error.to_string()))
+    })
+}
+
+/// Passes each line after the first to `prepare`, on all cores, and the results to `consume`, in order.
+fn process_lines<T: Send>(
+    mut input: impl BufRead,
+    prepare: impl Fn(&str) -> Result<T, InvalidData> + Sync,
+    mut consume: impl FnMut(T) -> Result<(), InvalidData>,
+) -> Result<(), ProofFileError> {
+    let mut read_block = || {
+        let mut block = Vec::with_capacity(BLOCK_BYTES as usize + 1024);
+        input.by_ref().take(BLOCK_BYTES).read_to_end(&mut block)?;
+        input.read_until(b'\n', &mut block)?;
+        Ok(Some(block).filter(|block| !block.is_empty()))
+    };
+    let prepare_block = |block: io::Result<Vec<u8>>| {
+        let text = String::from_utf8(block?).map_err(io::Error::other)?;
+        let prepare_line = |line: &str| (!line.trim().is_empty()).then(|| prepare(line));
+        io::Result::Ok(Vec::from_iter(text.lines().map(prepare_line)))
+    };
+    thread::scope(|scope| {
+        let blocks = std::iter::from_fn(|| read_block().transpose());
+        let mut line_number = 1;
+        for results in blocks.parallel_map_scoped(scope, prepare_block) {
+            for result in results? {
+                line_number += 1;
+                if let Some(Err(cause)) = result.map(|result| result.and_then(&mut consume)) {
+                    return Err(ProofFileError::InvalidLine { line_number, cause });
+                }
+            }
+        }
+        Ok(())
+    })
+}
