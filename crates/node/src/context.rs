@@ -20,6 +20,8 @@ pub struct NodeContext {
     pub store: StoreReader,
     /// Only on a node with an archive.
     pub archive_source: Option<Arc<ArchiveSource>>,
+    /// `storage.start_from_snapshot`, which applies to an authority only while it is fenced.
+    pub starts_from_snapshot: bool,
     pub evidence: EvidenceStore,
     pub era_store: EraStore,
     /// Knows the address of every authority.

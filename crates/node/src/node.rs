@@ -255,6 +255,10 @@ impl Node {
             transport.set_default_address(index.into(), address.clone());
         }
 
+        // A fenced authority needs a running ledger anyway. Any other may be part of its first quorum.
+        let starts_from_snapshot = settings.storage.start_from_snapshot
+            && (identity.node_id().as_authority())
+                .map_or(Ok(true), |index| authority::is_fenced(&directory, index))?;
         let context = Arc::new(NodeContext {
             settings,
             genesis,
@@ -264,6 +268,7 @@ impl Node {
             directory,
             store,
             archive_source,
+            starts_from_snapshot,
             evidence,
             era_store,
             outbound,

@@ -139,10 +139,6 @@ impl Settings {
 
     fn validate(&self) -> Result<(), InvalidData> {
         self.storage.validate(self.certificate.is_some(), self.archive.is_some())?;
-        if self.archive.is_some() && self.storage.start_from_snapshot {
-            let detail = "it skips checkpoints, but [archive] needs all of them";
-            return Err(InvalidData::malformed("storage.start_from_snapshot", detail));
-        }
         if !(1..=MAX_ZONE_BYTES).contains(&self.zone.len()) {
             return Err(InvalidData::malformed(
                 "zone",

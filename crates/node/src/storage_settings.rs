@@ -13,8 +13,8 @@ const INDEX_RUN_KIB_RANGE: RangeInclusive<u64> = 64..=1 << 20;
 pub struct StorageSettings {
     /// History that is older than this, in certified time, is pruned. The default keeps all.
     pub retention_s: Option<NonZeroU32>,
-    /// A mirror with an empty data directory starts from a peer's snapshot, without earlier history.
-    /// With `retention_s`, so does a mirror that was down for longer than that.
+    /// A node with an empty data directory starts from a peer's snapshot, without earlier history.
+    /// With `retention_s` and no archive, so does a mirror that was down for longer than that.
     pub start_from_snapshot: bool,
     /// How much log one index file covers. Snapshots and pruning happen between such files.
     pub index_run_kib: u64,
@@ -29,9 +29,9 @@ impl Default for StorageSettings {
 
 impl StorageSettings {
     pub(crate) fn validate(&self, is_mirror: bool, has_archive: bool) -> Result<(), InvalidData> {
-        if !is_mirror && (self.retention_s.is_some() && !has_archive || self.start_from_snapshot) {
+        if !is_mirror && !has_archive && (self.retention_s.is_some() || self.start_from_snapshot) {
             let detail = "an authority keeps every saved update, so it cannot set retention_s \
-                          without an [archive], nor start_from_snapshot";
+                          or start_from_snapshot without an [archive]";
             return Err(InvalidData::malformed("storage", detail));
         }
         if !INDEX_RUN_KIB_RANGE.contains(&self.index_run_kib) {

@@ -73,9 +73,19 @@ impl Coverage {
         find_run_end(&self.held, CheckpointNumber::GENESIS)
     }
 
-    /// Returns the last archived checkpoint through which this process has verified all after `base`.
-    pub fn get_verified_through(&self, base: CheckpointNumber) -> CheckpointNumber {
-        find_run_end(&self.verified, base).min(self.get_archived_through())
+    /// Returns the last checkpoint that no gap keeps the store from pruning.
+    pub fn get_prunable_through(&self, context: &Context) -> CheckpointNumber {
+        match context.options.starts_from_snapshot {
+            true => find_run_end(&self.held, context.store.get_pruned_through()),
+            false => self.get_archived_through(),
+        }
+    }
+
+    /// Returns the last prunable checkpoint through which this process has verified all that the
+    /// store holds.
+    pub fn get_verified_through(&self, context: &Context) -> CheckpointNumber {
+        find_run_end(&self.verified, context.store.get_pruned_through())
+            .min(self.get_prunable_through(context))
     }
 
     pub fn get_oldest_unread(&self) -> Option<SegmentName> {

@@ -72,8 +72,10 @@ impl Step<'_> {
     /// Verifies the next segment that the store is to prune, unless this process has done so.
     fn verify_expired_segment(&mut self) -> Result<bool> {
         let Context { objects, store, .. } = self.context;
-        let first = self.coverage.get_verified_through(store.get_pruned_through()).next();
-        if first > self.coverage.get_archived_through() || !self.context.is_expired(first)? {
+        let first = self.coverage.get_verified_through(self.context).next();
+        if first > self.coverage.get_prunable_through(self.context)
+            || !self.context.is_expired(first)?
+        {
             return Ok(false);
         }
         let listing = objects.list_segments(get_group(first))?;

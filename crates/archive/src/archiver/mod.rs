@@ -48,6 +48,8 @@ pub struct ArchiverOptions {
     /// The store's retention period.
     pub retention_ms: Option<u64>,
     pub scrub_bytes_per_second: u64,
+    /// The store may never have held the early history, so a gap before its base stops no pruning.
+    pub starts_from_snapshot: bool,
 }
 
 impl ArchiverOptions {
@@ -62,7 +64,8 @@ impl ArchiverOptions {
 pub struct ArchiveProgress {
     /// Every checkpoint through this one is in the archive. `None` until the archive is listed.
     pub archived_through: Option<CheckpointNumber>,
-    /// The store may prune through this checkpoint, which is at most `archived_through`.
+    /// The store may prune through this checkpoint. Unless it starts from a snapshot, that is at
+    /// most `archived_through`.
     pub pruning_limit: CheckpointNumber,
     /// The certified timestamp of the newest verified checkpoint, also after a gap.
     pub newest_timestamp_ms: Option<u64>,
@@ -162,8 +165,7 @@ impl Archiver {
             ..ArchiveProgress::default()
         };
         let Some(State { coverage, expiry, .. }) = &self.state else { return progress };
-        let verified_through =
-            coverage.get_verified_through(self.context.store.get_pruned_through());
+        let verified_through = coverage.get_verified_through(&self.context);
         ArchiveProgress {
             archived_through: Some(coverage.get_archived_through()),
             pruning_limit: verified_through.min(expiry.get_listed_through()),

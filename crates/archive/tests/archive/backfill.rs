@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorumsync_archive::{ArchiveError, ArchiveReader, HistorySource, Location, Objects};
 use quorumsync_types::{CheckpointNumber, Manifest, ManifestWindow, encode};
 
-use crate::fixture::*;
+use crate::{faulty_store::Fault, fixture::*};
 
 struct OtherArchive(ArchiveReader);
 
@@ -70,4 +70,30 @@ fn start_finds_a_missing_segment_and_a_missing_group_among_many() {
     node.run_step().unwrap();
     let expected = [to_numbers(1_024_001, 1_025_024), to_numbers((50 << 16) + 1, 51 << 16)];
     assert_eq!(node.get_progress().gaps, expected);
+}
+
+#[test]
+fn store_that_starts_from_a_snapshot_prunes_despite_earlier_gaps_but_not_across_a_later_one() {
+    let (bucket, objects) = create_archive();
+    let mut node = Node::create(&objects, RETENTION_MS);
+    node.options.starts_from_snapshot = true;
+    let mut node = node.restart().unwrap();
+    node.store_chain(&CHAIN, 24).unwrap();
+    node.run_for_seconds(3).unwrap();
+    let base = node.get_pruned_through();
+    bucket.list_paths("segments").iter().for_each(|path| bucket.remove_object(path));
+    let mut node = node.restart().unwrap();
+    node.store_chain(&CHAIN, LAST).unwrap();
+    bucket.set_fault(Fault::CorruptWrites);
+    node.run_for_seconds(5).unwrap();
+    assert!(base > 0 && node.get_pruned_through() == base);
+
+    bucket.set_fault(Fault::None);
+    node.run_for_seconds(15).unwrap();
+    assert_eq!(node.get_progress().gaps, [to_numbers(1, base)]);
+    assert!(node.get_pruned_through() > base);
+    let reader = CHAIN.create_reader(&objects);
+    for number in base + 1..=LAST_SEALED {
+        CHAIN.compare_checkpoint(&reader, CheckpointNumber(number)).unwrap();
+    }
 }

@@ -140,6 +140,7 @@ impl Node {
             interval: Duration::from_secs(1),
             retention_ms,
             scrub_bytes_per_second: 1 << 30,
+            starts_from_snapshot: false,
         };
         Self::open(MemoryFileSystem::new(1), objects.clone(), options, accounts_file.into())
             .unwrap()

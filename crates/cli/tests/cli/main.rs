@@ -36,6 +36,7 @@ mod reads;
 mod recovery;
 mod refused_start;
 mod released_data;
+mod replacement;
 mod retention;
 mod retryable_errors;
 mod s3;

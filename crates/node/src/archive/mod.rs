@@ -60,6 +60,7 @@ pub(crate) fn start(
         accounts_path: settings.accounts.clone(),
         interval: Duration::from_secs(archive.interval_s.get().into()),
         retention_ms: settings.to_store_options().retention_ms,
+        starts_from_snapshot: settings.storage.start_from_snapshot,
         scrub_bytes_per_second: u64::from(archive.scrub_mbit_s.get()) * BYTES_PER_MBIT,
     };
     let source = AuthoritySource::new(context.clone(), reply_filter);

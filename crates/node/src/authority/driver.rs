@@ -48,7 +48,8 @@ pub(crate) fn start(
     sync: SyncHandle,
     events: EventReceiver,
 ) -> Result<(AuthorityHandle, impl Future<Output = Result<(), NodeError>>), NodeError> {
-    let (executor, machine) = create_executor_and_machine(&context)?;
+    let (mut executor, machine) = create_executor_and_machine(&context)?;
+    executor.starts_from_snapshot = context.starts_from_snapshot;
     let config = ConsensusConfig {
         committee: machine.get_committee().clone(),
         index: context.identity.node_id().as_authority().expect("identity is an authority's"),

@@ -34,6 +34,8 @@ pub struct AuthorityExecutor {
     /// Set, like `admission`, by the first replay that succeeds.
     builder: Mutex<Option<CheckpointBuilder>>,
     admission: Arc<OnceLock<AdmissionView>>,
+    /// Whether a snapshot may replace an empty store, which a builder could not follow.
+    pub(super) starts_from_snapshot: bool,
 }
 
 impl AuthorityExecutor {
@@ -72,6 +74,7 @@ impl AuthorityExecutor {
             id_cache: Mutex::new(IdCache::open(directory, config.genesis.parameters.max_ttl_ms)?),
             builder: Mutex::new(None),
             admission: Arc::default(),
+            starts_from_snapshot: false,
         };
         Ok((executor, Authority::new(config, recovered, now)))
     }
@@ -116,6 +119,9 @@ impl AuthorityExecutor {
         let mut slot = self.builder.lock();
         if let Some(builder) = slot.as_mut() {
             return advance_builder(&self.store, builder);
+        }
+        if self.starts_from_snapshot && !self.store.has_unexpired_history() {
+            return Ok(Completion::ReplayUnavailable);
         }
         let keys = (self.load_genesis_keys)().map_err(StorageError::Genesis)?;
         let mut id_cache = self.id_cache.lock();

@@ -28,6 +28,14 @@ pub fn initialize(directory: &DataDirectory, index: AuthorityIndex) -> Result<()
     initialize_with_state(directory, index, &SigningState::new(FenceState::Clear))
 }
 
+/// Tells whether the signing state is missing, unusable or fenced.
+pub(crate) fn is_fenced(
+    directory: &DataDirectory,
+    index: AuthorityIndex,
+) -> Result<bool, StorageError> {
+    Ok(SigningLog::open(directory, index)?.1.is_none_or(|state| state.fence == FenceState::Fenced))
+}
+
 pub(crate) fn initialize_with_state(
     directory: &DataDirectory,
     index: AuthorityIndex,

@@ -44,8 +44,10 @@ pub fn start(
     );
     executor.set_archive_source(context.archive_source.clone());
     machine.set_nonce_generator(Box::new(Nonce::generate));
-    if context.settings.storage.start_from_snapshot {
-        let retention_s = context.settings.storage.retention_s;
+    if context.starts_from_snapshot {
+        // A skip would discard history that the archive may lack.
+        let retention_s =
+            context.settings.storage.retention_s.filter(|_| context.settings.archive.is_none());
         let retention = retention_s.map(|seconds| Duration::from_secs(seconds.get().into()));
         machine.start_from_snapshot(retention);
     }

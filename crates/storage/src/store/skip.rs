@@ -5,10 +5,22 @@
 
 use std::sync::Arc;
 
-use quorumsync_types::CheckpointHeader;
+use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{Published, StoreEditor, StoreReader, index::IndexView, pruning, replay::Replay};
 use crate::error::Result;
+
+impl StoreReader {
+    /// Tells whether the store is not empty, and holds every checkpoint whose updates may be
+    /// unexpired. After a skip that takes `max_ttl_ms` of certified time.
+    pub fn has_unexpired_history(&self) -> bool {
+        let (index, max_ttl_ms) = (self.get_index(), self.shared.genesis.parameters.max_ttl_ms);
+        match index.base.number {
+            CheckpointNumber::GENESIS => index.header.number != CheckpointNumber::GENESIS,
+            _ => index.base.timestamp_ms.saturating_add(max_ttl_ms) <= index.header.timestamp_ms,
+        }
+    }
+}
 
 /// Durably makes the state of `replay` the base, and shows it to readers. After an error,
 /// `stored_through` is unchanged.
