@@ -56,6 +56,7 @@ scrape_configs:
           missing_checkpoint_count|segments_damaged_total|segments_written_total|snapshots_written_total);|\
           quorumsync_http_(client_errors|rate_limited_requests|request_time_us|requests|server_errors|\
           slow_requests)_total;|\
+          quorumsync_source_archive_(bytes_read_total|failures_total|last_checkpoint);|\
           quorumsync_disk_(available_bytes|time_until_full_s|used_bytes);|\
           quorumsync_(dropped_log_line_count|is_ready|lag_ms|problems|stored_through|warnings|watermark);|\
           quorumsync_problem;(archive_damaged|archive_failed|\

@@ -1,6 +1,6 @@
 //! Reads of an archive, which is trusted for nothing.
 
-use std::{collections::VecDeque, io::Read, sync::Arc};
+use std::{collections::VecDeque, io::Read, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quorumsync_types::{
@@ -20,6 +20,8 @@ use crate::{
 
 const MAX_CACHED_SEGMENT_COUNT: usize = 32;
 const MAX_CACHED_GROUP_COUNT: usize = 4;
+/// Keeps the timeouts of reads from a hung archive from adding up.
+const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
 
 /// Reads from any thread. Whatever it returns matches a valid certificate.
 pub struct ArchiveReader {
@@ -28,6 +30,8 @@ pub struct ArchiveReader {
     eras: Arc<EraTable>,
     segments: Cache<Segment>,
     listings: Cache<Vec<ListedSegment>>,
+    /// Concurrent reads of one segment wait here for one of them to load it.
+    load_locks: [Mutex<()>; MAX_CACHED_SEGMENT_COUNT],
 }
 
 impl ArchiveReader {
@@ -35,7 +39,7 @@ impl ArchiveReader {
     pub fn new(objects: Objects, genesis: Arc<Genesis>, eras: Arc<EraTable>) -> Self {
         let (segments, listings) =
             (Cache::new(MAX_CACHED_SEGMENT_COUNT), Cache::new(MAX_CACHED_GROUP_COUNT));
-        Self { objects, genesis, eras, segments, listings }
+        Self { objects, genesis, eras, segments, listings, load_locks: Default::default() }
     }
 
     pub fn get_url(&self) -> &str {
@@ -125,7 +129,8 @@ impl ArchiveReader {
     }
 
     fn load_segment(&self, number: CheckpointNumber) -> Result<Arc<Segment>> {
-        if let Some(segment) = self.segments.find_item(|segment| segment.name.contains(number)) {
+        let find_cached = || self.segments.find_item(|segment| segment.name.contains(number));
+        if let Some(segment) = find_cached() {
             return Ok(segment);
         }
         let listing = match self.listings.find_item(|item| find_segment(item, number).is_some()) {
@@ -135,6 +140,11 @@ impl ArchiveReader {
         let listed = find_segment(&listing, number).ok_or_else(|| {
             ArchiveError::MissingCheckpoint { url: self.get_url().into(), number }
         })?;
+        let lock = &self.load_locks[listed.name.first.0 as usize % self.load_locks.len()];
+        let _guard = lock.try_lock_for(MAX_LOAD_WAIT);
+        if let Some(segment) = find_cached() {
+            return Ok(segment);
+        }
         Ok(self.segments.insert_item(Segment::load(&self.objects, &self.eras, listed)?))
     }
 }

@@ -25,7 +25,7 @@ use tokio::{
 use crate::{
     Middleware, NodeContext, NodeError, Settings,
     access::{AccessPolicy, PolicyReloader, read_revoked_mirrors},
-    archive::{self, ArchiveSource, ReplyFilter},
+    archive::{self, ArchivePeer, ArchiveSource, ReplyFilter},
     authority,
     descriptor_budget::DescriptorBudget,
     disk_space::DiskSpaceMonitor,
@@ -167,7 +167,8 @@ impl Node {
         let thread_count = self.settings.http.count_threads();
         let reload_signals = signal(SignalKind::hangup()).map_err(NodeError::Runtime)?;
         let access_policy = AccessPolicy::load(&self.settings, &self.eras)?;
-        let archive_objects = archive::open_objects(&self.settings)?;
+        let [archive_objects, source_objects] = archive::open_objects(&self.settings)?;
+        let sync_source = source_objects.map(|objects| ArchiveSource::new(objects, &self));
         let archive_source =
             (archive_objects.clone()).map(|objects| Arc::new(ArchiveSource::new(objects, &self)));
         let max_open_files = process_limits::raise_open_file_limit();
@@ -235,8 +236,8 @@ impl Node {
         let event_router = Arc::new(EventRouter { sync: sync_sender, authority: authority_sender });
         let reply_filter = Arc::new(ReplyFilter::default());
         let inbound = middleware.wrap_inbound(match archive_objects {
-            Some(_) => reply_filter.wrap_inbound(event_router),
-            None => event_router,
+            Some(_) => reply_filter.wrap_inbound(event_router.clone()),
+            None => event_router.clone(),
         });
         let config = TransportConfig {
             identity: identity.clone(),
@@ -249,7 +250,13 @@ impl Node {
         let transport = Transport::start(config, inbound)?;
         transport.set_advertised_address(settings.get_advertised_address());
         access_policy.borrow().apply_revocations(&transport);
-        let outbound = middleware.wrap_outbound(transport.clone());
+        let mut outbound = middleware.wrap_outbound(transport.clone());
+        let source_archive = sync_source.map(|source| {
+            ArchivePeer::new(source, codec.clone(), &identity, outbound.clone(), event_router)
+        });
+        if let Some(peer) = &source_archive {
+            outbound = peer.clone();
+        }
         let genesis_era = eras.find_era(CheckpointNumber::GENESIS);
         for (index, address) in genesis_era.committee.indexes().zip(&settings.authority_addresses) {
             transport.set_default_address(index.into(), address.clone());
@@ -285,6 +292,10 @@ impl Node {
             .map(|objects| archive::start(&context, objects, reply_filter, authority.clone()))
             .transpose()?
             .unzip();
+        let listing_task = source_archive
+            .as_ref()
+            .map(|peer| peer.start_listing(context.store.clone()))
+            .transpose()?;
         let (disk_space, disk_space_task) =
             DiskSpaceMonitor::start(context.settings.data_directory.clone())?;
         let reload_task = {
@@ -294,7 +305,7 @@ impl Node {
         let router = middleware.wrap_router(http::create_router(
             context.clone(),
             transport,
-            StorageMonitors { disk, disk_space, archive },
+            StorageMonitors { disk, disk_space, archive, source_archive },
             sync.clone(),
             authority,
             &server,
@@ -318,6 +329,9 @@ impl Node {
         tasks.spawn(authority_task);
         tasks.spawn(disk_space_task);
         if let Some(task) = archive_task {
+            tasks.spawn(task);
+        }
+        if let Some(task) = listing_task {
             tasks.spawn(task);
         }
         tasks.spawn(reload_task.map(Ok));

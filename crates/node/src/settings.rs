@@ -139,6 +139,9 @@ impl Settings {
 
     fn validate(&self) -> Result<(), InvalidData> {
         self.storage.validate(self.certificate.is_some(), self.archive.is_some())?;
+        if self.sync.archive.is_some() && self.certificate.is_none() {
+            return Err(InvalidData::malformed("sync.archive", "only a mirror can set it"));
+        }
         if !(1..=MAX_ZONE_BYTES).contains(&self.zone.len()) {
             return Err(InvalidData::malformed(
                 "zone",
@@ -183,7 +186,8 @@ impl Settings {
         let optional_paths = [&mut self.certificate, &mut self.revocations, &mut self.http.tokens];
         let optional_paths = optional_paths
             .into_iter()
-            .chain(self.archive.iter_mut().map(|archive| &mut archive.credentials));
+            .chain(self.archive.iter_mut().map(|archive| &mut archive.credentials))
+            .chain(self.sync.archive.iter_mut().map(|archive| &mut archive.credentials));
         let tls_paths =
             self.http.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         for path in paths.into_iter().chain(optional_paths.flatten()).chain(tls_paths) {

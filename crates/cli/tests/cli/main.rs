@@ -45,3 +45,4 @@ mod scrub;
 mod settings;
 mod signals;
 mod signature_vectors;
+mod source_archive;

@@ -2,7 +2,7 @@
 
 use quorumsync_types::{
     ArchiveStatus, AuthorityPhase, AuthorityStatus, CheckpointNumber, DiskStatus, HttpStatus,
-    Incident, LedgerId, NodeId, Problem, ProblemKind, SyncStatus,
+    Incident, LedgerId, NodeId, Problem, ProblemKind, SourceArchiveStatus, SyncStatus,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -40,6 +40,9 @@ pub struct StatusReply {
     /// Absent on a node without an archive.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<ArchiveStatus>,
+    /// Absent on a node without `[sync.archive]`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_archive: Option<SourceArchiveStatus>,
     /// Absent while the file system reports no sizes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk: Option<DiskStatus>,

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result, ensure};
 use quorumsync::testnet::ReservedPorts;
 use quorumsync_client::Url;
-use quorumsync_node::Settings;
+use quorumsync_node::{Settings, sync::SyncSettings};
 use quorumsync_types::NodeId;
 
 use crate::proxy::{Endpoint, ListenerKind, Route};
@@ -29,6 +29,8 @@ struct NodeAddresses {
     peer_port: u16,
     http_port: u16,
     proxy_port: u16,
+    /// The proxy's port for the node's S3 server, and the address of that server.
+    bucket_route: Option<(u16, SocketAddr)>,
 }
 
 pub struct Topology {
@@ -92,6 +94,10 @@ impl Topology {
                 peer_port: allocate_port()?,
                 http_port: allocate_port()?,
                 proxy_port: allocate_port()?,
+                bucket_route: (find_bucket_server(scenario, node)
+                    .filter(|_| needs_proxy(scenario, network)))
+                .map(|server| allocate_port().map(|port| (port, server)))
+                .transpose()?,
             };
             nodes.insert(node, addresses);
         }
@@ -131,7 +137,7 @@ impl Topology {
     pub fn create_settings(&self, scenario: &Scenario, node: NodeId) -> Settings {
         let addresses = &self.nodes[&node];
         let authorities = self.nodes.iter().filter(|(node, _)| node.is_authority());
-        Settings {
+        let mut settings = Settings {
             zone: scenario.get_zone_name(node).to_owned(),
             peer_address: (self.listen_address, addresses.peer_port).into(),
             http_address: (self.listen_address, addresses.http_port).into(),
@@ -142,9 +148,18 @@ impl Topology {
                 .map(|(_, peer)| self.get_advertised_address(peer))
                 .collect(),
             storage: scenario.get_storage_settings(node),
+            sync: SyncSettings { archive: scenario.get_source_archive(node), ..Default::default() },
             archive: scenario.get_archive_settings(node),
             ..Settings::default()
+        };
+        let endpoints = (settings.archive.iter_mut().map(|archive| &mut archive.endpoint))
+            .chain(settings.sync.archive.iter_mut().map(|archive| &mut archive.endpoint));
+        if let Some((port, server)) = addresses.bucket_route {
+            for endpoint in endpoints.flatten().filter(|text| parse_server(text) == Some(server)) {
+                *endpoint = format!("http://{LOOPBACK}:{port}");
+            }
         }
+        settings
     }
 
     fn get_advertised_address(&self, addresses: &NodeAddresses) -> String {
@@ -180,8 +195,22 @@ impl Topology {
             .map(|(index, node)| {
                 ((LOOPBACK, node.proxy_port).into(), ListenerKind::Advertised(index))
             })
+            .chain(self.nodes.values().enumerate().filter_map(|(index, node)| {
+                let (port, server) =
+                    node.bucket_route.filter(|_| node.host_index == self.local_host_index)?;
+                Some(((LOOPBACK, port).into(), ListenerKind::Bucket(index, server)))
+            }))
             .chain([(relay_address.into(), ListenerKind::Relay)])
     }
+}
+
+fn find_bucket_server(scenario: &Scenario, node: NodeId) -> Option<SocketAddr> {
+    let own = scenario.get_archive_settings(node).and_then(|archive| archive.endpoint);
+    parse_server(&own.or(scenario.get_source_archive(node).and_then(|archive| archive.endpoint))?)
+}
+
+fn parse_server(endpoint: &str) -> Option<SocketAddr> {
+    endpoint.strip_prefix("http://")?.parse().ok()
 }
 
 fn create_url(host_name: &str, port: u16) -> Result<Url> {

@@ -65,6 +65,8 @@ pub enum ListenerKind {
     Advertised(usize),
     /// Other hosts' proxies, which first send the source's and the target's endpoint index.
     Relay,
+    /// The local endpoint with this index, for the S3 server at this address in another zone.
+    Bucket(usize, SocketAddr),
 }
 
 /// The network interface of a local node.
@@ -150,7 +152,15 @@ impl Proxy {
         let mut connections = JoinSet::new();
         loop {
             let (stream, _) = listener.accept().await?;
-            connections.spawn(self.clone().serve_connection(stream, kind));
+            let proxy = self.clone();
+            connections.spawn(async move {
+                match kind {
+                    ListenerKind::Bucket(index, server) => {
+                        proxy.serve_bucket(stream, index, server).await
+                    }
+                    _ => proxy.serve_connection(stream, kind).await,
+                }
+            });
             // A connection fails whenever one of its nodes is down, which is no error of the proxy.
             while connections.try_join_next().is_some() {}
         }
@@ -177,29 +187,35 @@ impl Proxy {
         }
         let stall = self.wait_for_stall([source.node, target.node]);
         let mut outbound = connect_route(&target.route, indexes).await?;
-        for stream in [&inbound, &outbound] {
-            stream.set_nodelay(true)?;
-            socket2::SockRef::from(stream).set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
-        }
-        let (inbound_reader, inbound_writer) = inbound.split();
-        let (outbound_reader, outbound_writer) = outbound.split();
-        let (request, reply) = (self.create_flow(source, target), self.create_flow(target, source));
-        let forward_both = async {
-            tokio::try_join!(
-                request.forward_bytes(inbound_reader, outbound_writer),
-                reply.forward_bytes(outbound_reader, inbound_writer),
-            )
-        };
+        let flows = [self.create_flow(source, target), self.create_flow(target, source)];
         tokio::select! {
             biased;
             () = stall => {}
-            result = forward_both => return result.map(drop),
+            result = forward_both(&mut inbound, &mut outbound, flows) => return result,
         }
         // Each side sees a healthy TCP connection until it closes its own end.
         let discard_bytes =
             async |mut stream: TcpStream| drop(copy(&mut stream, &mut sink()).await);
         tokio::join!(discard_bytes(inbound), discard_bytes(outbound));
         Ok(())
+    }
+
+    async fn serve_bucket(
+        &self,
+        mut inbound: TcpStream,
+        index: usize,
+        server: SocketAddr,
+    ) -> io::Result<()> {
+        let node = self.endpoints[index].node;
+        let Interface { uplink, downlink } = &self.interfaces[&node];
+        let flows = [uplink, downlink].map(|link| Flow {
+            sender: node,
+            receiver: node,
+            links: link.iter().collect(),
+            delay: self.zone_delay,
+            partitions: &self.partitions,
+        });
+        forward_both(&mut inbound, &mut TcpStream::connect(server).await?, flows).await
     }
 
     /// Completes at the first `stall_connections` after this call that selects one of `nodes`.
@@ -223,6 +239,7 @@ impl Proxy {
             ListenerKind::Relay => {
                 Ok([stream.read_u32().await? as usize, stream.read_u32().await? as usize])
             }
+            ListenerKind::Bucket(index, _) => Ok([index; 2]),
             ListenerKind::Advertised(target_index) => {
                 let address = stream.peer_addr()?.ip();
                 let source_index = (self.endpoints.iter())
@@ -252,6 +269,24 @@ impl Proxy {
             partitions: &self.partitions,
         }
     }
+}
+
+async fn forward_both(
+    inbound: &mut TcpStream,
+    outbound: &mut TcpStream,
+    [request, reply]: [Flow<'_>; 2],
+) -> io::Result<()> {
+    for stream in [&*inbound, &*outbound] {
+        stream.set_nodelay(true)?;
+        socket2::SockRef::from(stream).set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
+    }
+    let (inbound_reader, inbound_writer) = inbound.split();
+    let (outbound_reader, outbound_writer) = outbound.split();
+    tokio::try_join!(
+        request.forward_bytes(inbound_reader, outbound_writer),
+        reply.forward_bytes(outbound_reader, inbound_writer),
+    )
+    .map(drop)
 }
 
 async fn connect_route(route: &Route, endpoint_indexes: [usize; 2]) -> io::Result<TcpStream> {

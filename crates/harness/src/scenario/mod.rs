@@ -16,7 +16,7 @@ mod validate;
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 
-use quorumsync_node::{ArchiveSettings, StorageSettings};
+use quorumsync_node::{ArchiveAddress, ArchiveSettings, StorageSettings};
 use quorumsync_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +127,10 @@ struct StorageEntry {
     index_run_kib: Option<u64>,
     /// Gives each node an archive in the directory [`ARCHIVE_DIRECTORY`].
     archive_interval_s: Option<NonZeroU32>,
+    /// Replaces that archive.
+    archive: Option<ArchiveSettings>,
+    /// The `[sync.archive]` of each node.
+    source_archive: Option<ArchiveAddress>,
 }
 
 /// Within a node's directory.
@@ -202,8 +206,14 @@ impl Scenario {
     }
 
     pub fn get_archive_settings(&self, node: NodeId) -> Option<ArchiveSettings> {
-        let interval_s = self.find_storage_entry(node)?.archive_interval_s?;
-        Some(ArchiveSettings { interval_s, ..ArchiveSettings::new(ARCHIVE_DIRECTORY) })
+        let entry = self.find_storage_entry(node)?;
+        let create_settings =
+            |interval_s| ArchiveSettings { interval_s, ..ArchiveSettings::new(ARCHIVE_DIRECTORY) };
+        entry.archive.clone().or(entry.archive_interval_s.map(create_settings))
+    }
+
+    pub fn get_source_archive(&self, node: NodeId) -> Option<ArchiveAddress> {
+        self.find_storage_entry(node)?.source_archive.clone()
     }
 
     pub fn get_storage_settings(&self, node: NodeId) -> StorageSettings {

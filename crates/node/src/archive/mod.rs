@@ -3,6 +3,7 @@
 
 mod authorities;
 mod history;
+mod peer;
 mod settings;
 mod source;
 
@@ -14,15 +15,15 @@ use std::{
 pub(crate) use authorities::ReplyFilter;
 pub(crate) use history::{History, HistoryError, HistoryResult};
 use parking_lot::Mutex;
+pub(crate) use peer::{ARCHIVE_PEER_ID, ArchivePeer};
 use quorumsync_archive::{ArchiveProgress, Archiver, ArchiverOptions, Backfill, Objects};
 use quorumsync_types::{ArchiveStatus, CheckpointHeader, Problem, ProblemKind};
-pub use settings::ArchiveSettings;
+pub use settings::{ArchiveAddress, ArchiveSettings};
 pub use source::ArchiveSource;
 
 use self::authorities::AuthoritySource;
 use crate::{
-    NodeContext, NodeError, Settings, authority::AuthorityHandle, files::access_file,
-    task::spawn_periodic_thread,
+    NodeContext, NodeError, Settings, authority::AuthorityHandle, task::spawn_periodic_thread,
 };
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,14 +37,16 @@ pub(crate) struct ArchiveHandle {
     progress: Arc<Mutex<ArchiveProgress>>,
 }
 
-/// Fails if the `[archive]` table is invalid, but not if the archive is down.
-pub(crate) fn open_objects(settings: &Settings) -> Result<Option<Objects>, NodeError> {
-    let Some(archive) = &settings.archive else { return Ok(None) };
-    let location = archive.load_location(settings)?;
-    access_file(&settings.path, || Ok(Some(Objects::new(&location)?)))
+/// Returns the archives of `[archive]` and of `[sync.archive]`.
+pub(crate) fn open_objects(settings: &Settings) -> Result<[Option<Objects>; 2], NodeError> {
+    let own =
+        settings.archive.as_ref().map(|table| table.to_address().open_objects("archive", settings));
+    let source =
+        settings.sync.archive.as_ref().map(|table| table.open_objects("sync.archive", settings));
+    Ok([own.transpose()?, source.transpose()?])
 }
 
-/// Returns a handle, and a task that never ends. `objects` is the result of [`open_objects`].
+/// Returns a handle, and a task that never ends. `objects` is the archive of `[archive]`.
 pub(crate) fn start(
     context: &Arc<NodeContext>,
     objects: Objects,

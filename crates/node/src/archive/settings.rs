@@ -1,12 +1,11 @@
-//! The `[archive]` table of a node's settings.
+//! The `[archive]` and `[sync.archive]` tables of a node's settings.
 
 use std::{
     num::NonZeroU32,
     path::{Path, PathBuf},
 };
 
-use quorumsync_archive::{Location, S3Options};
-use quorumsync_types::InvalidData;
+use quorumsync_archive::{Location, Objects, S3Options};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -38,6 +37,18 @@ pub struct ArchiveSettings {
     pub refill_mbit_s: NonZeroU32,
 }
 
+/// An archive of any node, which a mirror only reads. The fields equal those of [`ArchiveSettings`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveAddress {
+    pub url: String,
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    pub credentials: Option<PathBuf>,
+    #[serde(default)]
+    pub allow_insecure: bool,
+}
+
 fn get_default_interval_s() -> NonZeroU32 {
     const { NonZeroU32::new(60).unwrap() }
 }
@@ -65,8 +76,19 @@ impl ArchiveSettings {
         }
     }
 
-    /// Reads the credentials, and validates the table as part of `settings`.
-    pub(crate) fn load_location(&self, settings: &Settings) -> Result<Location, NodeError> {
+    pub(crate) fn to_address(&self) -> ArchiveAddress {
+        let Self { url, endpoint, region, credentials, allow_insecure, .. } = self.clone();
+        ArchiveAddress { url, endpoint, region, credentials, allow_insecure }
+    }
+}
+
+impl ArchiveAddress {
+    /// Reads the credentials. Fails if the `table` of `settings` is invalid, but not if the archive is down.
+    pub(crate) fn open_objects(
+        &self,
+        table: &str,
+        settings: &Settings,
+    ) -> Result<Objects, NodeError> {
         let options = S3Options {
             endpoint: self.endpoint.clone(),
             region: self.region.clone(),
@@ -76,12 +98,11 @@ impl ArchiveSettings {
         access_file(&settings.path, || {
             let base_directory = settings.path.parent().unwrap_or(Path::new(""));
             let location = Location::parse(&self.url, base_directory, options)
-                .map_err(|error| format!("in [archive]: {error}"))?;
+                .map_err(|error| format!("in [{table}]: {error}"))?;
             if location.is_within(&std::path::absolute(&settings.data_directory)?) {
-                let detail = format!("{:?} is within data_directory", self.url);
-                return Err(InvalidData::malformed("archive.url", detail).into());
+                return Err(format!("{table}.url {:?} is within data_directory", self.url).into());
             }
-            Ok(location)
+            Ok(Objects::new(&location)?)
         })
     }
 }

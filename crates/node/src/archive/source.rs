@@ -1,10 +1,10 @@
-//! Reads pruned checkpoints from the node's own archive, for peers and clients.
+//! Reads of an archive on which a peer, a client or the sync machine waits.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorumsync_archive::{ArchiveError, ArchiveReader, Objects};
-use quorumsync_types::CheckpointNumber;
+use quorumsync_types::{CheckpointNumber, DataRequest, SyncMessage, VerifiedChunk};
 
 use crate::Node;
 
@@ -59,6 +59,31 @@ impl ArchiveSource {
                 ReadFailure::Unavailable
             }
         })
+    }
+
+    /// Answers a request for history. `None` means a refusal for another cause than the archive.
+    pub(crate) fn read_reply(
+        &self,
+        request: &DataRequest,
+        create_chunk_reply: impl FnOnce(VerifiedChunk) -> SyncMessage,
+    ) -> Result<Option<SyncMessage>, ReadFailure> {
+        let Some(checkpoint) = request.get_history_checkpoint() else { return Ok(None) };
+        self.read_checkpoint(checkpoint, |archive| {
+            Ok(match *request {
+                DataRequest::Chunk(position) => {
+                    archive.read_chunk(position)?.map(create_chunk_reply)
+                }
+                DataRequest::Outcomes { .. } => Some(SyncMessage::Outcomes {
+                    checkpoint,
+                    outcomes: archive.read_outcomes(checkpoint)?,
+                }),
+                _ => Some(SyncMessage::Window(Box::new(archive.read_window(checkpoint)?))),
+            })
+        })
+    }
+
+    pub(super) fn get_reader(&self) -> &ArchiveReader {
+        &self.reader
     }
 
     pub(super) fn take_lost_number(&self) -> Option<CheckpointNumber> {

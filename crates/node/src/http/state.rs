@@ -9,8 +9,12 @@ use tokio::sync::watch;
 
 use super::{HttpDrain, RequestMeter, limits::ClientLimits, past_states::PastStates};
 use crate::{
-    NodeContext, access::AccessPolicy, archive::ArchiveHandle, authority::AuthorityHandle,
-    disk_space::DiskSpaceMonitor, sync::SyncHandle,
+    NodeContext,
+    access::AccessPolicy,
+    archive::{ArchiveHandle, ArchivePeer},
+    authority::AuthorityHandle,
+    disk_space::DiskSpaceMonitor,
+    sync::SyncHandle,
 };
 
 pub(super) struct ApiState {
@@ -31,6 +35,7 @@ pub(crate) struct StorageMonitors {
     pub disk: DiskMonitor,
     pub disk_space: DiskSpaceMonitor,
     pub archive: Option<ArchiveHandle>,
+    pub source_archive: Option<Arc<ArchivePeer>>,
 }
 
 /// The state of the routes that only an authority has.

@@ -57,6 +57,7 @@ pub(super) fn collect_status(caller: &Caller) -> StatusReply {
         sync,
         authority,
         archive: caller.storage.archive.as_ref().map(|archive| archive.get_status(&stored_header)),
+        source_archive: caller.storage.source_archive.as_ref().map(|peer| peer.get_status()),
         disk: caller.storage.disk_space.get_status(),
         http: caller.request_meter.get_status(),
     }

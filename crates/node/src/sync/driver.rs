@@ -16,6 +16,7 @@ use tokio::{
 use super::{SyncExecutor, SyncHandle, cpu_load::CpuLoad, store_tasks::StoreTasks};
 use crate::{
     EventReceiver, NodeContext, NodeError,
+    archive::ARCHIVE_PEER_ID,
     clock::{read_clock, sleep_until},
     memory_budget::MemoryBudget,
     task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
@@ -88,6 +89,9 @@ fn create_config(context: &NodeContext) -> SyncConfig {
             .peers
             .iter()
             .map(|peer| (peer.id, peer.address.clone()))
+            .chain(
+                settings.sync.archive.iter().map(|archive| (ARCHIVE_PEER_ID, archive.url.clone())),
+            )
             .collect(),
         served_bytes_per_second: settings.sync.get_served_bytes_per_second(),
         chunk_cache_bytes: MemoryBudget::measure(context.genesis.account_count)

@@ -7,7 +7,6 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use quorumsync_archive::ArchiveReader;
 use quorumsync_iblt::{CellCount, HashKey};
 use quorumsync_storage::{EvidenceStore, ServedChunk, StorageError, StoreReader};
 use quorumsync_sync::{
@@ -140,22 +139,12 @@ impl Responder {
     }
 
     fn read_archived_reply(&self, peer: NodeId, request: &DataRequest) -> Option<SyncMessage> {
-        let checkpoint = request.get_history_checkpoint()?;
-        let read_reply = |archive: &ArchiveReader| {
-            Ok(match *request {
-                DataRequest::Chunk(position) => (archive.read_chunk(position)?)
-                    .map(|chunk| self.sign_chunk(peer, position, chunk.into())),
-                DataRequest::Outcomes { .. } => Some(SyncMessage::Outcomes {
-                    checkpoint,
-                    outcomes: archive.read_outcomes(checkpoint)?,
-                }),
-                _ => Some(SyncMessage::Window(Box::new(archive.read_window(checkpoint)?))),
-            })
-        };
         // Only an authority advertises what it has pruned.
         let source =
             self.archive_source.as_ref().filter(|_| self.identity.node_id().is_authority());
-        source?.read_checkpoint(checkpoint, read_reply).ok()?
+        source?
+            .read_reply(request, |chunk| self.sign_chunk(peer, chunk.position(), chunk.into()))
+            .ok()?
     }
 
     fn sign_chunk(&self, peer: NodeId, position: ChunkPosition, chunk: ServedChunk) -> SyncMessage {

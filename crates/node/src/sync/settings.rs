@@ -5,6 +5,8 @@ use std::num::{NonZeroU32, NonZeroU64};
 use quorumsync_types::MirrorId;
 use serde::{Deserialize, Serialize};
 
+use crate::ArchiveAddress;
+
 const BYTES_PER_MBIT: u64 = 125_000;
 /// The direct probes of this many constantly read mirrors are as many messages as the batches of relays.
 const DEFAULT_MAX_DIRECT_MIRRORS: usize = 100;
@@ -18,6 +20,8 @@ pub struct SyncSettings {
     pub peers: Vec<StaticPeer>,
     /// An authority with more mirrors than this asks them to send the probes of reads through relays.
     pub max_direct_mirrors: Option<usize>,
+    /// An archive from which a mirror reads what its zone lacks.
+    pub archive: Option<ArchiveAddress>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

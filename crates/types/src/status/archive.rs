@@ -38,6 +38,24 @@ impl ArchiveCounters {
     }
 }
 
+/// The archive from which a mirror catches up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct SourceArchiveStatus {
+    pub url: String,
+    /// The end of its newest segment at the last listing. Null if that failed.
+    pub last_checkpoint: Option<CheckpointNumber>,
+    pub counters: SourceArchiveCounters,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct SourceArchiveCounters {
+    /// The bytes of chunks that were read and found intact.
+    pub bytes_read: u64,
+    /// Listings and reads that failed, or met a missing or damaged segment.
+    pub failures: u64,
+}
+
 /// The file system that holds the data directory.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DiskStatus {

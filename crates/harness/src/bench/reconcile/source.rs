@@ -78,6 +78,7 @@ impl Source {
             era_store: EraStore::load(&directory, eras.clone())?,
             settings,
             archive_source: None,
+            starts_from_snapshot: false,
             genesis,
             eras,
             identity,
