@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use quorumsync_types::CheckpointNumber;
+use quorumsync_types::{CheckpointNumber, EraNumber};
 
 use crate::{Objects, error::Result, objects::ListedObject};
 
@@ -81,6 +81,10 @@ pub(crate) fn get_group_range(group: u64) -> Range<u64> {
 
 pub(crate) fn format_accounts_path(index: u64) -> String {
     format!("accounts/{index:06}.part")
+}
+
+pub(crate) fn format_era_path(number: EraNumber) -> String {
+    format!("eras/{:06}.json", number.0)
 }
 
 pub(crate) fn format_offer_path(number: CheckpointNumber) -> String {

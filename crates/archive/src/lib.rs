@@ -8,6 +8,7 @@
 
 mod archiver;
 mod backfill;
+mod eras;
 mod error;
 mod genesis_files;
 mod layout;

@@ -10,6 +10,7 @@ use quorumsync_types::{
 
 use crate::{
     ArchiveError, Objects,
+    eras::load_eras,
     error::Result,
     genesis_files::AccountsReader,
     layout::{ListedSegment, SEGMENT_DIRECTORY, get_group},
@@ -46,12 +47,21 @@ impl ArchiveReader {
         self.objects.get_url()
     }
 
+    pub fn get_eras(&self) -> &Arc<EraTable> {
+        &self.eras
+    }
+
     /// Fails if the marker names another ledger or format. Without one, certificates decide alone.
     pub fn check_marker(&self) -> Result<()> {
         match Marker::read(&self.objects, self.eras.ledger_id()) {
             Err(error) if !error.is_data_loss() => Err(error),
             _ => Ok(()),
         }
+    }
+
+    /// Adds the archive's later eras to this reader's table. Their checkpoints do not verify without that.
+    pub fn load_eras(&self) -> Result<()> {
+        load_eras(&self.objects, &self.eras)
     }
 
     /// Returns the last checkpoint that the name of a segment claims.

@@ -19,8 +19,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use quorumsync_storage::{StorageError, StoreReader};
-use quorumsync_types::{ArchiveCounters, CheckpointNumber, EraTable, Genesis, NodeId};
+use quorumsync_types::{ArchiveCounters, CheckpointNumber, EraNumber, EraTable, Genesis, NodeId};
 
 pub(crate) use self::plan::compute_segment_key;
 use self::{
@@ -29,6 +30,7 @@ use self::{
 };
 use crate::{
     ArchiveError, Objects,
+    eras::write_eras,
     error::Result,
     genesis_files::write_genesis_files,
     layout::{ListedSegment, SegmentName},
@@ -90,6 +92,8 @@ struct Context {
     store: StoreReader,
     options: ArchiverOptions,
     marker: Marker,
+    /// The last era that was written or compared since the archive was listed.
+    written_era: Mutex<EraNumber>,
 }
 
 struct State {
@@ -114,7 +118,13 @@ impl Archiver {
     /// Does no I/O.
     pub fn new(objects: Objects, store: StoreReader, options: ArchiverOptions) -> Self {
         let marker = Marker::new(options.eras.ledger_id(), options.owner);
-        let context = Context { objects, store, options, marker };
+        let context = Context {
+            objects,
+            store,
+            options,
+            marker,
+            written_era: Mutex::new(EraNumber::GENESIS),
+        };
         Self {
             context,
             state: None,
@@ -179,6 +189,7 @@ impl Archiver {
 impl State {
     fn load(context: &Context, now: Instant) -> Result<Self> {
         context.marker.claim_archive(&context.objects)?;
+        *context.written_era.lock() = EraNumber::GENESIS;
         let coverage = Coverage::load(context)?;
         Ok(Self {
             expiry: Expiry::new(),
@@ -221,6 +232,9 @@ impl Context {
         let byte_count = payload.content_length() as u64;
         // The volume may have been unmounted, or the archive given to another node.
         self.marker.check_owner(&self.objects)?;
+        // The table has the era of every stored checkpoint.
+        let mut written_era = self.written_era.lock();
+        *written_era = write_eras(&self.objects, &self.options.eras, *written_era)?;
         match is_replacement {
             true => self.objects.replace_object(&path, payload)?,
             false => self.objects.create_object(&path, payload)?,

@@ -1,6 +1,7 @@
 mod backfill;
 mod copying;
 mod damage;
+mod eras;
 mod failures;
 mod faulty_store;
 mod fixture;

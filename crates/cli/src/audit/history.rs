@@ -139,6 +139,7 @@ impl ArchiveHistory {
         let genesis = Arc::new(genesis.clone());
         let reader = ArchiveReader::new(Objects::new(location)?, genesis.clone(), eras);
         reader.check_marker()?;
+        reader.load_eras()?;
         Ok(Self { last: reader.find_last_number()?, reader, genesis, accounts_path })
     }
 }

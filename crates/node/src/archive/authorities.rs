@@ -24,6 +24,8 @@ use crate::NodeContext;
 /// 2 MiB of chunks, which delay a 1 Gbit/s link by 17 ms.
 const MAX_OPEN_REQUEST_COUNT: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Low, so that each authority is tried.
+const UNKNOWN_LATENCY: Duration = Duration::from_millis(1);
 /// A segment of a busy ledger has about this many checkpoints.
 const WINDOW_LENGTH: u16 = 32;
 
@@ -109,11 +111,16 @@ struct Attempts<T> {
 
 impl AuthoritySource {
     pub fn new(context: Arc<NodeContext>, filter: Arc<ReplyFilter>) -> Self {
-        let authorities = context.eras.get_committee().indexes().map(NodeId::from);
-        let others = authorities.filter(|&id| id != context.identity.node_id());
-        let mut latencies = Vec::from_iter(others.map(|id| (id, Duration::from_millis(1))));
-        latencies.shuffle(&mut rand::rng());
-        Self { context, filter, latencies }
+        Self { context, filter, latencies: Vec::new() }
+    }
+
+    /// Follows the committee of the newest era.
+    fn update_peers(&mut self) {
+        let authorities = self.context.eras.get_committee().indexes().map(NodeId::from);
+        let others = authorities.filter(|&id| id != self.context.identity.node_id());
+        let find_entry = |id| self.latencies.iter().copied().find(|&(other, _)| other == id);
+        self.latencies = others.map(|id| find_entry(id).unwrap_or((id, UNKNOWN_LATENCY))).collect();
+        self.latencies.shuffle(&mut rand::rng());
     }
 
     /// Returns what `verify_reply` makes of a reply to each of `requests`, whose index it is given.
@@ -124,6 +131,7 @@ impl AuthoritySource {
         verify_reply: impl Fn(usize, SyncMessage) -> Option<T>,
     ) -> Option<Vec<T>> {
         self.filter.open_requests.lock().clear();
+        self.update_peers();
         let create_attempts =
             |_| Attempts { peers: Vec::new(), sent_at: Instant::now(), output: None };
         let mut attempts = Vec::from_iter(requests.iter().map(create_attempts));

@@ -98,7 +98,7 @@ impl Outbound for ArchivePeer {
                 holdings: server.get_holdings(),
                 offenders: Vec::new(),
                 head: None,
-                era: Default::default(),
+                era: server.source.get_reader().get_eras().get_current().to_head().into(),
             })),
             SyncMessage::Request(request) => server.start_read(request),
             SyncMessage::ChunkRequest(position) => server.start_read(DataRequest::Chunk(position)),
