@@ -21,6 +21,8 @@ pub(super) struct Scrub {
     next_group: u64,
     next_listing_at: Instant,
     next_number: CheckpointNumber,
+    /// A pass ends here. It would never end at the newest segment if the ledger outpaces the reads.
+    pass_end: CheckpointNumber,
     next_read_at: Instant,
 }
 
@@ -33,12 +35,14 @@ impl Scrub {
             next_group: get_group(number),
             next_listing_at: now,
             next_number: number,
+            pass_end: coverage.get_written_through(),
             next_read_at: now,
         }
     }
 
     pub fn move_to(&mut self, number: CheckpointNumber) {
         (self.next_group, self.next_number) = (get_group(number), number);
+        self.pass_end = self.pass_end.max(number);
     }
 
     /// Never has more work at once.
@@ -51,8 +55,8 @@ impl Scrub {
             step.coverage.apply_listing(group, &step.context.objects.list_segments(group)?);
         }
         if step.now >= self.next_read_at && last != CheckpointNumber::GENESIS {
-            if self.next_number > last {
-                self.next_number = CheckpointNumber::GENESIS.next();
+            if self.next_number > last.min(self.pass_end) {
+                (self.next_number, self.pass_end) = (CheckpointNumber::GENESIS.next(), last);
             }
             self.read_next_segment(step, last)?;
         }

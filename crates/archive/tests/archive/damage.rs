@@ -219,3 +219,18 @@ fn repair_is_found_although_it_keeps_the_size_and_modification_time() {
     node.run_for_seconds(30).unwrap();
     assert_eq!(node.get_progress().gaps, []);
 }
+
+#[test]
+fn scrub_returns_to_old_segments_although_the_ledger_outpaces_it() {
+    let (bucket, objects) = create_archive();
+    let mut node = Node::create(&objects, None);
+    node.store_chain(&CHAIN, 6).unwrap();
+    node.run_for_seconds(2).unwrap();
+    bucket.flip_last_byte(&format_segment_path(1, 3));
+    // Each second adds one and a half segments, and the scrub reads one.
+    for last in (12..=LAST).step_by(6) {
+        node.store_chain(&CHAIN, last).unwrap();
+        node.run_for_seconds(1).unwrap();
+    }
+    assert_eq!(node.get_progress().counters.segments_damaged, 1);
+}
