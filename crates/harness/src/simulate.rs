@@ -68,21 +68,25 @@ pub struct SimulateArguments {
     /// The committee size, or a range from which each seed draws one.
     #[arg(long, default_value = "4-7", value_parser = parse_authority_counts)]
     authorities: RangeInclusive<u16>,
+    /// Send the probes of reads through relays, give half of the reads a nonce, and attack both.
+    #[arg(long)]
+    relays: bool,
     /// Print the plan, the faults and the nodes' logs that pass this filter, such as `info`.
     #[arg(long, value_name = "FILTER", conflicts_with = "count")]
     log: Option<String>,
 }
 
 pub fn run_simulations(arguments: &SimulateArguments) -> Result<Verdict> {
-    let SimulateArguments { seeds, authorities, log } = arguments;
+    let SimulateArguments { seeds, authorities, relays, log } = arguments;
     enable_logging(log.as_deref())?;
     let started_at = Instant::now();
     let results = seeds.run_seeds(|seed| {
-        let plan = Plan::generate(seed, authorities.clone());
+        let plan = Plan { uses_relays: *relays, ..Plan::generate(seed, authorities.clone()) };
         let report = simulate_plan(&plan);
         let (min, max, time) = (authorities.start(), authorities.end(), report.end_time);
         let failure = report.violation.as_ref().map(|violation| {
-            format!("--seed {seed} --authorities {min}-{max} at {time:.3?}: {violation}")
+            let option = if *relays { " --relays" } else { "" };
+            format!("--seed {seed} --authorities {min}-{max}{option} at {time:.3?}: {violation}")
         });
         ((seed, time.saturating_sub(plan.heal_time), report), failure)
     })?;
@@ -142,7 +146,13 @@ fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
     });
     // This one needs checkpoints of thousands of updates.
     candidates.retain(|&behavior| behavior != Behavior::JunkSketches);
-    let behaviors = candidates.sample(&mut rng, behavior_count);
+    // Simulated clients make no HTTP requests.
+    candidates.retain(|&behavior| behavior != Behavior::StaleAnswers);
+    candidates.retain(|behavior| !Behavior::OF_RELAYS.contains(behavior));
+    let mut behaviors = Vec::from_iter(candidates.sample(&mut rng, behavior_count));
+    if plan.uses_relays {
+        behaviors.extend(Behavior::OF_RELAYS.choose(&mut rng));
+    }
     let draw_window = |&behavior| BehaviorWindow {
         behavior,
         from_s: plan.heal_time.as_secs_f64() * rng.random_range(-1.0..1.0f64).max(0.0),
@@ -151,7 +161,7 @@ fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
         share: if rng.random_bool(0.7) { 1.0 } else { rng.random_range(0.1..1.0) },
         rate_multiple: if rng.random_bool(0.8) { 1.0 } else { 3.0 },
     };
-    behaviors.map(draw_window).collect()
+    behaviors.into_iter().map(draw_window).collect()
 }
 
 /// Takes each seed with its time from healing to its end.

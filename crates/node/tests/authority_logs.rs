@@ -94,7 +94,7 @@ impl Fixture {
             generate_seed: Box::new(|| [1; 32]),
             certificate_timeout: Duration::ZERO,
             core_count: NonZeroUsize::MIN,
-            max_direct_mirrors: 1,
+            max_direct_probes_per_s: 1,
         };
         let load_keys = move || Ok(accounts.keys.clone().into());
         AuthorityExecutor::create_with_machine(config, directory, store, load_keys, Now::default())

@@ -10,7 +10,7 @@
 //! | `fetch` | downloads manifests, chunks and snapshots through one request table |
 //! | `serve` | answers other replicas through one upload scheduler |
 //! | `live` | prefetches updates through a relay tree, and corrects them with an IBLT |
-//! | `freshness`, `relayed_probes` | establish that no later checkpoint was certified |
+//! | `freshness` | establishes that no later checkpoint was certified |
 //! | `continuity` | tells when this process may be an old memory image |
 //! | `eras` | exchanges and saves the chain of committees |
 //! | `evidence`, `fork` | prove offences, and halt on a second certified chain |
@@ -40,7 +40,6 @@ mod machine;
 mod meter;
 mod peers;
 mod progress;
-mod relayed_probes;
 mod serve;
 mod state;
 mod store_queue;
@@ -50,8 +49,8 @@ mod verification;
 
 pub use config::{SyncConfig, UpdatePadding};
 pub use continuity::is_pause;
+pub use freshness::{NonceGenerator, ProvenNonces};
 pub use interface::*;
 pub use live::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
 pub use machine::SyncMachine;
 pub use progress::RECENT_CHECKPOINT_COUNT;
-pub use relayed_probes::{NonceGenerator, ProvenNonces};

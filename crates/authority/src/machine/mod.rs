@@ -82,8 +82,8 @@ pub struct AuthorityConfig {
     pub certificate_timeout: Duration,
     /// How many checks of clients' updates may run at once.
     pub core_count: NonZeroUsize,
-    /// With more mirrors than this, their reads should use relays instead of direct probes.
-    pub max_direct_mirrors: usize,
+    /// While all mirrors together send more probes than this, their reads should use relays.
+    pub max_direct_probes_per_s: u32,
 }
 
 /// One authority's part of the protocol. See the [crate documentation](crate) for how to drive it.
@@ -146,7 +146,7 @@ impl Authority {
             accusations: Accusations::default(),
             era_changes: EraChanges::default(),
             checkpoints: Checkpoints::default(),
-            probes: ProbeResponder::new(config.max_direct_mirrors),
+            probes: ProbeResponder::new(config.max_direct_probes_per_s),
             freshness: FreshnessService::new(&context),
             context,
         };

@@ -58,7 +58,8 @@ impl Authority {
                 self.probes.answer_probe(context, replica, recovery, sender, nonce)
             }
             (Message::Freshness(message), _) => {
-                self.freshness.handle_message(context, replica, recovery, sender, message)
+                let demand = &mut self.probes.demand;
+                self.freshness.handle_message(context, replica, recovery, demand, sender, message)
             }
             (message, Some(peer))
                 if has_quorum_signatures(&message) && context.is_backed_off(peer) => {}

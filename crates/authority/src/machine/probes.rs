@@ -11,7 +11,7 @@ use std::{
 use quorumsync_types::{AuthorityIndex, AuthorityMessage, Message, NodeId};
 use rand::RngExt;
 
-use super::{context::Context, recovery::Recovery, replica::Replica};
+use super::{context::Context, freshness::ProbeDemand, recovery::Recovery, replica::Replica};
 use crate::{
     Action,
     continuity::{CHALLENGE_ROUND, CONFIRMATION_TIMEOUT},
@@ -19,17 +19,9 @@ use crate::{
 
 /// Mirrors that keep reconnecting must not use up what peers admit from this authority.
 const MIN_CHALLENGE_INTERVAL: Duration = Duration::from_millis(100);
-/// Mirrors are counted over this period. Each that runs sends a direct probe every 2 s.
-const COUNTING_PERIOD: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub(super) struct ProbeResponder {
-    /// See [`crate::AuthorityConfig::max_direct_mirrors`].
-    max_direct_mirrors: usize,
-    /// The mirrors that have sent a probe in the period that ends at `period_end`.
-    counted_mirrors: BTreeSet<NodeId>,
-    period_end: Duration,
-    previous_mirror_count: usize,
+    pub demand: ProbeDemand,
     by_mirror: BTreeMap<NodeId, NewConnection>,
     /// Its nonce, and the peers that have answered.
     challenge: Option<(u64, BTreeSet<AuthorityIndex>)>,
@@ -44,8 +36,13 @@ struct NewConnection {
 }
 
 impl ProbeResponder {
-    pub fn new(max_direct_mirrors: usize) -> Self {
-        Self { max_direct_mirrors, ..Self::default() }
+    pub fn new(max_direct_probes_per_s: u32) -> Self {
+        Self {
+            demand: ProbeDemand::new(max_direct_probes_per_s),
+            by_mirror: BTreeMap::new(),
+            challenge: None,
+            next_challenge_time: Duration::ZERO,
+        }
     }
 
     /// Applies in every phase, because an image can become active on the replies that it holds.
@@ -76,20 +73,11 @@ impl ProbeResponder {
         if let Some(connection) = self.by_mirror.get_mut(&sender) {
             connection.probe_nonce = Some(nonce);
         } else if let Some(height) = recovery.find_probe_height(replica) {
-            let mirror_count = self.count_mirrors(context.now.monotonic, sender);
-            let prefers_relays = mirror_count > self.max_direct_mirrors;
+            self.demand.add_probes(context.now.monotonic, 1);
+            let prefers_relays = self.demand.prefers_relays();
             let reply = Message::ProbeReply { nonce, height, prefers_relays };
             context.push_action(Action::Send(sender, reply));
         }
-    }
-
-    fn count_mirrors(&mut self, now: Duration, sender: NodeId) -> usize {
-        if self.period_end <= now {
-            self.period_end = now + COUNTING_PERIOD;
-            self.previous_mirror_count = std::mem::take(&mut self.counted_mirrors).len();
-        }
-        self.counted_mirrors.insert(sender);
-        self.counted_mirrors.len().max(self.previous_mirror_count)
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {

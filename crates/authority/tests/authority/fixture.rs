@@ -106,7 +106,7 @@ impl Node {
             }),
             certificate_timeout: disk.certificate_timeout,
             core_count: CORE_COUNT.try_into().unwrap(),
-            max_direct_mirrors: 1,
+            max_direct_probes_per_s: 1,
         };
         let mut node = Self {
             machine: Authority::new(config, disk.state.clone(), now),

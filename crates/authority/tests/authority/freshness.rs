@@ -13,6 +13,7 @@ const ROOT: NonceDigest = NonceDigest([7; 32]);
 const EMPTY_BATCH: FreshnessBatch = FreshnessBatch {
     era: EraNumber::GENESIS,
     request: None,
+    leaf_count: 0,
     echoes: Vec::new(),
     statements: Vec::new(),
 };
@@ -179,12 +180,15 @@ fn batches_to_peers_do_not_grow_with_the_mirrors() {
 }
 
 #[test]
-fn authority_prefers_relays_while_it_has_more_mirrors_than_its_limit() {
+fn authority_prefers_relays_while_direct_and_relayed_probes_exceed_its_limit() {
     let mut node = Node::new();
-    for (id, delay_ms) in [(0, 0), (0, 0), (1, 6_000), (0, 6_000), (0, 0)] {
-        node.receive_message(MirrorId(id), Message::Probe { nonce: 1 });
-        node.advance_ms(delay_ms);
-    }
-    let preferences = collect_actions!(node, Action::Send(_, Message::ProbeReply { prefers_relays, .. }) => *prefers_relays);
-    assert_eq!(preferences, [false, false, true, true, false]);
+    let mut is_relay_preferred = |relayed_count| {
+        receive_batch(&mut node, 1, FreshnessBatch { leaf_count: relayed_count, ..EMPTY_BATCH });
+        node.receive_message(MirrorId(0), Message::Probe { nonce: 1 });
+        let mut preferences = collect_actions!(node, Action::Send(_, Message::ProbeReply { prefers_relays, .. }) => *prefers_relays);
+        node.advance_ms(2_000);
+        preferences.pop().unwrap()
+    };
+    // The limit is two probes in each period, and applies to the previous period too.
+    assert_eq!([1, 2, 0, 0].map(&mut is_relay_preferred), [false, true, true, false]);
 }

@@ -7,10 +7,11 @@ use anyhow::Result;
 use quorumsync_transport::{Inbound, Outbound, Transport, TransportConfig};
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{
-    CheckpointNumber, Contact, Holdings, Message, MirrorId, NetworkEvent, PollReply, SyncMessage,
+    CheckpointNumber, Contact, Holdings, Message, MirrorId, NetworkEvent, NodeId, PollReply,
+    SyncMessage,
 };
 use rand::seq::IndexedRandom;
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 const SAMPLE_SIZE: usize = 32;
 
@@ -32,20 +33,28 @@ impl Inbound for EventQueue {
     }
 }
 
+/// Listens under the key of `node` on a free loopback port.
+pub(super) fn start_transport(
+    ledger: &TestLedger,
+    node: NodeId,
+) -> Result<(Arc<Transport>, UnboundedReceiver<NetworkEvent>)> {
+    let config = TransportConfig {
+        identity: Arc::new(ledger.derive_identity(node)),
+        eras: ledger.eras.clone(),
+        listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+        source_address: None,
+        shared_descriptor_count: 4096,
+        codec: Default::default(),
+    };
+    let (sender, events) = unbounded_channel();
+    Ok((Transport::start(config, Arc::new(EventQueue(sender)))?, events))
+}
+
 impl MockAuthority {
     /// Listens under each authority's key until the runtime stops, and returns the addresses.
     pub(super) fn start_committee(&self, ledger: &TestLedger) -> Result<Vec<String>> {
         let start_listener = |index| {
-            let config = TransportConfig {
-                identity: Arc::new(ledger.derive_identity(index)),
-                eras: ledger.eras.clone(),
-                listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
-                source_address: None,
-                shared_descriptor_count: 4096,
-                codec: Default::default(),
-            };
-            let (sender, mut events) = unbounded_channel();
-            let transport = Transport::start(config, Arc::new(EventQueue(sender)))?;
+            let (transport, mut events) = start_transport(ledger, NodeId::from(index))?;
             let (address, authority) = (transport.get_local_address().to_string(), self.clone());
             tokio::spawn(async move {
                 while let Some(event) = events.recv().await {

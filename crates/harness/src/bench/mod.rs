@@ -7,6 +7,7 @@ pub mod herd;
 mod history;
 mod leaders;
 mod mirror;
+mod probes;
 mod reads;
 mod reconcile;
 
@@ -24,6 +25,8 @@ pub enum Benchmark {
     CatchUpHerd(catch_up_herd::CatchUpHerdArguments),
     /// Simulate mirrors that return together from an outage, on virtual time.
     Herd(herd::HerdArguments),
+    /// Measure an authority's load from the freshness probes of constantly read mirrors.
+    Probes(probes::ProbesArguments),
     /// Compare an IBLT, a digest list and chunks over the size of a mirror's gap.
     Reconcile(ReconcileArguments),
 }
@@ -37,6 +40,9 @@ pub fn run_benchmark(benchmark: &Benchmark) -> Result<()> {
             tokio::runtime::Runtime::new()?.block_on(catch_up_herd::run_catch_up_herd(arguments))
         }
         Benchmark::Herd(arguments) => herd::run_herd(arguments),
+        Benchmark::Probes(arguments) => {
+            tokio::runtime::Runtime::new()?.block_on(probes::run_probes(arguments))
+        }
         // The source and the proxy run in this process, and must not wait for each other.
         Benchmark::Reconcile(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(reconcile::run_reconcile(arguments))

@@ -146,6 +146,15 @@ impl Adversary {
         })
     }
 
+    /// Returns whether a client's read with a nonce gets a false reply.
+    pub fn intercept_read(&mut self, now: Now) -> bool {
+        self.set_time(now);
+        self.draw_attack_indexes().into_iter().any(|index| {
+            let (attack, context) = self.select_attack(index);
+            attack.intercept_read(context)
+        })
+    }
+
     fn set_time(&mut self, now: Now) {
         self.context.now = now;
         self.context.time_s = self.time_offset_s + now.monotonic.as_secs_f64();

@@ -79,6 +79,11 @@ pub(super) trait Attack: Send {
     /// its fair rate.
     fn inject_messages(&mut self, _context: &mut Context, _budget_s: f64) {}
 
+    /// Returns whether a client's read with a nonce gets a false reply.
+    fn intercept_read(&mut self, _context: &mut Context) -> bool {
+        false
+    }
+
     /// Returns a reply to keep a client's `updates` from the node.
     fn intercept_submission(
         &mut self,

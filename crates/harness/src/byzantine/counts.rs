@@ -24,6 +24,7 @@ pub enum ActionKind {
     UnsolicitedSketches,
     InvalidCommitments,
     InvalidProposals,
+    FalseAnswers,
     FalseHeights,
     ForgedCertificates,
     ForkedCommitments,

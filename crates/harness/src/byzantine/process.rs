@@ -21,6 +21,7 @@ use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{Lease, Message, NetworkEvent, NodeId};
 use tokio::sync::{SetOnce, mpsc, oneshot};
 
+use super::attacks::stale_answers::ReadForger;
 use super::{ActionCounts, Adversary, AdversaryConfig, ByzantinePlan, FalseReply, read_json};
 
 /// How often the process looks for the load's start, and writes its action counts.
@@ -55,8 +56,12 @@ pub fn run_byzantine_node(arguments: &ByzantineNodeArguments) -> Result<()> {
         codec: node.codec.clone(),
     });
     let (input_sender, inputs) = mpsc::unbounded_channel();
-    let ports =
-        Arc::new(Ports { inputs: input_sender, node: SetOnce::new(), network: SetOnce::new() });
+    let ports = Arc::new(Ports {
+        inputs: input_sender,
+        node: SetOnce::new(),
+        network: SetOnce::new(),
+        forger: ReadForger::default(),
+    });
     let driver =
         Driver { earlier_counts: plan.read_action_counts(), plan, adversary, ports: ports.clone() };
     let runtime = tokio::runtime::Runtime::new()?;
@@ -75,6 +80,7 @@ enum Input {
     Inbound(NetworkEvent),
     Outbound(Vec<NodeId>, Message, Lease),
     Submission(Vec<Bytes>, oneshot::Sender<Option<FalseReply>>),
+    Read(oneshot::Sender<bool>),
 }
 
 /// Stands in for the node toward the transport, and for the transport toward the node.
@@ -83,6 +89,7 @@ struct Ports {
     inputs: mpsc::UnboundedSender<Input>,
     node: SetOnce<Arc<dyn Inbound>>,
     network: SetOnce<Arc<dyn Outbound>>,
+    forger: ReadForger,
 }
 
 impl Ports {
@@ -156,6 +163,14 @@ async fn intercept_request(
             return Json(reply).into_response();
         }
     }
+    if parts.uri.query().is_some_and(|query| query.contains("nonce=")) {
+        let (sender, is_intercepted) = oneshot::channel();
+        ports.send_input(Input::Read(sender));
+        if is_intercepted.await == Ok(true) {
+            let reply = ports.forger.forge_reply(&parts, &body, &next).await;
+            return reply.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response());
+        }
+    }
     next.run(Request::from_parts(parts, Body::from(body))).await
 }
 
@@ -202,6 +217,7 @@ impl Driver {
             Input::Outbound(recipients, message, lease) => {
                 self.adversary.handle_outbound(now, &recipients, message, lease);
             }
+            Input::Read(reply) => _ = reply.send(self.adversary.intercept_read(now)),
             Input::Submission(updates, reply) => {
                 // The client may have closed its connection.
                 let _ = reply.send(self.adversary.intercept_submission(now, &updates));

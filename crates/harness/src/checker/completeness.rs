@@ -53,12 +53,14 @@ fn check_watermarks(checker: &Checker) -> impl Iterator<Item = String> {
     })
 }
 
-/// The harness queries only existing accounts on honest mirrors. Under every fault, disk damage
-/// included, a mirror may refuse only because it is behind, overloaded or set to hold less history.
+/// The harness queries only existing accounts. Under every fault, disk damage included, an honest
+/// mirror may refuse only because it is behind, overloaded or set to hold less history.
 fn check_error(checker: &Checker, query: &Query) -> Option<String> {
     let Query { mirror, subject, consistency, replied_s, .. } = query;
     let reply = match query.error? {
-        _ if checker.is_pruned_by_setting(query) => return None,
+        _ if checker.is_pruned_by_setting(query) || !checker.scenario.is_honest(*mirror) => {
+            return None;
+        }
         ReplyError::Code(ErrorCode::Behind | ErrorCode::RateLimited) => return None,
         ReplyError::Code(code) => format!("error {} {code:?}", code.http_status()),
         ReplyError::Malformed => "a malformed reply".to_owned(),

@@ -5,7 +5,7 @@ use quorumsync_client::api::{
     UpdateStatus,
 };
 use quorumsync_client::{ClientError, NodeClient, Subscription};
-use quorumsync_types::{AccountId, Operation, UpdateId};
+use quorumsync_types::{AccountId, EraTable, Operation, UpdateId};
 
 use crate::record::{
     Answer, Consistency, HISTORY_PAGE_LIMIT, Inclusion, ListedUpdate, ReplyError, Value,
@@ -13,11 +13,19 @@ use crate::record::{
 
 pub type AnswerResult = Result<Answer, ClientError>;
 
+/// Verifies a read with a nonce, as does [`fetch_update_status`].
 pub async fn fetch_balance(
     mirror: &NodeClient,
     account: AccountId,
     consistency: Consistency,
+    eras: &EraTable,
 ) -> AnswerResult {
+    if let Consistency::Fresh(_) = consistency {
+        let reply = mirror.get_verified_balances(&[account], consistency, eras).await?;
+        let value =
+            reply.balances[0].balance.map_or(Value::NotFound, |amount| Value::Balance(amount.0));
+        return Ok(create_answer(reply.context, value));
+    }
     let reply = mirror.get_balance(account, consistency).await?;
     Ok(create_answer(reply.context, Value::Balance(reply.balance.0)))
 }
@@ -26,8 +34,12 @@ pub async fn fetch_update_status(
     mirror: &NodeClient,
     id: UpdateId,
     consistency: Consistency,
+    eras: &EraTable,
 ) -> AnswerResult {
-    let reply = mirror.get_update(id, consistency).await?;
+    let reply = match consistency {
+        Consistency::Fresh(_) => mirror.get_verified_update(id, consistency, eras).await?,
+        _ => mirror.get_update(id, consistency).await?,
+    };
     let value = match (reply.status, reply.update) {
         (UpdateStatus::Saved, Some(UpdateRecord { checkpoint, outcome, .. })) => {
             Value::Saved(Inclusion { checkpoint, outcome })

@@ -32,7 +32,7 @@ use self::monitor::HostMonitor;
 pub use self::recorder::{Recorder, await_reply};
 use crate::host::telemetry::TelemetrySource;
 use crate::record::Record;
-use crate::scenario::is_mirror;
+use crate::scenario::{Behavior, is_mirror};
 
 /// Runs the scenario's traffic from time zero. Fails only if the harness itself does.
 pub async fn record_run(
@@ -74,7 +74,13 @@ async fn run_traffic(recorder: &Arc<Recorder>, share: LoadShare) {
     let mut traffic = JoinSet::new();
     traffic.spawn(run_load(recorder.clone(), share));
     traffic.spawn(account_history::run_history_reads(recorder.clone()));
-    for mirror in recorder.scenario.list_honest_nodes().filter(is_mirror) {
+    let scenario = &recorder.scenario;
+    let gives_stale_answers = |&node: &NodeId| {
+        let windows = scenario.list_behavior_windows(node);
+        windows.iter().any(|window| window.behavior == Behavior::StaleAnswers)
+    };
+    let liars = scenario.byzantine_nodes.iter().copied().filter(gives_stale_answers);
+    for mirror in scenario.list_honest_nodes().chain(liars).filter(is_mirror) {
         traffic.spawn(queries::run_queries(recorder.clone(), mirror));
     }
     recorder.timeline.sleep_until(recorder.scenario.duration_s).await;

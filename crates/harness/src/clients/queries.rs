@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorumsync_types::{CheckpointNumber, NodeId, UpdateId};
+use quorumsync_types::{CheckpointNumber, NodeId, Nonce, UpdateId};
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 use strum::VariantArray;
@@ -19,7 +19,8 @@ use crate::scenario::QueryKind;
 
 const MAX_STALENESS: Duration = Duration::from_secs(1);
 
-/// Returns once every query has a reply or has timed out.
+/// Returns once every query has a reply or has timed out. Each query to a Byzantine mirror is verified
+/// with a nonce, so its accepted answers are checked like any others.
 pub async fn run_queries(recorder: Arc<Recorder>, mirror: NodeId) {
     let scenario = &recorder.scenario;
     let accounts = AccountDistribution::from_load(&scenario.load);
@@ -29,15 +30,17 @@ pub async fn run_queries(recorder: Arc<Recorder>, mirror: NodeId) {
     let arrival_rng = create_rng(scenario.seed, &format!("query arrivals at {mirror}"));
     let rate_steps = vec![(0.0, scenario.queries.rate_per_mirror)];
     let (mut requests, failure) = (JoinSet::new(), Arc::new(Notify::new()));
-    if scenario.queries.rate_per_mirror > 0.0 {
+    let is_honest = scenario.is_honest(mirror);
+    if is_honest && scenario.queries.rate_per_mirror > 0.0 {
         requests.spawn(poll_while_behind(recorder.clone(), mirror, failure.clone()));
     }
     for scheduled_s in draw_arrival_times(rate_steps, scenario.duration_s, arrival_rng) {
         recorder.timeline.sleep_until(scheduled_s).await;
         let account = accounts.draw_account(scheduled_s, &mut rng);
         let latest = recorder.get_latest_checkpoint();
-        let (update_id, consistency) = match QueryKind::VARIANTS[kinds.sample(&mut rng)] {
+        let (update_id, mut consistency) = match QueryKind::VARIANTS[kinds.sample(&mut rng)] {
             QueryKind::Current => (None, Consistency::Current),
+            QueryKind::Proved => (None, Consistency::Fresh(Nonce::generate())),
             QueryKind::Bounded => (None, Consistency::Bounded(MAX_STALENESS)),
             QueryKind::AtLeast => (None, Consistency::AtLeast(latest)),
             QueryKind::AsOf => {
@@ -47,6 +50,9 @@ pub async fn run_queries(recorder: Arc<Recorder>, mirror: NodeId) {
                 (Some(draw_update_id(&recorder, &mut rng)), Consistency::Current)
             }
         };
+        if !is_honest {
+            consistency = Consistency::Fresh(Nonce::generate());
+        }
         let (recorder, scheduled_s, failure) =
             (recorder.clone(), Some(scheduled_s), failure.clone());
         requests.spawn(async move {

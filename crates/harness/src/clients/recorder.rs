@@ -81,7 +81,7 @@ impl Recorder {
         consistency: Consistency,
         scheduled_s: Option<f64>,
     ) -> Option<Answer> {
-        let request = fetch_balance(&self.nodes[&mirror], account, consistency);
+        let request = fetch_balance(&self.nodes[&mirror], account, consistency, &self.ledger.eras);
         self.record_query(mirror, Subject::Balance(account), consistency, scheduled_s, request)
             .await
     }
@@ -93,7 +93,7 @@ impl Recorder {
         consistency: Consistency,
         scheduled_s: Option<f64>,
     ) -> Option<Answer> {
-        let request = fetch_update_status(&self.nodes[&mirror], id, consistency);
+        let request = fetch_update_status(&self.nodes[&mirror], id, consistency, &self.ledger.eras);
         self.record_query(mirror, Subject::Update(id), consistency, scheduled_s, request).await
     }
 

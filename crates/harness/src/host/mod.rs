@@ -8,7 +8,7 @@ pub mod counters;
 mod detail_schedule;
 mod node_files;
 mod slowdown;
-mod sockets;
+pub(crate) mod sockets;
 mod supervisor;
 pub mod telemetry;
 mod threads;

@@ -147,8 +147,12 @@ impl Topology {
             authority_addresses: authorities
                 .map(|(_, peer)| self.get_advertised_address(peer))
                 .collect(),
+            sync: SyncSettings {
+                archive: scenario.get_source_archive(node),
+                max_direct_probes_per_s: scenario.max_direct_probes_per_s,
+                ..Default::default()
+            },
             storage: scenario.get_storage_settings(node),
-            sync: SyncSettings { archive: scenario.get_source_archive(node), ..Default::default() },
             archive: scenario.get_archive_settings(node),
             ..Settings::default()
         };

@@ -29,9 +29,10 @@ pub struct Query {
 }
 
 impl Query {
-    /// Whether this is a query of the kind `current` in the scenario's mix.
+    /// Whether this is a query of the kind `current` or `proved` in the scenario's mix.
     pub fn is_current_balance(&self) -> bool {
-        self.consistency == Consistency::Current && matches!(self.subject, Subject::Balance(_))
+        self.consistency.label() == ConsistencyLabel::Current
+            && matches!(self.subject, Subject::Balance(_))
     }
 }
 

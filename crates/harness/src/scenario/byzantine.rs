@@ -64,6 +64,22 @@ pub enum Behavior {
     TakeFeedSlots,
     /// As the root of a feed, omits a few updates, and serves sketches whose difference is too large.
     JunkSketches,
+    /// Relays no probe, and signs and echoes no root.
+    DropProbes,
+    /// Relays, signs and echoes late.
+    DelayProbes,
+    /// As a relay, replays and forges statements; as a signer, states false heights.
+    FalseFreshness,
+    /// Sends requests to every relay or, as an authority, to every signer.
+    FloodProbes,
+    /// As a mirror, answers reads with a nonce from an earlier checkpoint, or with a false `expired`.
+    StaleAnswers,
+}
+
+impl Behavior {
+    /// Those that have an effect only where probes go through relays.
+    pub const OF_RELAYS: [Self; 4] =
+        [Self::DropProbes, Self::DelayProbes, Self::FalseFreshness, Self::FloodProbes];
 }
 
 #[derive(Clone, Debug, Deserialize)]

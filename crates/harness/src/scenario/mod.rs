@@ -55,6 +55,8 @@ pub struct Scenario {
     /// Ends that time early, after this many new checkpoints.
     pub drain_checkpoints: Option<u32>,
     pub cluster: Cluster,
+    /// The authorities' `sync.max_direct_probes_per_s`. With 0, even a small cluster uses relays.
+    pub max_direct_probes_per_s: Option<u32>,
     #[serde(default, rename = "zone")]
     pub zones: Vec<Zone>,
     #[serde(default)]

@@ -90,8 +90,14 @@ pub struct Queries {
 
 impl Default for Queries {
     fn default() -> Self {
-        let mix =
-            QueryMix { current: 0.5, bounded: 0.2, at_least: 0.1, as_of: 0.1, update_status: 0.1 };
+        let mix = QueryMix {
+            current: 0.5,
+            bounded: 0.2,
+            at_least: 0.1,
+            as_of: 0.1,
+            update_status: 0.1,
+            proved: 0.0,
+        };
         Self { rate_per_mirror: 10.0, mix }
     }
 }
@@ -105,6 +111,8 @@ pub struct QueryMix {
     pub at_least: f64,
     pub as_of: f64,
     pub update_status: f64,
+    /// `current` balances that the client verifies, with a nonce.
+    pub proved: f64,
 }
 
 #[derive(Clone, Copy, Debug, strum::VariantArray)]
@@ -114,11 +122,12 @@ pub enum QueryKind {
     AtLeast,
     AsOf,
     UpdateStatus,
+    Proved,
 }
 
 impl QueryMix {
     /// The weights in the order of [`QueryKind`]'s variants.
-    pub fn to_weights(&self) -> [f64; 5] {
-        [self.current, self.bounded, self.at_least, self.as_of, self.update_status]
+    pub fn to_weights(&self) -> [f64; 6] {
+        [self.current, self.bounded, self.at_least, self.as_of, self.update_status, self.proved]
     }
 }

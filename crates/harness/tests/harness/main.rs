@@ -13,6 +13,7 @@ mod missing_feed;
 mod power_loss;
 mod proxy;
 mod reconciliation;
+mod relays;
 mod run;
 mod sandbox;
 mod scenario;

@@ -40,6 +40,11 @@ fn promises_hold_through_kills_and_pauses() {
 }
 
 #[test]
+fn stale_answers_are_refused_and_faulty_relays_only_delay() {
+    assert_scenario_passes("faults/relays");
+}
+
+#[test]
 fn saved_updates_survive_power_loss_on_all_nodes() {
     assert_scenario_passes("faults/power-loss");
 }

@@ -103,7 +103,7 @@ fn create_executor_and_machine(
         generate_seed: Box::new(|| UnwrapErr(SysRng).random()),
         certificate_timeout: CERTIFICATE_TIMEOUT,
         core_count: available_parallelism().unwrap_or(NonZeroUsize::MIN),
-        max_direct_mirrors: context.settings.sync.get_max_direct_mirrors(),
+        max_direct_probes_per_s: context.settings.sync.get_max_direct_probes_per_s(),
     };
     let (path, genesis) = (context.settings.accounts.clone(), context.genesis.clone());
     let codec = context.codec.clone();

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::ArchiveAddress;
 
 const BYTES_PER_MBIT: u64 = 125_000;
-/// The direct probes of this many constantly read mirrors are as many messages as the batches of relays.
-const DEFAULT_MAX_DIRECT_MIRRORS: usize = 100;
+/// This many direct probes cost an authority about as much as relays do; see journal/freshness-proofs.md.
+const DEFAULT_MAX_DIRECT_PROBES_PER_S: u32 = 3_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -18,8 +18,8 @@ pub struct SyncSettings {
     pub serve_mbit_s: Option<NonZeroU32>,
     /// Mirrors to use as peers besides those that the authorities list.
     pub peers: Vec<StaticPeer>,
-    /// An authority with more mirrors than this asks them to send the probes of reads through relays.
-    pub max_direct_mirrors: Option<usize>,
+    /// While all mirrors together send more probes than this, an authority asks them to use relays.
+    pub max_direct_probes_per_s: Option<u32>,
     /// An archive from which a mirror reads what its zone lacks.
     pub archive: Option<ArchiveAddress>,
 }
@@ -33,8 +33,8 @@ pub struct StaticPeer {
 }
 
 impl SyncSettings {
-    pub fn get_max_direct_mirrors(&self) -> usize {
-        self.max_direct_mirrors.unwrap_or(DEFAULT_MAX_DIRECT_MIRRORS)
+    pub fn get_max_direct_probes_per_s(&self) -> u32 {
+        self.max_direct_probes_per_s.unwrap_or(DEFAULT_MAX_DIRECT_PROBES_PER_S)
     }
 
     pub fn get_served_bytes_per_second(&self) -> Option<NonZeroU64> {

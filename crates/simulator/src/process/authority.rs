@@ -61,7 +61,7 @@ impl AuthorityTask {
             generate_seed: Box::new(move || seed_rng.random()),
             certificate_timeout: if skips_wait { Duration::ZERO } else { CERTIFICATE_TIMEOUT },
             core_count: NonZeroUsize::new(4).expect("4 is not zero"),
-            max_direct_mirrors: if environment.plan.uses_relays { 0 } else { usize::MAX },
+            max_direct_probes_per_s: if environment.plan.uses_relays { 0 } else { u32::MAX },
         };
         let keys = ledger.create_accounts().keys;
         let load_keys = move || Ok(keys.clone().into());

@@ -29,6 +29,8 @@ pub struct FreshnessBatch {
     pub era: EraNumber,
     /// The root about which the sender, as a relay, needs a statement. It also counts as an echo.
     pub request: Option<NonceDigest>,
+    /// The number of mirrors' requests below that root.
+    pub leaf_count: u32,
     /// The roots that the sender has received. Each shows the recipient that their connection was alive
     /// after that root existed.
     pub echoes: Vec<RootTag>,

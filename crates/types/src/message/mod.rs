@@ -28,7 +28,7 @@ pub enum Message {
     ProbeReply {
         nonce: u64,
         height: CheckpointNumber,
-        /// The authority has too many mirrors to answer a probe for every read.
+        /// Mirrors send more probes than the authority should answer one by one.
         prefers_relays: bool,
     },
     Sync(SyncMessage),

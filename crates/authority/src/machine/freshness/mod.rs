@@ -3,6 +3,7 @@
 //! Requests, echoes and statements share one paced batch for each peer. So the messages between
 //! authorities do not grow with the number of mirrors, and each mirror talks to one authority.
 
+mod demand;
 mod relay;
 mod signer;
 
@@ -13,6 +14,7 @@ use quorumsync_types::{
     Signed, TokenBucket, compute_freshness_batch_rate,
 };
 
+pub(super) use self::demand::ProbeDemand;
 use self::{relay::Relay, signer::Signer};
 use super::{context::Context, recovery::Recovery, replica::Replica};
 use crate::Action;
@@ -48,6 +50,7 @@ impl FreshnessService {
         context: &mut Context,
         replica: &Replica,
         recovery: &Recovery,
+        demand: &mut ProbeDemand,
         sender: NodeId,
         message: FreshnessMessage,
     ) {
@@ -55,14 +58,16 @@ impl FreshnessService {
         if !is_member(context.index) {
             return;
         }
+        let (now, continuity) = (context.now.monotonic, recovery.get_continuity());
         match (message, sender) {
             (FreshnessMessage::Request(leaf), NodeId::Mirror(_)) => {
-                self.relay.add_request(sender, leaf)
+                demand.add_probes(now, 1);
+                self.relay.add_request(sender, leaf);
             }
             (FreshnessMessage::Batch(batch), NodeId::Authority(peer))
                 if is_member(peer) && batch.era == context.era =>
             {
-                let (now, continuity) = (context.now.monotonic, recovery.get_continuity());
+                demand.add_probes(now, batch.leaf_count.into());
                 if let Some(root) = batch.request {
                     self.signer.add_request(now, continuity, peer, root);
                     self.echoes.push(root.into());
@@ -99,13 +104,15 @@ impl FreshnessService {
     }
 
     fn get_batch_time(&self) -> Option<Duration> {
-        let has_content =
-            self.relay.has_requests() || !self.echoes.is_empty() || !self.statements.is_empty();
+        let has_content = self.relay.count_requests() > 0
+            || !self.echoes.is_empty()
+            || !self.statements.is_empty();
         has_content.then(|| self.batch_budget.ready_at())
     }
 
     fn send_batches(&mut self, context: &mut Context, replica: &Replica, recovery: &Recovery) {
         let (now, own_index) = (context.now.monotonic, context.index);
+        let leaf_count = self.relay.count_requests() as u32;
         let request = self.relay.start_round(now);
         if let Some(root) = request {
             self.signer.add_request(now, recovery.get_continuity(), own_index, root);
@@ -116,7 +123,8 @@ impl FreshnessService {
             let statements = self.statements.remove(&peer).unwrap_or_default();
             if request.is_some() || !echoes.is_empty() || !statements.is_empty() {
                 let statements = statements.iter().map(relay::compact_statement).collect();
-                let batch = FreshnessBatch { era, request, echoes: echoes.clone(), statements };
+                let batch =
+                    FreshnessBatch { era, request, leaf_count, echoes: echoes.clone(), statements };
                 let message = Message::Freshness(FreshnessMessage::Batch(batch));
                 context.push_action(Action::Send(peer.into(), message));
             }

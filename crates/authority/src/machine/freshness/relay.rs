@@ -54,13 +54,13 @@ impl Relay {
         }
     }
 
-    pub fn has_requests(&self) -> bool {
-        !self.requests.is_empty()
+    pub fn count_requests(&self) -> usize {
+        self.requests.len()
     }
 
     /// Returns the root of the waiting requests, if there are any.
     pub fn start_round(&mut self, now: Duration) -> Option<NonceDigest> {
-        if !self.has_requests() {
+        if self.requests.is_empty() {
             return None;
         }
         let (mirrors, leaves) = mem::take(&mut self.requests).into_iter().unzip();

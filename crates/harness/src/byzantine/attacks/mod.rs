@@ -11,9 +11,11 @@ mod forgery;
 mod invalid_certificates;
 mod invalid_proposals;
 mod leadership;
+mod relays;
 mod replay;
 mod request_flood;
 mod sketches;
+pub(super) mod stale_answers;
 mod stream_flood;
 mod withholding;
 mod wrong_data;
@@ -63,6 +65,11 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::PoseAsLagging => vec![Box::<adaptive::FalseLag>::default()],
         Behavior::UploadMinimum => create_server(Box::<adaptive::MinimumUpload>::default()),
         Behavior::TakeFeedSlots => vec![Box::<adaptive::FeedSlots>::default()],
+        Behavior::DropProbes => vec![Box::new(relays::DroppedProbes)],
+        Behavior::DelayProbes => vec![Box::new(relays::DelayedProbes)],
+        Behavior::FalseFreshness => vec![Box::<relays::FalseFreshness>::default()],
+        Behavior::FloodProbes => vec![Box::<relays::ProbeFlood>::default()],
+        Behavior::StaleAnswers => vec![Box::new(stale_answers::StaleAnswers)],
         Behavior::Equivocate => vec![Box::<equivocation::Equivocation>::default()],
     }
 }

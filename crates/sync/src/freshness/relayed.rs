@@ -22,10 +22,10 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 
+use super::Probe;
 use crate::{
     Action,
     events::{Event, Events},
-    freshness::Probe,
     peers::Peer,
     state::State,
     tuning::TUNING,
@@ -74,7 +74,7 @@ struct OpenProbe {
 }
 
 /// All of its times are monotonic.
-pub(crate) struct RelayedProbes {
+pub(super) struct RelayedProbes {
     /// A memory image must not repeat the nonces of its original, whose statements a relay could replay.
     pub generate_nonce: NonceGenerator,
     /// The send time of the newest probe that a quorum has answered.

@@ -8,9 +8,13 @@
 //! also reach the newest certificate that the mirror knew when it sent the probe. With at most f
 //! faults, that honest signer's reply does.
 //!
-//! A direct probe goes to every authority. Once the authorities have too many mirrors for that, the
+//! A direct probe goes to every authority. Once the authorities receive too many of those, the
 //! probes of reads go through a relay, and direct ones remain at the idle rate, after reconnects, and
 //! while the relay is late.
+
+mod relayed;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -24,11 +28,12 @@ use quorumsync_types::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::relayed::RelayedProbes;
+pub use self::relayed::{NonceGenerator, ProvenNonces};
 use crate::{
     Action,
     continuity::{ContinuityMonitor, is_pause, select_highest},
     events::{Event, Events},
-    relayed_probes::{NonceGenerator, RelayedProbes},
     state::State,
     tuning::TUNING,
 };
@@ -41,13 +46,13 @@ const IDLE_PROBE_INTERVAL: Duration = TUNING.probe_timeout.saturating_mul(2);
 const MAX_PROBED_LAG: u64 = 4 * TUNING.feed_horizon;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Probe {
+struct Probe {
     /// Unique among direct probes, so it also identifies and orders them.
-    pub sent_at: Duration,
+    sent_at: Duration,
     sent_at_unix_ms: u64,
     nonce: u64,
     /// The newest certificate that was known at `sent_at`.
-    pub certified_through: CheckpointNumber,
+    certified_through: CheckpointNumber,
 }
 
 /// One authority's replies to direct probes.
@@ -97,7 +102,7 @@ pub(crate) struct Freshness {
     /// The send time of the newest direct probe.
     direct_probe_time: Duration,
     relayed: RelayedProbes,
-    /// Whether an honest authority has more mirrors than it serves with direct probes.
+    /// Whether an honest authority receives too many probes to answer each directly.
     are_relays_preferred: bool,
     /// A read waits for a probe that is sent after this time.
     requested_after: Option<Duration>,
@@ -407,28 +412,4 @@ fn create_responders(era: &Era) -> BTreeMap<AuthorityIndex, AuthorityReplies> {
 
 fn is_far_behind(state: &State) -> bool {
     state.progress.target.0.saturating_sub(state.progress.stored.number.0) > MAX_PROBED_LAG
-}
-
-#[cfg(test)]
-mod tests {
-    use quorumsync_types::testing::TestLedger;
-
-    use super::*;
-
-    #[test]
-    fn probe_from_before_a_pause_is_not_timely() {
-        let ledger = TestLedger::new(0, 1, 1);
-        let mut freshness = Freshness::new(ledger.eras.get_current(), ChaCha8Rng::seed_from_u64(1));
-        let (sent_at, certified_through) = (Duration::ZERO, CheckpointNumber::GENESIS);
-        let probe = Probe { sent_at, sent_at_unix_ms: 0, nonce: 0, certified_through };
-        freshness.probes.push_back(probe);
-        (freshness.answered_at, freshness.fresh_probe) = (Some(sent_at), Some(probe));
-        let find_cause = |time_ms| {
-            let now = Now { monotonic: Duration::from_millis(time_ms), unix_ms: time_ms };
-            freshness.record_interval(Now::default(), now);
-            freshness.find_behind_cause(now.monotonic)
-        };
-        let behind = Some(BehindCause::CatchingUp);
-        assert_eq!([1_000, 1_001, 3_000].map(find_cause), [None, behind, behind]);
-    }
 }
