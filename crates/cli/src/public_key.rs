@@ -1,4 +1,4 @@
-//! Public keys that a user supplies. A ledger can never replace one.
+//! Public keys that a user supplies.
 
 use anyhow::{Context, Result, ensure};
 use curve25519_dalek::edwards::CompressedEdwardsY;

@@ -1,10 +1,11 @@
 //! Follows the chain of eras, from whichever node first presents a certificate of a later one.
 
-use quorumsync_types::{EraTable, InclusionProof, InvalidData};
+use quorumsync_types::{ApprovedEraChange, EraTable, InclusionProof, InvalidData};
+use reqwest::Method;
 
 use crate::{
     ClientError, NodeClient,
-    api::{ApiError, Consistency, ErasReply, ErrorCode, ReadContext, SubmitReply},
+    api::{ApiError, Consistency, EraStatus, ErasReply, ErrorCode, ReadContext, SubmitReply},
     node::fetch_json,
     reply::ReplyLimits,
 };
@@ -15,8 +16,7 @@ impl NodeClient {
     pub async fn update_eras(&self, eras: &EraTable) -> Result<(), ClientError> {
         loop {
             let known = eras.get_current().number();
-            let request =
-                self.build_request(reqwest::Method::GET, &format!("v1/eras?after={known}"));
+            let request = self.build_request(Method::GET, &format!("v1/eras?after={known}"));
             let ErasReply { newest, transitions } = fetch_json(request, ReplyLimits::PAGE).await?;
             eras.add_transitions(transitions)?;
             let reached = eras.get_current().number();
@@ -24,6 +24,12 @@ impl NodeClient {
                 return Ok(());
             }
         }
+    }
+
+    /// Gives an approved change to this authority, which passes it on to the others.
+    pub async fn post_era_change(&self, approved: &ApprovedEraChange) -> Result<(), ClientError> {
+        let request = self.build_request(Method::POST, "v1/eras").json(approved);
+        fetch_json::<EraStatus>(request, ReplyLimits::STATUS).await.map(drop)
     }
 
     /// Runs `verify` on a reply of this node, and again after an update if that is of a later era.

@@ -41,6 +41,6 @@ pub use node::Node;
 pub use process_limits::raise_open_file_limit;
 pub use quorumsync_authority::MAX_CLOCK_OFFSET_MS;
 pub use routing::{RoutedEvent, route_event};
-pub use settings::{HttpSettings, Settings, TlsSettings};
+pub use settings::{HttpSettings, Settings, TlsSettings, validate_address};
 pub use storage_settings::StorageSettings;
 pub use task::MAX_EVENT_BATCH;

@@ -196,7 +196,8 @@ impl Settings {
     }
 }
 
-fn validate_address(field: &'static str, address: &str) -> Result<(), InvalidData> {
+/// Checks that `address` is a `host:port`.
+pub fn validate_address(field: &'static str, address: &str) -> Result<(), InvalidData> {
     match address.rsplit_once(':') {
         Some((host, port))
             if !host.is_empty()

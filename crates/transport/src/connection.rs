@@ -3,11 +3,14 @@
 use std::{
     convert::Infallible,
     io::{self, IoSlice},
+    mem,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use quorumsync_types::{Credential, Envelope, EraNumber, Lane, Lease, Message, NetworkEvent};
+use quorumsync_types::{
+    Credential, Envelope, EraNumber, Lane, Lease, Message, NetworkEvent, decode,
+};
 use quorumsync_wire::PackedHeader;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -19,12 +22,14 @@ use crate::{
     ConnectionError,
     arrival::ArrivalReporter,
     error::catch_panic,
-    frame::{Frame, GENESIS_KEYS_TAG, append_bytes, check_length, read_body, read_length},
+    frame::{
+        CERTIFICATE_TAG, Frame, GENESIS_KEYS_TAG, append_bytes, check_length, read_body,
+        read_length,
+    },
     handshake::{AuthenticatedPeer, Stream},
     link::{ConnectionHandle, Direction, Link, QueuedFrame},
     liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, STALL_TIMEOUT},
     overhead::OverheadLimit,
-    packing::MessagePacker,
     processes::PeerProcess,
     read_threshold::ExpectingReader,
     transport::Endpoint,
@@ -38,6 +43,8 @@ const TLS_BUFFER_BYTES: usize = 272 << 10;
 
 /// Waking a thread costs about a tenth of the work on this many bytes.
 const HANDOFF_BYTES: usize = 1 << 20;
+
+const MAX_ANNOUNCEMENT_BYTES: usize = 128;
 
 /// What admits a connection. It is held until the socket is closed.
 pub(crate) struct ConnectionPermit {
@@ -112,7 +119,7 @@ async fn exchange_frames(
     let reader = OverheadLimit::new(ExpectingReader { reader, expected_bytes }, socket_bytes);
     let Err(error) = tokio::select! {
         result = receive_messages(endpoint, link, connection, reader, reporter) => result,
-        result = send_frames(&endpoint.packer, link, connection, writer) => Ok(result?),
+        result = send_frames(endpoint, link, connection, writer) => Ok(result?),
     };
     let ConnectionError::Io(io_error) = &error else { return Err(error) };
     if io_error.kind() == io::ErrorKind::TimedOut {
@@ -151,6 +158,14 @@ async fn receive_messages(
             heartbeat_limit.charge_heartbeat().await;
             continue;
         }
+        if prefix[0] == CERTIFICATE_TAG {
+            check_length(length, MAX_ANNOUNCEMENT_BYTES)?;
+            let mut body = Vec::new();
+            append_bytes(&mut (&*prefix).chain(&mut reader), &mut body, length).await?;
+            connection.replace_certificate(decode(&body[1..])?);
+            heartbeat_limit.charge_heartbeat().await;
+            continue;
+        }
         let header = PackedHeader::parse(prefix);
         let (tag, byte_count) =
             header.map_or((prefix[0], length), |header| (header.tag, header.byte_count));
@@ -179,18 +194,26 @@ async fn receive_messages(
 }
 
 async fn send_frames(
-    packer: &MessagePacker,
+    endpoint: &Endpoint,
     link: &Link,
     connection: &Arc<ConnectionHandle>,
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<Infallible> {
     let (mut handoff, mut has_announced_keys) = (Handoff::default(), false);
+    let (packer, identity) = (&endpoint.packer, &endpoint.authenticator.identity);
+    let mut announced_credential = identity.credential();
     loop {
         let mut frames = link.take_frames(connection, WRITE_BATCH_BYTES);
         if !has_announced_keys && packer.codec.has_genesis_keys() {
             has_announced_keys = true;
             let frame = Frame::encode(&GENESIS_KEYS_TAG);
             frames.insert(0, QueuedFrame { frame, lease: Lease::default() });
+        }
+        if let credential @ Credential::Mirror(certificate) = identity.credential()
+            && mem::replace(&mut announced_credential, credential) != credential
+        {
+            let frame = Frame::encode(&(CERTIFICATE_TAG, certificate));
+            frames.push(QueuedFrame { frame, lease: Lease::default() });
         }
         if frames.is_empty() {
             if timeout(HEARTBEAT_INTERVAL, connection.frames_queued.notified()).await.is_ok() {

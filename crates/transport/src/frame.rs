@@ -1,5 +1,5 @@
 //! A frame is a little-endian `u32` length followed by a body of that many bytes: one borsh value, a
-//! packed message, or [`GENESIS_KEYS_TAG`]. A frame of length zero is a heartbeat.
+//! packed message, or an announcement. A frame of length zero is a heartbeat.
 
 use std::{io, sync::Arc};
 
@@ -13,6 +13,8 @@ use crate::ConnectionError;
 pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 /// Announces that the sender holds the genesis keys. No message has this tag.
 pub(crate) const GENESIS_KEYS_TAG: u8 = 0x7f;
+/// Precedes a mirror's new certificate. No message has this tag.
+pub(crate) const CERTIFICATE_TAG: u8 = 0x7e;
 /// More than any message has before its payload.
 const MAX_HEAD_BYTES: usize = 256;
 

@@ -8,7 +8,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumsync_types::{Credential, EraTable, Lane, Lease, NetworkEvent, NodeId, TokenBucket};
+use quorumsync_types::{
+    Credential, EraTable, Lane, Lease, MirrorCertificate, NetworkEvent, NodeId, TokenBucket,
+};
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
@@ -27,11 +29,23 @@ pub(crate) enum Direction {
 /// A link's means of signalling the task of one connection.
 pub(crate) struct ConnectionHandle {
     direction: Direction,
-    credential: Credential,
+    credential: Mutex<Credential>,
     pub frames_queued: Notify,
     pub closed: CancellationToken,
     /// Whether the peer has announced them on this connection.
     pub peer_has_genesis_keys: AtomicBool,
+}
+
+impl ConnectionHandle {
+    /// Keeps the connection through a rotation of the operator key. The signature is checked only
+    /// then, so that announcements cost nothing. Ignores a certificate for another ID or key.
+    pub fn replace_certificate(&self, new: MirrorCertificate) {
+        if let Credential::Mirror(old) = &mut *self.credential.lock()
+            && (old.id, old.key) == (new.id, new.key)
+        {
+            *old = new;
+        }
+    }
 }
 
 pub(crate) struct QueuedFrame {
@@ -208,7 +222,8 @@ impl Link {
     pub fn disconnect_uncertified(&self, eras: &EraTable) {
         let connections = self.state.lock().connections.clone();
         for connection in connections {
-            if connection.credential.verify(eras).is_err() {
+            let credential = *connection.credential.lock();
+            if credential.verify(eras).is_err() {
                 connection.closed.cancel();
             }
         }
@@ -242,7 +257,7 @@ impl Link {
         }
         let connection = Arc::new(ConnectionHandle {
             direction,
-            credential,
+            credential: credential.into(),
             frames_queued: Notify::new(),
             closed: CancellationToken::new(),
             peer_has_genesis_keys: AtomicBool::new(false),

@@ -1,8 +1,10 @@
 //! One module per subcommand.
 
 mod certificate;
+mod era;
 mod evidence;
 mod export;
+mod fleet_summary;
 mod genesis;
 mod key;
 mod node;
@@ -70,6 +72,9 @@ pub enum Command {
     /// Issue and revoke mirror certificates
     #[command(subcommand)]
     Certificate(certificate::Command),
+    /// Change the committee, its keys and addresses, the operator key or the stream rate
+    #[command(subcommand)]
+    Era(era::Command),
     /// Create the data directory of a node that has never run
     Init(node::Arguments),
     /// Run an authority
@@ -105,6 +110,7 @@ impl Command {
             Self::Key(command) => command.run(),
             Self::Genesis(arguments) => arguments.run(),
             Self::Certificate(command) => command.run(),
+            Self::Era(command) => command.run().await,
             Self::Init(arguments) => arguments.initialize().await,
             Self::Authority(arguments) => run_node(arguments, node::Role::Authority).await,
             Self::Mirror(arguments) => run_node(arguments, node::Role::Mirror).await,

@@ -7,10 +7,10 @@ use console::Term;
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use quorumsync_client::{NodeClient, Url, api::StatusReply, escape_node_text};
-use quorumsync_types::{BehindCause, SyncStatus};
+use quorumsync_types::{AuthorityPhase, BehindCause, SyncStatus};
 use serde_json::json;
 
-use super::{print_json, run_until_signal};
+use super::{fleet_summary::summarize_fleet, print_json, run_until_signal};
 use crate::node_url::NodeUrlParser;
 
 /// A node that hangs must not hide the others.
@@ -100,8 +100,10 @@ fn format_table(replies: &[Result<StatusReply>]) -> Vec<String> {
         .iter()
         .map(|error| format!("{error}: {}", escape_node_text(&error.root_cause().to_string())));
     let rows = statuses.iter().map(|status| align_cells(format_cells(status)));
-    [summary, align_cells(COLUMNS.map(str::to_owned))]
+    [summary]
         .into_iter()
+        .chain(summarize_fleet(&statuses, errors.len()))
+        .chain([align_cells(COLUMNS.map(str::to_owned))])
         .chain(error_lines)
         .chain(rows)
         .collect()
@@ -141,7 +143,11 @@ fn format_time_left(sync: &SyncStatus) -> String {
 
 /// Shows the first problem of each kind, since a node can have one for every authority.
 fn describe_state(status: &StatusReply) -> String {
-    let ready_state = if status.authority.is_some() { "active" } else { "current" };
+    let ready_state = match status.authority.as_ref().map(|authority| authority.phase) {
+        Some(AuthorityPhase::Standby) => "standby",
+        Some(_) => "active",
+        None => "current",
+    };
     let mut problems: Vec<_> = status.problems.iter().collect();
     problems.sort_by_key(|problem| problem.kind);
     let groups = problems.chunk_by(|first, second| first.kind == second.kind);

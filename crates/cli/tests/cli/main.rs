@@ -9,6 +9,7 @@ mod client_environment;
 mod client_limits;
 mod clock_step;
 mod commands;
+mod committee_change;
 mod failed_fsync;
 mod failover;
 mod fixture;

@@ -28,7 +28,7 @@ pub struct NodeProcesses {
     /// A library that later starts preload.
     pub preload_path: Option<PathBuf>,
     pub directory: TempDir,
-    _ports: ReservedPorts,
+    pub ports: ReservedPorts,
 }
 
 impl NodeProcesses {
@@ -51,14 +51,7 @@ impl NodeProcesses {
             settings.authority_addresses = authority_addresses.clone();
             layout.write_node(node, settings).unwrap();
         }
-        Self {
-            layout,
-            processes: BTreeMap::new(),
-            urls,
-            preload_path: None,
-            directory,
-            _ports: ports,
-        }
+        Self { layout, processes: BTreeMap::new(), urls, preload_path: None, directory, ports }
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {

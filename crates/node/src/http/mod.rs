@@ -93,6 +93,7 @@ pub(crate) fn create_router(
     let body_limit = from_fn_with_state(state.clone(), limit_body);
     let role_routes = match authority {
         Some(authority) => OpenApiRouter::new()
+            .routes(routes!(eras::post_era_change).layer(body_limit.clone()))
             .routes(routes!(submission::post_updates).layer(body_limit))
             .with_state(AuthorityState { api: state.clone(), authority }),
         None => OpenApiRouter::new()

@@ -108,4 +108,27 @@ async fn mirror_needs_a_new_certificate_once_its_operator_key_is_retired() {
     identity.check_certificate(certificate, &ledger.eras).unwrap();
     identity.replace_certificate(certificate);
     mirror.send_probes_during(server.expect_probe(MIRROR, 0)).await;
+
+    // With the overlap used as intended, the connection stays open.
+    let newest_key = SecretKey::from_seed([2; 32]);
+    set_operator_keys(vec![new_key.public_key(), newest_key.public_key()], &server);
+    identity.replace_certificate(MirrorCertificate::issue(
+        MirrorId(0),
+        key,
+        &newest_key,
+        ledger_id,
+    ));
+    for nonce in [2, 3, 4] {
+        if nonce == 4 {
+            set_operator_keys(vec![newest_key.public_key()], &server);
+        }
+        mirror.send_probe(SERVER, nonce);
+        loop {
+            match server.receive_event().await {
+                NetworkEvent::Received(it) if it.message == (Message::Probe { nonce }) => break,
+                NetworkEvent::Received(_) => {}
+                event => panic!("{event:?}"),
+            }
+        }
+    }
 }

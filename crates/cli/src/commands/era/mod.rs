@@ -1,0 +1,154 @@
+//! `era`.
+
+mod approve;
+mod describe;
+mod propose;
+mod submit;
+
+use std::{
+    io::{Write, stdout},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use quorumsync_client::{NodeClient, Url, escape_node_text, locate_era_file, write_era_file};
+use quorumsync_node::files::{access_file, read_json, read_ledger};
+use quorumsync_types::{ApprovedEraChange, EraTable};
+
+use crate::node_url::NodeUrlParser;
+
+/// A node that hangs must not delay the command for long.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Verify the nodes' newest eras, and save them in eras.json beside the genesis file
+    Fetch {
+        #[command(flatten)]
+        ledger: Ledger,
+        #[command(flatten)]
+        nodes: Nodes,
+    },
+    /// Print the newest saved era, or a change with its approvals (offline)
+    Show {
+        /// A change file
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        ledger: Ledger,
+    },
+    /// Write a change of the newest saved era to a file (offline)
+    Propose(Box<propose::Arguments>),
+    /// Add an authority's signature to a change file (offline)
+    Approve(approve::Arguments),
+    /// Send an approved change to the authorities, and wait until its era begins
+    Submit(submit::Arguments),
+    /// Wait until the era of a submitted change begins
+    Watch(submit::Arguments),
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        let text = match self {
+            Self::Fetch { ledger, nodes } => {
+                let eras = ledger.read_eras()?;
+                ledger.fetch_eras(&nodes.connect()?, &eras).await?;
+                describe::describe_era(eras.get_current())
+            }
+            Self::Show { file: None, ledger } => {
+                describe::describe_era(ledger.read_eras()?.get_current())
+            }
+            Self::Show { file: Some(path), ledger } => {
+                describe::describe_change(&read_json(&path)?, &*ledger.read_eras()?)?
+            }
+            Self::Propose(arguments) => arguments.run()?,
+            Self::Approve(arguments) => arguments.run()?,
+            Self::Submit(arguments) => arguments.submit_change().await?,
+            Self::Watch(arguments) => arguments.watch_change().await?,
+        };
+        Ok(writeln!(stdout(), "{text}")?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Ledger {
+    /// The ledger's genesis file; later eras are in eras.json beside it
+    #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
+    genesis: PathBuf,
+}
+
+impl Ledger {
+    fn read_eras(&self) -> Result<Arc<EraTable>> {
+        Ok(read_ledger(&self.genesis)?.1)
+    }
+
+    /// Fails only if no node answers.
+    async fn fetch_eras(&self, nodes: &[NodeClient], eras: &EraTable) -> Result<()> {
+        call_nodes(nodes, |node| node.update_eras(eras)).await?;
+        let path = locate_era_file(&self.genesis);
+        Ok(access_file(&path, || Ok(write_era_file(&path, eras)?))?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Nodes {
+    /// The authorities' URLs, separated by commas; for `fetch`, mirrors serve too
+    #[arg(
+        long,
+        env = "QUORUMSYNC_AUTHORITIES",
+        hide_env_values = true,
+        value_parser = NodeUrlParser,
+        value_name = "URLS",
+        value_delimiter = ',',
+        required = true
+    )]
+    authorities: Vec<Url>,
+}
+
+impl Nodes {
+    fn connect(&self) -> Result<Vec<NodeClient>> {
+        Ok(NodeClient::from_urls(self.authorities.clone())?)
+    }
+}
+
+/// Returns the replies of the nodes that succeed. If none does, the error lists their failures.
+async fn call_nodes<'a, T, E, F>(
+    nodes: &'a [NodeClient],
+    call: impl Fn(&'a NodeClient) -> F,
+) -> Result<Vec<T>>
+where
+    anyhow::Error: From<E>,
+    F: Future<Output = Result<T, E>>,
+{
+    let call_node = async |node| {
+        anyhow::Ok(
+            tokio::time::timeout(REQUEST_TIMEOUT, call(node))
+                .await
+                .map_err(anyhow::Error::new)??,
+        )
+    };
+    let (mut replies, mut failures) = (Vec::new(), Vec::new());
+    for (node, result) in nodes.iter().zip(join_all(nodes.iter().map(call_node)).await) {
+        match result {
+            Ok(reply) => replies.push(reply),
+            Err(error) => failures.push(format!(
+                "{}: {}",
+                node.url(),
+                escape_node_text(&format!("{error:#}"))
+            )),
+        }
+    }
+    ensure!(!replies.is_empty(), "every node failed:\n{}", failures.join("\n"));
+    Ok(replies)
+}
+
+/// Keeps `approvals` ascending, with one per signer.
+fn merge_approvals(target: &mut ApprovedEraChange, source: ApprovedEraChange) -> Result<()> {
+    ensure!(target.change == source.change, "it holds another change");
+    target.approvals.splice(..0, source.approvals);
+    target.approvals.sort_by_key(|approval| approval.signer);
+    target.approvals.dedup_by_key(|approval| approval.signer);
+    Ok(())
+}

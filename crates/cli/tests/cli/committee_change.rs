@@ -1,0 +1,302 @@
+//! `era`, on node processes.
+
+use std::{fs, path::PathBuf};
+
+use quorumsync_client::{Client, Receipt, api::Consistency};
+use quorumsync_node::{Settings, StorageSettings, files};
+use quorumsync_types::{testing::TestLedger, *};
+use rustix::process::Signal;
+
+use crate::{
+    fixture::*,
+    processes::NodeProcesses,
+    released_data::{PRUNED_MIRROR, extract_archive},
+};
+
+fn to_node(index: u16) -> NodeId {
+    AuthorityIndex(index).into()
+}
+
+/// Runs the commands in a directory of their own, so that no node reads their `eras.json`.
+pub struct Operator {
+    pub processes: NodeProcesses,
+    directory: PathBuf,
+    pub members: Vec<u16>,
+    change_count: usize,
+}
+
+impl Operator {
+    pub fn new(processes: NodeProcesses) -> Self {
+        let members =
+            processes.layout.ledger().eras.get_committee().indexes().map(|it| it.0).collect();
+        let directory = processes.directory.path().join("operator");
+        let operator = Self { processes, directory, members, change_count: 0 };
+        operator.forget_eras();
+        operator
+    }
+
+    fn create(authority_count: u16, mirrors: &[NodeId]) -> Self {
+        let mirrors =
+            Vec::from_iter(mirrors.iter().map(|&node| (node, StorageSettings::default())));
+        Self::new(NodeProcesses::create(TestLedger::new(3, authority_count, 10), &mirrors))
+    }
+
+    pub async fn start_nodes(&mut self) {
+        let (nodes, authorities) = (self.processes.list_nodes(), self.processes.list_authorities());
+        self.processes.start_nodes(&nodes);
+        self.processes.wait_until_active(&authorities).await;
+    }
+
+    /// Leaves only the genesis files.
+    fn forget_eras(&self) {
+        let _ = fs::remove_dir_all(&self.directory);
+        fs::create_dir(&self.directory).unwrap();
+        for name in ["genesis.json", "accounts.bin"] {
+            fs::copy(self.directory.with_file_name(name), self.directory.join(name)).unwrap();
+        }
+    }
+
+    pub fn run_command(&self, arguments: &str) -> Result<String, String> {
+        let urls = self.members.iter().map(|&index| self.processes.urls[&to_node(index)].as_str());
+        let mut command = create_command(arguments);
+        command
+            .current_dir(&self.directory)
+            .env("QUORUMSYNC_GENESIS", "genesis.json")
+            .env("QUORUMSYNC_AUTHORITIES", Vec::from_iter(urls).join(","))
+            .envs(self.processes.urls.get(&MIRROR).map(|url| ("QUORUMSYNC_MIRROR", url.as_str())));
+        run_command(&mut command)
+    }
+
+    fn load_settings(&self, node: NodeId) -> Settings {
+        Settings::load(&self.processes.layout.get_settings_path(node)).unwrap()
+    }
+
+    fn save_settings(&self, node: NodeId, settings: &Settings) {
+        let path = self.processes.layout.get_settings_path(node);
+        fs::write(path, toml::to_string(settings).unwrap()).unwrap();
+    }
+
+    /// Writes the files of a further authority, and returns its `KEY@HOST:PORT`.
+    fn create_authority(&mut self, index: u16) -> String {
+        let (node, new) = (to_node(index), self.processes.ports.create_settings().unwrap());
+        let directory = self.processes.layout.get_node_directory(node);
+        let key = self.processes.layout.ledger().derive_authority_key(AuthorityIndex(index));
+        fs::create_dir(&directory).unwrap();
+        files::write_key(&directory.join("node.key"), &key).unwrap();
+        let Settings { genesis, accounts, authority_addresses, .. } =
+            self.load_settings(to_node(0));
+        self.processes.urls.insert(node, format!("http://{}", new.http_address).parse().unwrap());
+        let joiner = format!("{}@{}", key.public_key(), new.peer_address);
+        self.save_settings(node, &Settings { genesis, accounts, authority_addresses, ..new });
+        joiner
+    }
+
+    fn start_new_authority(&mut self, index: u16) {
+        self.run_command(&format!("init --settings ../authority-{index}/settings.toml")).unwrap();
+        self.processes.start_nodes(&[to_node(index)]);
+    }
+
+    /// Returns the name of the change file, and the output.
+    fn propose_change(&mut self, options: &str) -> Result<(String, String), String> {
+        self.change_count += 1;
+        let name = format!("change-{}.json", self.change_count);
+        let mut arguments = format!("era propose --output {name} {options}");
+        if !self.directory.join("eras.json").exists() {
+            let addresses = self.load_settings(to_node(0)).authority_addresses;
+            arguments += &format!(" --addresses {}", addresses.join(","));
+        }
+        Ok((name, self.run_command(&arguments)?))
+    }
+
+    fn approve_change(&self, name: &str, index: u16) -> Result<String, String> {
+        self.run_command(&format!("era approve {name} --key ../authority-{index}/node.key"))
+    }
+
+    pub fn change_era(&mut self, options: &str, joiners: &[u16]) -> String {
+        let (name, _) = self.propose_change(options).unwrap();
+        for &index in self.members.iter().chain(joiners) {
+            self.approve_change(&name, index).unwrap();
+        }
+        self.run_command(&format!("era submit {name} --timeout 2min")).unwrap()
+    }
+
+    fn replace_authority(&mut self, leaver: u16, index: u16) {
+        let joiner = self.create_authority(index);
+        self.change_era(&format!("--add-standby {joiner}"), &[index]);
+        self.start_new_authority(index);
+        self.change_era(&format!("--replace {leaver}={index}"), &[]);
+        self.members.retain(|&member| member != leaver);
+        self.members.push(index);
+    }
+
+    /// Submits with a client that has only genesis.
+    pub async fn save_transfer(&self, nonce: u64) -> Receipt {
+        let ledger = self.processes.layout.ledger();
+        let urls = self.members.iter().map(|&index| self.processes.urls[&to_node(index)].clone());
+        let update = ledger.sign_update(create_update_id(1, nonce), create_transfer(2, 1), b"");
+        let client = Client::new(&ledger.genesis, urls.collect()).unwrap();
+        client.submit(&[update]).await.remove(0).unwrap()
+    }
+
+    /// Returns the eras that a client with only genesis has after a verified `current` read.
+    pub async fn read_current(&self, mirror: NodeId, at_least: CheckpointNumber) -> EraTable {
+        wait_until_ready(&self.processes.urls[&mirror]).await;
+        let eras = self.processes.layout.ledger().genesis.to_era_table();
+        let node = self.processes.connect_to(mirror);
+        let read_balance =
+            || node.get_verified_balances(&[AccountId(2)], Consistency::Current, &eras);
+        assert!(retry_while_behind(read_balance).await.context.checkpoint >= at_least);
+        eras
+    }
+}
+
+async fn replace_authority_of_release(archive: &str, account_count: u64) {
+    let storage = StorageSettings { index_run_kib: 128, ..StorageSettings::default() };
+    let mirrors = [MIRROR, PRUNED_MIRROR].map(|node| (node, storage.clone()));
+    let processes = NodeProcesses::create(TestLedger::new(9, 4, account_count), &mirrors);
+    extract_archive(archive, &processes);
+    let mut operator = Operator::new(processes);
+    operator.start_nodes().await;
+    let old_receipt = operator.save_transfer(0).await;
+    operator.replace_authority(0, 4);
+    // The joiner's vote is needed from here on.
+    operator.processes.kill_nodes(&[to_node(0), to_node(1)]).await;
+    let checkpoint = operator.save_transfer(1).await.checkpoint;
+    for mirror in [MIRROR, PRUNED_MIRROR] {
+        let eras = operator.read_current(mirror, checkpoint).await;
+        assert_eq!(eras.get_current().number(), EraNumber(2));
+        assert_eq!(old_receipt.proof.verify(&eras).unwrap().0.era, EraNumber::GENESIS);
+    }
+    operator.forget_eras();
+    operator.run_command(&format!("verify ../{MIRROR}/data --through {checkpoint}")).unwrap();
+}
+
+#[tokio::test]
+async fn ledger_of_release_ab818bb_replaces_an_authority() {
+    replace_authority_of_release("0.1.0", 74).await;
+}
+
+#[tokio::test]
+async fn ledger_of_release_c4975ef_replaces_an_authority() {
+    replace_authority_of_release("legacy-root", 2_047).await;
+}
+
+#[tokio::test]
+async fn ledger_of_release_c8a83d6_replaces_an_authority() {
+    replace_authority_of_release("c8a83d6", 74).await;
+}
+
+#[tokio::test]
+async fn stopped_mirrors_and_new_clients_follow_a_replaced_committee() {
+    let mut operator = Operator::create(1, &[MIRROR, NEW_MIRROR]);
+    operator.processes.initialize_nodes();
+    operator.start_nodes().await;
+    let old_receipt = operator.save_transfer(0).await;
+    operator.processes.kill_nodes(&[MIRROR, NEW_MIRROR]).await;
+    operator.replace_authority(0, 1);
+    let checkpoint = operator.save_transfer(1).await.checkpoint;
+
+    // The retired authority is the only node that this mirror knows.
+    operator.processes.start_nodes(&[MIRROR]);
+    operator.read_current(MIRROR, checkpoint).await;
+    operator.processes.kill_nodes(&[to_node(0), MIRROR]).await;
+    operator.processes.start_nodes(&[MIRROR, NEW_MIRROR]);
+    operator.read_current(MIRROR, checkpoint).await;
+    let status = wait_for_status(&operator.processes.urls[&NEW_MIRROR], |_| true).await;
+    assert_eq!((status.era.unwrap().number, status.watermark), (EraNumber::GENESIS, None));
+    let era_path = operator.directory.join("eras.json");
+    fs::copy(&era_path, operator.directory.with_file_name("eras.json")).unwrap();
+    operator.processes.signal_nodes(&[NEW_MIRROR], Signal::HUP);
+    operator.read_current(NEW_MIRROR, checkpoint).await;
+
+    operator.forget_eras();
+    let output = operator
+        .run_command(&format!("update {} --verify --at-least {checkpoint}", old_receipt.id));
+    assert!(output.unwrap().contains("(verified): applied"));
+    assert!(operator.run_command("era show").unwrap().starts_with("era 2 "));
+    let url = operator.processes.urls[&MIRROR].to_string();
+    operator.forget_eras();
+    let arguments = format!("export statement {url} --account 1 --through {checkpoint} --proof");
+    let statement = operator.run_command(&arguments).unwrap();
+    operator.forget_eras();
+    fs::write(operator.directory.join("statement.jsonl"), statement).unwrap();
+    for source in
+        ["statement.jsonl", "../authority-1/data", &format!("{url} --through {checkpoint}")]
+    {
+        operator.run_command(&format!("verify {source}")).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn authorities_move_and_rotate_their_keys_in_place() {
+    let mut operator = Operator::create(4, &[MIRROR]);
+    operator.processes.initialize_nodes();
+    operator.start_nodes().await;
+    let peer_address = operator.processes.ports.reserve_address().unwrap();
+    operator.change_era(&format!("--move 1={peer_address}"), &[]);
+    operator.processes.kill_nodes(&[to_node(1)]).await;
+    operator.save_settings(
+        to_node(1),
+        &Settings { peer_address, ..operator.load_settings(to_node(1)) },
+    );
+    operator.processes.start_nodes(&[to_node(1)]);
+
+    let joiner = operator.create_authority(4);
+    operator.change_era(&format!("--rotate-key 2={}", joiner.split('@').next().unwrap()), &[4]);
+    operator.processes.kill_nodes(&[to_node(2)]).await;
+    let key = operator.load_settings(to_node(4)).key;
+    operator.save_settings(to_node(2), &Settings { key, ..operator.load_settings(to_node(2)) });
+    operator.processes.start_nodes(&[to_node(2)]);
+    wait_until_ready(&operator.processes.urls[&to_node(2)]).await;
+
+    // Both are now needed for a quorum, and the mirror must reach them at their new identities.
+    operator.processes.kill_nodes(&[to_node(3)]).await;
+    let checkpoint = operator.save_transfer(0).await.checkpoint;
+    operator.read_current(MIRROR, checkpoint).await;
+    let urls = [0, 1, 2, 3].map(|index| operator.processes.urls[&to_node(index)].to_string());
+    let output = create_command(&format!("status {}", urls.join(" "))).output().unwrap();
+    let output = String::from_utf8(output.stdout).unwrap();
+    for expected in [
+        "era 2: members 4, standbys 0, quorum 3, ready ",
+        "members without a reply: authority-3\n",
+        "/3 members and 0/0 mirrors ready\n",
+        concat!("versions: ", env!("CARGO_PKG_VERSION"), " (3)\n"),
+    ] {
+        assert!(output.contains(expected), "{output}");
+    }
+}
+
+#[test]
+fn offline_commands_refuse_unsafe_and_mistyped_changes() {
+    let mut operator = Operator::create(4, &[]);
+    let joiners = [4, 5, 6].map(|index| operator.create_authority(index));
+    let old_key = operator.processes.layout.ledger().genesis.authority_keys[0];
+    for (options, expected) in [
+        ("--remove 7".to_owned(), "--remove: 7 is neither a member nor a standby"),
+        ("--promote 1".to_owned(), "authority 1 is not a standby"),
+        ("--remove 0,1,2,3".to_owned(), "0 members"),
+        ("--move 1=example".to_owned(), "\"example\" is not host:port"),
+        ("--stream-rate 0".to_owned(), "stream_rate: 0 is outside"),
+        ("--valid-for 8days".to_owned(), "expires_at_ms"),
+        ("--ready-count 2".to_owned(), "--ready-count 2 is outside 3 to 4"),
+        (format!("--rotate-key 0={old_key}"), "was already authority 0"),
+        (format!("--add {}", joiners.join(" --add ")), "only 4 members of the next era can run"),
+    ] {
+        let error = operator.propose_change(&options).unwrap_err();
+        assert!(error.contains(expected), "{options}: {error}");
+    }
+    let (first, output) = operator.propose_change("--remove 3").unwrap();
+    assert!(output.contains("warning: the ledger will tolerate 0 faulty"), "{output}");
+    let error = operator.approve_change(&first, 4).unwrap_err();
+    assert!(error.contains("is neither a member of era 0 nor added"), "{error}");
+    for (index, is_complete) in [(0, false), (0, false), (1, false), (2, true)] {
+        let output = operator.approve_change(&first, index).unwrap();
+        assert_eq!(output.contains("ready to submit"), is_complete, "{output}");
+    }
+    let (second, _) = operator.propose_change("--remove 2").unwrap();
+    let error = operator.approve_change(&second, 0).unwrap_err();
+    assert!(error.contains("has approved another change of the same era"), "{error}");
+    operator.approve_change(&format!("{second} --supersede"), 0).unwrap();
+    let error = operator.run_command(&format!("era submit {first} {second}")).unwrap_err();
+    assert!(error.contains("it holds another change"), "{error}");
+}
