@@ -47,6 +47,26 @@ impl Operator {
         self.processes.wait_until_active(&authorities).await;
     }
 
+    /// Follows the runbook for a cluster whose directories were all copied.
+    async fn unfence_authorities(&mut self) {
+        let (nodes, mut checkpoint) = (self.processes.list_nodes(), CheckpointNumber::GENESIS);
+        self.processes.start_nodes(&nodes);
+        for url in self.processes.urls.values() {
+            checkpoint = checkpoint.max(wait_for_status(url, |_| true).await.sync.verified_through);
+        }
+        for url in self.processes.urls.values() {
+            wait_for_status(url, |status| status.stored_through >= checkpoint).await;
+        }
+        let reply = self.processes.connect_to(to_node(0)).get_checkpoint(checkpoint).await;
+        let options = format!("--checkpoint {checkpoint} --digest {}", reply.unwrap().digest);
+        self.processes.kill_nodes(&nodes).await;
+        for index in 0..3 {
+            let arguments =
+                format!("unfence --settings ../authority-{index}/settings.toml {options}");
+            self.run_command(&arguments).unwrap();
+        }
+    }
+
     /// Leaves only the genesis files.
     fn forget_eras(&self) {
         let _ = fs::remove_dir_all(&self.directory);
@@ -150,12 +170,16 @@ impl Operator {
     }
 }
 
-async fn replace_authority_of_release(archive: &str, account_count: u64) {
+/// With `is_anchored`, the release's signing states show that the extracted files are copies.
+async fn replace_authority_of_release(archive: &str, account_count: u64, is_anchored: bool) {
     let storage = StorageSettings { index_run_kib: 128, ..StorageSettings::default() };
     let mirrors = [MIRROR, PRUNED_MIRROR].map(|node| (node, storage.clone()));
     let processes = NodeProcesses::create(TestLedger::new(9, 4, account_count), &mirrors);
     extract_archive(archive, &processes);
     let mut operator = Operator::new(processes);
+    if is_anchored {
+        operator.unfence_authorities().await;
+    }
     operator.start_nodes().await;
     let old_receipt = operator.save_transfer(0).await;
     operator.replace_authority(0, 4);
@@ -173,17 +197,17 @@ async fn replace_authority_of_release(archive: &str, account_count: u64) {
 
 #[tokio::test]
 async fn ledger_of_release_ab818bb_replaces_an_authority() {
-    replace_authority_of_release("0.1.0", 74).await;
+    replace_authority_of_release("0.1.0", 74, false).await;
 }
 
 #[tokio::test]
 async fn ledger_of_release_c4975ef_replaces_an_authority() {
-    replace_authority_of_release("legacy-root", 2_047).await;
+    replace_authority_of_release("legacy-root", 2_047, false).await;
 }
 
 #[tokio::test]
 async fn ledger_of_release_c8a83d6_replaces_an_authority() {
-    replace_authority_of_release("c8a83d6", 74).await;
+    replace_authority_of_release("c8a83d6", 74, true).await;
 }
 
 #[tokio::test]
