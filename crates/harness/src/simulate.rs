@@ -71,22 +71,29 @@ pub struct SimulateArguments {
     /// Send the probes of reads through relays, give half of the reads a nonce, and attack both.
     #[arg(long)]
     relays: bool,
+    /// Every seed that is a multiple of this also changes the committee up to four times; 0 means none.
+    #[arg(long, default_value_t = 3, value_name = "PERIOD")]
+    eras: u64,
     /// Print the plan, the faults and the nodes' logs that pass this filter, such as `info`.
     #[arg(long, value_name = "FILTER", conflicts_with = "count")]
     log: Option<String>,
 }
 
 pub fn run_simulations(arguments: &SimulateArguments) -> Result<Verdict> {
-    let SimulateArguments { seeds, authorities, relays, log } = arguments;
+    let SimulateArguments { seeds, authorities, relays, eras, log } = arguments;
     enable_logging(log.as_deref())?;
     let started_at = Instant::now();
     let results = seeds.run_seeds(|seed| {
-        let plan = Plan { uses_relays: *relays, ..Plan::generate(seed, authorities.clone()) };
+        let mut plan = Plan { uses_relays: *relays, ..Plan::generate(seed, authorities.clone()) };
+        if seed.checked_rem(*eras) == Some(0) {
+            plan = plan.with_random_eras();
+        }
         let report = simulate_plan(&plan);
         let (min, max, time) = (authorities.start(), authorities.end(), report.end_time);
         let failure = report.violation.as_ref().map(|violation| {
             let option = if *relays { " --relays" } else { "" };
-            format!("--seed {seed} --authorities {min}-{max}{option} at {time:.3?}: {violation}")
+            let options = format!("--authorities {min}-{max} --eras {eras}{option}");
+            format!("--seed {seed} {options} at {time:.3?}: {violation}")
         });
         ((seed, time.saturating_sub(plan.heal_time), report), failure)
     })?;

@@ -9,7 +9,17 @@ use rayon::prelude::*;
 fn fixed_seeds_keep_every_promise_and_converge() {
     (0..80).into_par_iter().for_each(|seed| {
         if let Some(violation) = simulate_plan(&Plan::generate(seed, 4..=7)).violation {
-            panic!("replay with `quorumsync-harness simulate --seed {seed}`: {violation}");
+            panic!("replay with `quorumsync-harness simulate --eras 0 --seed {seed}`: {violation}");
+        }
+    });
+}
+
+#[test]
+fn fixed_seeds_with_era_changes_keep_every_promise_and_converge() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let plan = Plan::generate(seed, 4..=7).with_random_eras();
+        if let Some(violation) = simulate_plan(&plan).violation {
+            panic!("replay with `quorumsync-harness simulate --eras 1 --seed {seed}`: {violation}");
         }
     });
 }

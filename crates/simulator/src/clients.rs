@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use quorumsync_sync::{Command, ProvenNonces};
 use quorumsync_types::{
-    AccountId, CheckpointNumber, LedgerId, Nonce, Operation, SecretKey, Update, UpdateId,
+    AccountId, CheckpointNumber, LedgerId, NodeId, Nonce, Operation, SecretKey, Update, UpdateId,
     testing::{INITIAL_BALANCE, TestLedger},
 };
 use rand::{RngExt, seq::IndexedRandom};
@@ -38,7 +38,7 @@ struct PendingBatch {
 pub(crate) struct Clients {
     ledger: TestLedger,
     load: LoadPlan,
-    authorities: Vec<HostIndex>,
+    authorities: Vec<(HostIndex, NodeId)>,
     mirrors: Vec<HostIndex>,
     /// Oldest first.
     pending: Vec<PendingBatch>,
@@ -60,7 +60,10 @@ impl Clients {
         Self {
             ledger,
             load: plan.load.clone(),
-            authorities,
+            authorities: authorities
+                .into_iter()
+                .map(|host| (host, plan.hosts[host].node))
+                .collect(),
             mirrors,
             pending: Vec::new(),
             created_updates: Vec::new(),
@@ -95,11 +98,12 @@ impl Clients {
         if rng.random_bool(IRREGULAR_PROBABILITY) {
             submissions.extend(self.create_irregular_update(rng).map(|body| vec![body]));
         }
+        let mut members = self.authorities.clone();
+        members.retain(|&(_, node)| self.ledger.eras.is_member(node));
         let mut requests = Vec::new();
         for bodies in submissions {
-            requests.extend(
-                self.authorities.choose(rng).map(|&host| (host, Input::Submission(bodies))),
-            );
+            requests
+                .extend(members.choose(rng).map(|&(host, _)| (host, Input::Submission(bodies))));
         }
         if let Some(&host) = self.mirrors.choose(rng) {
             self.recorder.record_read(now, host);

@@ -18,6 +18,7 @@ use crate::{
     ADVERSARY_ACCOUNTS, DiskInspection, Effect, Host, HostAction, HostIndex, Interceptor,
     InterceptorContext, InterceptorFactory, Plan, Process, Property, Report, Role, Simulation,
     Violation, Workload, checker::Checker, clients::Clients, convergence::Convergence,
+    operator::Operator,
 };
 
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -40,6 +41,8 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
     header.compute_digest().hash(&mut trace);
     statistics.add_count("checkpoints", header.number.0);
     statistics.add_count("updates_saved", header.cumulative_update_count);
+    statistics.add_count("eras_changed", header.era.0.into());
+    statistics.add_count("leaders_excluded", checker.history.eras.count_exclusions() as u64);
     statistics.add_count("proofs_saved", saved_proof_count);
     let rolled_back_count = checker.rolled_back_hosts.len() as u64;
     statistics.add_count("authorities_rolled_back", rolled_back_count);
@@ -48,6 +51,7 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
     Report {
         needs_mirror: checker.needs_mirror(),
         has_journaled_lost_cut: checker.has_journaled_lost_cut(),
+        handover_pauses: checker.handover_pauses.clone(),
         data_loss: checker.get_data_loss(),
         violation: checker.conclude_run(result.err()),
         end_time: scheduler.now,
@@ -63,6 +67,7 @@ pub(crate) struct ConsensusWorkload<'a> {
     plan: &'a Plan,
     create_interceptor: InterceptorFactory<'a>,
     pub clients: Clients,
+    pub operator: Operator,
     pub checker: Checker,
     saved_proof_count: u64,
 }
@@ -79,6 +84,7 @@ fn create_simulation<'a>(
         plan,
         create_interceptor,
         clients: Clients::new(plan, ledger.clone()),
+        operator: Operator::new(ledger.clone()),
         checker: Checker::new(plan, &ledger),
         saved_proof_count: 0,
     };
@@ -100,10 +106,15 @@ fn run_until_converged(simulation: &mut ConsensusSimulation) -> Result<(), Viola
     let mut convergence = Convergence::default();
     let (mut tick_time, mut check_time) = (Duration::ZERO, simulation.plan.heal_time);
     loop {
-        simulation.run_until(tick_time.min(check_time))?;
+        while simulation.run_step(tick_time.min(check_time))? {
+            let Simulation { plan, scheduler, workload, .. } = simulation;
+            workload.operator.schedule_actions(plan, scheduler);
+        }
         if tick_time <= check_time {
             let Simulation { scheduler, workload, .. } = simulation;
-            let requests = workload.clients.run_tick(scheduler, &workload.checker.history);
+            let history = &workload.checker.history;
+            let mut requests = workload.clients.run_tick(scheduler, history);
+            requests.extend(workload.operator.create_request(workload.plan, scheduler, history));
             tick_time += scheduler.draw_delay(workload.plan.load.interval * 2);
             for (host, input) in requests {
                 simulation.deliver_input(host, input)?;
@@ -163,7 +174,10 @@ impl Workload for ConsensusWorkload<'_> {
         effect: &Effect,
     ) -> Result<(), Violation> {
         match effect {
-            Effect::Send { message, .. } => self.checker.observe_message(now, host, message)?,
+            Effect::Send { message, .. } => {
+                self.operator.observe_message(message);
+                self.checker.observe_message(now, host, message)?
+            }
             Effect::Certify(window, chunks) => self.checker.observe_window(now, window, chunks)?,
             Effect::SaveEvidence(evidence) => {
                 self.saved_proof_count += 1;

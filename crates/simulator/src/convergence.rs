@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumsync_storage::StoreReader;
-use quorumsync_types::{CheckpointNumber, SyncStatus};
+use quorumsync_types::{AuthorityPhase, CheckpointNumber, SyncStatus};
 
 use crate::{
     HostPlan, Role, Simulation, Violation,
@@ -37,9 +37,12 @@ impl Convergence {
     }
 
     fn find_unmet_condition(&mut self, simulation: &ConsensusSimulation) -> Option<String> {
-        let Simulation { plan, hosts, workload, scheduler, .. } = simulation;
-        let ConsensusWorkload { clients, checker, .. } = workload;
-        if !clients.are_settled_through(plan.heal_time) {
+        let Simulation { plan, ledger, hosts, workload, scheduler, .. } = simulation;
+        let ConsensusWorkload { clients, operator, checker, .. } = workload;
+        let Some(end_time) = operator.find_end_time(plan) else {
+            return Some("a planned era has not begun".into());
+        };
+        if !clients.are_settled_through(plan.heal_time.max(end_time)) {
             return Some("the clients' updates are not saved".into());
         }
         let newest = checker.history.get_newest_header().number;
@@ -50,7 +53,13 @@ impl Convergence {
             Some(format!(
                 "{} {}",
                 plan.node,
-                find_unmet_host_condition(host, checker, number, time)?
+                find_unmet_host_condition(
+                    host,
+                    ledger.eras.is_member(plan.node),
+                    checker,
+                    number,
+                    time
+                )?
             ))
         })
     }
@@ -58,6 +67,7 @@ impl Convergence {
 
 fn find_unmet_host_condition(
     host: &Host,
+    is_member: bool,
     checker: &Checker,
     target: CheckpointNumber,
     target_time: Duration,
@@ -66,14 +76,16 @@ fn find_unmet_host_condition(
         return host.is_start_pending.then_some("has not restarted");
     };
     let (machine, store) = (&process.sync.machine, &process.sync.get_real_store().reader);
+    let phase = process.authority.as_ref().map(|task| task.machine.get_status().phase);
     match &process.authority {
+        _ if phase == Some(AuthorityPhase::Retired) => None,
         _ if store.get_stored_through() < target => Some("has not caught up"),
         None if machine.get_fresh_time() < Some(target_time) => Some("is not current"),
-        Some(task) if !task.machine.is_ready() => Some("is not ready"),
         Some(task) if task.machine.get_status().built_through < target => {
             Some("builds no checkpoints")
         }
-        Some(_) if !checker.has_notarized_since(host.process_id.host, target_time) => {
+        Some(task) if is_member && !task.machine.is_ready() => Some("is not ready"),
+        Some(_) if is_member && !checker.has_notarized_since(host.process_id.host, target_time) => {
             Some("votes for no cut")
         }
         _ => (!is_history_readable(store, target)).then_some("has unrepaired damage"),
@@ -109,7 +121,8 @@ fn describe_process(process: &Process) -> String {
     let Some(authority) = &process.authority else { return sync };
     let status = authority.machine.get_status();
     format!(
-        "{:?}, {:?}, view {}, timeouts x{}, finalized {}, built {}, signed {}, certified {}, {sync}",
+        "{:?}, {:?}, view {}, timeouts x{}, finalized {}, built {}, signed {}, certified {}, {sync}, \
+         era {}, ready {:?}",
         status.phase,
         status.recovery_step,
         status.finalized_view,
@@ -118,5 +131,7 @@ fn describe_process(process: &Process) -> String {
         status.built_through,
         status.signed_through,
         status.certified_through,
+        status.era,
+        status.era_change.map(|change| change.ready_members),
     )
 }

@@ -10,7 +10,7 @@ use quorumsync_storage::{
     Anchor, Corruption, DataDirectory, Fault, FileSystem, MemoryFileSystem, file_system::OpenMode,
     open_store,
 };
-use quorumsync_types::AuthorityIndex;
+use quorumsync_types::{AuthorityIndex, Era, testing::TestLedger};
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
@@ -187,7 +187,10 @@ impl<W: Workload> Simulation<W> {
         match unfence(&directory, &mut writer, &store, &ledger.eras, authority, options) {
             Ok(()) => self.workload.observe_unfence(index),
             Err(
-                error @ (UnfenceError::LaterCertificate { .. } | UnfenceError::IncompleteHistory),
+                error @ (UnfenceError::LaterCertificate { .. }
+                | UnfenceError::WrongEra { .. }
+                | UnfenceError::NotMember(_)
+                | UnfenceError::IncompleteHistory),
             ) => tracing::info!("{error}"),
             Err(error) => panic!("unfence failed: {error}"),
         }
@@ -211,12 +214,13 @@ impl<W: Workload> Simulation<W> {
 
     /// Runs a new process on a stopped host at once, without the time of a start-up.
     pub fn start_process(&mut self, index: HostIndex) -> Result<(), Violation> {
+        let Some(ledger) = self.create_process_ledger(index) else { return Ok(()) };
         self.workload.observe_start(index);
         let host = &mut self.hosts[index];
         host.process_id.start_count += 1;
         (host.paused_inputs, host.timer_time) = (None, Duration::ZERO);
         host.is_start_pending = false;
-        let (disk, ledger) = (host.disk.clone(), self.ledger.clone());
+        let disk = host.disk.clone();
         let (slot, mut environment) = self.borrow_process(index);
         match Process::start(&mut environment, &ledger, &disk) {
             Ok(process) => *slot = Some(process),
@@ -228,6 +232,19 @@ impl<W: Workload> Simulation<W> {
         self.hosts[index].interceptor = self.workload.create_interceptor(context);
         self.attach_host(index);
         self.deliver_input(index, Input::Timer)
+    }
+
+    /// Gives a new process its own era table. A joiner gets the eras up to the first that lists it,
+    /// as it would from any node, and cannot start before that era.
+    fn create_process_ledger(&self, index: HostIndex) -> Option<TestLedger> {
+        let ledger = self.ledger.with_own_table();
+        let mut transitions = self.ledger.eras.iter().filter_map(Era::to_transition);
+        if let Some(authority) = self.plan.hosts[index].node.as_authority() {
+            while ledger.eras.get_key(authority).is_err() {
+                ledger.append_transition(transitions.next()?);
+            }
+        }
+        Some(ledger)
     }
 
     /// Makes a host reachable, with or without a process.

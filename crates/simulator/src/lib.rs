@@ -20,6 +20,7 @@ mod host;
 mod interceptor;
 mod latencies;
 mod network;
+mod operator;
 mod plan;
 mod process;
 mod report;

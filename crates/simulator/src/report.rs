@@ -25,6 +25,9 @@ pub enum Property {
     Fairness,
     /// An honest authority never contradicts its own vote.
     VoteConsistency,
+    /// An era begins only as approved, with ready members, and only its members sign in it, after
+    /// they have stored the previous one.
+    Handover,
     /// A checkpoint that a quorum signed before `unfence` is kept, although no remaining store has its
     /// certificate and every signer has lost its cut. The product does not promise this.
     UnstoredCheckpoint,
@@ -95,4 +98,6 @@ pub struct Report {
     pub trace_hash: u64,
     pub statistics: Statistics,
     pub latencies: Latencies,
+    /// For each era, the time from the previous one's last certificate to its own first.
+    pub handover_pauses: Vec<Duration>,
 }

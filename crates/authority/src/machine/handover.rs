@@ -61,6 +61,8 @@ impl Authority {
         // It shows the other members that this authority has entered.
         availability.broadcast_have(context, replica);
         self.record_parent_certificate();
+        // Releases the commitments that this era cannot order.
+        self.raise_stored_through(self.replica.heights.stored_through);
         self.advance_chain();
         self.start_jobs();
     }

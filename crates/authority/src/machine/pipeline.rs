@@ -175,7 +175,7 @@ impl Authority {
         }
     }
 
-    fn raise_stored_through(&mut self, stored_through: CheckpointNumber) {
+    pub(super) fn raise_stored_through(&mut self, stored_through: CheckpointNumber) {
         let Self { context, replica, .. } = self;
         self.checkpoints.record_stored_through(context, replica, stored_through);
         let Some(settled_time_ms) = replica.find_settled_time_ms() else { return };

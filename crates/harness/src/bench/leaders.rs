@@ -151,6 +151,8 @@ fn create_plan(arguments: &LeadersArguments) -> Plan {
     let stream_rate = arguments.stream_rate.unwrap_or(TOTAL_STREAM_RATE / u64::from(authorities));
     Plan {
         checked_parameters: None,
+        joiner_count: 0,
+        eras: Vec::new(),
         seed: arguments.seed,
         // Clients draw expiries up to the limit, and one next to it is refused at first.
         parameters: Parameters {

@@ -5,9 +5,10 @@ use std::{
     sync::Arc,
 };
 
+use borsh::BorshDeserialize;
 use quorumsync_authority::{LogRecord, SigningState};
-use quorumsync_storage::{DataDirectory, FileIdentity, MemoryFileSystem, Wal};
-use quorumsync_types::{AuthorityIndex, CheckpointNumber, Cut, CutDigest, LedgerId, decode};
+use quorumsync_storage::{DataDirectory, MemoryFileSystem, Wal};
+use quorumsync_types::{CheckpointNumber, Cut, CutDigest, LedgerId, decode};
 
 const SIGNING_FORMAT_VERSION: u16 = 2;
 
@@ -48,8 +49,8 @@ impl LogContents {
             contents.journal_bytes.extend(read_log(&directory, "consensus").concat());
             let directory = directory.with_format_version(SIGNING_FORMAT_VERSION);
             if let Some(payload) = read_log(&directory, "signing").pop() {
-                let (state, ..): (SigningState, AuthorityIndex, FileIdentity, Vec<AuthorityIndex>) =
-                    decode(&payload).expect("a checksummed record decodes");
+                let state = SigningState::deserialize(&mut &payload[..]);
+                let state = state.expect("a checksummed record decodes");
                 contents.binding_cuts.insert(state.signed_cut);
                 contents.binding_cuts.extend(state.finalization.map(|newest| newest.digest));
             }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use quorumsync_types::{AuthorityIndex, CheckpointHeader, CutEntry, Genesis, NodeId, Parameters};
+use quorumsync_types::{
+    AuthorityIndex, CheckpointHeader, CutEntry, EraDescriptor, Genesis, NodeId, Parameters,
+};
 
 const UNITS: [&str; 2] = ["digests", "bytes"];
 
@@ -25,6 +27,14 @@ impl FairnessChecker {
             levels: BTreeMap::new(),
             timestamp_ms: genesis.timestamp_ms,
         }
+    }
+
+    /// Call this after the checkpoint that closes an era. A burst of the old rate may exceed the
+    /// new limit, so every stream starts anew.
+    pub fn enter_era(&mut self, era: &EraDescriptor) {
+        self.rates = [era.stream_rate, era.stream_byte_rate];
+        self.burst_seconds = (era.members.len() as u64 - 1) / 3 + 1;
+        self.levels.clear();
     }
 
     /// Charges the `entries` of the next checkpoint, and describes each that exceeds a rate.

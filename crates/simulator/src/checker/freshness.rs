@@ -11,27 +11,24 @@ use crate::{Violation, report::ensure};
 
 /// A checkpoint counts as certified as soon as the faulty authorities could complete its
 /// certificate in secret, which may be before any node holds one.
+#[derive(Default)]
 pub(super) struct FreshnessChecker {
-    pub required_honest_votes: usize,
     honest_signers: BTreeMap<CheckpointNumber, BTreeSet<AuthorityIndex>>,
     /// When each new highest checkpoint was certified, ascending.
     certifications: Vec<(Duration, CheckpointNumber)>,
 }
 
 impl FreshnessChecker {
-    pub fn new(required_honest_votes: usize) -> Self {
-        Self { required_honest_votes, honest_signers: BTreeMap::new(), certifications: Vec::new() }
-    }
-
     pub fn record_honest_vote(
         &mut self,
         now: Duration,
         signer: AuthorityIndex,
         number: CheckpointNumber,
+        required_honest_votes: usize,
     ) {
         let signers = self.honest_signers.entry(number).or_default();
         signers.insert(signer);
-        if signers.len() >= self.required_honest_votes {
+        if signers.len() >= required_honest_votes {
             self.record_certified(now, number);
         }
     }

@@ -7,7 +7,7 @@ use quorumsync_types::{
     VerifiedChunk, VerifiedWindow, testing::TestLedger,
 };
 
-use super::{fairness::FairnessChecker, validity::ValidityChecker};
+use super::{eras::EraChecker, fairness::FairnessChecker, validity::ValidityChecker};
 use crate::{Property, Violation, report::ensure};
 
 pub(crate) struct Checkpoint {
@@ -21,7 +21,9 @@ pub(crate) struct Checkpoint {
 pub(crate) struct History {
     ledger: TestLedger,
     parameters: Parameters,
-    quorum: usize,
+    /// Before the first checkpoint.
+    initial_eras: EraChecker,
+    pub eras: EraChecker,
     /// What each checkpoint was built from, if the history may have to be shortened.
     inputs: Option<Vec<(Manifest, Vec<VerifiedChunk>)>>,
     /// Indexed by number, from genesis.
@@ -34,7 +36,7 @@ impl History {
     pub fn new(
         ledger: &TestLedger,
         parameters: &Parameters,
-        quorum: usize,
+        eras: EraChecker,
         keeps_inputs: bool,
     ) -> Self {
         let genesis = Checkpoint {
@@ -45,7 +47,8 @@ impl History {
         Self {
             ledger: ledger.clone(),
             parameters: parameters.clone(),
-            quorum,
+            initial_eras: eras.clone(),
+            eras,
             inputs: keeps_inputs.then(Vec::new),
             checkpoints: vec![genesis],
             validity: ValidityChecker::new(ledger, parameters.max_ttl_ms),
@@ -58,7 +61,7 @@ impl History {
         last_kept: CheckpointNumber,
     ) -> Result<(), Violation> {
         let inputs = self.inputs.take().expect("the plan allows losses");
-        *self = Self::new(&self.ledger, &self.parameters, self.quorum, true);
+        *self = Self::new(&self.ledger, &self.parameters, self.initial_eras.clone(), true);
         let mut kept = inputs.iter().take(last_kept.0 as usize);
         kept.try_for_each(|(manifest, chunks)| self.append_checkpoint(manifest, chunks))
     }
@@ -102,15 +105,16 @@ impl History {
         window: &VerifiedWindow,
         chunks: &[VerifiedChunk],
     ) -> Result<(), Violation> {
-        let votes = window
-            .certificate()
-            .votes()
-            .filter(|vote| self.ledger.eras.verify_signature(vote).is_ok());
+        // The previous era's closing certificate precedes every signature of this one.
+        let era = self.eras.find_era(window.last_number());
+        let votes = window.certificate().votes().filter(|vote| {
+            era.members.contains(&vote.signer) && self.ledger.eras.verify_signature(vote).is_ok()
+        });
         let signer_count = votes.map(|vote| vote.signer).collect::<BTreeSet<_>>().len();
         let last = window.last_number();
         ensure!(
             Completeness,
-            signer_count >= self.quorum,
+            signer_count >= era.quorum,
             "checkpoint {last} has only {signer_count} signers"
         );
         if let Some(number) = self.find_first_conflict(window) {
@@ -121,6 +125,9 @@ impl History {
             if self.get_checkpoint(manifest.header.number).is_none() {
                 self.append_checkpoint(manifest, chunks)?;
             }
+        }
+        if let Some(transition) = window.find_transition() {
+            self.ledger.append_transition(transition);
         }
         Ok(())
     }
@@ -154,6 +161,10 @@ impl History {
             self.validity.execute_checkpoint(&header, chunks.flat_map(|chunk| chunk.bodies()))?;
         let excesses = self.fairness.charge_entries(&header, &manifest.cut.entries);
         ensure!(Fairness, excesses.is_empty(), "{}", excesses[0]);
+        self.eras.append_checkpoint(manifest)?;
+        if let Some(closure) = &manifest.cut.closure {
+            self.fairness.enter_era(closure.get_next());
+        }
         self.checkpoints.push(Checkpoint { header, round: manifest.cut.get_round(), balances });
         Ok(())
     }

@@ -113,7 +113,7 @@ impl Checker {
     ) -> Result<(), Violation> {
         let signers = self.losses.signers.entry((number, digest)).or_default();
         if !signers.insert(signer)
-            || signers.len() != self.freshness.required_honest_votes
+            || signers.len() != self.history.eras.find_era(number).required_honest_votes
             || self.losses.signed_numbers.insert(number)
             || number > self.losses.signed_before_unfence
         {

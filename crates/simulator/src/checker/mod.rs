@@ -1,6 +1,7 @@
 //! Checks every safety promise after every step, from a global view of the cluster.
 
 mod disks;
+mod eras;
 mod fairness;
 mod freshness;
 mod history;
@@ -22,13 +23,20 @@ use quorumsync_types::{
 };
 
 use self::{
-    freshness::FreshnessChecker, losses::Losses, replica::ReplicaChecker, votes::VoteChecker,
+    eras::{EraChecker, EraRecord},
+    freshness::FreshnessChecker,
+    losses::Losses,
+    replica::ReplicaChecker,
+    votes::VoteChecker,
 };
 use crate::{HostAction, HostIndex, Plan, Property, Role, Violation, report::ensure};
 
 pub(crate) struct Checker {
     pub history: History,
     freshness: FreshnessChecker,
+    /// When the newest closing checkpoint was certified.
+    closing_time: Duration,
+    pub handover_pauses: Vec<Duration>,
     /// By host; `None` for one that is not honest.
     hosts: Vec<Option<HonestHost>>,
     faulty_nodes: BTreeSet<NodeId>,
@@ -58,10 +66,6 @@ impl Checker {
     pub fn new(plan: &Plan, ledger: &TestLedger) -> Self {
         let faulty_hosts = plan.hosts.iter().filter(|host| host.role != Role::Honest);
         let faulty_nodes: BTreeSet<_> = faulty_hosts.map(|host| host.node).collect();
-        let faulty_authority_count = faulty_nodes.iter().filter(|node| node.is_authority()).count();
-        // Computed here, so that a wrong quorum in the product is a violation.
-        let authority_count = usize::from(plan.count_authorities());
-        let quorum = authority_count - (authority_count - 1) / 3;
         let create_host = |node| HonestHost {
             node,
             replica: ReplicaChecker::default(),
@@ -73,8 +77,15 @@ impl Checker {
         };
         let parameters = plan.checked_parameters.as_ref().unwrap_or(&plan.parameters);
         Self {
-            history: History::new(ledger, parameters, quorum, plan.allows_unfence_losses),
-            freshness: FreshnessChecker::new(quorum.saturating_sub(faulty_authority_count)),
+            history: History::new(
+                ledger,
+                parameters,
+                EraChecker::new(plan),
+                plan.allows_unfence_losses,
+            ),
+            freshness: FreshnessChecker::default(),
+            closing_time: Duration::ZERO,
+            handover_pauses: Vec::new(),
             hosts: plan
                 .hosts
                 .iter()
@@ -166,7 +177,16 @@ impl Checker {
         chunks: &[VerifiedChunk],
     ) -> Result<(), Violation> {
         self.freshness.record_certified(now, window.last_number());
-        self.history.add_window(window, chunks)
+        let previous = self.history.get_newest_header();
+        self.history.add_window(window, chunks)?;
+        let newest = self.history.get_newest_header();
+        if newest.era > previous.era {
+            self.handover_pauses.push(now - self.closing_time);
+        }
+        if newest != previous && newest.next_era.is_some() {
+            self.closing_time = now;
+        }
+        Ok(())
     }
 
     pub fn observe_message(
@@ -180,7 +200,43 @@ impl Checker {
         {
             self.check_replacement(vote.signer, vote.body)?;
         }
+        self.check_membership(sender, message)?;
         self.check_votes(now, sender, message);
+        Ok(())
+    }
+
+    /// An honest authority votes only in an era that has begun, as a member that stored its parent.
+    fn check_membership(&self, sender: HostIndex, message: &Message) -> Result<(), Violation> {
+        let Some(HonestHost { node, max_stored_through, .. }) = &self.hosts[sender] else {
+            return Ok(());
+        };
+        let is_member =
+            |era: &EraRecord| node.as_authority().is_some_and(|index| era.members.contains(&index));
+        match message {
+            Message::Consensus(message) if let Some(round) = message.get_vote_round() => {
+                let era = self.history.eras.get_era(round.get_era());
+                let has_entered = era.is_some_and(|era| {
+                    is_member(era) && era.first_checkpoint <= max_stored_through.next()
+                });
+                ensure!(
+                    Handover,
+                    has_entered,
+                    "{node} voted in era {} with checkpoint {max_stored_through} stored",
+                    round.get_era()
+                );
+            }
+            Message::Authority(AuthorityMessage::CheckpointVote(vote))
+                if *node == vote.signer.into() =>
+            {
+                let number = vote.body.number;
+                ensure!(
+                    Handover,
+                    is_member(self.history.eras.find_era(number)),
+                    "{node} signed checkpoint {number} as a non-member"
+                );
+            }
+            _ => {}
+        }
         Ok(())
     }
 
@@ -208,7 +264,14 @@ impl Checker {
             Message::Authority(AuthorityMessage::CheckpointVote(vote))
                 if *node == vote.signer.into() =>
             {
-                self.freshness.record_honest_vote(now, vote.signer, vote.body.number);
+                let required_count =
+                    self.history.eras.find_era(vote.body.number).required_honest_votes;
+                self.freshness.record_honest_vote(
+                    now,
+                    vote.signer,
+                    vote.body.number,
+                    required_count,
+                );
                 *logged_through = vote.body.number.max(*logged_through);
                 votes.check_checkpoint_vote(*node, vote.body)
             }

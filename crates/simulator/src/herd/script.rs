@@ -69,6 +69,8 @@ fn create_plan(herd: &HerdPlan) -> Plan {
         seed: herd.seed,
         parameters: Parameters::default(),
         checked_parameters: None,
+        joiner_count: 0,
+        eras: Vec::new(),
         hosts: herd.hosts.iter().map(|host| host.plan.clone()).collect(),
         network: herd.network.clone(),
         driver: DRIVER,

@@ -1,5 +1,6 @@
 //! The description of one simulation.
 
+mod eras;
 mod random;
 mod rollbacks;
 
@@ -13,7 +14,7 @@ use quorumsync_node::{StorageSettings, sync::SyncSettings};
 use quorumsync_storage::{Corruption, Fault};
 use quorumsync_types::{Lane, NodeId, Parameters};
 
-pub use self::rollbacks::draw_partial_restore;
+pub use self::{eras::EraPlan, rollbacks::draw_partial_restore};
 use crate::TcpPlan;
 
 /// The accounts that Byzantine nodes may pay from. They are the last in genesis.
@@ -30,6 +31,10 @@ pub struct Plan {
     /// What the checks enforce in place of `parameters`. Only tests of the checks set it.
     pub checked_parameters: Option<Parameters>,
     pub hosts: Vec<HostPlan>,
+    /// How many of the highest authority indexes are not in genesis. The operator starts each of
+    /// those hosts once an era lists it.
+    pub joiner_count: u16,
+    pub eras: Vec<EraPlan>,
     pub network: NetworkPlan,
     pub driver: DriverPlan,
     pub load: LoadPlan,
@@ -243,9 +248,10 @@ pub enum HostAction {
 }
 
 impl Plan {
+    /// Counts those of genesis.
     pub fn count_authorities(&self) -> u16 {
         let indexes = self.hosts.iter().filter_map(|host| host.node.as_authority());
-        indexes.map(|index| index.0 + 1).max().unwrap_or(0)
+        indexes.map(|index| index.0 + 1).max().unwrap_or(0) - self.joiner_count
     }
 
     /// Makes `host` the twin of side `false`, and returns the new twin of side `true`.

@@ -131,6 +131,8 @@ fn draw_cluster(rng: &mut ChaCha8Rng, seed: u64, authority_count: u16, mirror_co
             ..Parameters::with_stream_rate(choose_value(rng, &[20, 50, 100, 500]))
         },
         checked_parameters: None,
+        joiner_count: 0,
+        eras: Vec::new(),
         network: NetworkPlan {
             local_delay: Duration::from_micros(rng.random_range(100..2_000)),
             zone_delay: Duration::from_millis(rng.random_range(5..80)),

@@ -12,7 +12,8 @@ use quorumsync_ordering::{Consensus, ConsensusConfig, FinalizationVerifier};
 use quorumsync_storage::{DataDirectory, StoreReader};
 use quorumsync_sync::Command;
 use quorumsync_types::{
-    CheckpointNumber, ConsensusEvent, Identity, NetworkEvent, Now, encoded_len, testing::TestLedger,
+    ApprovedEraChange, CheckpointNumber, ConsensusEvent, Identity, NetworkEvent, Now, encoded_len,
+    testing::TestLedger,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +25,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) enum AuthorityInput {
     Network(NetworkEvent),
     Submission(Vec<Bytes>),
+    EraChange(Box<ApprovedEraChange>),
     Execute(Job),
     Complete(Completion),
     Consensus(Vec<ConsensusEvent>),
@@ -106,6 +108,10 @@ impl AuthorityTask {
                     client,
                     bodies,
                 );
+            }
+            // The operator submits again whatever the answer is.
+            AuthorityInput::EraChange(approved) => {
+                _ = self.machine.handle_era_change(now, *approved)
             }
             AuthorityInput::Execute(job) => {
                 let completion = AuthorityInput::Complete(self.executor.execute(job)?);

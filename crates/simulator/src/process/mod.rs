@@ -11,8 +11,8 @@ use quorumsync_node::{NodeError, route_event};
 use quorumsync_storage::{DataDirectory, MemoryFileSystem};
 use quorumsync_sync::ProvenNonces;
 use quorumsync_types::{
-    Envelope, Incident, Lease, Message, NetworkEvent, NodeId, Now, VerifiedChunk, VerifiedEvidence,
-    VerifiedWindow, testing::TestLedger,
+    ApprovedEraChange, Envelope, Incident, Lease, Message, NetworkEvent, NodeId, Now,
+    VerifiedChunk, VerifiedEvidence, VerifiedWindow, testing::TestLedger,
 };
 
 use self::authority::{AuthorityInput, AuthorityTask};
@@ -29,6 +29,7 @@ pub(crate) enum Input {
     /// Some deadline may have passed.
     Timer,
     Submission(Vec<Bytes>),
+    EraChange(Box<ApprovedEraChange>),
     Sync(SyncInput),
     Authority(AuthorityInput),
 }
@@ -135,6 +136,7 @@ impl Process {
             }
             Input::Timer => (None, None),
             Input::Submission(bodies) => (None, Some(AuthorityInput::Submission(bodies))),
+            Input::EraChange(approved) => (None, Some(AuthorityInput::EraChange(approved))),
             Input::Sync(input) => (Some(input), None),
             Input::Authority(input) => (None, Some(input)),
         };
