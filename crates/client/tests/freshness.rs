@@ -64,9 +64,8 @@ async fn reply_that_the_same_client_has_verified_cannot_be_replayed() {
 
 #[tokio::test]
 async fn verified_reply_is_not_remembered_for_another_ledger_or_a_later_era() {
-    let mirror = start_mock(|query| create_reply(query, LATEST)).await;
     let consistency = Consistency::Fresh(Nonce::generate());
-    let reply = mirror.get_balances(&[AccountId(0)], consistency).await.unwrap();
+    let reply = create_balances_reply(&LEDGER, LATEST, LEDGER.genesis.timestamp_ms, consistency);
     let mirror = start_mock(move |_| reply.clone()).await;
     let read_with = async |ledger: &TestLedger| {
         mirror.get_verified_balances(&[AccountId(0)], consistency, &ledger.eras).await

@@ -3,11 +3,13 @@
 mod authorities;
 mod catch_up;
 mod catch_up_herd;
+mod committee;
 pub mod herd;
 mod history;
 mod leaders;
 mod mirror;
 mod probes;
+mod proved_reads;
 mod reads;
 mod reconcile;
 
@@ -27,6 +29,8 @@ pub enum Benchmark {
     Herd(herd::HerdArguments),
     /// Measure an authority's load from the freshness probes of constantly read mirrors.
     Probes(probes::ProbesArguments),
+    /// Measure the rate at which one mirror serves verified `current` reads.
+    ProvedReads(proved_reads::ProvedReadsArguments),
     /// Compare an IBLT, a digest list and chunks over the size of a mirror's gap.
     Reconcile(ReconcileArguments),
 }
@@ -42,6 +46,9 @@ pub fn run_benchmark(benchmark: &Benchmark) -> Result<()> {
         Benchmark::Herd(arguments) => herd::run_herd(arguments),
         Benchmark::Probes(arguments) => {
             tokio::runtime::Runtime::new()?.block_on(probes::run_probes(arguments))
+        }
+        Benchmark::ProvedReads(arguments) => {
+            tokio::runtime::Runtime::new()?.block_on(proved_reads::run_proved_reads(arguments))
         }
         // The source and the proxy run in this process, and must not wait for each other.
         Benchmark::Reconcile(arguments) => {

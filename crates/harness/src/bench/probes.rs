@@ -5,16 +5,11 @@
 //! of all of them.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::File;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
-use quorumsync::testnet::{Layout, ReservedPorts};
-use quorumsync_client::NodeClient;
-use quorumsync_node::{Node, Settings};
 use quorumsync_transport::{Outbound, Transport};
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{
@@ -27,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, sleep};
 
 use super::authorities::start_transport;
-use crate::host::child::{ChildProcess, create_child_command, find_product_binary};
+use super::committee::{CommitteeArguments, RunningCommittee};
 use crate::host::sockets::{SocketTable, TrafficCounter};
 use crate::metrics::compute_quantile;
 use crate::scenario::BYTES_PER_MBIT;
@@ -39,27 +34,14 @@ const PROBES_PER_IDLE_PROBE: u64 = 40;
 const PROBES_PER_POLL: u64 = 360;
 const FOLLOWED_AUTHORITY_COUNT: u32 = 4;
 const WARM_UP: Duration = Duration::from_secs(6);
-const START_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Args)]
 pub struct ProbesArguments {
-    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..=256))]
-    authorities: u16,
+    #[command(flatten)]
+    committee: CommitteeArguments,
     /// The ascending numbers of mirrors to measure.
     #[arg(long, default_value = "0,200,2000", value_delimiter = ',')]
     mirrors: Vec<u32>,
-    /// How long each is measured.
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
-    seconds: u64,
-    /// The authorities' `sync.max_direct_probes_per_s` [default: the product's].
-    #[arg(long, value_name = "RATE")]
-    max_direct_probes_per_s: Option<u32>,
-    /// The CPUs of the measured authority. Keep the rest off them with `taskset`.
-    #[arg(long, default_value = "0-3", value_name = "LIST")]
-    cpus: String,
-    /// Where the authorities keep their temporary data [default: the system's temporary directory].
-    #[arg(long, value_name = "DIR")]
-    work_dir: Option<PathBuf>,
 }
 
 /// The measured authority's load, and the time from a probe to its answer. A direct probe is answered by
@@ -87,33 +69,22 @@ struct Answers {
 /// Prints one line of JSON for each number of mirrors.
 pub(super) async fn run_probes(arguments: &ProbesArguments) -> Result<()> {
     ensure!(arguments.mirrors.is_sorted(), "--mirrors {:?} is not ascending", arguments.mirrors);
-    let parent_directory = arguments.work_dir.clone().unwrap_or_else(std::env::temp_dir);
-    let work_directory = tempfile::tempdir_in(parent_directory)?;
-    let ledger = TestLedger::new(1, arguments.authorities, 2);
-    let (layout, mut ports) =
-        (Layout::create(work_directory.path(), ledger.clone())?, ReservedPorts::default());
-    let settings = (0..arguments.authorities).map(|_| ports.create_settings());
-    let settings = settings.collect::<Result<Vec<_>, _>>()?;
-    let processes = start_authorities(arguments, &layout, &settings).await?;
-
+    let committee = RunningCommittee::start(&arguments.committee, 2, MEASURED).await?;
+    let RunningCommittee { ledger, authority_addresses, .. } = &committee;
     let (answers, mut stand_ins) = (Arc::new(Mutex::new(Answers::default())), JoinSet::new());
     for &mirror_count in &arguments.mirrors {
         for id in stand_ins.len() as u32..mirror_count {
-            let relay = AuthorityIndex((id % u32::from(arguments.authorities)) as u16);
-            let (transport, events) = start_transport(&ledger, MirrorId(id).into())?;
+            let relay = AuthorityIndex((id % authority_addresses.len() as u32) as u16);
+            let (transport, events) = start_transport(ledger, MirrorId(id).into())?;
             for index in [AuthorityIndex(0), relay] {
-                let address = settings[index.as_usize()].get_advertised_address();
-                transport.set_address(index.into(), address);
+                transport.set_address(index.into(), authority_addresses[index.as_usize()].clone());
             }
             let (ledger, answers) = (ledger.clone(), answers.clone());
             stand_ins.spawn(StandIn { ledger, transport, relay, answers }.run(events));
         }
         sleep(WARM_UP).await;
-        let http_port = settings[0].http_address.port();
-        let duration = Duration::from_secs(arguments.seconds);
-        let measurement =
-            measure_authority(&processes[0], http_port, duration, mirror_count, &answers);
-        let measurement = measurement.await?;
+        let duration = Duration::from_secs(arguments.committee.seconds);
+        let measurement = measure_authority(&committee, duration, mirror_count, &answers).await?;
         if let Some(result) = stand_ins.try_join_next() {
             result??;
         }
@@ -122,50 +93,14 @@ pub(super) async fn run_probes(arguments: &ProbesArguments) -> Result<()> {
     Ok(())
 }
 
-/// Returns once all are ready.
-async fn start_authorities(
-    arguments: &ProbesArguments,
-    layout: &Layout,
-    settings: &[Settings],
-) -> Result<Vec<ChildProcess>> {
-    let addresses = Vec::from_iter(settings.iter().map(Settings::get_advertised_address));
-    let mut processes = Vec::new();
-    for (node, settings) in (0..).map(|index| NodeId::from(AuthorityIndex(index))).zip(settings) {
-        let mut settings = Settings { authority_addresses: addresses.clone(), ..settings.clone() };
-        settings.sync.max_direct_probes_per_s = arguments.max_direct_probes_per_s;
-        let path = layout.write_node(node, settings)?;
-        Node::load(&path)?.initialize_in_new_ledger()?;
-        let mut command = create_child_command(&find_product_binary()?);
-        if node == MEASURED {
-            command = create_child_command("taskset".as_ref());
-            command.args(["--cpu-list", &arguments.cpus]).arg(find_product_binary()?);
-        }
-        let log = File::create(layout.get_node_directory(node).join("node.log"))?;
-        command.args(["authority", "--settings"]).arg(path).stderr(log);
-        processes.push(ChildProcess::spawn(&mut command)?);
-    }
-    let deadline = Instant::now() + START_TIMEOUT;
-    for settings in settings {
-        let client = NodeClient::new(format!("http://{}", settings.http_address).parse()?)?;
-        while !client.get_status().await.is_ok_and(|status| status.is_ready()) {
-            ensure!(
-                Instant::now() < deadline,
-                "{} is not ready after {START_TIMEOUT:?}",
-                client.url()
-            );
-            sleep(PROBE_INTERVAL).await;
-        }
-    }
-    Ok(processes)
-}
-
 async fn measure_authority(
-    process: &ChildProcess,
-    http_port: u16,
+    committee: &RunningCommittee,
     duration: Duration,
     mirror_count: u32,
     answers: &Mutex<Answers>,
 ) -> Result<Measurement> {
+    let (process, http_port) =
+        (&committee.measured_process, committee.measured_settings.http_address.port());
     let mut traffic = TrafficCounter::default();
     let mut read_totals = || -> Result<_> {
         let (sent, received) =

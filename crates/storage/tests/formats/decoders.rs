@@ -40,8 +40,12 @@ fn create_frames() -> Vec<Vec<u8>> {
     let feed =
         SAMPLE.ledger.sign_as_authority(AuthorityIndex(0), FeedFrame { batches: vec![batch] });
     let batch = Arc::new(CommitmentBatch { commitment, bodies: vec![body.clone()] });
+    let tree = create_nonce_tree();
+    let (leaf, path) = (tree.get_leaves()[1], tree.create_path(1));
+    let statements = Arc::new(SAMPLE.ledger.sign_heights(tree.get_root(), &[1, 2, 2]));
     let messages = [
         Message::Probe { nonce: 1 },
+        Message::Freshness(FreshnessMessage::Reply(RelayReply { leaf, path, statements })),
         Message::Authority(AuthorityMessage::Commitment(batch)),
         Message::Sync(SyncMessage::Request(DataRequest::Chunk(position))),
         Message::Sync(SyncMessage::Chunk(Box::new(ChunkReply {
@@ -56,7 +60,12 @@ fn create_frames() -> Vec<Vec<u8>> {
     messages.iter().map(encode).collect()
 }
 
-/// A message has one encoding, both decoders agree on it, and only certified manifests verify.
+fn create_nonce_tree() -> NonceTree {
+    NonceTree::new([0, 1, 2].map(|byte| Nonce([byte; 32]).to_leaf()).into())
+}
+
+/// A message has one encoding, both decoders agree on it, and only certified manifests and signed
+/// heights verify.
 pub fn check_frame(input: &[u8]) -> Option<()> {
     let message = decode::<Message>(input).ok();
     assert_eq!(Message::decode_shared(&input.to_vec().into()).ok(), message);
@@ -64,6 +73,11 @@ pub fn check_frame(input: &[u8]) -> Option<()> {
     let payload_offset = message.get_payload().map(|payload| input.len() - payload.len());
     assert_eq!(Message::find_payload_offset(input), payload_offset);
     assert_eq!(encode(&message), input);
+    if let Message::Freshness(FreshnessMessage::Reply(reply)) = &message {
+        let root = reply.path.compute_root(reply.leaf);
+        let freshness = reply.statements.verify(root, SAMPLE.ledger.eras.get_current()).ok()?;
+        assert_eq!((root, freshness.get_height().0), (create_nonce_tree().get_root(), 2));
+    }
     if let Message::Sync(SyncMessage::Window(window)) = message {
         let window = window.verify(&SAMPLE.ledger.eras).ok()?;
         assert!(SAMPLE.window.manifests().ends_with(window.manifests()));

@@ -6,7 +6,7 @@ mod sample;
 use std::{collections::BTreeMap, fs};
 
 use decoders::{DECODERS, read_file};
-use quorumsync_types::{ChunkDigest, encode};
+use quorumsync_types::{ChunkDigest, Nonce, NonceTree, encode};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use sample::{ACCOUNTS, SAMPLE};
@@ -21,6 +21,10 @@ fn encodings_match_the_published_test_vectors() {
         .map(|proof| (proof.kind(), hex::encode(proof.encode_file(ledger_id))));
     let hash_file =
         |path: String| (path.clone(), ChunkDigest::compute(&read_file(&SAMPLE.disk, &path)));
+    let nonces = [0, 1, 2, 3, 4].map(|byte| Nonce([byte; 32]));
+    let tree = NonceTree::new(nonces.map(Nonce::to_leaf).into());
+    let height = SAMPLE.prove_balances().checkpoint.get_header().number.0;
+    let statements = ledger.sign_heights(tree.get_root(), &[height - 1, height, height]);
     let actual = json!({
         "genesis": *ledger.genesis,
         "ledger_id": ledger_id,
@@ -38,6 +42,13 @@ fn encodings_match_the_published_test_vectors() {
             "accounts": ACCOUNTS,
             "balances": SAMPLE.store.get_balances(&ACCOUNTS).balances,
             "bytes": hex::encode(encode(&SAMPLE.prove_balances())),
+        },
+        "freshness_proof": {
+            "nonce": nonces[1],
+            "path": hex::encode(encode(&tree.create_path(1))),
+            "root": tree.get_root(),
+            "statements": hex::encode(encode(&statements)),
+            "height": height,
         },
         "inclusion_proof": {
             "checkpoint": 1,

@@ -17,8 +17,9 @@ use crate::byzantine::context::Context;
 
 /// Just below the time after which a relay is late, a little above it, and beyond a read's timeout.
 const DELAYS_MS: [u64; 3] = [90, 250, 1_200];
-/// How many earlier replies and roots a liar remembers.
-const MAX_REMEMBERED: usize = 256;
+/// A mirror would not even need the signatures to refuse a much older reply.
+const MAX_REMEMBERED_REPLIES: usize = 8;
+const MAX_REMEMBERED_ROOTS: usize = 256;
 /// The pace of a constantly read mirror.
 const FAIR_REQUEST_RATE: f64 = 20.0;
 
@@ -70,7 +71,7 @@ impl FalseFreshness {
         let root = reply.path.compute_root(reply.leaf);
         let mut statements = FreshnessStatements::clone(&reply.statements);
         let height = statements.groups.last().map_or(0, |(height, _)| height.0);
-        let old = self.replies.front().unwrap_or(reply).clone();
+        let old = self.replies.iter().choose(&mut context.rng).unwrap_or(reply).clone();
         let kind = context.rng.random_range(0..6);
         match kind {
             0 => (reply.path, statements) = (old.path, FreshnessStatements::clone(&old.statements)),
@@ -126,8 +127,8 @@ fn sign_height(
     context.ledger.sign_as_authority(signer, FreshnessStatement { era, root, height }).signature
 }
 
-fn remember_value<T>(values: &mut VecDeque<T>, value: T) {
-    if values.len() == MAX_REMEMBERED {
+fn remember_value<T>(values: &mut VecDeque<T>, value: T, max_count: usize) {
+    if values.len() == max_count {
         values.pop_front();
     }
     values.push_back(value);
@@ -137,12 +138,12 @@ impl Attack for FalseFreshness {
     fn observe_message(&mut self, _: &mut Context, _: NodeId, message: &Message) {
         match message {
             Message::Freshness(FreshnessMessage::Reply(reply)) => {
-                remember_value(&mut self.replies, reply.clone())
+                remember_value(&mut self.replies, reply.clone(), MAX_REMEMBERED_REPLIES)
             }
             Message::Freshness(FreshnessMessage::Batch(FreshnessBatch {
                 request: Some(root),
                 ..
-            })) => remember_value(&mut self.roots, *root),
+            })) => remember_value(&mut self.roots, *root, MAX_REMEMBERED_ROOTS),
             _ => {}
         }
     }
