@@ -3,7 +3,7 @@ ARCHIVE := quorumsync-$(VERSION)-$(shell uname -m)-linux
 VENV := target/venv
 SEAWEEDFS := target/seaweedfs
 
-.PHONY: attacks build build-tests demo dist lint test test-docs test-s3
+.PHONY: attacks build build-tests demo dist install-python lint test test-docs test-s3
 
 build:
 	cargo build --locked --workspace --release
@@ -33,18 +33,23 @@ test:
 	cargo test --locked --workspace
 	$(MAKE) test-s3
 
-$(VENV)/installed: tests/requirements.txt examples/requirements.txt
+$(VENV)/installed: tests/requirements.txt
 	python3 -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet --requirement $<
 	touch $@
 
-# Tests docs/, examples/, deploy/ and the OpenAPI document against real nodes.
+# Builds the Python package as a user does, in a target directory that no other build locks.
+install-python: $(VENV)/installed
+	CARGO_TARGET_DIR=$(abspath target/python) $(VENV)/bin/pip install --quiet --force-reinstall crates/python
+
+# Tests the Python package, docs/, examples/, deploy/ and the OpenAPI document against real nodes.
 # Needs Python 3.11 with venv, curl, jq, openssl and prometheus.
 test-docs: export PATH := $(abspath $(VENV)/bin):$(abspath target/debug):$(PATH)
-test-docs: $(VENV)/installed build-tests
+test-docs: install-python build-tests
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
-	$(VENV)/bin/mypy --strict examples tests
+	$(VENV)/bin/mypy --strict crates/python/python examples tests
+	$(VENV)/bin/stubtest quorumsync._native
 	$(VENV)/bin/pytest tests
 
 $(SEAWEEDFS)/bin/weed:

@@ -1,32 +1,31 @@
 """Credits each deposit to an account exactly once, without trusting the mirror.
 
 Each round gets a proven balance, replays the account's proven transfers up to that checkpoint, and
-commits only if they add up to that balance. The certified chunks show that no withdrawal is
-omitted. The deposits and the cursor commit in one SQLite transaction, so a round that fails for any
-reason can be repeated, with any mirror.
+commits only if they add up to that balance. The package also proves that no transfer is omitted.
+The deposits and the cursor commit in one SQLite transaction, so a round that fails for any reason
+can be repeated, with any mirror.
 """
 
 import argparse
-import asyncio
-import itertools
-import json
 import logging
 import sqlite3
 import sys
 import time
-from contextlib import aclosing
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-import httpx
-
-from bounded_http import BoundedClient
-from encoding import VerificationError, require
-from mirror import Mirror
-from proofs import Transfer, Verifier
+from quorumsync import (
+    Ledger,
+    MirrorClient,
+    QuorumsyncError,
+    Subscription,
+    UnavailableError,
+    Update,
+    VerificationError,
+)
 
 POLL_INTERVAL_S = 0.5
-MAX_CHECKPOINT_AGE_S = 60
 PROGRESS_INTERVAL_S = 10
 MAX_LOCK_TIMEOUT_S = 60
 
@@ -62,64 +61,61 @@ class Replay:
         self._opening = opening
         self._start = self._position = read_cursor(database, opening)
 
-    async def credit_deposits(self, mirror: Mirror) -> None:
-        """Credit all deposits from the cursor through the mirror's latest checkpoint, or none."""
-        header, proven_balance = await mirror.get_balance()
-        age_s = time.time() - header.timestamp_ms / 1000
-        if age_s > MAX_CHECKPOINT_AGE_S:
-            raise ConnectionError(f"the mirror's checkpoint {header.number} is {age_s:.0f} s old")
+    def credit_deposits(self, mirrors: MirrorClient, proves_completeness: bool) -> None:
+        """Credit all deposits from the cursor through the latest checkpoint, or none."""
+        account = self._opening.account
+        proven = mirrors.get_balance(account)
+        last = proven.checkpoint.number
         cursor = read_cursor(self._database, self._opening)
-        if cursor != self._start or header.number < self._position.checkpoint:
+        if cursor != self._start:
             self._database.execute("DELETE FROM pending")
             self._start = self._position = cursor
-        if cursor == self._opening and header.number < cursor.checkpoint:
-            raise ConnectionError(
-                f"the mirror's checkpoint {header.number} is before "
-                f"--opening-checkpoint {cursor.checkpoint}"
+        if cursor == self._opening and last < cursor.checkpoint:
+            raise UnavailableError(
+                f"the latest checkpoint {last} is before --opening-checkpoint {cursor.checkpoint}"
             )
-        if header.number <= cursor.checkpoint:
+        if last <= cursor.checkpoint:
             return
 
-        checkpoints = range(self._position.checkpoint + 1, header.number + 1)
-        progress_task = asyncio.create_task(self._log_progress(header.number))
-        try:
-            async with aclosing(mirror.stream_transfers(checkpoints)) as stream:
-                async for transfers in stream:
-                    self._apply_checkpoint(transfers)
-        finally:
-            progress_task.cancel()
-        balance = self._position.balance
-        require(
-            balance == proven_balance,
-            f"the transfers through checkpoint {header.number} give balance {balance}, but "
-            f"{proven_balance} is proven: the mirror omitted one, or --opening-balance is wrong",
-        )
+        first = self._position.checkpoint + 1
+        stream = mirrors.stream_checkpoints(first, accounts=[account], complete=proves_completeness)
+        self._replay_stream(stream, last)
+        if self._position.balance != proven.balance:
+            raise VerificationError(
+                f"the transfers through checkpoint {last} give balance {self._position.balance}, "
+                f"but {proven.balance} is proven: the mirror omitted one, or --opening-balance is "
+                "wrong"
+            )
         if deposit_count := self._commit_deposits():
-            logger.info(
-                "credited %d deposit(s) through checkpoint %d", deposit_count, header.number
-            )
+            logger.info("credited %d deposit(s) through checkpoint %d", deposit_count, last)
 
-    async def _log_progress(self, last_checkpoint: int) -> None:
-        """A mirror that pads its lines is slow without an error, so only this shows it."""
-        for elapsed_s in itertools.count(PROGRESS_INTERVAL_S, PROGRESS_INTERVAL_S):
-            await asyncio.sleep(PROGRESS_INTERVAL_S)
-            logger.warning(
-                "the round has reached checkpoint %d after %d s, and ends at %d",
-                self._position.checkpoint,
-                elapsed_s,
-                last_checkpoint,
-            )
+    def _replay_stream(self, stream: Subscription, last: int) -> None:
+        """A mirror that pads its lines is slow without an error, so this logs the progress."""
+        started_at, log_after_s = time.monotonic(), PROGRESS_INTERVAL_S
+        while self._position.checkpoint < last:
+            with suppress(TimeoutError):
+                self._apply_checkpoint(stream.receive_checkpoint(timeout_s=1).updates)
+            if time.monotonic() - started_at >= log_after_s:
+                logger.warning(
+                    "the round has reached checkpoint %d after %d s, and ends at %d",
+                    self._position.checkpoint,
+                    log_after_s,
+                    last,
+                )
+                log_after_s += PROGRESS_INTERVAL_S
 
-    def _apply_checkpoint(self, transfers: list[Transfer]) -> None:
+    def _apply_checkpoint(self, updates: list[Update]) -> None:
         ledger_id, account, previous, balance = self._position
-        for item in transfers:
+        for item in updates:
+            if item.outcome != "applied" or item.amount is None:
+                continue
             if item.payer == account != item.payee:
                 balance -= item.amount
             elif item.payee == account != item.payer:
                 balance += item.amount
                 self._database.execute(
                     "INSERT INTO pending VALUES (?, ?, ?, ?, ?)",
-                    (item.update_id, previous + 1, item.payer, str(item.amount), item.memo),
+                    (item.id, item.checkpoint, item.payer, str(item.amount), item.memo),
                 )
         self._position = Cursor(ledger_id, account, previous + 1, balance)
 
@@ -157,7 +153,7 @@ def read_cursor(database: sqlite3.Connection, opening: Cursor) -> Cursor:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--genesis", type=Path, required=True, help="a trusted genesis.json")
-    parser.add_argument("--mirror", type=httpx.URL, required=True, help="https://[TOKEN@]HOST:PORT")
+    parser.add_argument("--mirror", required=True, help="https://[TOKEN@]HOST:PORT[,URL...]")
     parser.add_argument("--account", type=int, required=True, help="the deposit account")
     parser.add_argument("--database", default="deposits.db", help="default: %(default)s")
     parser.add_argument("--once", action="store_true", help="exit after one successful round")
@@ -172,11 +168,11 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-async def follow_account(arguments: argparse.Namespace) -> None:
-    verifier = Verifier(json.loads(arguments.genesis.read_bytes()))
-    mirror = Mirror(arguments.mirror, verifier, arguments.account, not arguments.trust_withdrawals)
+def follow_account(arguments: argparse.Namespace) -> None:
+    ledger = Ledger(arguments.genesis)
+    mirrors = MirrorClient(ledger, arguments.mirror)
     opening = Cursor(
-        verifier.ledger_id,
+        bytes.fromhex(ledger.id),
         arguments.account,
         arguments.opening_checkpoint,
         arguments.opening_balance,
@@ -191,17 +187,17 @@ async def follow_account(arguments: argparse.Namespace) -> None:
             if replay is None:
                 database.executescript(SCHEMA)
                 replay = Replay(database, opening)
-            await replay.credit_deposits(mirror)
+            replay.credit_deposits(mirrors, not arguments.trust_withdrawals)
             if arguments.once:
                 return
-        except BoundedClient.TRANSIENT_ERRORS as error:
-            logger.warning("retrying: %.600s", str(error) or repr(error))
+        except UnavailableError as error:
+            logger.warning("retrying: %s", error)
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
                 raise
             logger.warning("retrying: --database was locked for %d s", lock_timeout_s)
             lock_timeout_s = min(2 * lock_timeout_s, MAX_LOCK_TIMEOUT_S)
-        await asyncio.sleep(POLL_INTERVAL_S)
+        time.sleep(POLL_INTERVAL_S)
 
 
 if __name__ == "__main__":
@@ -209,8 +205,8 @@ if __name__ == "__main__":
     logger.setLevel(logging.INFO)
     arguments = parse_arguments()
     try:
-        asyncio.run(follow_account(arguments))
+        follow_account(arguments)
     except KeyboardInterrupt:
         sys.exit(130 if arguments.once else 0)
-    except (VerificationError, ValueError, OSError, sqlite3.Error) as error:
+    except (QuorumsyncError, ValueError, OSError, sqlite3.Error) as error:
         sys.exit(f"error: {error}")

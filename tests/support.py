@@ -1,12 +1,13 @@
 """Processes and waiting, for tests that use the product as the docs describe it."""
 
+import json
 import os
 import signal
 import subprocess
 import time
 import tomllib
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
@@ -20,6 +21,8 @@ AUTHORITIES = [f"authority-{index}" for index in range(4)]
 MIRROR = "mirror-0"
 
 T = TypeVar("T")
+Event = dict[str, Any]
+Events = Iterator[Event]
 
 
 def wait_until(condition: Callable[[], T | None], description: str) -> T:
@@ -65,6 +68,35 @@ def start_server(handler: type[BaseHTTPRequestHandler]) -> Iterator[str]:
             yield f"http://127.0.0.1:{server.server_port}"
         finally:
             server.shutdown()
+
+
+def start_proxy(
+    mirror_url: str,
+    alter_stream: Callable[[Events], Events] = iter,
+    alter_body: Callable[[bytes], bytes] = bytes,
+) -> AbstractContextManager[str]:
+    """Yield the URL of a mirror whose stream and other replies pass through these functions."""
+
+    http = httpx.Client(base_url=mirror_url, limits=httpx.Limits(max_keepalive_connections=0))
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"] or 0))
+            headers = {"Content-Type": "application/json"}
+            request = http.stream(self.command, self.path, content=body, headers=headers)
+            with request as reply, suppress(ConnectionError):
+                self.send_response_only(reply.status_code)
+                self.end_headers()
+                if not (reply.is_success and "/stream" in self.path):
+                    self.wfile.write(alter_body(reply.read()))
+                    return
+                for event in alter_stream(map(json.loads, reply.iter_lines())):
+                    self.wfile.write(f"{json.dumps(event)}\n".encode())
+
+        def do_POST(self) -> None:
+            self.do_GET()
+
+    return start_server(Handler)
 
 
 class Cluster:
@@ -127,6 +159,14 @@ class Cluster:
         ]
         result = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S)
         assert "saved in checkpoint" in result.stdout
+
+    def remove_updates(self, event: Event) -> Event:
+        """Return the checkpoint's stream line with no update, and with a valid proof of that."""
+        if not event.get("updates"):
+            return event
+        query = f"from={event['checkpoint']}&accounts={2**60}&proof=true"
+        with httpx.stream("GET", f"{self.get_url(MIRROR)}/v1/checkpoints/stream?{query}") as reply:
+            return dict(json.loads(next(reply.iter_lines())))
 
     def get_settings_path(self, node: str) -> Path:
         return self._directory / node / "settings.toml"

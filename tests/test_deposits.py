@@ -1,6 +1,5 @@
 """The example credits each deposit once, whatever its mirror does."""
 
-import json
 import signal
 import sqlite3
 import subprocess
@@ -8,14 +7,12 @@ import sys
 import threading
 import time
 from base64 import b64decode, b64encode
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, closing, suppress
+from collections.abc import Callable
+from contextlib import closing
 from dataclasses import dataclass
-from http.server import BaseHTTPRequestHandler
+from functools import partial
 from pathlib import Path
-from typing import Any
 
-import httpx
 import pytest
 
 from support import (
@@ -23,15 +20,14 @@ from support import (
     REPOSITORY,
     TIMEOUT_S,
     Cluster,
+    Events,
     run_command,
     start_process,
-    start_server,
+    start_proxy,
     wait_until,
 )
 
 GENESIS_BALANCE = 1_000_000_000
-
-Events = Iterator[dict[str, Any]]
 
 
 @dataclass
@@ -65,27 +61,6 @@ class Exchange:
 
     def wait_for_credit(self, amount: int) -> None:
         wait_until(lambda: amount in self.read_amounts(), f"amount {amount} is credited")
-
-
-def start_proxy(
-    mirror_url: str, alter_stream: Callable[[Events], Events]
-) -> AbstractContextManager[str]:
-    """Yield the URL of a mirror whose checkpoint stream passes through `alter_stream`."""
-
-    http = httpx.Client(base_url=mirror_url, limits=httpx.Limits(max_keepalive_connections=0))
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            with http.stream("GET", self.path) as reply, suppress(ConnectionError):
-                self.send_response_only(reply.status_code)
-                self.end_headers()
-                if not (reply.is_success and "/stream" in self.path):
-                    self.wfile.write(reply.read())
-                    return
-                for event in alter_stream(map(json.loads, reply.iter_lines())):
-                    self.wfile.write(f"{json.dumps(event)}\n".encode())
-
-    return start_server(Handler)
 
 
 def test_deposits_are_credited_once_through_restarts(cluster: Cluster, tmp_path: Path) -> None:
@@ -144,46 +119,49 @@ def test_stream_that_ends_after_a_deposit_is_repeated(cluster: Cluster, tmp_path
     assert exchange.read_amounts() == [1, 2]
 
 
-def forge_memos(events: Events) -> Events:
+def forge_memos(_: Cluster, events: Events) -> Events:
     for event in events:
         proof = b64decode(event.get("proof", "")).replace(b"alice", b"oscar")
         yield event | {"proof": b64encode(proof).decode()}
 
 
-def omit_first_deposit(events: Events) -> Events:
+def omit_first_deposit(cluster: Cluster, events: Events) -> Events:
     for event in events:
-        yield event | {"updates": []}
+        yield cluster.remove_updates(event)
         if event.get("updates"):
             yield from events
 
 
-def replay_first_deposit(events: Events) -> Events:
-    first_proof = None
+def replay_first_deposit(_: Cluster, events: Events) -> Events:
+    first = None
     for event in events:
-        first_proof = first_proof or event.get("proof")
-        yield event | {"proof": first_proof}
+        if event.get("updates"):
+            first = first or event
+            event |= {"updates": first["updates"], "proof": first["proof"]}
+        yield event
 
 
 @pytest.mark.parametrize(
-    ("account", "alter_stream", "message"),
+    ("account", "alter_stream", "options", "message"),
     [
-        (4, forge_memos, "the chunk root does not match"),
-        (5, omit_first_deposit, "the mirror omitted one"),
-        (6, replay_first_deposit, "expected a proof of checkpoint"),
+        (4, forge_memos, [], "does not hash to the certified root"),
+        (5, omit_first_deposit, ["--trust-withdrawals"], "the mirror omitted one"),
+        (6, replay_first_deposit, [], "the reply's checkpoint does not match"),
     ],
 )
 def test_byzantine_mirror_is_detected_and_nothing_is_lost(
     cluster: Cluster,
     tmp_path: Path,
     account: int,
-    alter_stream: Callable[[Events], Events],
+    alter_stream: Callable[[Cluster, Events], Events],
+    options: list[str],
     message: str,
 ) -> None:
     exchange = Exchange(cluster, account, tmp_path / "deposits.db")
     exchange.send_deposit(7)
     exchange.send_deposit(7)
-    with start_proxy(cluster.get_url(MIRROR), alter_stream) as url:
-        command = [*exchange.build_command(url), "--once"]
+    with start_proxy(cluster.get_url(MIRROR), partial(alter_stream, cluster)) as url:
+        command = [*exchange.build_command(url), "--once", *options]
         result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert message in result.stderr
     assert result.returncode == 1
@@ -199,13 +177,14 @@ def test_omitted_deposit_and_withdrawal_do_not_cancel(cluster: Cluster, tmp_path
     cluster.submit_transfer(8, 0, 7)
 
     def omit_all_transfers(events: Events) -> Events:
-        return (event | {"updates": []} for event in events)
+        return map(cluster.remove_updates, events)
 
     with start_proxy(cluster.get_url(MIRROR), omit_all_transfers) as url:
         command = [*exchange.build_command(url), "--once"]
         result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-    assert "1 withdrawal(s), and the mirror omitted one" in result.stderr
-    run_command(*exchange.build_command(), "--once", "--trust-withdrawals")
+        assert "the mirror omitted update" in result.stderr
+        assert exchange.read_amounts() == []
+        run_command(*exchange.build_command(f"{url},{cluster.get_url(MIRROR)}"), "--once")
     assert exchange.read_amounts() == [7]
 
 

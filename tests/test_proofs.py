@@ -1,4 +1,4 @@
-"""The example's verifier agrees with docs/test-vectors.json, and rejects altered proofs."""
+"""A verifier written from docs/formats.md agrees with the vectors, and rejects altered proofs."""
 
 import json
 import struct

@@ -1,4 +1,4 @@
-"""The example accepts the same signatures as the nodes, whose tests read the same vectors."""
+"""The verifier accepts the same signatures as the nodes, whose tests read the same vectors."""
 
 import json
 

@@ -4,10 +4,9 @@ use std::{error::Error, fs::File, os::unix::fs::FileExt, path::Path, str::FromSt
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder};
+use quorumsync_client::validate_public_key;
 use quorumsync_types::{GenesisAccounts, PublicKey};
 use rayon::prelude::*;
-
-use crate::public_key::validate_public_key;
 
 /// What people write between groups of digits, or before decimals.
 const DIGIT_SEPARATORS: &[u8] = b",.'_ ";

@@ -8,7 +8,6 @@ mod allocator;
 mod audit;
 mod commands;
 mod node_url;
-mod public_key;
 
 use std::{
     io::{self, IsTerminal, Write},

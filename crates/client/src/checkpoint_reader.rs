@@ -3,7 +3,11 @@
 use std::{collections::HashSet, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
-use quorumsync_types::{CheckpointNumber, EraTable, InvalidData, require_match};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, EraTable, InvalidData, require_match};
 use reqwest::Response;
 use tokio::time::Instant;
 use tokio_util::codec::{AnyDelimiterCodec, Decoder};
@@ -17,7 +21,11 @@ use crate::{
     reply::ReplyLimits,
 };
 
-/// Must be dropped after an error.
+/// The checkpoints whose chunks are downloaded at once to prove that their lines are complete.
+const MAX_PARALLEL_CHECKPOINTS: usize = 8;
+
+pub(crate) type CheckpointStream = BoxStream<'static, Result<CheckpointUpdates, ClientError>>;
+
 pub(crate) struct CheckpointReader {
     mirror: NodeClient,
     eras: Arc<EraTable>,
@@ -39,6 +47,27 @@ struct Connection {
 impl CheckpointReader {
     pub fn new(mirror: NodeClient, eras: Arc<EraTable>, query: StreamQuery) -> Self {
         Self { mirror, eras, query, connection: None }
+    }
+
+    /// The stream ends after its first error. `proves_completeness` needs a query with `proof`.
+    pub fn into_stream(self, proves_completeness: bool) -> CheckpointStream {
+        let (mirror, eras) = (self.mirror.clone(), self.eras.clone());
+        let accounts = self.query.accounts.clone().filter(|_| proves_completeness);
+        let lines = stream::try_unfold(self, |mut reader| async move {
+            Ok(Some((reader.read_checkpoint().await?, reader)))
+        });
+        let Some(accounts) = accounts else { return lines.map_ok(|(line, _)| line).boxed() };
+        let shared = Arc::new((mirror, eras, HashSet::from_iter(accounts.0)));
+        let verify_line = move |result: Result<(CheckpointUpdates, Option<_>), _>| {
+            let shared = shared.clone();
+            async move {
+                let ((line, header), (mirror, eras, accounts)) = (result?, &*shared);
+                let header = header.expect("the query has `proof`");
+                mirror.verify_completeness(&header, &line.updates, accounts, eras).await?;
+                Ok(line)
+            }
+        };
+        lines.map(verify_line).buffered(MAX_PARALLEL_CHECKPOINTS).boxed()
     }
 
     /// A line that the end of the connection truncates is discarded.
@@ -81,7 +110,10 @@ impl CheckpointReader {
         }
     }
 
-    pub async fn read_checkpoint(&mut self) -> Result<CheckpointUpdates, ClientError> {
+    /// Also returns the proven header, if the query has `proof`.
+    async fn read_checkpoint(
+        &mut self,
+    ) -> Result<(CheckpointUpdates, Option<CheckpointHeader>), ClientError> {
         let checkpoint = match self.read_event().await? {
             StreamEvent::Checkpoint(checkpoint) => checkpoint,
             StreamEvent::Error(error) => return Err(error.into()),
@@ -94,14 +126,15 @@ impl CheckpointReader {
         if let Some(accounts) = &self.query.accounts {
             check_accounts(&checkpoint, accounts)?;
         }
-        if self.query.proof {
-            let verify_checkpoint = || checkpoint.verify(&self.eras);
-            let header = self.mirror.verify_in_any_era(&self.eras, verify_checkpoint).await?;
+        let verify_checkpoint =
+            || self.query.proof.then(|| checkpoint.verify(&self.eras)).transpose();
+        let header = self.mirror.verify_in_any_era(&self.eras, verify_checkpoint).await?;
+        if let Some(header) = header {
             let is_whole = checkpoint.updates.len() == header.update_count as usize;
             require_match(is_whole || self.query.accounts.is_some(), "the update count", number)?;
         }
         self.query.from += 1;
-        Ok(checkpoint)
+        Ok((checkpoint, header))
     }
 }
 

@@ -7,16 +7,19 @@
 
 pub mod api;
 mod checkpoint_reader;
+mod completeness;
 mod downloads;
 mod era_file;
 mod eras;
 mod error;
+pub mod files;
 mod mirrors;
 mod node;
 mod node_text;
 mod opened_account;
 mod proof_cache;
 pub mod proof_file;
+mod public_key;
 mod receipt;
 mod reply;
 mod signer;
@@ -30,6 +33,7 @@ pub use error::*;
 pub use mirrors::*;
 pub use node::*;
 pub use node_text::*;
+pub use public_key::*;
 pub use receipt::*;
 pub use reqwest::Url;
 pub use signer::*;

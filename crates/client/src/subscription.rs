@@ -2,19 +2,15 @@
 
 use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
 
-use futures::{
-    StreamExt,
-    future::select_all,
-    stream::{self, BoxStream},
-};
+use futures::{StreamExt, future::select_all, stream};
 use parking_lot::Mutex;
-use quorumsync_types::{EraTable, read_unix_ms};
+use quorumsync_types::{CheckpointNumber, EraTable, read_unix_ms};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
     ClientError, MirrorClient, NodeClient,
-    api::{CheckpointUpdates, StreamQuery},
-    checkpoint_reader::CheckpointReader,
+    api::{AccountList, CheckpointUpdates, StreamQuery},
+    checkpoint_reader::{CheckpointReader, CheckpointStream},
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
@@ -30,8 +26,6 @@ const CATCH_UP_TIME_FRACTION: f64 = 0.8;
 /// For how long several streams may compete without a live checkpoint. They share the client's link.
 const MAX_RACE_DURATION: Duration = Duration::from_secs(1);
 
-type CheckpointStream = BoxStream<'static, Result<CheckpointUpdates, ClientError>>;
-
 /// Yields every checkpoint from a given one on, once and in order, across failures of its mirrors.
 ///
 /// It follows one mirror. When that one fails, lies, or neither is live nor catches up, the streams
@@ -45,7 +39,23 @@ impl Subscription {
     /// With `query.proof`, each checkpoint is verified before it is yielded. That it lists every
     /// update is verified only without `query.accounts`.
     pub fn new(mirrors: impl Into<MirrorClient>, eras: Arc<EraTable>, query: StreamQuery) -> Self {
+        Self::from_merger(StreamMerger::new(mirrors.into(), eras, query))
+    }
+
+    /// Yields the verified updates in the histories of `accounts`, and also proves that none is
+    /// missing. For that it downloads every update of the ledger, but decodes no other from JSON.
+    pub fn with_complete_histories(
+        mirrors: impl Into<MirrorClient>,
+        eras: Arc<EraTable>,
+        first: CheckpointNumber,
+        accounts: AccountList,
+    ) -> Self {
+        let query = StreamQuery { from: first.0, accounts: Some(accounts), proof: true };
         let merger = StreamMerger::new(mirrors.into(), eras, query);
+        Self::from_merger(StreamMerger { proves_completeness: true, ..merger })
+    }
+
+    fn from_merger(merger: StreamMerger) -> Self {
         let checkpoints = stream::unfold(merger, |mut merger| async move {
             Some((merger.receive_checkpoint().await, merger))
         });
@@ -77,6 +87,7 @@ struct StreamMerger {
     eras: Arc<EraTable>,
     /// `from` is the next checkpoint to yield.
     query: StreamQuery,
+    proves_completeness: bool,
     /// Oldest first.
     open_streams: Vec<OpenStream>,
     /// The other mirrors, each with the earliest time to connect to it.
@@ -94,6 +105,7 @@ impl StreamMerger {
             client,
             eras,
             query,
+            proves_completeness: false,
             open_streams: Vec::new(),
             lag: Duration::ZERO,
             last_timestamp_ms: None,
@@ -125,7 +137,7 @@ impl StreamMerger {
                     continue;
                 }
                 (result, index, _) = async { select_all(reads).await }, if has_reads => {
-                    (result.expect("the stream has no end"), index)
+                    (result.expect("a stream is dropped at its first error"), index)
                 }
             };
             match result {
@@ -163,10 +175,8 @@ impl StreamMerger {
     fn open_stream(&mut self) {
         let (mirror, _) = self.idle_mirrors.pop_front().expect("a mirror is idle");
         let reader = CheckpointReader::new(mirror.clone(), self.eras.clone(), self.query.clone());
-        let checkpoints = stream::unfold(reader, |mut reader| async move {
-            Some((reader.read_checkpoint().await, reader))
-        });
-        let (checkpoints, opened_at) = (checkpoints.boxed(), Instant::now());
+        let (checkpoints, opened_at) =
+            (reader.into_stream(self.proves_completeness), Instant::now());
         self.open_streams.push(OpenStream { mirror, checkpoints, opened_at });
     }
 

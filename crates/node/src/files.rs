@@ -4,12 +4,13 @@ use std::{
     error::Error,
     fs::{self, File},
     io::{Read, Seek, SeekFrom, Write},
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown},
     path::Path,
     sync::Arc,
 };
 
 use quorumsync_archive::Credentials;
+pub use quorumsync_client::files::{read_secret, read_text};
 use quorumsync_client::{locate_era_file, open_era_file, read_era_file};
 use quorumsync_types::{EraTable, Genesis, GenesisAccounts, PublicKey, SecretKey};
 use rayon::prelude::*;
@@ -25,11 +26,6 @@ pub fn access_file<T>(
     operation().map_err(|error| NodeError::File { path: path.to_owned(), error })
 }
 
-/// Reads UTF-8 text, without its byte order mark.
-pub fn read_text(path: &Path) -> std::io::Result<String> {
-    Ok(fs::read_to_string(path)?.trim_start_matches('\u{feff}').to_owned())
-}
-
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
     access_file(path, || Ok(serde_json::from_str(&read_text(path)?)?))
 }
@@ -40,9 +36,7 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), NodeError> 
 }
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, NodeError> {
-    let genesis: Genesis = read_json(path)?;
-    access_file(path, || Ok(genesis.validate()?))?;
-    Ok(genesis)
+    access_file(path, || Ok(quorumsync_client::files::read_genesis(path)?))
 }
 
 /// Returns the genesis at `path`, with the eras of the file beside it, which saves any later ones.
@@ -138,17 +132,6 @@ pub fn write_genesis(
     create_file(&accounts_path, 0o644, |file| accounts.write(genesis, file))
 }
 
-/// Like [`read_text`], but refuses a file that others than its owner can access.
-pub fn read_secret(path: &Path) -> std::io::Result<String> {
-    let mode = fs::metadata(path)?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        return Err(std::io::Error::other(format!(
-            "a file with a secret must have mode 600, not {mode:o}"
-        )));
-    }
-    read_text(path)
-}
-
 /// Reads the credentials of a bucket. An error quotes no line, which could hold the secret.
 pub fn read_credentials(path: &Path) -> Result<Credentials, NodeError> {
     access_file(path, || {
@@ -157,14 +140,8 @@ pub fn read_credentials(path: &Path) -> Result<Credentials, NodeError> {
     })
 }
 
-/// Reads a private key: its 32-byte seed in hexadecimal.
 pub fn read_key(path: &Path) -> Result<SecretKey, NodeError> {
-    access_file(path, || {
-        let mut seed = [0; 32];
-        hex::decode_to_slice(read_secret(path)?.trim(), &mut seed)
-            .map_err(|_| "a private key must be 64 hexadecimal digits")?;
-        Ok(SecretKey::from_seed(seed))
-    })
+    access_file(path, || Ok(quorumsync_client::files::read_key(path)?))
 }
 
 /// Fails if `path` exists.

@@ -6,10 +6,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use quorumsync_client::parse_public_key;
 use quorumsync_node::files::{edit_json, read_key, read_ledger, write_json};
 use quorumsync_types::{LedgerId, MirrorCertificate, MirrorId, PublicKey, Revocation, SecretKey};
-
-use crate::public_key::parse_public_key;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

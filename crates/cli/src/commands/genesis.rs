@@ -6,10 +6,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use quorumsync_client::parse_public_key;
 use quorumsync_node::{MAX_CLOCK_OFFSET_MS, files};
 use quorumsync_types::{AccountId, Genesis, Parameters, PublicKey, read_unix_ms};
 
-use crate::{accounts_csv::read_accounts_csv, public_key::parse_public_key};
+use crate::accounts_csv::read_accounts_csv;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -10,13 +10,12 @@ use anyhow::{Context, Result, bail, ensure};
 use quorumsync_client::{
     DEFAULT_TTL, Expiry, Signer,
     api::{Base64, Timestamp},
+    parse_public_key,
 };
 use quorumsync_node::files::{read_genesis, read_json, read_key};
 use quorumsync_types::{AccountId, Genesis, Operation, PublicKey, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
-
-use crate::public_key::parse_public_key;
 
 #[derive(clap::Args)]
 pub struct UpdateArguments {

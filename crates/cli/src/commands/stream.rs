@@ -28,9 +28,12 @@ pub struct Arguments {
     accounts: Option<Vec<AccountId>>,
     #[command(flatten)]
     mirrors: Mirrors,
-    /// Verify each line against genesis; that it omits no update of --accounts stays the mirror's word
+    /// Verify each line against genesis; that it omits no update of --accounts needs --complete
     #[arg(long)]
     verify: bool,
+    /// Also prove that no update of --accounts is missing, which downloads every update of the ledger
+    #[arg(long, requires = "verify")]
+    complete: bool,
     /// The ledger's genesis file
     #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
     genesis: PathBuf,
@@ -39,9 +42,16 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> Result<()> {
         let (_, eras) = open_ledger(&self.genesis)?;
-        let (from, accounts) = (self.from.0, self.accounts.map(AccountList));
-        let query = StreamQuery { from, accounts, proof: self.verify };
-        let mut subscription = Subscription::new(self.mirrors.connect()?, eras, query);
+        let (from, mirrors) = (self.from.0, self.mirrors.connect()?);
+        let mut subscription = match self.accounts.map(AccountList) {
+            Some(accounts) if self.complete => {
+                Subscription::with_complete_histories(mirrors, eras, self.from, accounts)
+            }
+            accounts => {
+                let query = StreamQuery { from, accounts, proof: self.verify };
+                Subscription::new(mirrors, eras, query)
+            }
+        };
         for _ in from..=self.through.map_or(u64::MAX, |number| number.0) {
             let event = StreamEvent::Checkpoint(subscription.receive_checkpoint().await?);
             writeln!(stdout(), "{}", serde_json::to_string(&event)?)?;

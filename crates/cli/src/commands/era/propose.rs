@@ -3,6 +3,7 @@
 use std::{path::PathBuf, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use quorumsync_client::parse_public_key;
 use quorumsync_node::{files::write_json, validate_address};
 use quorumsync_types::{
     ApprovedEraChange, AuthorityIndex, EraAuthority, EraChange, EraDescriptor, EraNumber, EraTable,
@@ -10,7 +11,6 @@ use quorumsync_types::{
 };
 
 use super::{Ledger, describe::describe_change};
-use crate::public_key::parse_public_key;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -83,7 +83,7 @@ fn parse_replacement(text: &str) -> Result<(AuthorityIndex, AuthorityIndex)> {
 }
 
 fn parse_rotation(text: &str) -> Result<(AuthorityIndex, PublicKey)> {
-    parse_assignment(text, parse_public_key)
+    parse_assignment(text, |key| Ok(parse_public_key(key)?))
 }
 
 fn parse_move(text: &str) -> Result<(AuthorityIndex, String)> {
