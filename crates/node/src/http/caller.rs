@@ -203,9 +203,10 @@ impl Caller {
     }
 }
 
-/// Frees the unused capacity of `bytes`, which is not charged and can equal its length.
+/// Frees the unused capacity of `bytes`, which is not charged and can equal its length. It does not
+/// copy a shared buffer.
 fn shrink_buffer(bytes: Bytes) -> Bytes {
-    Vec::from(bytes).into_boxed_slice().into()
+    if bytes.is_unique() { Vec::from(bytes).into_boxed_slice().into() } else { bytes }
 }
 
 struct ChargedReply {

@@ -23,6 +23,7 @@ mod proxy_headers;
 mod read_pool;
 mod request_meter;
 mod server;
+mod shared_lines;
 mod state;
 mod states;
 mod status;
@@ -62,6 +63,7 @@ use self::{
     limits::ClientLimits,
     middleware::{limit_body, limit_reply},
     past_states::PastStates,
+    shared_lines::SharedLines,
     state::{ApiState, AuthorityState},
 };
 use crate::{NodeContext, authority::AuthorityHandle, sync::SyncHandle};
@@ -86,6 +88,7 @@ pub(crate) fn create_router(
         authority: authority.clone(),
         access_policy: server.access_policy.clone(),
         past_states: PastStates::default(),
+        shared_lines: SharedLines::default(),
         drain: server.drain.clone(),
         limits: ClientLimits::new(server.thread_count, server.throttle.clone()),
         request_meter: server.request_meter.clone(),

@@ -7,7 +7,7 @@ use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
-use super::{HttpDrain, RequestMeter, limits::ClientLimits, past_states::PastStates};
+use super::{HttpDrain, RequestMeter, limits::ClientLimits, past_states::PastStates, shared_lines::SharedLines};
 use crate::{
     NodeContext,
     access::AccessPolicy,
@@ -26,6 +26,7 @@ pub(super) struct ApiState {
     pub access_policy: watch::Receiver<AccessPolicy>,
     pub drain: HttpDrain,
     pub past_states: PastStates,
+    pub shared_lines: SharedLines,
     pub limits: ClientLimits,
     pub request_meter: Arc<RequestMeter>,
 }

@@ -26,12 +26,15 @@ use super::{
     extract::Query,
     fair_limit::Permit,
     proxy_headers::NO_BUFFERING,
+    shared_lines::{Line, LineCache},
     updates::create_record,
 };
 use crate::archive::{History, HistoryResult};
 
 /// If the next checkpoint is not stored and read within this time, the stream ends with `behind`.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A stream ends once it has lost this many checkpoints against the store, which is 10 s.
+const MAX_LAG_GROWTH: u64 = 40;
 
 /// Follow the ledger, one line of JSON per checkpoint.
 ///
@@ -58,13 +61,14 @@ pub(super) async fn stream_checkpoints(
     }
     let source = Arc::new(EventSource {
         _permit: caller.acquire_stream_permit()?,
+        cache: query.accounts.is_none().then(|| caller.shared_lines.subscribe()),
         caller,
         accounts: query.accounts.map(|list| list.0.into_iter().collect()),
         with_proof: query.proof,
     });
     // Read before the reply starts, so that a failure has its own status code.
     let first_line = source.read_line(first, Instant::now() + STALL_TIMEOUT).await?;
-    let cursor = LineCursor { source, next: first.next(), read_ahead: VecDeque::new() };
+    let cursor = LineCursor { source, next: first.next(), read_ahead: VecDeque::new(), min_lag: u64::MAX };
     let later_lines = stream::unfold(Some(cursor), async |cursor| {
         let mut cursor = cursor?;
         let drain = cursor.source.caller.drain.started.clone();
@@ -90,6 +94,8 @@ struct LineCursor {
     next: CheckpointNumber,
     /// The lines from `next` on.
     read_ahead: VecDeque<PendingLine>,
+    /// The fewest checkpoints by which the stream has been behind the store.
+    min_lag: u64,
 }
 
 struct PendingLine {
@@ -101,6 +107,7 @@ struct PendingLine {
 impl LineCursor {
     async fn take_line(&mut self) -> HttpResult<Bytes> {
         self.source.caller.check_token()?;
+        self.check_lag()?;
         let (number, deadline) = (self.next, Instant::now() + STALL_TIMEOUT);
         self.next = number.next();
         let task = self.read_ahead.pop_front().map(|line| line.task);
@@ -117,6 +124,21 @@ impl LineCursor {
         let watermark = self.source.caller.sync.wait_for_watermark(number);
         let _ = timeout_at(deadline - CONSISTENCY_TIMEOUT, watermark).await;
         self.source.read_line(number, deadline).await
+    }
+
+    /// A stream that loses ground would otherwise deliver ever older lines without a sign of it.
+    fn check_lag(&mut self) -> HttpResult<()> {
+        let stored_through = self.source.caller.context.store.get_stored_through();
+        let lag = stored_through.0.saturating_sub(self.next.0);
+        self.min_lag = self.min_lag.min(lag);
+        if lag - self.min_lag <= MAX_LAG_GROWTH {
+            return Ok(());
+        }
+        let message = format!(
+            "this stream does not keep up, and is {lag} checkpoints behind; resume with from={}",
+            self.next
+        );
+        Err(HttpError::new(ErrorCode::RateLimited, message))
     }
 
     fn start_read_ahead(&mut self, deadline: Instant) {
@@ -136,6 +158,8 @@ struct EventSource {
     caller: Caller,
     accounts: Option<BTreeSet<AccountId>>,
     with_proof: bool,
+    /// Only an unfiltered stream has one.
+    cache: Option<Arc<LineCache>>,
     _permit: Permit,
 }
 
@@ -146,16 +170,29 @@ impl EventSource {
         deadline: Instant,
     ) -> HttpResult<Bytes> {
         self.caller.wait_for_consistency(Consistency::AsOf(number)).await?;
-        let source = self.clone();
-        let line = self
-            .caller
-            .read_history(move |history| Ok(encode_line(&source.read_event(history, number)?)));
-        let line = timeout_at(deadline, line).await.map_err(|_| {
-            self.caller.create_behind_error(format!(
-                "checkpoint {number} was not read within {STALL_TIMEOUT:?}"
-            ))
-        })?;
-        self.caller.charge_reply(line?)
+        let key = (number, self.with_proof);
+        let line = match self.cache.as_ref().and_then(|cache| cache.find_line(key)) {
+            Some(line) => line,
+            None => {
+                let source = self.clone();
+                let line = self.caller.read_history(move |history| source.create_line(history, number));
+                timeout_at(deadline, line).await.map_err(|_| {
+                    self.caller.create_behind_error(format!(
+                        "checkpoint {number} was not read within {STALL_TIMEOUT:?}"
+                    ))
+                })??
+            }
+        };
+        if line.is_charged { Ok(line.bytes) } else { self.caller.charge_reply(line.bytes) }
+    }
+
+    fn create_line(&self, history: &History, number: CheckpointNumber) -> HistoryResult<Line> {
+        let encode_event = || Ok(encode_line(&self.read_event(history, number)?));
+        let Some(cache) = &self.cache else {
+            return Ok(Line { bytes: encode_event()?, is_charged: false });
+        };
+        let stored_through = history.store.get_stored_through();
+        cache.find_or_encode_line((number, self.with_proof), stored_through, encode_event)
     }
 
     fn read_event(
