@@ -33,7 +33,7 @@ impl ReplyLimits {
         Self { min_bytes_per_second: 1 << 10, ..Self::from_max_bytes(MAX_CHUNK_BYTES) };
     /// A key part starts with a digest.
     pub const STATE_PART: Self = Self { max_bytes: MAX_CHUNK_BYTES + 32, ..Self::CHUNK };
-    /// Holds a history page with its 32 chunks and checkpoint proofs in Base64.
+    /// Holds a history page with its 16 chunks and checkpoint proofs in Base64.
     pub const PROVEN_PAGE: Self = Self::from_max_bytes(24 << 20);
     pub const LARGEST: Self = Self::from_max_bytes(64 << 20);
     /// Holds the longest checkpoint proof with one update of the largest size.

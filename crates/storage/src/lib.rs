@@ -33,8 +33,8 @@ pub use file_system::{
 pub use state_file::{StateFile, Stored};
 pub use store::{
     Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, LogWriter, MaintenanceStatus,
-    OfflineStore, PastState, Payload, SavedUpdate, ServedChunk, StoreFlusher, StoreOptions,
-    StoreReader, StoreWriter, UpdateLocation, UpdateLookup, UpdateSearch, inspect_store,
-    open_store,
+    OfflineStore, PageLimit, PastState, Payload, SavedUpdate, ServedChunk, StoreFlusher,
+    StoreOptions, StoreReader, StoreWriter, UpdateLocation, UpdateLookup, UpdateSearch,
+    inspect_store, open_store,
 };
 pub use wal::{Wal, WalRecord, WalRecovery};

@@ -6,7 +6,10 @@ use std::{
 };
 
 use quorumsync::testnet::Layout;
-use quorumsync_client::api::Consistency;
+use quorumsync_client::{
+    Subscription,
+    api::{Consistency, ErrorCode, StreamEvent, StreamQuery},
+};
 use quorumsync_node::StorageSettings;
 use quorumsync_types::{testing::TestLedger, *};
 use tempfile::TempDir;
@@ -121,4 +124,37 @@ async fn batches_of_proofs_do_not_delay_a_health_check_on_the_same_thread() {
     // A ratio holds on any machine: the check must not wait for a part of the batches.
     let duration = started_at.elapsed();
     assert!(max_latency < duration / 4, "/livez took {max_latency:?} of {duration:?}");
+}
+
+#[tokio::test]
+async fn stream_that_falls_behind_is_told_where_to_resume() {
+    let cluster = Cluster::start();
+    let (mirror, client) = (cluster.connect_to(MIRROR), cluster.create_client());
+    retry_while_behind(|| mirror.get_checkpoint(CheckpointNumber(1))).await;
+    let address = cluster.load_settings(MIRROR).http_address;
+    let request = "GET /v1/checkpoints/stream?from=1 HTTP/1.0\r\n\r\n";
+    let (_, mut unread_stream) = read_status_code(address, request).await;
+    let query = StreamQuery { from: 1, accounts: None, proof: false };
+    let mut subscription = Subscription::new(mirror, cluster.ledger.eras.clone(), query);
+
+    // These lines have more bytes than the sockets buffer.
+    let memo = [0; MAX_UPDATE_BYTES - MIN_UPDATE_BYTES];
+    let updates = Vec::from_iter((0..500).map(|nonce| {
+        cluster.ledger.sign_update(create_update_id(1, nonce), create_transfer(2, 1), &memo)
+    }));
+    let numbers =
+        client.submit(&updates).await.into_iter().map(|result| result.unwrap().checkpoint);
+    let mut expected = Vec::new();
+    for _ in 0..numbers.max().unwrap().0 + 45 {
+        expected.push(StreamEvent::Checkpoint(subscription.receive_checkpoint().await.unwrap()));
+    }
+
+    let mut text = String::new();
+    timeout(TIMEOUT, unread_stream.read_to_string(&mut text)).await.unwrap().unwrap();
+    let lines = text.split_once("\r\n\r\n").unwrap().1.lines();
+    let mut events = Vec::from_iter(lines.map(|line| serde_json::from_str(line).unwrap()));
+    let Some(StreamEvent::Error(error)) = events.pop() else { panic!("the stream has no error") };
+    assert_eq!(error.code, ErrorCode::RateLimited);
+    assert!(error.message.ends_with(&format!("resume with from={}", events.len() + 1)), "{error}");
+    assert!(events == expected[..events.len()]);
 }

@@ -4,7 +4,7 @@ use quorumsync_client::api::{
     Amount, ApiError, Base64, Consistency, HistoryCursor, HistoryOrder, HistoryQuery,
     HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT, ReadContext,
 };
-use quorumsync_storage::{StoreReader, UpdateLocation};
+use quorumsync_storage::{PageLimit, StoreReader, UpdateLocation};
 use quorumsync_types::{AccountId, CheckpointNumber};
 
 use super::{
@@ -48,6 +48,7 @@ pub(super) async fn get_history(
     }
     let location =
         cursor.map(|HistoryCursor((checkpoint, index))| UpdateLocation { checkpoint, index });
+    let limit = PageLimit { entry_count: limit, has_proofs: proof };
     let read_page = move |store: &StoreReader| {
         let page = match order {
             HistoryOrder::Asc => {

@@ -87,7 +87,9 @@ impl LineCache {
         let bytes = encode_line()?;
         let byte_count = bytes.len().try_into().unwrap_or(u32::MAX);
         let line = match self.live_bytes.clone().try_acquire_many_owned(byte_count) {
-            Ok(_permit) => Line { bytes: Bytes::from_owner(ChargedLine { bytes, _permit }), is_charged: true },
+            Ok(_permit) => {
+                Line { bytes: Bytes::from_owner(ChargedLine { bytes, _permit }), is_charged: true }
+            }
             Err(_) => Line { bytes, is_charged: false },
         };
         slot.line.get_or_init(|| line.clone());
@@ -136,7 +138,8 @@ mod tests {
     }
 
     fn list_numbers(cache: &LineCache) -> Vec<u64> {
-        let is_cached = |&number: &u64| cache.find_line((CheckpointNumber(number), false)).is_some();
+        let is_cached =
+            |&number: &u64| cache.find_line((CheckpointNumber(number), false)).is_some();
         (0..=LATEST.0).filter(is_cached).collect()
     }
 

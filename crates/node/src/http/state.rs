@@ -7,7 +7,10 @@ use quorumsync_storage::DiskMonitor;
 use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
-use super::{HttpDrain, RequestMeter, limits::ClientLimits, past_states::PastStates, shared_lines::SharedLines};
+use super::{
+    HttpDrain, RequestMeter, limits::ClientLimits, past_states::PastStates,
+    shared_lines::SharedLines,
+};
 use crate::{
     NodeContext,
     access::AccessPolicy,

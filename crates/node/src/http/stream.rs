@@ -68,7 +68,8 @@ pub(super) async fn stream_checkpoints(
     });
     // Read before the reply starts, so that a failure has its own status code.
     let first_line = source.read_line(first, Instant::now() + STALL_TIMEOUT).await?;
-    let cursor = LineCursor { source, next: first.next(), read_ahead: VecDeque::new(), min_lag: u64::MAX };
+    let cursor =
+        LineCursor { source, next: first.next(), read_ahead: VecDeque::new(), min_lag: u64::MAX };
     let later_lines = stream::unfold(Some(cursor), async |cursor| {
         let mut cursor = cursor?;
         let drain = cursor.source.caller.drain.started.clone();
@@ -175,7 +176,8 @@ impl EventSource {
             Some(line) => line,
             None => {
                 let source = self.clone();
-                let line = self.caller.read_history(move |history| source.create_line(history, number));
+                let line =
+                    self.caller.read_history(move |history| source.create_line(history, number));
                 timeout_at(deadline, line).await.map_err(|_| {
                     self.caller.create_behind_error(format!(
                         "checkpoint {number} was not read within {STALL_TIMEOUT:?}"

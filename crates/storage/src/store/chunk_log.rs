@@ -5,7 +5,8 @@
 //! touches a block of another chunk.
 //!
 //! This node relies only on chunks that match their certified digest. The checksum that follows a
-//! chunk serves peers, which compare the digest themselves.
+//! chunk serves peers, which compare the digest themselves. For single updates, see
+//! [`super::lone_updates`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -395,6 +396,12 @@ impl ChunkLog {
         let (path, length) = (format_path(slot.get_segment()), slot.descriptor.byte_count as usize);
         let bytes = self.directory.read_from_device(&path, slot.get_file_offset(), length)?;
         Ok(bytes.and_then(|bytes| slot.verify_bytes(bytes)))
+    }
+
+    /// Returns the segment of `slot`, and the chunk's offset in it.
+    pub(super) fn open_slot(&self, slot: &ChunkSlot) -> Result<Option<(DataFile, u64)>> {
+        let file = self.directory.open_readable(&format_path(slot.get_segment()))?;
+        Ok(file.map(|file| (file, slot.get_file_offset())))
     }
 
     pub(super) fn read_uncached(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {

@@ -23,8 +23,10 @@ use crate::{
     error::{Result, skip_unavailable},
 };
 
-/// An update is verified by hashing its whole chunk, so this bounds the cost of a page.
-const MAX_CHUNKS_PER_PAGE: usize = 32;
+/// Verifying a whole chunk takes as long as verifying this many of its updates one by one.
+const CHUNK_COST: usize = 4;
+/// A smaller chunk is read whole, since that is no slower than reading one update.
+const MIN_LONE_CHUNK_BYTES: u32 = 64 << 10;
 const MAX_ENTRIES_PER_PAGE: usize = 10_000;
 /// About how many times one step of a [`BalanceSearch`] looks for an account in an index run.
 const MAX_LOOKUPS_PER_STEP: usize = 4_000;
@@ -64,6 +66,27 @@ pub struct HistoryPage {
     pub entries: Vec<HistoryEntry>,
     /// Where the next page starts; `None` if there are no more entries through `header`.
     pub next: Option<UpdateLocation>,
+}
+
+/// Bounds a page of history. A number converts to the limit of a page without proofs.
+#[derive(Clone, Copy, Debug)]
+pub struct PageLimit {
+    pub entry_count: usize,
+    /// A proof hashes each entry's whole chunk once more, so such a page covers fewer.
+    pub has_proofs: bool,
+}
+
+impl From<usize> for PageLimit {
+    fn from(entry_count: usize) -> Self {
+        Self { entry_count, has_proofs: false }
+    }
+}
+
+impl PageLimit {
+    /// In units of one lone update: about 16 chunks for 100 entries, and 32 for 1,000.
+    fn get_max_cost(self) -> usize {
+        (64 + self.entry_count.min(1_024) / 16) / (1 + usize::from(self.has_proofs))
+    }
 }
 
 /// A read of earlier balances. An account without later updates costs one lookup in every index
@@ -259,13 +282,13 @@ impl StoreReader {
         &self,
         account: AccountId,
         start: UpdateLocation,
-        limit: usize,
+        limit: impl Into<PageLimit>,
     ) -> Result<HistoryPage> {
         let index = self.get_index();
         index.check_retained(start.checkpoint)?;
         let find_postings =
             |limit| index.find_postings(&self.shared.run_files, account, start, limit);
-        self.read_page(&index, account, limit, find_postings, |location| location)
+        self.read_page(&index, account, limit.into(), find_postings, |location| location)
     }
 
     /// Like [`Self::read_history`], but newest first: the entries before `end`, or else the latest.
@@ -273,7 +296,7 @@ impl StoreReader {
         &self,
         account: AccountId,
         end: Option<UpdateLocation>,
-        limit: usize,
+        limit: impl Into<PageLimit>,
     ) -> Result<HistoryPage> {
         let index = self.get_index();
         let start_of = |checkpoint| UpdateLocation { checkpoint, index: 0 };
@@ -283,7 +306,7 @@ impl StoreReader {
         let end = end.unwrap_or(start_of(index.header.number.next()));
         let find_postings =
             |limit| index.find_postings_before(&self.shared.run_files, account, end, limit);
-        self.read_page(&index, account, limit, find_postings, UpdateLocation::next)
+        self.read_page(&index, account, limit.into(), find_postings, UpdateLocation::next)
     }
 
     /// `to_cursor` returns the [`HistoryPage::next`] with which a page begins at a given update.
@@ -291,7 +314,7 @@ impl StoreReader {
         &self,
         index: &IndexView,
         account: AccountId,
-        limit: usize,
+        limit: PageLimit,
         find_postings: impl FnOnce(usize) -> Result<(Vec<AccountPosting>, Option<UpdateLocation>)>,
         to_cursor: fn(UpdateLocation) -> UpdateLocation,
     ) -> Result<HistoryPage> {
@@ -299,17 +322,32 @@ impl StoreReader {
         if account.0 >= index.header.account_count {
             return Ok(page);
         }
-        let (postings, next) = find_postings(limit.min(MAX_ENTRIES_PER_PAGE))?;
-        let mut cursor = UpdateCursor::new(self, index);
-        for posting in postings {
-            if cursor.chunk_read_count == MAX_CHUNKS_PER_PAGE {
-                return Ok(HistoryPage { next: Some(to_cursor(posting.location)), ..page });
+        let (postings, next) = find_postings(limit.entry_count.min(MAX_ENTRIES_PER_PAGE))?;
+        let (mut cursor, mut updates) = (UpdateCursor::new(self, index), Vec::new());
+        let mut lone_indexes = Vec::new();
+        for (posting_index, posting) in postings.iter().enumerate() {
+            if cursor.chunk_read_count * CHUNK_COST + lone_indexes.len() >= limit.get_max_cost() {
+                break;
             }
-            let saved = cursor.read_update(posting.location)?;
-            let balance_after = saved.compute_balance_after(account, posting.balance_before);
-            page.entries.push(HistoryEntry { saved, balance_after });
+            let later = postings.get(posting_index + CHUNK_COST - 1).map(|later| later.location);
+            let lone = match limit.has_proofs {
+                true => None,
+                false => cursor.read_if_lone(posting.location, later)?,
+            };
+            lone_indexes.extend(lone.is_some().then_some(posting_index));
+            updates.push(lone.map_or_else(|| cursor.read_update(posting.location), Ok)?);
         }
-        Ok(HistoryPage { next, ..page })
+        let lone_updates = lone_indexes.iter().map(|&index| &updates[index]);
+        for damaged in self.find_damaged_updates(index, lone_updates) {
+            let index = lone_indexes[damaged];
+            updates[index] = cursor.read_update(postings[index].location)?;
+        }
+        page.next = postings.get(updates.len()).map(|posting| to_cursor(posting.location)).or(next);
+        page.entries.extend(updates.into_iter().zip(postings).map(|(saved, posting)| {
+            let balance_after = saved.compute_balance_after(account, posting.balance_before);
+            HistoryEntry { saved, balance_after }
+        }));
+        Ok(page)
     }
 }
 
@@ -351,10 +389,11 @@ impl<'a> UpdateCursor<'a> {
         Self { reader, index, checkpoint: None, chunk: None, chunk_read_count: 0 }
     }
 
-    fn read_update(
+    /// Returns the chunk of `location`, the index within it, and the outcome.
+    fn locate_update(
         &mut self,
         UpdateLocation { checkpoint, index }: UpdateLocation,
-    ) -> Result<SavedUpdate> {
+    ) -> Result<(ChunkSlot, u32, Outcome)> {
         let (manifest, outcomes) = match &mut self.checkpoint {
             Some(current) if current.0.header.number == checkpoint => current,
             other => other.insert((
@@ -363,6 +402,33 @@ impl<'a> UpdateCursor<'a> {
             )),
         };
         let (slot, index_in_chunk) = find_update_slot(manifest, index)?;
+        Ok((slot, index_in_chunk, outcomes[index as usize]))
+    }
+
+    /// Reads only the update, unless its chunk is small, is already read, or also holds `later`. The
+    /// caller must verify the signature.
+    fn read_if_lone(
+        &mut self,
+        location: UpdateLocation,
+        later: Option<UpdateLocation>,
+    ) -> Result<Option<SavedUpdate>> {
+        let UpdateLocation { checkpoint, index } = location;
+        let (slot, index_in_chunk, outcome) = self.locate_update(location)?;
+        let first = slot.descriptor.first_update_index;
+        let indexes = first..first + slot.descriptor.update_count;
+        if slot.descriptor.byte_count < MIN_LONE_CHUNK_BYTES
+            || self.chunk.as_ref().is_some_and(|chunk| chunk.position() == slot.position)
+            || later.is_some_and(|it| it.checkpoint == checkpoint && indexes.contains(&it.index))
+        {
+            return Ok(None);
+        }
+        let update = self.reader.read_lone_update(self.index, location, (&slot, index_in_chunk))?;
+        Ok(update.map(|update| SavedUpdate { checkpoint, index, update, outcome }))
+    }
+
+    fn read_update(&mut self, location: UpdateLocation) -> Result<SavedUpdate> {
+        let UpdateLocation { checkpoint, index } = location;
+        let (slot, index_in_chunk, outcome) = self.locate_update(location)?;
         let chunk = match &mut self.chunk {
             Some(current) if current.position() == slot.position => current,
             other => {
@@ -373,6 +439,6 @@ impl<'a> UpdateCursor<'a> {
         // A copy, because a slice would keep the whole chunk in memory.
         let bytes = chunk.bytes()[chunk.get_update_range(index_in_chunk as usize)].to_vec();
         let update = Update::parse(bytes.into()).map_err(LedgerError::from)?;
-        Ok(SavedUpdate { checkpoint, index, update, outcome: outcomes[index as usize] })
+        Ok(SavedUpdate { checkpoint, index, update, outcome })
     }
 }

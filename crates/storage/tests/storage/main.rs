@@ -10,6 +10,7 @@ mod history;
 mod hung_writes;
 mod index_rebuilds;
 mod legacy_root;
+mod lone_updates;
 mod long_history;
 mod node;
 mod observed;

@@ -237,6 +237,21 @@ impl IndexView {
         Ok(candidates)
     }
 
+    /// Tells whether the update at `location` has `id`. A run compares a 40-bit hash.
+    pub(super) fn has_id(
+        &self,
+        run_files: &RunFiles,
+        location: UpdateLocation,
+        id: &UpdateId,
+    ) -> Result<bool> {
+        Ok(match self.locate_checkpoint(location.checkpoint)? {
+            IndexPart::Run(run) => {
+                run_files.open_run(run)?.find_candidates(id)?.contains(&location)
+            }
+            IndexPart::Recent(effects) => effects.ids.get(location.index as usize) == Some(id),
+        })
+    }
+
     /// Returns the indexes of the updates of checkpoint `number` that have a posting for one of
     /// `accounts`. An account that does not exist may add others.
     pub(super) fn find_update_indexes(
