@@ -10,7 +10,7 @@ order from consensus to the store.
 |---|---|---|
 | `Context` | identity, committee, limits, time, outputs, counters | gets the new committee and limits |
 | `Replica` | the data on which several parts decide: pool, chain, heights, log, peers' reports, clock readings, pacing | chain, heights and log stay |
-| parts | private state: `Submissions`, `StreamSender`, `Reception`, `Availability`, `PullServer`, `Engine`, `Proposals`, `Inclusion`, `LeaderMonitor`, `PeerFinalizations`, `Checkpoints`, `Recovery`, `ProbeResponder` | each can be built again from the `Context` |
+| parts | private state: `Submissions`, `StreamSender`, `Reception`, `Availability`, `PullServer`, `Engine`, `Proposals`, `Inclusion`, `LeaderMonitor`, `PeerFinalizations`, `Checkpoints`, `Recovery`, `ProbeResponder` | each is built again from the `Context`, or takes its new limits; see [eras.md](eras.md) |
 
 A method's parameters show what it reads and changes. `Peer` had ten fields of five concerns; each part now keeps its own state per peer.
 

@@ -21,7 +21,7 @@ pub(super) struct EraChanges {
     pending: Option<PendingChange>,
     /// The last era for which this process has reported that it is ready.
     reported_era: Option<EraDigest>,
-    /// Whether the store has no gap and no damage, so that leavers need not keep theirs.
+    /// Whether the store and the archive together have no gap, so that leavers need not keep theirs.
     pub holds_history: bool,
 }
 

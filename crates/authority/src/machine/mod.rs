@@ -31,8 +31,8 @@ use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use quorumsync_types::{
-    AuthorityStatus, BehindCause, Committee, ConsensusVerifier, EraTable, Genesis, Identity,
-    NodeId, Now, SyncStatus,
+    AuthorityStatus, BehindCause, CheckpointNumber, Committee, ConsensusVerifier, EraTable,
+    Genesis, Identity, NodeId, Now, SyncStatus,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -268,14 +268,17 @@ impl Authority {
         &self.context.peers
     }
 
-    /// Takes sync's proven offenders and the state of its history. Call it several times a second.
-    pub fn observe_sync_status(&mut self, status: &SyncStatus) {
+    /// Takes sync's proven offenders and the state of its history. The node's own archive holds every
+    /// checkpoint through `archived_through`. Call it several times a second.
+    pub fn observe_sync_status(&mut self, status: &SyncStatus, archived_through: CheckpointNumber) {
         self.accusations.set_offenders(&status.banned_peers);
         let lacks_history = matches!(
             status.behind,
             Some(BehindCause::IncompleteHistory | BehindCause::AwaitingSnapshot)
         );
-        self.era_changes.holds_history = !lacks_history && status.damaged_item_count == 0;
+        self.era_changes.holds_history = !lacks_history
+            && status.damaged_item_count == 0
+            && status.oldest_checkpoint.is_none_or(|oldest| oldest <= archived_through.next());
     }
 
     /// Whether this authority has stopped counting among the f faulty ones, however old its disk was.

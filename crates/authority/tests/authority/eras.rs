@@ -175,7 +175,7 @@ fn change_without_a_quorum_of_approvals_is_an_incident_and_is_not_passed_on() {
 
 #[test]
 fn readiness_needs_the_rules_a_reachable_quorum_the_history_and_a_finished_recovery() {
-    let is_reported = |rules_version, connected: &[u16], damaged_item_count, is_recovered| {
+    let is_reported = |rules_version, connected: &[u16], status: &SyncStatus, is_recovered| {
         let mut node = Node::new();
         for &index in connected {
             node.report_network_event(NetworkEvent::Connected {
@@ -190,18 +190,25 @@ fn readiness_needs_the_rules_a_reachable_quorum_the_history_and_a_finished_recov
             let vote = node.list_checkpoint_votes().pop().unwrap();
             [1, 2].into_iter().for_each(|sender| node.receive_vote(sender, vote));
         }
-        node.machine.observe_sync_status(&SyncStatus { damaged_item_count, ..Default::default() });
+        node.machine.observe_sync_status(status, CheckpointNumber(1));
         let next =
             EraDescriptor { rules_version, ..node.peers.ledger.describe_era(&[0, 1, 4, 5], &[]) };
         node.machine.handle_era_change(node.now, approve_era(&node.peers, next)).unwrap();
         node.advance_ms(500);
         !collect_sent!(node, AuthorityMessage::EraReadiness(statement) => statement).is_empty()
     };
-    assert!(is_reported(MAX_RULES_VERSION, &[1, 4], 0, true));
-    assert!(!is_reported(MAX_RULES_VERSION + 1, &[1, 4], 0, true));
-    assert!(!is_reported(MAX_RULES_VERSION, &[1, 2, 3], 0, true));
-    assert!(!is_reported(MAX_RULES_VERSION, &[1, 4], 1, true));
-    assert!(!is_reported(MAX_RULES_VERSION, &[1, 4], 0, false));
+    let create_status = |oldest, damaged_item_count| SyncStatus {
+        oldest_checkpoint: Some(CheckpointNumber(oldest)),
+        damaged_item_count,
+        ..Default::default()
+    };
+    let complete = create_status(2, 0);
+    assert!(is_reported(MAX_RULES_VERSION, &[1, 4], &complete, true));
+    assert!(!is_reported(MAX_RULES_VERSION + 1, &[1, 4], &complete, true));
+    assert!(!is_reported(MAX_RULES_VERSION, &[1, 2, 3], &complete, true));
+    assert!(!is_reported(MAX_RULES_VERSION, &[1, 4], &create_status(2, 1), true));
+    assert!(!is_reported(MAX_RULES_VERSION, &[1, 4], &create_status(3, 0), true));
+    assert!(!is_reported(MAX_RULES_VERSION, &[1, 4], &complete, false));
 }
 
 #[test]

@@ -89,7 +89,10 @@ fn leader_with_a_proof_and_one_more_accuser_excludes_the_offender() {
     let mut node = Node::new();
     let offender = AuthorityIndex(3);
     let banned_peers = vec![offender.into(), MirrorId(1).into()];
-    node.machine.observe_sync_status(&SyncStatus { banned_peers, ..Default::default() });
+    node.machine.observe_sync_status(
+        &SyncStatus { banned_peers, ..Default::default() },
+        CheckpointNumber::GENESIS,
+    );
     node.advance_ms(500);
     let list_accusations = |node: &Node| collect_sent!(node, AuthorityMessage::Accusation(statement) => statement.body.offender);
     assert_eq!(list_accusations(&node), [offender]);

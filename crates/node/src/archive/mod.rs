@@ -92,6 +92,9 @@ pub(crate) fn start(
         }
         let has_more = archiver.run_step(Instant::now());
         let progress = archiver.get_progress();
+        if let Some(authority) = &authority {
+            authority.set_archived_through(progress.archived_through.unwrap_or_default());
+        }
         // An authority that catches up replays the store into its builder, which may be far behind.
         let built_through = authority.iter().map(|handle| handle.get_status().built_through);
         store.set_pruning_limit(built_through.fold(progress.pruning_limit, Ord::min));

@@ -15,7 +15,7 @@ use quorumsync_ordering::{
 };
 use quorumsync_storage::StorageError;
 use quorumsync_transport::Outbound;
-use quorumsync_types::{AuthorityPhase, AuthorityStatus, Lease, Now};
+use quorumsync_types::{AuthorityPhase, AuthorityStatus, CheckpointNumber, Lease, Now};
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -60,6 +60,7 @@ pub(crate) fn start(
     let (submission_sender, submissions) = mpsc::channel(MAX_QUEUED_SUBMISSIONS);
     let (status, status_receiver) = watch::channel(machine.get_status());
     let (era_change_sender, era_changes) = mpsc::channel(1);
+    let (archive_sender, archived_through) = watch::channel(CheckpointNumber::GENESIS);
     let (era_sender, new_eras) = watch::channel(());
     context.eras.add_observer(move |_| era_sender.send_replace(()));
     let executor = Arc::new(executor);
@@ -73,6 +74,7 @@ pub(crate) fn start(
         submissions,
         era_changes,
         new_eras,
+        archived_through,
         replies: HashMap::new(),
         next_submission_id: 0,
         has_reported_fork: false,
@@ -85,6 +87,7 @@ pub(crate) fn start(
         AuthorityHandle {
             submissions: submission_sender,
             era_changes: era_change_sender,
+            archived_through: archive_sender,
             status: status_receiver,
             admission: executor.get_admission_view(),
         },
@@ -131,6 +134,7 @@ struct Driver {
     era_changes: mpsc::Receiver<EraChangeRequest>,
     /// Changes whenever the table grows.
     new_eras: watch::Receiver<()>,
+    archived_through: watch::Receiver<CheckpointNumber>,
     /// The submissions that the machine has not answered yet.
     replies: HashMap<SubmissionId, oneshot::Sender<SubmissionResults>>,
     next_submission_id: u64,
@@ -219,7 +223,7 @@ impl Driver {
                 }
                 _ = status_timer.tick() => {
                     now = read_clock();
-                    machine.observe_sync_status(&self.sync.get_status());
+                    machine.observe_sync_status(&self.sync.get_status(), *self.archived_through.borrow());
                     self.publish_status();
                 }
                 () = sleep_until(machine.get_deadline()) => now = read_clock(),

@@ -17,6 +17,7 @@ pub struct AuthorityHandle {
     pub(super) submissions: mpsc::Sender<Submission>,
     pub(super) era_changes: mpsc::Sender<EraChangeRequest>,
     pub(super) status: watch::Receiver<AuthorityStatus>,
+    pub(super) archived_through: watch::Sender<CheckpointNumber>,
     pub(super) admission: Arc<OnceLock<AdmissionView>>,
 }
 
@@ -54,6 +55,11 @@ impl AuthorityHandle {
         let is_absent = self.admission.get().is_some_and(|view| view.is_absent(&id));
         let absent_through = if is_absent { built_through } else { CheckpointNumber::GENESIS };
         UpdateLookup { id, absent_through }
+    }
+
+    /// Reports that this node's own archive holds every checkpoint through `number`.
+    pub fn set_archived_through(&self, number: CheckpointNumber) {
+        self.archived_through.send_replace(number);
     }
 
     /// The result may be a tenth of a second old.

@@ -146,7 +146,7 @@ impl AuthorityTask {
         self.machine.handle_new_era(now);
         if self.next_status_time <= now.monotonic {
             self.next_status_time = now.monotonic + STATUS_INTERVAL;
-            self.machine.observe_sync_status(&sync.machine.get_status());
+            self.machine.observe_sync_status(&sync.machine.get_status(), CheckpointNumber::GENESIS);
         }
         if self.machine.get_deadline() <= now.monotonic {
             self.machine.handle_timeout(now);
