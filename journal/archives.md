@@ -48,8 +48,9 @@ an audit of a running node could not tell from a loss.
 ## The watermark does not wait for the listing
 
 A missing object must be found before anything rests on it. What rests on an archive is pruning, and `archived_through` is null and the limit 0
-until the listing has ended. A mirror's watermark states that its local store is complete after its base, and no read uses the archive. If the watermark waited, an
-outage of one bucket service would stop the reads of every mirror that restarts. Once reads of old history use an archive, they must wait for `archived_through`.
+until the listing has ended. A mirror's watermark states that its local store is complete after its base. If the watermark waited, an
+outage of one bucket service would stop the reads of every mirror that restarts. I expected reads of old history to need `archived_through`. They do not: each
+names the checkpoints that it needs, and fails if one is missing, so none can take a gap for an absence.
 
 ## Authorities that prune
 
@@ -65,7 +66,46 @@ Reading the authority's uses of its store found four that assumed all history. O
 An authority always advertises all history, and refuses what its archive cannot supply, as it does for a damaged disk. Advertising the archive's gaps would
 need a set of ranges in every holdings message, to save one refused request.
 
-Not built: a refill from peers. The sync machine repairs only what the store holds, so a gap in a pruned range needs a copy from another archive.
+## Reads of old history
+
+| Read | Decision |
+|---|---|
+| Checkpoints, chunks, the stream, absence proofs | The same handlers, over a type that tries the store and then the archive. A read runs first without the archive, so only one that needs it waits for an archive worker. |
+| Update status | An ID holds its expiry, which bounds the search to 720 checkpoints. Updates are sorted, so one or two chunks decide each. That is up to 370 MB at full load, in 15 concurrent reads. An index would save that, but be one more untrusted structure, and could not prove an absence. |
+| Account history, `as_of` balances | Not served. They need an index, or a replay of up to 5 GB from a snapshot for one request. The stream and `export` give the same facts. |
+
+## Refill
+
+The sync machine fetches only what its store may hold, and its scheduler assumes one contiguous range. A second range would have touched its picker,
+its windows and its store queue. The refill is instead a small blocking client of the same requests, and a filter takes its replies before the machine sees them.
+It asks only authorities, since only they advertise all history. It writes objects like `cp` would, so the archiver verifies them as it does any copy, and
+the guard of deletions did not change.
+
+Its test found a bug in the scrub: a pass restarted only at the newest segment. A ledger at full load grows four times as fast as the default scrub reads, so
+the scrub never returned to what preceded its random start. A pass now ends at the checkpoint that was newest when it began.
+
+## A replacement authority
+
+It needs the IDs and commitments of the last `max_ttl_ms`. Two ways were considered:
+
+| Way | Time to vote | Result |
+|---|---|---|
+| Fetch the three minutes before the snapshot | about 20 s at 1 Gbit/s | Not built. The store cannot hold checkpoints before its base, so the builder would need a second source, and each restart within three minutes the same download. |
+| Follow the ledger until the snapshot is that old | `max_ttl_ms` less the snapshot's age | Chosen: one condition before the first replay. It needs a running ledger, as the fence does anyway. |
+
+The first design applied the setting to every empty authority. A new ledger would then never start, since each authority waits for a checkpoint before it builds one. It applies only to a fenced one.
+
+**One rule changed.** `archived_through` used to guard every deletion, so any gap stopped pruning. A replacement needs years to fetch five years of history at
+a rate that leaves it able to vote, and its disk would fill in days. With `start_from_snapshot`, the guard is therefore the verified range that follows the
+store's base. What the rule protects still holds: nothing leaves the disk unless the node's own archive has it, read back by this process. A gap before the base is
+reported, and the authority counts among the f until it is closed. Stopping to prune would not close it.
+
+A replacement advertises all history, and refuses what it lacks. Mirrors then record a `refusal` incident and ask another authority.
+
+## An archive as a source
+
+The scheduler already shards imports from other zones, paces sources and replaces slow ones. So the archive appears to it as a static mirror of another zone, through a
+wrapper of the node's outbound side. A second downloader beside the scheduler would have competed with it for the link, and known nothing of the zone.
 
 ## Measurements
 
@@ -80,9 +120,26 @@ Release build, on a 32-core machine that other work loaded to 35 to 80 runnable 
 | A live load of 150,000 updates/s | Not reached: one authority and the load generator saved 29,000 a second on that machine. |
 | `scenarios/archive.toml`, development build | 400,478 receipts held. Four emptied mirrors fetched 156 MB in 2.9 s. Healthy authorities ended with 85 MB of data, and the two whose archives were damaged with 232 MB. |
 
-## What the format already allows
+| Run, with two zones of eight mirrors on links of 200 Mbit/s | Copies that each zone imports | Last mirror current |
+|---|---|---|
+| A directory, which the proxy does not limit; 155 MB | 6.2 | 4.3 s |
+| A bucket behind each node's link; 155 MB | 2.3 | 6.2 s |
+| The same with 310 MB | 1.9 | 13.6 s |
+| The same, and the archive is not asked to fill an idle link; two runs | 2.1, 2.1 | 15.5, 14.1 s |
 
-- A replacement can take `read_snapshot` and the `max_ttl_ms` of segments before it from any archive, and fill its own later: a gap before the base is already reported, and closed by objects that appear.
-- A mirror can use `ArchiveReader` as one more source. Windows, chunks and snapshot parts are the values that peers send.
-- Eras need one more directory of objects, which today's readers ignore. Windows already verify against the era table.
-- A start lists every group, which takes 30,000 requests after five years. Groups are independent, so they can be listed in parallel.
+I guessed that the duplicates come from the picker's rule that fills an idle link from other zones. Excluding the archive from it gained nothing, so that change was dropped.
+Untested suspects are the slack in each importer's budget, and the steps after which a further mirror imports the same chunk. The first row shows that
+a source off the mirror's link makes the link look idle. A directory on a shared volume is such a source.
+
+A lone mirror received 922 to 954 Mbit/s on a quiet machine, and was current after 8.7 to 9.1 s against a floor of 8.4 s. It got 578 Mbit/s while 130 threads competed for 32 cores.
+
+## A year of segments
+
+A start listed groups one after the other, and examined every file. It now reads only names, on 32 threads. With 5.4 million hard links in 1,925 groups on a warm
+cache, four starts found the one missing segment after 3.5, 3.0, 3.6 and 2.1 s, while 100 threads competed for 32 cores. The old code and a bucket were not timed.
+
+## The live peak
+
+On a quiet 32-core machine, the load generator, one authority and one mirror sustained 100,000 updates/s, so 150,000 cannot be tested live on one machine.
+Without archives, in memory, visibility p99 was 1,644 to 1,697 ms at that rate, and 1,565 to 1,637 ms at 80,000 behind the proxy. The runs with archives
+ran too, but my filter of their output dropped the results. They have to be repeated.
