@@ -18,6 +18,7 @@ const TYPICAL_UPDATE_SIZE: f64 = 512.0;
 pub struct LedgerSpec {
     pub seed: u64,
     pub authority_count: u16,
+    pub genesis_authority_count: u16,
     /// The accounts of the load. Those reserved for `flood_updates` follow them.
     pub load_account_count: u64,
     pub parameters: Parameters,
@@ -33,6 +34,7 @@ impl LedgerSpec {
         Self {
             seed: scenario.seed,
             authority_count: scenario.cluster.authorities,
+            genesis_authority_count: scenario.cluster.count_genesis_authorities(),
             load_account_count: scenario.load.accounts,
             parameters,
         }
@@ -41,7 +43,12 @@ impl LedgerSpec {
     pub fn create_ledger(&self) -> Result<TestLedger, InvalidData> {
         let account_count = self.get_first_flood_account(self.authority_count);
         let parameters = self.parameters.clone();
-        TestLedger::with_parameters(self.seed, self.authority_count, account_count, parameters)
+        TestLedger::with_parameters(
+            self.seed,
+            self.genesis_authority_count,
+            account_count,
+            parameters,
+        )
     }
 
     pub fn get_flood_accounts(&self, node: NodeId) -> Range<u64> {

@@ -59,9 +59,18 @@ impl Layout {
             accounts: "../accounts.bin".into(),
             ..settings
         };
-        let identity = self.ledger.derive_identity(node);
-        files::write_key(&directory.join(&settings.key), identity.key())?;
-        if let Credential::Mirror(certificate) = identity.credential() {
+        // No era may list the authority yet.
+        let (key, credential) = match node {
+            NodeId::Authority(index) => {
+                (self.ledger.derive_authority_key(index), Credential::Authority(index))
+            }
+            NodeId::Mirror(_) => {
+                let identity = self.ledger.derive_identity(node);
+                (identity.key().clone(), identity.credential())
+            }
+        };
+        files::write_key(&directory.join(&settings.key), &key)?;
+        if let Credential::Mirror(certificate) = credential {
             files::write_json(
                 &directory.join(settings.certificate.insert("certificate.json".into())),
                 &certificate,

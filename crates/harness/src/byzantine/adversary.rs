@@ -156,6 +156,7 @@ impl Adversary {
     }
 
     fn set_time(&mut self, now: Now) {
+        self.context.follow_era();
         self.context.now = now;
         self.context.time_s = self.time_offset_s + now.monotonic.as_secs_f64();
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, CheckpointNumber, Holdings, Identity, ManifestWindow,
-    Message, NodeId, Now, PollReply, SyncMessage,
+    AuthorityIndex, AuthorityMessage, CheckpointNumber, EraNumber, Holdings, Identity,
+    ManifestWindow, Message, NodeId, Now, PollReply, SyncMessage,
 };
 use quorumsync_wire::Codec;
 use rand_chacha::ChaCha8Rng;
@@ -47,24 +47,24 @@ pub(super) struct Context {
     pub behavior: Behavior,
     pub counts: ActionCounts,
     pub injected: Vec<Outgoing>,
+    /// The era of `honest_authorities`.
+    era: Option<EraNumber>,
 }
 
 impl Context {
     pub fn new(config: AdversaryConfig) -> Self {
         let AdversaryConfig { node, ledger, colluders, flood_accounts, seed, codec, .. } = config;
         let byzantine_nodes: BTreeSet<_> = colluders.into_iter().chain([node]).collect();
-        let honest_authorities: Vec<_> = (ledger.eras.get_committee().indexes().map(NodeId::from))
-            .filter(|authority| !byzantine_nodes.contains(authority))
-            .collect();
-        Self {
+        let mut context = Self {
             node,
             identity: ledger.derive_identity(node),
             ledger,
             codec,
             flood_accounts,
             byzantine_nodes,
-            honest_peers: honest_authorities.iter().copied().collect(),
-            honest_authorities,
+            era: None,
+            honest_peers: BTreeSet::new(),
+            honest_authorities: Vec::new(),
             stored_through: CheckpointNumber::GENESIS,
             latest_window: None,
             feed_parents: BTreeSet::new(),
@@ -76,6 +76,19 @@ impl Context {
             behavior: Behavior::Silent,
             counts: ActionCounts::default(),
             injected: Vec::new(),
+        };
+        context.follow_era();
+        context
+    }
+
+    /// Aims the attacks at the members of the newest era.
+    pub fn follow_era(&mut self) {
+        let era = self.ledger.eras.get_current();
+        if self.era.replace(era.number()) != Some(era.number()) {
+            let members = era.committee.indexes().map(NodeId::from);
+            self.honest_authorities = members.filter(|&member| self.is_honest(member)).collect();
+            self.honest_peers.retain(|peer| !peer.is_authority());
+            self.honest_peers.extend(&self.honest_authorities);
         }
     }
 

@@ -43,12 +43,15 @@ pub struct ByzantineNodeArguments {
 /// Returns only if the node fails.
 pub fn run_byzantine_node(arguments: &ByzantineNodeArguments) -> Result<()> {
     tracing_subscriber::fmt().with_env_filter("error,quorumsync=info").with_ansi(false).init();
-    let node = Node::load(&arguments.settings)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let node = runtime.block_on(Node::load_with_peers(&arguments.settings))?;
     let plan: ByzantinePlan = read_json(&arguments.plan)
         .with_context(|| format!("cannot read {}", arguments.plan.display()))?;
+    let mut ledger = TestLedger::from_genesis(plan.ledger.seed, node.genesis.clone());
+    ledger.eras = node.eras.clone();
     let adversary = Adversary::new(AdversaryConfig {
         node: plan.node,
-        ledger: TestLedger::from_genesis(plan.ledger.seed, node.genesis.clone()),
+        ledger,
         windows: plan.windows.clone(),
         colluders: plan.colluders.clone(),
         flood_accounts: plan.ledger.get_flood_accounts(plan.node),
@@ -64,7 +67,6 @@ pub fn run_byzantine_node(arguments: &ByzantineNodeArguments) -> Result<()> {
     });
     let driver =
         Driver { earlier_counts: plan.read_action_counts(), plan, adversary, ports: ports.clone() };
-    let runtime = tokio::runtime::Runtime::new()?;
     let driver = runtime.spawn(driver.run(inputs));
     let result = runtime.block_on(async {
         tokio::select! {

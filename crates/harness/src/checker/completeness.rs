@@ -6,6 +6,7 @@ use quorumsync_types::{CheckpointHeader, CheckpointNumber, UpdateId};
 
 use super::Checker;
 use crate::record::{CertifiedCheckpoint, Query, ReplyError, Subject, Value};
+use crate::scenario::compute_quorum;
 
 pub fn validate_completeness(checker: &Checker) -> Vec<String> {
     let record = checker.record;
@@ -23,8 +24,8 @@ fn check_certification(
     number: CheckpointNumber,
     checkpoint: &CertifiedCheckpoint,
 ) -> Option<String> {
-    let CertifiedCheckpoint { header, signer_count, .. } = checkpoint;
-    let quorum = checker.scenario.cluster.get_quorum();
+    let CertifiedCheckpoint { header, signer_count, certifying_era, .. } = checkpoint;
+    let quorum = compute_quorum(checker.scenario.list_members(*certifying_era).len().max(1));
     let parent = checker.get_header(number.previous())?;
     if *signer_count < quorum {
         Some(format!("checkpoint {number} has {signer_count} valid signatures, expected {quorum}"))

@@ -17,7 +17,11 @@ fn check_proof(checker: &Checker, evidence: &SavedEvidence) -> Option<String> {
     let SavedEvidence { holder, offender, kind, .. } = evidence;
     let problem = match &evidence.verification_error {
         Some(error) => format!("{offender} that does not verify: {error}"),
-        None if checker.scenario.is_honest(*offender) => format!("honest {offender}"),
+        None if checker.scenario.is_honest(*offender)
+            && !checker.scenario.is_key_leaked(*offender) =>
+        {
+            format!("honest {offender}")
+        }
         None => return None,
     };
     Some(format!("{holder} saved {kind} evidence against {problem} ({})", evidence.path.display()))

@@ -11,6 +11,10 @@ use super::Checker;
 pub fn validate_fairness(checker: &Checker) -> Vec<String> {
     let mut fairness = FairnessChecker::new(checker.genesis, &checker.genesis.parameters);
     (checker.record.history.iter())
-        .flat_map(|checkpoint| fairness.charge_entries(&checkpoint.header, &checkpoint.cut_entries))
+        .flat_map(|checkpoint| {
+            let violations = fairness.charge_entries(&checkpoint.header, &checkpoint.cut_entries);
+            checkpoint.next_era.iter().for_each(|era| fairness.enter_era(era));
+            violations
+        })
         .collect()
 }

@@ -6,6 +6,7 @@
 mod account_history;
 mod completeness;
 mod durability;
+mod eras;
 mod evidence;
 mod fairness;
 mod freshness;
@@ -41,8 +42,9 @@ pub enum Promise {
 /// Returns a description of each violation.
 type Validator = fn(&Checker) -> Vec<String>;
 
-const VALIDATORS: [(Promise, Validator); 7] = [
+const VALIDATORS: [(Promise, Validator); 8] = [
     (Promise::P1, completeness::validate_completeness),
+    (Promise::P1, eras::validate_eras),
     (Promise::P2, durability::validate_durability),
     (Promise::P3, monotonicity::validate_monotonicity),
     (Promise::P4, freshness::validate_freshness),

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use quorumsync_client::NodeClient;
 use quorumsync_client::api::CheckpointReply;
 use quorumsync_types::{
-    CheckpointNumber, CheckpointProof, Chunk, ChunkPosition, EraTable, Manifest, UpdateView,
+    CheckpointNumber, CheckpointProof, Chunk, ChunkPosition, EraNumber, Manifest, UpdateView,
 };
 use rand::seq::IteratorRandom;
 use rayon::prelude::*;
@@ -64,6 +64,8 @@ async fn fetch_checkpoint(
             .map(|(node, _)| &recorder.nodes[node]);
         if let Some(source) = source
             && let Some((reply, chunks)) = download_checkpoint(source, number).await
+            && (recorder.ledger.eras.get_current().number() == recorder.scenario.get_last_era()
+                || await_reply(source.update_eras(&recorder.ledger.eras)).await.is_some())
         {
             let decoding = spawn_blocking(move || decode_checkpoint(&recorder, reply, chunks));
             return decoding.await.expect("decoding does not panic");
@@ -93,14 +95,16 @@ fn decode_checkpoint(
     reply: CheckpointReply,
     chunks: Vec<Bytes>,
 ) -> CertifiedCheckpoint {
-    let signer_count = count_signers(&reply, &recorder.ledger.eras);
+    let (certifying_era, signer_count) = count_signers(&reply, recorder);
     let cut = reply.cut.decode_value().unwrap_or_default();
     let manifest = Manifest { header: reply.header, chunks: reply.chunks, cut };
     let chunks: Vec<_> = chunks.into_iter().flat_map(Chunk::parse).collect();
     let views: Vec<_> = chunks.iter().flat_map(Chunk::bodies).flat_map(UpdateView::parse).collect();
     CertifiedCheckpoint {
         header: manifest.header,
+        certifying_era,
         signer_count,
+        next_era: manifest.cut.closure.as_ref().map(|closure| closure.get_next().clone()),
         matches_roots: manifest.check_roots().is_ok()
             && manifest.verify_chunks(chunks.clone()).is_ok()
             && views.len() == manifest.header.update_count as usize,
@@ -114,18 +118,21 @@ fn decode_checkpoint(
     }
 }
 
-/// Counts signatures without the product's quorum rule, which is under test.
-fn count_signers(reply: &CheckpointReply, eras: &EraTable) -> usize {
+/// Returns the certificate's era, and counts the signatures of the members that the scenario gives it.
+/// The product's quorum rule is under test.
+fn count_signers(reply: &CheckpointReply, recorder: &Recorder) -> (EraNumber, usize) {
     let Ok(CheckpointProof { ancestors: mut headers, certificate }) = reply.proof.decode_value()
     else {
-        return 0;
+        return Default::default();
     };
     headers.push(certificate.header);
     let is_linked = headers[0] == reply.header
         && headers.windows(2).all(|pair| pair[0].compute_digest() == pair[1].parent_digest);
-    let valid_votes =
-        certificate.votes().filter(|vote| is_linked && eras.verify_signature(vote).is_ok());
-    valid_votes.map(|vote| vote.signer).collect::<std::collections::BTreeSet<_>>().len()
+    let (era, eras) = (certificate.header.era, &recorder.ledger.eras);
+    let members = recorder.scenario.list_members(era);
+    let votes = certificate.votes().filter(|vote| is_linked && members.contains(&vote.signer.0));
+    let valid_votes = votes.filter(|vote| eras.verify_signature(vote).is_ok());
+    (era, valid_votes.map(|vote| vote.signer).collect::<std::collections::BTreeSet<_>>().len())
 }
 
 fn decode_update(recorder: &Recorder, view: &UpdateView) -> SavedUpdate {

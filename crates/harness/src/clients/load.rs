@@ -185,10 +185,14 @@ impl Dispatcher {
                             Inclusion { checkpoint: receipt.checkpoint, outcome: receipt.outcome };
                         submission.receipt = Some(Receipt { received_s, inclusion });
                         recorder.observe_checkpoint(receipt.checkpoint);
+                        let era = receipt.proof.checkpoint.get_header().era;
+                        recorder.receipts.lock().entry(era).or_insert(receipt);
                     }
                 }
             };
-            let first_index = Some(authority_index);
+            let members =
+                recorder.scenario.list_members(recorder.ledger.eras.get_current().number());
+            let first_index = Some(members[authority_index % members.len()].into());
             recorder.client.submit_with_callback(first_index, &updates, record_results).await;
         });
     }

@@ -4,8 +4,10 @@ mod account_history;
 mod answers;
 mod catch_up;
 pub(crate) mod distributions;
+mod eras;
 mod evidence;
 mod history;
+mod leaked_keys;
 mod load;
 mod memos;
 mod monitor;
@@ -46,6 +48,8 @@ pub async fn record_run(
     let mut observers = JoinSet::new();
     monitor::spawn_status_pollers(&recorder, &mut observers);
     observers.spawn(history::follow_history(recorder.clone()));
+    observers.spawn(eras::submit_era_changes(recorder.clone()));
+    observers.spawn(leaked_keys::use_leaked_keys(recorder.clone()));
     observers.spawn(status_summary::record_status_summaries(recorder.clone()));
     observers.spawn(progress::print_progress(recorder.clone()));
 
@@ -94,7 +98,8 @@ async fn run_traffic(recorder: &Arc<Recorder>, share: LoadShare) {
 
 /// Closes the record to further replies, then completes the history that those in it refer to.
 async fn finish_record(recorder: &Recorder) -> Record {
-    let record = std::mem::take(&mut *recorder.record.lock());
+    let mut record = std::mem::take(&mut *recorder.record.lock());
+    record.era_failures.extend(eras::check_old_receipts(recorder).await);
     let final_headers = fetch_final_headers(recorder).await;
     history::wait_for_history(recorder, recorder.get_latest_checkpoint()).await;
     Record { history: std::mem::take(&mut *recorder.history.lock()), final_headers, ..record }

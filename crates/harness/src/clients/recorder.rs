@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorumsync_client::api::StatusReply;
-use quorumsync_client::{Client, ClientError, NodeClient};
+use quorumsync_client::{Client, ClientError, NodeClient, Receipt};
 use quorumsync_types::testing::TestLedger;
-use quorumsync_types::{AccountId, CheckpointNumber, NodeId, UpdateId};
+use quorumsync_types::{AccountId, CheckpointNumber, EraNumber, NodeId, UpdateId};
 
 use super::answers::{AnswerResult, classify_error, fetch_balance, fetch_update_status};
 use super::status_summary::CounterRates;
@@ -26,7 +26,11 @@ pub struct Recorder {
     pub ledger: TestLedger,
     pub timeline: Timeline,
     pub nodes: BTreeMap<NodeId, NodeClient>,
+    /// Has only genesis at first, and a table of its own.
     pub client: Client,
+    pub peer_addresses: BTreeMap<NodeId, String>,
+    /// The first receipt of each era.
+    pub(super) receipts: Mutex<BTreeMap<EraNumber, Receipt>>,
     pub record: Mutex<Record>,
     /// Moved into the record at the end: it must keep growing after the last recorded reply.
     pub history: Mutex<Vec<CertifiedCheckpoint>>,
@@ -57,6 +61,8 @@ impl Recorder {
             ledger,
             timeline,
             nodes,
+            peer_addresses: BTreeMap::new(),
+            receipts: Mutex::default(),
             record: Mutex::default(),
             history: Mutex::default(),
             latest_statuses: Mutex::default(),

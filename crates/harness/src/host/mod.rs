@@ -101,7 +101,7 @@ impl Host {
         let cluster_state = ClusterState::compute_at(&self.scenario.schedule, self.resumed_at_s);
         for supervisor in &self.supervisors {
             let state = cluster_state.get_process_state(supervisor.files.node);
-            if state != ProcessState::Stopped {
+            if state != ProcessState::Stopped && !self.scenario.is_joiner(supervisor.files.node) {
                 supervisor.start_process().await?;
                 supervisor.set_paused(state == ProcessState::Paused)?;
             }
@@ -129,6 +129,10 @@ impl Host {
     async fn apply_node_faults(self: Arc<Self>, index: usize, timeline: Timeline) -> Result<()> {
         let supervisor = &self.supervisors[index];
         let node = supervisor.files.node;
+        if self.scenario.is_joiner(node) {
+            supervisor.files.initialize_joiner().await?;
+            supervisor.start_process().await?;
+        }
         for event in &self.scenario.schedule {
             if event.at_s > self.resumed_at_s && event.affects(node) {
                 timeline.sleep_until(event.at_s).await;

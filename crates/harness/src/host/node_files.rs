@@ -1,8 +1,9 @@
-//! One node's files and command line. Every method blocks.
+//! One node's files and command line. Every method that is not async blocks.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::Result;
 use quorumsync::testnet::Layout;
@@ -19,6 +20,7 @@ use crate::scenario::{ARCHIVE_DIRECTORY, Action, FaultEvent, Scenario};
 use crate::slow_disk::SlowDisk;
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
+const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct NodeFiles {
     pub node: NodeId,
@@ -58,7 +60,11 @@ impl NodeFiles {
             power_loss: None,
         };
         if is_new {
-            Node::load(&files.settings_path)?.initialize_in_new_ledger()?;
+            if scenario.is_joiner(node) {
+                fs::create_dir(&files.data_directory)?;
+            } else {
+                Node::load(&files.settings_path)?.initialize_in_new_ledger()?;
+            }
             if scenario.get_archive_settings(node).is_some() {
                 fs::create_dir(files.directory.join(ARCHIVE_DIRECTORY))?;
             }
@@ -75,6 +81,20 @@ impl NodeFiles {
             files.slow_disk = Some(SlowDisk::create(&files.directory)?);
         }
         Ok(files)
+    }
+
+    /// Waits until an era lists this joiner, and runs `init`.
+    pub async fn initialize_joiner(&self) -> Result<()> {
+        let node = loop {
+            match Node::load_with_peers(&self.settings_path).await {
+                Ok(node) => break node,
+                Err(_) => tokio::time::sleep(JOIN_POLL_INTERVAL).await,
+            }
+        };
+        if self.data_directory.read_dir()?.next().is_none() {
+            node.initialize()?;
+        }
+        Ok(())
     }
 
     fn create_byzantine_plan(&self, scenario: &Scenario) -> ByzantinePlan {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use quorumsync::testnet::ReservedPorts;
 use quorumsync_client::Url;
 use quorumsync_node::{Settings, sync::SyncSettings};
-use quorumsync_types::NodeId;
+use quorumsync_types::{EraNumber, NodeId};
 
 use crate::proxy::{Endpoint, ListenerKind, Route};
 use crate::scenario::{Action, Network, Scenario};
@@ -136,7 +136,8 @@ impl Topology {
 
     pub fn create_settings(&self, scenario: &Scenario, node: NodeId) -> Settings {
         let addresses = &self.nodes[&node];
-        let authorities = self.nodes.iter().filter(|(node, _)| node.is_authority());
+        let authorities =
+            self.nodes.iter().filter(|&(&node, _)| scenario.is_member(EraNumber::GENESIS, node));
         let mut settings = Settings {
             zone: scenario.get_zone_name(node).to_owned(),
             peer_address: (self.listen_address, addresses.peer_port).into(),
@@ -164,6 +165,11 @@ impl Topology {
             }
         }
         settings
+    }
+
+    pub fn list_peer_addresses(&self) -> BTreeMap<NodeId, String> {
+        let nodes = self.nodes.iter();
+        nodes.map(|(&node, addresses)| (node, self.get_advertised_address(addresses))).collect()
     }
 
     fn get_advertised_address(&self, addresses: &NodeAddresses) -> String {

@@ -191,6 +191,15 @@ impl<'a> Metrics<'a> {
             Metric::CheckpointGapMaxMs => {
                 find_max_gap_ms(scope, self.checker.frontier.list_step_times())
             }
+            Metric::HandoverPauseMaxMs => {
+                let closing = record.history.iter().filter(|it| it.next_era.is_some());
+                find_max(closing.filter_map(|checkpoint| {
+                    let (frontier, number) = (&self.checker.frontier, checkpoint.header.number);
+                    let start_s = frontier.find_first_time(number)?;
+                    let end_s = frontier.find_first_time(number.next()).unwrap_or(f64::INFINITY);
+                    scope.contains_time(start_s).then_some((end_s - start_s) * 1000.0)
+                }))
+            }
             Metric::AuthorityByteShare => {
                 resources::compute_byte_share(record, scope, |bytes| bytes.from_authorities)
             }

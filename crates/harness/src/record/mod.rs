@@ -13,8 +13,8 @@ use std::path::PathBuf;
 
 pub use quorumsync_client::api::Consistency;
 use quorumsync_types::{
-    Bottleneck, CheckpointHeader, CheckpointNumber, CutEntry, NodeId, Operation, Outcome,
-    UpdateDigest, UpdateId,
+    Bottleneck, CheckpointHeader, CheckpointNumber, CutEntry, EraDescriptor, EraNumber, NodeId,
+    Operation, Outcome, UpdateDigest, UpdateId,
 };
 use segvec::SegVec;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,8 @@ pub struct Record {
     pub final_headers: BTreeMap<NodeId, CheckpointHeader>,
     /// The honest authorities that signed a new checkpoint after the load.
     pub active_authorities: BTreeSet<NodeId>,
+    /// What a new client and the leaked keys of genesis found after the changes of era.
+    pub era_failures: Vec<String>,
     pub evidence: Vec<SavedEvidence>,
     pub incidents: Vec<ReportedIncident>,
     pub action_counts: BTreeMap<NodeId, ActionCounts>,
@@ -210,8 +212,12 @@ pub struct MachineUsage {
 #[derive(Clone, Debug)]
 pub struct CertifiedCheckpoint {
     pub header: CheckpointHeader,
-    /// Distinct authorities with a valid signature on this header or on a descendant.
+    /// The era of the certificate, which is of this header or of a descendant.
+    pub certifying_era: EraNumber,
+    /// Distinct members of that era with a valid signature in it.
     pub signer_count: usize,
+    /// Present in a closing checkpoint.
+    pub next_era: Option<EraDescriptor>,
     /// Whether `cut_entries` and `updates` hash to the roots in `header`.
     pub matches_roots: bool,
     pub cut_entries: Vec<CutEntry>,

@@ -142,7 +142,8 @@ impl<'a> Run<'a> {
         // An unwritable path is reported now, not after the run.
         write_report_file(self.get_report_path(), "")?;
         let http = create_http_builder().no_proxy().build()?;
-        let nodes = self.create_node_clients(&http)?;
+        let mut nodes = self.create_node_clients(&http)?;
+        nodes.retain(|&node, _| !self.scenario.is_joiner(node));
         let remote_hosts = (self.topology.list_telemetry_urls()?.into_iter())
             .map(|url| TelemetrySource::Remote(http.clone(), url));
         let hosts: Vec<_> =
@@ -175,7 +176,9 @@ impl<'a> Run<'a> {
 
     fn create_recorder(&self, timeline: Timeline, http: &reqwest::Client) -> Result<Arc<Recorder>> {
         let (ledger, nodes) = (self.layout.ledger().clone(), self.create_node_clients(http)?);
-        Ok(Arc::new(Recorder::new(self.scenario.clone(), ledger, timeline, nodes, http)?))
+        let mut recorder = Recorder::new(self.scenario.clone(), ledger, timeline, nodes, http)?;
+        recorder.peer_addresses = self.topology.list_peer_addresses();
+        Ok(Arc::new(recorder))
     }
 
     fn find_load_share(&self) -> Option<LoadShare> {

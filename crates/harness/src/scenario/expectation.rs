@@ -50,6 +50,7 @@ pub enum Metric {
     MirrorCpuUsPerUpdate,
     CatchUpCpuUsPerUpdate,
     LinkByteShare,
+    HandoverPauseMaxMs,
 }
 
 impl Metric {

@@ -4,6 +4,7 @@
 //! the harness relies on indexes being in range and on the fault schedule being executable.
 
 mod byzantine;
+mod era;
 mod expectation;
 mod fault;
 mod machine;
@@ -21,6 +22,7 @@ use quorumsync_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use byzantine::{Behavior, BehaviorWindow, ByzantineEntry};
+pub use era::{EraEntry, compute_quorum};
 pub use expectation::{Expectation, Metric};
 pub use fault::{Action, Corruption, CorruptionMode, Fault, FaultEvent};
 use machine::MachineEntry;
@@ -71,6 +73,10 @@ pub struct Scenario {
     pub load: Load,
     #[serde(default)]
     pub queries: Queries,
+    #[serde(default, rename = "era")]
+    pub eras: Vec<EraEntry>,
+    /// When the retired keys of genesis start to certify another branch.
+    pub leak_genesis_keys_at_s: Option<f64>,
     #[serde(default, rename = "fault")]
     faults: Vec<Fault>,
     #[serde(default, rename = "slowdown")]
@@ -242,7 +248,8 @@ impl Scenario {
     pub fn get_stream_rate(&self) -> u32 {
         // Genesis needs a positive rate also when the load is zero.
         const MIN_DEFAULT_RATE: u32 = 10;
-        let default_rate = 2.0 * self.load.get_peak_rate() / f64::from(self.cluster.authorities);
+        let default_rate =
+            2.0 * self.load.get_peak_rate() / f64::from(self.cluster.count_genesis_authorities());
         (self.cluster.stream_rate).unwrap_or((default_rate.ceil() as u32).max(MIN_DEFAULT_RATE))
     }
 

@@ -9,19 +9,21 @@ use serde::Deserialize;
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
     pub authorities: u16,
+    /// The first so many of `authorities` are in genesis; by default all.
+    pub genesis_authorities: Option<u16>,
     pub mirrors: u32,
     pub stream_rate: Option<u32>,
     pub max_ttl_ms: Option<u32>,
 }
 
 impl Cluster {
-    /// f. The checker must not take this or the quorum from the product that it checks.
-    pub fn get_fault_tolerance(&self) -> usize {
-        (usize::from(self.authorities) - 1) / 3
+    pub fn count_genesis_authorities(&self) -> u16 {
+        self.genesis_authorities.unwrap_or(self.authorities)
     }
 
-    pub fn get_quorum(&self) -> usize {
-        usize::from(self.authorities) - self.get_fault_tolerance()
+    /// The f of genesis.
+    pub fn get_fault_tolerance(&self) -> usize {
+        (usize::from(self.count_genesis_authorities()) - 1) / 3
     }
 
     /// All authorities, then all mirrors.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quorumsync_types::NodeId;
 
-use super::{Action, FaultEvent, Scenario, is_authority};
+use super::{Action, FaultEvent, Scenario, compute_quorum};
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub enum ProcessState {
@@ -97,13 +97,17 @@ impl ClusterState {
     }
 
     /// Whether P4 promises progress to `node`: it runs and reaches a quorum of running, honest
-    /// authorities. One whose disk was damaged may be fenced, so it is not counted.
+    /// members of the last era. One whose disk was damaged may be fenced, so it is not counted.
     fn reaches_honest_quorum(&self, scenario: &Scenario, node: NodeId) -> bool {
-        let reachable_count = (scenario.list_honest_nodes().filter(is_authority))
+        let era = scenario.get_last_era();
+        let is_member = |&node: &NodeId| scenario.is_member(era, node);
+        let reachable_count = (scenario.list_honest_nodes().filter(is_member))
             .filter(|authority| !self.damaged_nodes.contains(authority))
             .filter(|&authority| self.is_running(authority))
             .filter(|&authority| self.partitions.are_connected(node, authority))
             .count();
-        self.is_running(node) && reachable_count >= scenario.cluster.get_quorum()
+        self.is_running(node)
+            && (!node.is_authority() || is_member(&node))
+            && reachable_count >= compute_quorum(scenario.list_members(era).len())
     }
 }

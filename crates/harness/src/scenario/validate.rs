@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
+use quorumsync_types::EraNumber;
+
 use super::{
     Action, ByzantineEntry, ClusterState, Expectation, Fault, FaultEvent, LinkEntry, Load,
     MachineEntry, ProcessState, RandomFaults, Scenario, ScenarioError, Selection, Slowdown,
+    compute_quorum,
 };
 
 type Validation = Result<(), ScenarioError>;
@@ -39,6 +42,10 @@ pub(super) fn validate_fields(scenario: &Scenario) -> Validation {
         open_table(&format!("storage[{index}]."))
             .require_known_nodes(&storage.authorities, &storage.mirrors)?;
     }
+    for index in 0..scenario.eras.len() {
+        open_table(&format!("era[{index}].")).validate_era(index)?;
+    }
+    open_table("").validate_joiners()?;
     for (index, fault) in scenario.faults.iter().enumerate() {
         open_table(&format!("fault[{index}].")).validate_fault(fault)?;
     }
@@ -94,6 +101,13 @@ impl Table<'_> {
             1.0,
             quorumsync_types::MAX_AUTHORITIES as f64,
         )?;
+        let genesis_count = cluster.genesis_authorities.map(f64::from);
+        self.require_range(
+            "cluster.genesis_authorities",
+            genesis_count,
+            1.0,
+            cluster.authorities.into(),
+        )?;
         self.require_range("cluster.mirrors", f64::from(cluster.mirrors), 0.0, 10_000.0)?;
         self.require_range(
             "cluster.stream_rate",
@@ -106,6 +120,56 @@ impl Table<'_> {
         self.require_range("network.zone_rtt_ms", network.zone_rtt_ms, 0.0, 600_000.0)?;
         self.require_range("queries.rate_per_mirror", queries.rate_per_mirror, 0.0, MAX_RATE)?;
         self.require_weights("queries.mix", &queries.mix.to_weights())
+    }
+
+    fn validate_era(&self, index: usize) -> Validation {
+        let (scenario, entry) = (self.scenario, &self.scenario.eras[index]);
+        let previous_s = index.checked_sub(1).map_or(0.0, |previous| scenario.eras[previous].at_s);
+        self.require_range("at_s", entry.at_s, previous_s, scenario.duration_s)?;
+        self.require_range("stream_rate", entry.stream_rate.map(f64::from), 1.0, 1e6)?;
+        for (field, selection) in
+            [("members", Some(&entry.members)), ("standbys", entry.standbys.as_ref())]
+        {
+            let max_index = selection.and_then(Selection::get_max_index).map(f64::from);
+            self.require_range(field, max_index, 0.0, (scenario.cluster.authorities - 1).into())?;
+        }
+        let list_authorities = |number: usize| {
+            let era = EraNumber(number as u32);
+            [scenario.list_members(era), scenario.list_standbys(era)].concat()
+        };
+        let (mut listed, previous) = (list_authorities(index + 1), list_authorities(index));
+        listed.sort_unstable();
+        self.require("standbys", listed.is_sorted_by(|a, b| a < b), "one is also a member")?;
+        let first_new = (0..=index).flat_map(list_authorities).max().map_or(0, |last| last + 1);
+        for (&actual, expected) in
+            listed.iter().filter(|it| !previous.contains(it)).zip(first_new..)
+        {
+            let reason = format!("the next new authority is {expected}, not {actual}");
+            self.require("members", actual == expected, reason)?;
+        }
+        let members = scenario.list_members(EraNumber(index as u32 + 1));
+        let running_count = members.iter().filter(|member| previous.contains(member)).count();
+        let ready_count = entry.ready_count.map_or(members.len() as f64, f64::from);
+        self.require_range(
+            "ready_count",
+            ready_count,
+            compute_quorum(members.len()) as f64,
+            running_count as f64,
+        )
+    }
+
+    fn validate_joiners(&self) -> Validation {
+        let (scenario, last_era) = (self.scenario, self.scenario.get_last_era());
+        let eras = (0..=last_era.0).map(EraNumber);
+        let listed = eras.flat_map(|era| [scenario.list_members(era), scenario.list_standbys(era)]);
+        let last_index = scenario.cluster.authorities - 1;
+        let reason = format!("no era lists authority {last_index}");
+        self.require("cluster.authorities", listed.flatten().any(|it| it == last_index), reason)?;
+        let leak_s = scenario.leak_genesis_keys_at_s;
+        self.require_range("leak_genesis_keys_at_s", leak_s, 0.0, scenario.duration_s)?;
+        let mut leaked = scenario.cluster.list_nodes().filter(|&node| scenario.is_key_leaked(node));
+        let is_retired = leaked.all(|node| !scenario.is_member(last_era, node));
+        self.require("leak_genesis_keys_at_s", is_retired, "the last era keeps a member of genesis")
     }
 
     fn validate_link(&self, link: &LinkEntry) -> Validation {

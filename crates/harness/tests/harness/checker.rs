@@ -390,3 +390,17 @@ fn p7_catches_stream_above_its_rate() {
     assert_violation(&create_fixture(150, 64_000), P7, "digests beyond its rate of 100/s");
     assert_violation(&create_fixture(100, 96_000), P7, "bytes beyond its rate of 64000/s");
 }
+
+#[test]
+fn history_must_pass_through_the_eras_of_the_scenario() {
+    let mut fixture = Fixture::new("era = [{at_s = 1, members = '0-2'}]");
+    assert_violation(&fixture, P1, "the history ends in era 0, expected 1");
+    fixture.record.history[4].next_era = Some(fixture.ledger.describe_era(&[0, 1, 3], &[]));
+    assert_violation(&fixture, P1, "the header and the cut of checkpoint 5 name different eras");
+    assert_violation(&fixture, P1, "([0, 1, 3], []), expected ([0, 1, 2], [])");
+    assert_violation(
+        &fixture,
+        P1,
+        "checkpoint 6 names era 0 and is certified by era 0, expected 1",
+    );
+}

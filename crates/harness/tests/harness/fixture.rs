@@ -138,6 +138,8 @@ impl Fixture {
             ..parent
         };
         self.record.history.push(CertifiedCheckpoint {
+            certifying_era: Default::default(),
+            next_era: None,
             header,
             signer_count: 3,
             matches_roots: true,

@@ -40,6 +40,11 @@ fn promises_hold_through_kills_and_pauses() {
 }
 
 #[test]
+fn promises_hold_while_the_whole_committee_is_replaced() {
+    assert_scenario_passes("faults/committee-change");
+}
+
+#[test]
 fn stale_answers_are_refused_and_faulty_relays_only_delay() {
     assert_scenario_passes("faults/relays");
 }

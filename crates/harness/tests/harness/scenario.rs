@@ -84,3 +84,17 @@ proptest! {
         prop_assert!(actions.len() >= 5);
     }
 }
+
+#[test]
+fn impossible_eras_are_refused() {
+    for (lines, expected) in [
+        ("era = [{at_s = 1, members = '0-4'}]", "era[0].members: 4 is outside"),
+        ("era = [{at_s = 1, members = '0-2', standbys = '2'}]", "one is also a member"),
+        ("era = [{at_s = 1, members = 'all', ready_count = 2}]", "era[0].ready_count: 2"),
+        ("era = [{at_s = 1, members = '0-2'}, {at_s = 2, members = 'all'}]", "is 4, not 3"),
+        ("leak_genesis_keys_at_s = 1", "the last era keeps a member of genesis"),
+    ] {
+        let error = parse_scenario(lines).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}

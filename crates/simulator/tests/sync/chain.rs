@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use quorumsync_ledger::testing::TestChain;
 use quorumsync_types::{
     AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, CommitmentDigest, Cut, CutEntry,
-    FeedBatch, MIN_UPDATE_BYTES, Operation, Update, UpdateId, VerifiedChunk, VerifiedWindow,
-    encode,
+    EraDescriptor, FeedBatch, MIN_UPDATE_BYTES, Operation, Update, UpdateId, VerifiedChunk,
+    VerifiedWindow, encode,
     testing::{TestLedger, create_feed_batch},
 };
 
@@ -82,9 +82,21 @@ impl Chain {
             let number = CheckpointNumber(parent.number.0 + offset);
             let entries = batches.iter().map(to_entry).collect();
             let updates = Vec::from_iter(batches.into_iter().flat_map(|batch| batch.updates));
-            (Cut { number, timestamp_ms, entries, ..Cut::default() }, updates)
+            let epoch = self.ledger.eras.get_current().number().to_first_epoch();
+            (Cut { number, timestamp_ms, entries, epoch, ..Cut::default() }, updates)
         });
         self.checkpoints.certify_cuts(cuts)
+    }
+
+    /// Certifies an empty checkpoint that closes the era in favor of `next`.
+    pub fn close_era(&mut self, next: EraDescriptor) -> VerifiedWindow {
+        let parent = self.get_header();
+        let timestamp_ms = parent.timestamp_ms + CHECKPOINT_INTERVAL_MS;
+        let cut = Cut { number: parent.number.next(), timestamp_ms, ..Cut::default() };
+        let cut = self.ledger.create_closing_cut(cut, next);
+        let (window, _) = self.checkpoints.certify_cuts([(cut, Vec::new())]);
+        self.ledger.append_transition(window.find_transition().unwrap());
+        window
     }
 
     pub fn create_account_opening(&mut self) -> Update {

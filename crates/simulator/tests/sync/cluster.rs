@@ -11,8 +11,8 @@ use quorumsync_simulator::{
 use quorumsync_storage::{EvidenceStore, StoreReader};
 use quorumsync_sync::{Command, SyncMachine};
 use quorumsync_types::{
-    FeedBatch, Incident, IncidentKind, Lease, Message, NodeId, SyncCounters, SyncStatus,
-    VerifiedChunk, VerifiedWindow, testing::GENESIS_TIMESTAMP_MS,
+    EraDescriptor, FeedBatch, Incident, IncidentKind, Lease, Message, NodeId, SyncCounters,
+    SyncStatus, VerifiedChunk, VerifiedWindow, testing::GENESIS_TIMESTAMP_MS,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -249,6 +249,17 @@ impl Cluster {
     pub fn certify_group(&mut self, batches: Vec<FeedBatch>) {
         let (window, chunks) = self.chain.certify_groups(vec![batches]);
         self.store_checkpoints(window, chunks);
+    }
+
+    /// Closes the era, and keeps its members. `edit_era` changes the next one.
+    pub fn close_era(&mut self, edit_era: impl FnOnce(&mut EraDescriptor)) {
+        let members =
+            Vec::from_iter(self.chain.ledger.eras.get_committee().indexes().map(|it| it.0));
+        let mut next = self.chain.ledger.describe_era(&members, &[]);
+        edit_era(&mut next);
+        let window = self.chain.close_era(next);
+        self.store_checkpoints(window, Vec::new());
+        self.run_for(CHECKPOINT_INTERVAL);
     }
 
     fn store_checkpoints(&mut self, window: VerifiedWindow, chunks: Vec<VerifiedChunk>) {

@@ -8,6 +8,7 @@ mod base_damage;
 mod chain;
 mod cluster;
 mod disks;
+mod eras;
 mod evidence;
 mod fairness;
 mod fallback;

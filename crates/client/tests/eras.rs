@@ -1,0 +1,97 @@
+//! A client that starts with only genesis, and the leaked keys of a closed era.
+
+mod support;
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::Query,
+    routing::{get, post},
+};
+use quorumsync_client::{NodeClient, api::*, open_era_file};
+use quorumsync_types::{testing::TestLedger, *};
+use support::*;
+
+const CLOSING: CheckpointNumber = CheckpointNumber(10);
+
+/// Returns a ledger whose first era closed at `timestamp_ms`, with `era_count` later ones.
+fn create_ledger(timestamp_ms: u64, era_count: u64) -> TestLedger {
+    let ledger = TestLedger::new(1, 4, 2);
+    for offset in 0..era_count {
+        let number = CheckpointNumber(CLOSING.0 + offset);
+        let header = CheckpointHeader { number, timestamp_ms, ..ledger.genesis.to_header() };
+        let next = ledger.describe_era(&[4, 5, 6, 7], &[]);
+        ledger.append_transition(ledger.create_transition(next, header));
+    }
+    ledger
+}
+
+async fn serve_eras(eras: Arc<EraTable>) -> NodeClient {
+    let get_eras = async move |Query(ErasQuery { after })| {
+        let transitions =
+            eras.iter_transitions(EraNumber(after)).take(MAX_ERAS_PER_REPLY).collect();
+        Json(ErasReply { newest: eras.get_current().number(), transitions })
+    };
+    start_mirror(Router::new().route("/v1/eras", get(get_eras))).await
+}
+
+/// Answers at checkpoint 5 with the keys of genesis, whose holders pretend that their era goes on.
+async fn serve_forged_balances(timestamp_ms: u64) -> NodeClient {
+    let read_balances = async move |Query(query): Query<ReadQuery>| {
+        let (ledger, consistency) = (TestLedger::new(1, 4, 2), query.to_consistency().unwrap());
+        Json(create_balances_reply(&ledger, CheckpointNumber(5), timestamp_ms, consistency))
+    };
+    start_mirror(Router::new().route("/v1/balances", post(read_balances))).await
+}
+
+#[tokio::test]
+async fn era_file_keeps_a_chain_of_several_pages_and_never_shrinks() {
+    let (ledger, directory) = (create_ledger(read_unix_ms(), 40), tempfile::tempdir().unwrap());
+    let path = directory.path().join("eras.json");
+    let [first, second] = [(); 2].map(|()| open_era_file(&ledger.genesis, &path).unwrap());
+    serve_eras(ledger.eras.clone()).await.update_eras(&first).await.unwrap();
+    second.add_transitions(ledger.eras.iter_transitions(EraNumber::GENESIS).take(1)).unwrap();
+    let reopened = open_era_file(&ledger.genesis, &path).unwrap();
+    assert_eq!(reopened.get_current().digest, ledger.eras.get_current().digest);
+
+    let error = open_era_file(&TestLedger::new(2, 4, 2).genesis, &path).unwrap_err();
+    assert!(error.to_string().contains("ledger ID"), "{error}");
+}
+
+#[tokio::test]
+async fn closed_era_gives_no_fresh_answer_and_proves_nothing_after_its_end() {
+    let closed_at_ms = read_unix_ms();
+    let ledger = create_ledger(closed_at_ms, 1);
+    let bounded = Consistency::Bounded(std::time::Duration::from_secs(60));
+    let as_of = Consistency::AsOf(CheckpointNumber(5));
+    for (timestamp_ms, consistency, is_accepted) in [
+        (closed_at_ms, Consistency::Current, false),
+        (closed_at_ms, bounded, false),
+        (closed_at_ms, as_of, true),
+        (closed_at_ms + 1, as_of, false),
+    ] {
+        let mirror = serve_forged_balances(timestamp_ms).await;
+        let read_with =
+            async |eras| mirror.get_verified_balances(&[AccountId(0)], consistency, eras).await;
+        let unaware_eras = ledger.genesis.to_era_table();
+        read_with(&unaware_eras).await.unwrap();
+        let result = read_with(&ledger.eras).await;
+        assert_eq!(result.is_ok(), is_accepted, "{consistency:?}: {result:?}");
+    }
+}
+
+#[test]
+fn closed_era_cannot_certify_an_update_that_was_signed_after_its_end() {
+    let old_ledger = TestLedger::new(1, 4, 2);
+    let (genesis_ms, max_ttl_ms) = (old_ledger.genesis.timestamp_ms, old_ledger.eras.max_ttl_ms());
+    let ledger = create_ledger(genesis_ms + 1_000, 1);
+    for (lifetime_ms, is_accepted) in [(max_ttl_ms, true), (2 * max_ttl_ms, false)] {
+        let id =
+            UpdateId { expires_at_ms: genesis_ms + lifetime_ms, payer: AccountId(0), nonce: 0 };
+        let operation = Operation::Transfer { payee: AccountId(1), amount: 1 };
+        let proof = prove_updates(&old_ledger, &[old_ledger.sign_update(id, operation, b"")]);
+        proof.verify(&old_ledger.eras).unwrap();
+        assert_eq!(proof.verify(&ledger.eras).is_ok(), is_accepted);
+    }
+}
