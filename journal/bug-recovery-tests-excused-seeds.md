@@ -35,4 +35,8 @@ the votes of an authority that has lost nothing. That decision stays with the op
 independent tester (a model) found that less strict. A second excused a halt if an authority's status named a cut beyond every signer's log. An independent
 review (by a model) showed that this accepted halts on cuts that every log held.
 
+**A halt that no seed reached any more.** After a change of sync's timing, none of 400 runs left the mirror a certificate without its updates, so
+`ledger_halts_at_a_certificate_whose_updates_no_disk_holds` failed for want of a case. It now also runs a mirror on a slow link with large checkpoints,
+where 4 of 16 seeds do. Two more halt at a certificate that the mirror had received but not yet stored, which the inspection of the disks cannot see.
+
 **Cost.** The counts can still flip when timing changes.

@@ -1,8 +1,7 @@
 # Eras
 
-The committee, the operator key and the stream rates come from genesis and can never change. An *era* is a range of
-checkpoints over which they are constant. This entry covers the skeleton, which has one era and changes no behavior but
-one, and a review of the planned handover. The handover itself is not built.
+The committee, the operator key and the stream rates came from genesis and could never change. An *era* is a range of
+checkpoints over which they are constant. This entry covers the skeleton, the formats, the authority's handover, and the review that shaped them.
 
 ## The skeleton
 
@@ -16,22 +15,61 @@ Nothing checked `format_version` in a certificate, and a cut had no version.
 | `Committee` is a sorted list of (index, key) | Keys by position | Indexes have gaps after the first rotation |
 | `Signed::verify` takes one `Committee`; `EraTable::verify_signature` takes any era's signer | One method | Evidence must outlive membership, and a threshold must not count a retired key |
 | `CheckpointVersion` is an enum, so an unknown version fails to decode | A comparison in `Certificate::verify` | That misses ancestors, manifests, JSON and snapshots, and would first parse a later layout as the present one |
-| A header takes its cut's version | The build's newest version | An authority rebuilds and signs an uncertified checkpoint again after a restart. With a newer build it would sign two headers at one number |
+| A version follows from the agreed cut | The build's newest version | An authority rebuilds and signs an uncertified checkpoint again after a restart. With a newer build it would sign two headers at one number |
 | A cut's version is in the upper seven bits of its last byte | A field in front; the top bits of `number`; another marker among the allowances | Stored cuts must keep their digests. Borsh already rejects those bits in a `bool`. A marker needs n to be decoded. The price is that a later version can only append fields |
 
-`is_legacy` compares a cut's allowances with n. It now matches on the version and takes the size of genesis, so a cut of a
-smaller, later committee cannot pass for a legacy one, provided that every later era uses a later version.
+## Formats
 
-**What still assumes one era**, to be changed with the handover:
+| Decision | Rejected | Why |
+|---|---|---|
+| Each cut and header has the lowest version that holds its values | A version that stays raised; a header that takes its cut's version | Exclusion needs new fields in era 0, and an attacker chooses when. A header then keeps version 1, so clients of earlier releases break only at a change that the operator makes |
+| The era is the upper half of the epoch | An era field in cuts, votes and finalizations | No consensus format changes. A vote names its era, and an era's first round is known without its closing cut |
+| An exclusion is a `Penalty` with `fault_count` 255 | A list of its own | The schedule, and the limit that keeps a majority leading, needed no change |
+| f + 1 accusations in the cut | The proof in the cut | A proof can be as large as a chunk, and every mirror stores every cut |
+| The descriptor has one encoding under all rules | An opaque extension field | An old release must decode the closing cut in order to report `upgrade_required`. Rules that need more fields can add them one era later |
+| Joiners sign the same statement as the approvers | A separate proof of possession | One list, one command |
 
-- An index is used as a position in `AuthoritySet`, `Ingress`, `CommitmentPool`, `OverdueReports`, a cut's allowances, the leader
-  schedule, the participants of `ordering`, `Freshness`, `unfence`, and the setting `authority_addresses`.
-- `NodeId::is_authority` stands for membership in `transport` and `sync`. `Credential::verify` accepts an authority of any era.
-- Sizes computed once at a start: descriptor budget, connection limits, the store's queue, the live pool, the client's `max_ttl_ms`
-  (which never changes), and `max_checkpoint_bytes` in `examples/proofs.py`.
-- The simulator's processes share the table of `TestLedger`. Each needs its own before any can learn an era.
+Rotating an account's key needs a new operation and rules version 2, and no field of cut or header: the key chain in the state root takes another kind of link.
 
-## Review of the planned handover
+## Joiners
+
+| Option | Verdict |
+|---|---|
+| A mirror that restarts as an authority | Reloads the keys and the duplicate filter within the pause, and cannot show beforehand that it reaches the others |
+| A process that changes its identity | Every connection, budget and ban is keyed by it |
+| An approved change as a credential | An abandoned change would leave one index with two keys |
+| A standby, listed one era earlier, as a learner is in Raft | Chosen. The node's ID never changes. The price is two approvals for each addition |
+
+A standby gets each certificate from the members, and follows through sync and the builder's replay. Letting it receive the streams would have
+doubled the cases in every part, to save the fetch of one checkpoint. We first meant to order a standby's nonce, so that it would know that it
+had never voted. A new nonce and a start check at every entry cover that, and memory images too. A fenced standby therefore stays fenced until it is a member.
+
+## The handover
+
+The machine switches in place, as soon as the table has the next era. A fresh machine for each era looked simpler, but both drivers would have had to drain
+the running jobs, and carry over the builder, the write queue and the clock's state. In place, five parts are built again, and the others take new limits.
+The drivers only forward the table's change.
+
+Members enter at different times, and drop each other's messages until then. A general buffer would hold transport leases, or need its own bounds. Instead, consensus keeps
+the first epoch's early messages as it does for any epoch, and a peer's first `Have` in the new era triggers one resend. A member starts its engine only once a quorum has
+entered, so that the first view does not time out while joiners fetch. These three were built together and not measured apart.
+
+Time from the closing certificate to the next era's first, in the simulator: one to three zones, disks of up to 50 ms, no CPU cost, no faults.
+`cargo test -p quorumsync-simulator --test eras -- --ignored --nocapture` prints it. An ordinary interval is 250 ms.
+
+| Members | Seeds | Adding standbys: median, longest | Then replacing all members: median, longest of both changes |
+|---|---|---|---|
+| 4 | 100 | 272 ms, 1,130 ms | 538 ms, 852 ms |
+| 40 | 5 | 396 ms, 465 ms | 568 ms, 793 ms |
+
+**What the tests found.** The first 2,060 random plans with era changes all passed, which made us distrust the checkers. Two planted bugs then failed 16 and 75
+of the same 100 plans. A unit test found the one defect: commitments that a lower rate had made too large were released only at the next stored checkpoint, and
+were sent to joiners meanwhile.
+
+**Left as it is.** A member's new address is not tested before the handover. An excluded member that becomes a standby and returns leads until it is accused again,
+which takes about a second. Every authority is not ready for a moment after it enters, until its new nonce is stored.
+
+## Review of the first plan
 
 The plan: a closing cut carries a quorum's offline approvals of the next era and the joiners' signatures. Its header names
 that era. A member enters it after storing the closing certificate and passing a start check with the new quorum. The old era
@@ -83,3 +121,21 @@ signs nothing later. The review was by reading and is model-labelled; none of it
     must be applied again when f falls. The statements are new fields of a cut, so exclusion needs version 2. Under
     version 1, authorities could only keep complaining about a proven offender. Each suspension would still expire and let it lead until
     the next complaints are ordered, so that was not built.
+
+### How each point was closed
+
+| Point | By |
+|---|---|
+| 1 | The assumption in docs/guarantees.md; leavers destroy their keys |
+| 2 | Sync appends the era before it stores the closing checkpoint, and voids its probes. Non-members answer none |
+| 3 | The machine takes its committee from its `Context`, which changes in one step |
+| 4, 7, 8 | Transport, sync and evidence follow the table; see docs/connections.md and docs/committee.md |
+| 5 | `EraTable::check_successor`, which also rejects keys of small order |
+| 6 | The era is part of the epoch |
+| 9 | `EraReadiness` from all members by default. The approvals may lower that to a quorum, or one faulty member could block every change |
+| 10 | Standbys, and no wait for certificates in a process that saw the previous era running |
+| 11 | `InvalidData::UnknownEra`, and `rules_version` in the certified descriptor |
+| 12 | Entering releases what the era cannot order; allowances and penalties carry over by index |
+| 13 | A lifetime of seven days at most, and the tool's record. A later change also ends the honest members' readiness for the earlier one |
+| 14 | Readiness includes holding the history, so leavers wait for no attestation |
+| 15 | `limit_suspensions` and `adapt_penalties` |

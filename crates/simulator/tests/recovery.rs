@@ -9,7 +9,7 @@ use quorumsync_simulator::{
     Plan, Property, Report, Role, Violation, draw_partial_restore, run_simulation,
 };
 use quorumsync_storage::Fault;
-use quorumsync_types::Lane;
+use quorumsync_types::{Lane, Parameters};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -608,16 +608,18 @@ fn ledger_resumes_although_an_intact_journal_names_a_cut_that_no_log_holds() {
 }
 
 fn run_wipe_beside_partition(seed: u64, offset_ms: i64, imports_store: bool) -> Report {
-    run_unfencing(seed, |plan, _| {
-        let time_ms = add_loss_of_quorum_under_load(plan, offset_ms);
-        // The surviving authority would otherwise fetch the last checkpoints from the fourth.
-        add_fault(plan, time_ms - 600, FaultAction::Partition(vec![0]));
-        add_fault(plan, time_ms, FaultAction::Partition(Vec::new()));
-        if imports_store {
-            add_actions(plan, time_ms + 2_000, 1..2, &[CopyDisk { source: 4 }]);
-        }
-        add_unfencing(plan, time_ms + 2_000, 0..4);
-    })
+    run_unfencing(seed, |plan, _| add_wipe_beside_partition(plan, offset_ms, imports_store))
+}
+
+fn add_wipe_beside_partition(plan: &mut Plan, offset_ms: i64, imports_store: bool) {
+    let time_ms = add_loss_of_quorum_under_load(plan, offset_ms);
+    // The surviving authority would otherwise fetch the last checkpoints from the fourth.
+    add_fault(plan, time_ms - 600, FaultAction::Partition(vec![0]));
+    add_fault(plan, time_ms, FaultAction::Partition(Vec::new()));
+    if imports_store {
+        add_actions(plan, time_ms + 2_000, 1..2, &[CopyDisk { source: 4 }]);
+    }
+    add_unfencing(plan, time_ms + 2_000, 0..4);
 }
 
 /// Each seed runs without an import, and then with one.
@@ -648,19 +650,41 @@ fn checkpoint_that_only_wiped_authorities_held_survives() {
     WIPE_BESIDE_PARTITION.assert_destroyed_checkpoints_are_kept();
 }
 
+/// The same faults, with a mirror whose link carries certificates in time, but not their updates.
+/// With a fast link, only a race of a few milliseconds leaves it such a certificate.
+static WIPE_BESIDE_SLOW_MIRROR: LossScenario = LossScenario::new(SEED_COUNT, |seed, offset_ms| {
+    run_unfencing(seed, |plan, _| {
+        plan.parameters = Parameters::with_stream_rate(500);
+        (plan.load.interval, plan.load.burst_probability) = (Duration::from_millis(100), 1.0);
+        add_actions(plan, 1_000, 4..5, &[SetLinkRate { bytes_per_second: 200_000 }]);
+        add_wipe_beside_partition(plan, offset_ms, false);
+        let time_ms = plan.heal_time.as_millis() as u64;
+        add_actions(plan, time_ms, 4..5, &[SetLinkRate { bytes_per_second: 100_000_000 }]);
+    })
+});
+
 #[test]
 fn ledger_halts_at_a_certificate_whose_updates_no_disk_holds() {
-    WIPE_BESIDE_PARTITION.assert_ledger_halts_at_known_cuts(|index, detail| {
+    let check_halt = |index: u64, imports_store, detail: &str| {
         // `unfence` refuses an authority that has fetched that certificate, which then stays fenced.
         let fenced_count = detail.matches("Fenced, Some(AwaitingNonce)").count();
-        let expected_count = if index % 2 == 1 { 4 } else { 4 - fenced_count };
+        let expected_count = if imports_store { 4 } else { 4 - fenced_count };
         assert_eq!(
             detail.matches("Some(CatchingUp)").count(),
             expected_count,
             "run {index}: {detail}"
         );
         assert!(!detail.contains("Active"), "run {index}: {detail}");
-    });
+    };
+    WIPE_BESIDE_SLOW_MIRROR
+        .assert_ledger_halts_at_known_cuts(|seed, detail| check_halt(seed, false, detail));
+    let reports = WIPE_BESIDE_PARTITION.iter_reports();
+    for (index, report) in
+        reports.filter(|(_, report)| report.data_loss == Some(DataLoss::KnownCut))
+    {
+        assert_halted(index, report.violation.clone());
+        check_halt(index, index % 2 == 1, &report.violation.as_ref().unwrap().detail);
+    }
 }
 
 /// Restores three authorities, and then unfences all without signing states.
