@@ -2,6 +2,7 @@
 
 import multiprocessing
 import pickle
+import secrets
 import signal
 import socket
 import subprocess
@@ -151,6 +152,23 @@ def test_reads_and_streams_pass_over_mirrors_that_hang_lie_or_omit(
         assert retry_read(lambda: mirrors.get_balance(102)).balance == GENESIS_BALANCE + 7
 
 
+def test_replayed_answer_passes_only_with_its_own_nonce(session: Session) -> None:
+    recorded = list[bytes]()
+
+    def replay_first_answer(body: bytes) -> bytes:
+        if b'"balances"' in body:
+            recorded.append(body)
+        return recorded[0] if recorded else body
+
+    with start_proxy(session.cluster.get_url(MIRROR), alter_body=replay_first_answer) as url:
+        mirrors, nonce = qs.MirrorClient(session.ledger, url), secrets.token_bytes(32)
+        balance = retry_read(lambda: mirrors.get_balance(105, nonce=nonce))
+        session.send_transfer(105, 1)
+        assert retry_read(lambda: mirrors.get_balance(105, nonce=nonce)) == balance
+        with pytest.raises(qs.VerificationError):
+            retry_read(lambda: mirrors.get_balance(105))
+
+
 def test_each_failure_has_its_exception(session: Session, hung_listener: socket.socket) -> None:
     signer, mirrors = session.create_signer(0), session.mirrors
     updates = [session.create_signer(0, 1).sign_transfer(103, 1), signer.sign_transfer(103, 1)]
@@ -176,6 +194,7 @@ def test_each_failure_has_its_exception(session: Session, hung_listener: socket.
 
     invalid_calls: dict[str, Callable[[], object]] = {
         "exclude each other": lambda: mirrors.get_balance(0, as_of=1, at_least=1),
+        "nonce has 2 bytes": lambda: mirrors.get_balance(0, nonce=b"ab"),
         "time zone": lambda: mirrors.get_balance(0, at=datetime(2027, 1, 1)),
         "exceeds the ledger's limit": lambda: signer.sign_transfer(1, 1, ttl_s=181),
         "ttl_s is -1": lambda: signer.sign_transfer(1, 1, ttl_s=-1),

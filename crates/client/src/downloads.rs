@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep};
 use crate::{ClientError, MirrorClient, NodeClient, reply::ReplyLimits};
 
 const MAX_PARALLEL_REQUESTS: usize = 16;
+/// A download that its own link limits would only get slower if it also ran on the next mirror.
+const HEDGE_DELAY: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -103,15 +105,15 @@ impl MirrorClient {
         Ok(assembler.lock().to_snapshot().expect("every part was added"))
     }
 
-    /// Like [`Self::read_any`], but repeats a read that fails transiently for up to a minute. It is
-    /// for one step of a long download.
+    /// Like [`Self::read_any`], for one step of a long download: it waits 5 s for a slow mirror, and
+    /// repeats a read that fails transiently for up to a minute.
     pub async fn read_with_retries<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
-            match self.read_any(&read).await {
+            match self.read_hedged(HEDGE_DELAY, &read).await {
                 Err(error) if error.is_transient() && Instant::now() < deadline => {
                     sleep(RETRY_DELAY).await
                 }

@@ -157,10 +157,18 @@ impl MirrorClient {
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
+        self.read_hedged(HEDGE_DELAY, read).await
+    }
+
+    pub(crate) async fn read_hedged<'a, T, F: Future<Output = Result<T, ClientError>>>(
+        &'a self,
+        mut delay: Duration,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
         let order = self.state.lock().order.clone();
         let (refused, mut failure_count) = (&CancellationToken::new(), 0);
         let (mut reads, mut errors) = (FuturesUnordered::new(), Vec::new());
-        let (mut asked_count, mut hedge_at, mut delay) = (0, Instant::now(), HEDGE_DELAY);
+        let (mut asked_count, mut hedge_at) = (0, Instant::now());
         while failure_count < order.len() {
             if asked_count < order.len() && Instant::now() >= hedge_at {
                 let (rank, mirror) = (asked_count, &self.mirrors[order[asked_count]]);

@@ -111,7 +111,14 @@ impl ReplyLimits {
 /// Counts the bytes that can decode to many times their size: those that start a value, which serde
 /// buffers even in an unknown field, and those that an error message may escape.
 fn count_tokens(json: &[u8]) -> usize {
-    json.iter().filter(|byte| matches!(byte, b',' | b':' | b'[' | b'{' | 0x7f..)).count()
+    let is_token = |byte: u8| {
+        (byte == b',') | (byte == b':') | (byte == b'[') | (byte == b'{') | (byte >= 0x7f)
+    };
+    // Without branches and overflow checks, this compiles to vector instructions.
+    let count_block = |block: &[u8]| {
+        block.iter().fold(0_u8, |count, &byte| count.wrapping_add(is_token(byte).into()))
+    };
+    json.chunks(128).map(count_block).map(usize::from).sum()
 }
 
 fn check_count(count: usize, limit: usize, unit: &str) -> Result<(), InvalidData> {

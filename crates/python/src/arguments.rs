@@ -12,6 +12,7 @@ use quorumsync_client::{
     api::{Consistency, ReadQuery, Timestamp},
     parse_node_url,
 };
+use quorumsync_types::Nonce;
 
 use crate::errors::create_value_error;
 
@@ -43,6 +44,12 @@ pub fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
         .map_err(|_| create_value_error(format!("{name} is {seconds}, expected a finite duration")))
 }
 
+pub fn convert_bytes(name: &str, bytes: &[u8]) -> PyResult<[u8; 32]> {
+    let create_error =
+        |_| create_value_error(format!("{name} has {} bytes, expected 32", bytes.len()));
+    bytes.try_into().map_err(create_error)
+}
+
 pub fn extract_consistency(keywords: Option<&Bound<'_, PyDict>>) -> PyResult<Consistency> {
     let mut query = ReadQuery::default();
     for (name, value) in keywords.into_iter().flatten() {
@@ -51,6 +58,7 @@ pub fn extract_consistency(keywords: Option<&Bound<'_, PyDict>>) -> PyResult<Con
             "at_least" => query.at_least = Some(value.extract()?),
             "as_of" => query.as_of = Some(value.extract()?),
             "at" => query.at = Some(extract_time("at", &value)?),
+            "nonce" => query.nonce = Some(Nonce(convert_bytes("nonce", value.extract()?)?)),
             name => {
                 return Err(PyTypeError::new_err(format!("unexpected keyword argument {name:?}")));
             }

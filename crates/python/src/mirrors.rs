@@ -31,6 +31,7 @@ use crate::{
 /// Reads from mirrors, verifies each answer, and asks the next when one fails, lies or is slow.
 ///
 /// A read is `current` unless it has one of the keywords `max_staleness_ms`, `at_least`, `as_of` and `at`.
+/// It then carries a new nonce, which proves it current. `nonce` supplies those 32 bytes instead.
 #[pyclass(frozen, module = "quorumsync")]
 pub struct MirrorClient {
     mirrors: quorumsync_client::MirrorClient,

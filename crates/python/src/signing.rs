@@ -7,7 +7,7 @@ use quorumsync_client::{DEFAULT_TTL, Expiry, files::read_key, parse_public_key};
 use quorumsync_types::{AccountId, Operation, SecretKey, Update};
 
 use crate::{
-    arguments::{convert_seconds, extract_time},
+    arguments::{convert_bytes, convert_seconds, extract_time},
     errors::{convert_file_error, create_value_error},
     ledger::Ledger,
 };
@@ -20,9 +20,7 @@ pub struct Key(SecretKey);
 impl Key {
     #[new]
     fn new(seed: &[u8]) -> PyResult<Self> {
-        let create_error =
-            |_| create_value_error(format!("seed has {} bytes, expected 32", seed.len()));
-        Ok(Self(SecretKey::from_seed(seed.try_into().map_err(create_error)?)))
+        Ok(Self(SecretKey::from_seed(convert_bytes("seed", seed)?)))
     }
 
     /// Read a key file of the command line. Only its owner may have access to it.

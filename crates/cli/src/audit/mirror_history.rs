@@ -10,14 +10,18 @@ use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, Chunk, EraTable, Genesis, GenesisAccounts, Manifest,
     ManifestWindow,
 };
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 use super::History;
+
+/// Keeps the bytes in flight at 16 MiB, however many cores read ahead.
+const MAX_PARALLEL_CHUNKS: usize = 64;
 
 /// Each reply is verified as it arrives, so that a false one causes a failover.
 pub struct MirrorHistory {
     mirrors: MirrorClient,
     runtime: Handle,
+    chunk_permits: Semaphore,
     genesis: Genesis,
     eras: Arc<EraTable>,
     accounts_path: PathBuf,
@@ -44,6 +48,7 @@ impl MirrorHistory {
             genesis: genesis.clone(),
             mirrors,
             runtime,
+            chunk_permits: Semaphore::new(MAX_PARALLEL_CHUNKS),
             eras,
             accounts_path,
         })
@@ -70,6 +75,8 @@ impl History for MirrorHistory {
     }
 
     fn read_chunks(&self, manifest: &Manifest) -> Result<Vec<Chunk>> {
+        let permit_count = manifest.chunks.len().min(MAX_PARALLEL_CHUNKS) as u32;
+        let _permits = self.runtime.block_on(self.chunk_permits.acquire_many(permit_count))?;
         let read = self.mirrors.read_with_retries(|node| node.get_verified_chunks(manifest));
         Ok(self.runtime.block_on(read)?)
     }

@@ -25,6 +25,7 @@ class _Consistency(TypedDict, total=False):
     at_least: int
     as_of: int
     at: datetime | int
+    nonce: bytes
 
 @final
 class Ledger:
