@@ -90,8 +90,9 @@ impl Chunk {
     fn from_valid_bytes(bytes: Bytes, checksum: u32) -> Self {
         Self {
             checksum,
-            decoded: DecodedUpdates::decode(list_bodies(&bytes)).map(Arc::new).map_err(Arc::new),
+            // Hashing streams the bytes into the cache. Decoding would wait for each update.
             digest: ChunkDigest::compute(&bytes),
+            decoded: DecodedUpdates::decode(list_bodies(&bytes)).map(Arc::new).map_err(Arc::new),
             bytes,
         }
     }

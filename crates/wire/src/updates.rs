@@ -52,8 +52,9 @@ const TRANSFER: u64 = 0;
 const OPEN_ACCOUNT: u64 = 1;
 const KEY_BYTES: usize = size_of::<PublicKey>();
 const SIGNATURE_PREFIX_BYTES: usize = 63;
-/// The genesis key of a payer is rarely in the cache, so it is requested this many updates ahead.
-const PREFETCH_DISTANCE: usize = 16;
+/// The genesis key of a payer is rarely in the cache or the TLB. Only prefetches that directly follow
+/// each other overlap their page walks, so this many are issued at once.
+const PREFETCH_BATCH_LENGTH: usize = 128;
 /// A key takes this much more than a payee and an amount.
 const OPEN_ACCOUNT_EXTRA_BYTES: usize = KEY_BYTES - 2 * size_of::<u64>();
 
@@ -86,20 +87,26 @@ fn get_genesis_key(genesis_keys: &[PublicKey], payer: u64) -> Option<&PublicKey>
     genesis_keys.get(usize::try_from(payer).ok()?)
 }
 
+/// `payers` are those of the update at `index` and of its successors.
+#[inline]
+fn prefetch_keys(genesis_keys: &[PublicKey], index: usize, payers: impl Iterator<Item = u64>) {
+    if index.is_multiple_of(PREFETCH_BATCH_LENGTH) {
+        let batch = payers.take(PREFETCH_BATCH_LENGTH);
+        batch.for_each(|payer| prefetch_index(genesis_keys, payer as usize));
+    }
+}
+
 /// Appends the encoding of `updates`, which must not be empty.
 pub(crate) fn write_updates(
     output: &mut Vec<u8>,
     updates: &[UpdateView],
     genesis_keys: &[PublicKey],
 ) {
-    let mut upcoming_payers = updates.iter().map(|update| update.id.payer.0 as usize);
-    let prefetch_key = |payer| prefetch_index(genesis_keys, payer);
-    upcoming_payers.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch_key);
     let (mut columns, mut table) =
         (vec![0; COLUMN_NAMES.len() * updates.len()], KeyTable::default());
     let (mut flags, mut memo_byte_count) = (COLUMNS_FLAG, 0);
     for (index, update) in updates.iter().enumerate() {
-        upcoming_payers.next().into_iter().for_each(prefetch_key);
+        prefetch_keys(genesis_keys, index, updates[index..].iter().map(|next| next.id.payer.0));
         let signer = if get_genesis_key(genesis_keys, update.id.payer.0) == Some(update.signer) {
             flags |= GENESIS_KEYS_FLAG;
             0
@@ -219,11 +226,9 @@ impl<'a> UpdateColumns<'a> {
         mut write_prefix: impl FnMut(&mut Vec<u8>, usize),
     ) {
         let (count, mut memos) = (self.sizes.len(), &*self.memos);
-        let mut upcoming_payers = self.columns[PAYER * count..][..count].iter();
-        let prefetch_key = |&payer: &u64| prefetch_index(self.genesis_keys, payer as usize);
-        upcoming_payers.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch_key);
+        let payers = &self.columns[PAYER * count..][..count];
         for (index, signature) in self.signatures.iter().enumerate() {
-            upcoming_payers.next().into_iter().for_each(prefetch_key);
+            prefetch_keys(self.genesis_keys, index, payers[index..].iter().copied());
             let [
                 expires_at_ms,
                 payer,

@@ -1,13 +1,19 @@
 //! The threads of the store: those that run its jobs, and those that flush its files.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use quorumsync_storage::{FlushTarget, StorageError, StoreFlusher};
-use quorumsync_sync::{Completion, Job};
+use quorumsync_sync::{Completion, Job, JobTimes};
 use tokio::task::JoinSet;
 
 use super::{SyncExecutor, job_timer::measure_job, skip_recoverable};
 use crate::task::propagate_panic;
+
+/// A measurement costs as much as a small job, and only the ratio of its two times is used.
+const JOB_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 enum TaskResult {
     Completed(Completion),
@@ -20,12 +26,15 @@ pub(super) struct StoreTasks {
     tasks: JoinSet<Result<TaskResult, StorageError>>,
     /// At most one flush runs per target.
     is_flushing: [bool; FlushTarget::ALL.len()],
+    /// The first job from this time on is measured.
+    next_sample_at: Instant,
 }
 
 impl StoreTasks {
     pub(super) fn new(executor: Arc<SyncExecutor>, flusher: StoreFlusher) -> Self {
         flusher.take_over_snapshots();
-        Self { executor, flusher, tasks: JoinSet::new(), is_flushing: Default::default() }
+        let (tasks, is_flushing) = Default::default();
+        Self { executor, flusher, tasks, is_flushing, next_sample_at: Instant::now() }
     }
 
     /// Tells whether `job` belongs to [`Self::start_job`].
@@ -35,8 +44,15 @@ impl StoreTasks {
 
     pub(super) fn start_job(&mut self, job: Job) {
         let (executor, submitted_at) = (self.executor.clone(), Instant::now());
+        let is_sampled = submitted_at >= self.next_sample_at;
+        if is_sampled {
+            self.next_sample_at = submitted_at + JOB_SAMPLE_INTERVAL;
+        }
         self.tasks.spawn_blocking(move || {
-            let (result, times) = measure_job(submitted_at, || executor.execute(job));
+            let (result, times) = match is_sampled {
+                true => measure_job(submitted_at, || executor.execute(job)),
+                false => (executor.execute(job), JobTimes::default()),
+            };
             let mut completion = result?;
             match &mut completion {
                 Completion::Stored(report) => report.times = times,

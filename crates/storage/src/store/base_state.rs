@@ -50,7 +50,7 @@ impl RevertedState {
         run: &Run,
         target: CheckpointNumber,
     ) -> Result<()> {
-        run_files.revert_balances(run, target, &mut self.balances).map(|()| self.number = target)
+        run_files.revert_balances(run, target, 0, &mut self.balances).map(|()| self.number = target)
     }
 
     /// Fails unless the state matches `header`; see [`LedgerState::from_legacy_columns`].

@@ -29,8 +29,8 @@ pub struct StoreFlusher {
 }
 
 impl StoreFlusher {
-    /// Promises that due flushes run soon. Only the commit of the next index run then writes a
-    /// snapshot that is still unwritten, so no other checkpoint waits for one.
+    /// Promises that due flushes run soon. A commit then writes a snapshot, or waits for it, only
+    /// if the next one is already due.
     pub fn take_over_snapshots(&self) {
         self.shared.snapshot_writer.is_left_to_flusher.store(true, Ordering::Relaxed);
     }

@@ -117,7 +117,7 @@ impl StoreReader {
         let runs = index.get_runs_from(number.next()).iter().rev();
         for run in runs.filter(|run| run.span.first <= copied_through) {
             let target = run.span.first.previous().max(number);
-            shared.run_files.revert_balances(run, target, &mut balances)?;
+            shared.run_files.revert_balances(run, target, 0, &mut balances)?;
         }
         let state = LedgerState::from_columns(&shared.genesis, header, balances, opened_keys)
             .map_err(|_| StorageError::Unavailable { part: "state root", number })?;

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, mpsc},
+    sync::{Arc, LazyLock, mpsc},
     thread,
 };
 
@@ -263,7 +263,7 @@ fn reads_from_the_device_return_unsynced_writes_and_end_with_the_file() {
 }
 
 #[test]
-fn only_the_commit_of_the_next_run_writes_a_snapshot_that_a_flusher_has_taken_over() {
+fn commit_writes_a_snapshot_that_a_flusher_has_taken_over_only_when_the_next_is_due() {
     let history = History::generate(5, Shape { window_length: 1, ..Shape::LARGE });
     let disk = MemoryFileSystem::new(5);
     let mut node = Node::open(&disk, &history).unwrap();
@@ -278,4 +278,68 @@ fn only_the_commit_of_the_next_run_writes_a_snapshot_that_a_flusher_has_taken_ov
     assert_eq!(count_files(".run"), 3);
     disk.lose_power();
     assert_recovers(&disk, &history, published);
+}
+
+/// Returns a store whose first snapshot is unwritten, with three runs and a checkpoint after it, and
+/// the number of that snapshot. The snapshot has two parts.
+fn publish_runs_after_a_scheduled_snapshot<'a>(
+    disk: &MemoryFileSystem,
+    history: &'a History,
+) -> (Node<'a>, CheckpointNumber) {
+    let directory = open_directory(disk, history.ledger.eras.ledger_id()).unwrap();
+    let mut node = Node::open_with_run_bytes(&directory, history, 1 << 20).unwrap();
+    let flusher = node.writer.get_flusher();
+    flusher.take_over_snapshots();
+    let count_files =
+        |suffix| disk.list_files().iter().filter(|path| path.ends_with(suffix)).count();
+    let mut run_ends = Vec::new();
+    while run_ends.len() < 11 {
+        assert!(node.reader.get_stored_through() < history.get_last_number(), "{run_ends:?}");
+        node.sync_through(node.reader.get_stored_through().next()).unwrap();
+        if count_files(".run") > run_ends.len() {
+            run_ends.push(node.reader.get_stored_through());
+        }
+    }
+    node.sync_through(node.reader.get_stored_through().next()).unwrap();
+    assert_eq!(count_files(".snapshot"), 0);
+    (node, run_ends[7])
+}
+
+static TWO_PART_HISTORY: LazyLock<History> = LazyLock::new(|| {
+    let shape = Shape {
+        account_count: 140_000,
+        checkpoint_count: 80,
+        max_update_count: 400,
+        max_memo_bytes: 3_900,
+        window_length: 1,
+    };
+    History::generate(9, shape)
+});
+
+#[test]
+fn snapshot_reverts_the_runs_that_were_published_before_it_was_written() {
+    let (history, disk) = (&*TWO_PART_HISTORY, MemoryFileSystem::new(9));
+    let (node, expected_number) = publish_runs_after_a_scheduled_snapshot(&disk, history);
+    node.writer.get_flusher().flush(FlushTarget::CompleteFiles).unwrap();
+    let published = node.reader.get_stored_through();
+    let (header, state) = node.open_offline(&disk).load_snapshot(published).unwrap();
+    assert_eq!(header.number, expected_number);
+    assert!(state.get_balances() == history.balances[expected_number.0 as usize]);
+    disk.lose_power();
+    assert_eq!(Node::open(&disk, history).unwrap().reader.get_stored_through(), published);
+}
+
+#[test]
+fn snapshot_is_omitted_if_a_later_run_is_damaged() {
+    let (history, disk) = (&*TWO_PART_HISTORY, MemoryFileSystem::new(10));
+    let (mut node, omitted_number) = publish_runs_after_a_scheduled_snapshot(&disk, history);
+    let last_run = disk.list_files().into_iter().rfind(|path| path.ends_with(".run")).unwrap();
+    disk.corrupt_file(&last_run, Corruption::Delete).unwrap();
+    node.writer.get_flusher().flush(FlushTarget::CompleteFiles).unwrap();
+    assert!(!disk.list_files().iter().any(|path| path.starts_with("snapshots/")));
+    node.sync_all().unwrap();
+    let (header, state) =
+        node.open_offline(&disk).load_snapshot(history.get_last_number()).unwrap();
+    assert!(header.number > omitted_number);
+    assert!(state.get_balances() == history.balances[header.number.0 as usize]);
 }

@@ -254,17 +254,17 @@ impl OpenRun<'_> {
     pub(super) fn revert_balances(
         &self,
         number: CheckpointNumber,
+        first_account: u64,
         balances: &mut [u64],
     ) -> Result<()> {
         let first_sequence = self.get_sequences(number.next()).start as u64;
         let postings = &self.metadata.postings;
-        let words: Vec<u64> =
-            bytemuck::pod_collect_to_vec(&self.read_blocks(postings, postings.get_all_blocks())?);
+        let keys = make_key(first_account, 0)..make_key(first_account + balances.len() as u64, 0);
+        let bytes = self.read_blocks(postings, postings.find_key_blocks(&keys))?;
+        let words: Vec<u64> = bytemuck::pod_collect_to_vec(&bytes);
         for &[key, balance_before] in words.as_chunks().0.iter().rev() {
-            if key & MAX_SEQUENCE >= first_sequence
-                && let Some(balance) = balances.get_mut((key >> SEQUENCE_BITS) as usize)
-            {
-                *balance = balance_before;
+            if keys.contains(&key) && key & MAX_SEQUENCE >= first_sequence {
+                balances[((key >> SEQUENCE_BITS) - first_account) as usize] = balance_before;
             }
         }
         Ok(())

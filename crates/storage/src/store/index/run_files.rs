@@ -253,13 +253,15 @@ impl RunFiles {
     }
 
     /// Sets each of `balances` that `run` changes after checkpoint `number` to its value at `number`.
+    /// They belong to consecutive accounts from `first_account` on.
     pub(crate) fn revert_balances(
         &self,
         run: &Run,
         number: CheckpointNumber,
+        first_account: u64,
         balances: &mut [u64],
     ) -> Result<()> {
-        self.open_run(run)?.revert_balances(number, balances)
+        self.open_run(run)?.revert_balances(number, first_account, balances)
     }
 
     /// Reads and verifies the whole file of `run`.

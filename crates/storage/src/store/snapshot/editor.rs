@@ -1,7 +1,7 @@
 //! The only way to change the published state or the set of snapshots.
 //!
 //! A scheduled snapshot is written from the published state by any thread, and then removes older
-//! snapshots. Until it is done, only checkpoints may be added to the index in memory, so creating a
+//! snapshots. Until it is done, only checkpoints and their runs may be added to the index, so creating a
 //! [`StoreEditor`] completes it.
 
 use std::sync::Arc;
@@ -35,7 +35,7 @@ impl PublishedLock {
         self.0.read()
     }
 
-    /// Waits for no snapshot. The caller only executes checkpoints and appends them to `recent`.
+    /// Waits for no snapshot. The caller only executes checkpoints and appends them to the index.
     pub fn lock_for_new_checkpoints(&self) -> RwLockWriteGuard<'_, Published> {
         self.0.write()
     }

@@ -1,8 +1,8 @@
 //! Decides when the published state needs a snapshot, and writes it on any thread.
 //!
-//! A snapshot is taken at the end of an index run. Until the next run is published, the index in
-//! memory holds every balance that a later checkpoint has replaced. The published state and that
-//! index therefore form a copy-on-write view of the snapshot, and commits continue meanwhile.
+//! A snapshot is taken at the end of an index run. The later runs and the index in memory hold every
+//! balance that a later checkpoint has replaced. The published state and its index therefore form a
+//! copy-on-write view of the snapshot, and commits continue meanwhile.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -12,7 +12,7 @@ use quorumsync_types::{CheckpointHeader, Digest, PublicKey};
 use super::{EXTENSION, Published, file::find_complete_root};
 use crate::{
     directory::UncachedWriter,
-    error::{Result, ignore_disk_full},
+    error::{Result, ignore_disk_full, skip_unavailable},
     store::{
         Shared,
         replay::{Replay, get_replay_cost},
@@ -105,8 +105,8 @@ impl SnapshotWriter {
         self.write_lock.try_lock().map_or(Ok(()), |guard| self.write_snapshot(shared, guard))
     }
 
-    /// The previous snapshot is kept as a fallback. On a full disk the new one is omitted, which
-    /// only lengthens the next start.
+    /// The previous snapshot is kept as a fallback. On a full disk, or if a later run is damaged, the new
+    /// one is omitted, which only lengthens the next start.
     fn write_snapshot(&self, shared: &Shared, _write_guard: MutexGuard<'_, ()>) -> Result<()> {
         let Some(ScheduledSnapshot { header, complete_root }) = *self.scheduled.lock() else {
             return Ok(());
@@ -120,9 +120,10 @@ impl SnapshotWriter {
             })
         });
         *self.scheduled.lock() = None;
-        ignore_disk_full(written.and_then(|()| {
+        let result = written.and_then(|()| {
             snapshots.remove_superseded([previous.number, header.number], shared.options)
-        }))
+        });
+        skip_unavailable(ignore_disk_full(result)).map(drop)
     }
 }
 
@@ -148,6 +149,10 @@ fn write_balances(
             {
                 *balance = posting.balance_before;
             }
+        }
+        for run in index.get_runs_from(header.number.next()).iter().rev() {
+            let previous = run.span.first.previous();
+            shared.run_files.revert_balances(run, previous, start as u64, &mut balances)?;
         }
         output.append(bytemuck::cast_slice(&balances))?;
     }

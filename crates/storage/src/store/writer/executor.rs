@@ -147,9 +147,8 @@ impl Executor {
     /// Shows readers the executed checkpoints, which are durable and match their state root.
     pub(super) fn publish_executed(&mut self) -> Result<()> {
         let shared = &self.reader.shared;
-        let editor =
-            (!self.unpublished_runs.is_empty()).then(|| StoreEditor::new(shared)).transpose()?;
-        let (is_snapshot_due, is_withheld) = (self.is_snapshot_due(), self.is_state_withheld());
+        let editor = self.is_snapshot_due().then(|| StoreEditor::new(shared)).transpose()?;
+        let is_withheld = self.is_state_withheld();
         let Replay { header, state, batch, .. } = &self.replay;
         let previous = self.reader.get_index();
         let runs = match &self.unpublished_runs[..] {
@@ -158,10 +157,7 @@ impl Executor {
         };
         let index = IndexView { base: previous.base, header: *header, runs, recent: batch.clone() };
         let unpublished_count = (header.number.0 - previous.header.number.0) as usize;
-        let mut published = match &editor {
-            Some(editor) => editor.lock_published(),
-            None => shared.published.lock_for_new_checkpoints(),
-        };
+        let mut published = shared.published.lock_for_new_checkpoints();
         match batch.len().checked_sub(unpublished_count) {
             _ if is_withheld || Arc::ptr_eq(&published.state, state) => {
                 published.state = state.clone()
@@ -174,7 +170,7 @@ impl Executor {
         drop(published);
         self.unpublished_runs.clear();
         shared.chunks.mark_published(header.number);
-        if let Some(editor) = editor.filter(|_| is_snapshot_due) {
+        if let Some(editor) = editor {
             editor.schedule_snapshot();
         }
         Ok(())
