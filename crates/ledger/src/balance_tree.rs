@@ -68,15 +68,12 @@ impl BalanceTree {
         if self.dirty_leaves.is_clear() {
             return;
         }
-        self.rewrite_dirty_nodes(|lower_levels, indexes| match lower_levels.last() {
-            None => hash_leaves(balances, indexes),
-            Some(children) => {
-                let (pairs, unpaired) = children.as_chunks();
-                let paired_count = indexes.partition_point(|&index| index < pairs.len());
-                let mut hashes = hash_parents(KEY, pairs, &indexes[..paired_count]);
-                hashes.extend(&unpaired[..indexes.len() - paired_count]);
-                hashes
-            }
+        self.rewrite_dirty_nodes(|lower_levels, nodes, indexes| {
+            let hashes = match lower_levels.last() {
+                None => hash_leaves(balances, indexes),
+                Some(children) => hash_children(children, indexes),
+            };
+            indexes.iter().zip(hashes).for_each(|(&index, hash)| nodes[index] = hash);
         });
         self.root = match self.levels.last() {
             Some(top) => Digest(merge_subtrees_root(&top[0], &top[1], MODE).into()),
@@ -86,8 +83,9 @@ impl BalanceTree {
 
     /// Makes this tree equal to `newer`. Every difference between their columns must be marked here.
     pub(crate) fn copy_changes(&mut self, newer: &Self) {
-        self.rewrite_dirty_nodes(|lower_levels, indexes| {
-            indexes.iter().map(|&index| newer.levels[lower_levels.len()][index]).collect()
+        self.rewrite_dirty_nodes(|lower_levels, nodes, indexes| {
+            let newer_nodes = &newer.levels[lower_levels.len()];
+            indexes.iter().for_each(|&index| nodes[index] = newer_nodes[index]);
         });
         self.dirty_leaves.clone_from(&newer.dirty_leaves);
         self.root = newer.root;
@@ -121,20 +119,18 @@ impl BalanceTree {
         self.levels[level as usize][(range.start / CHUNK_LEN) >> level]
     }
 
-    /// Replaces the dirty leaves and their ancestors, level by level. `get_hashes` takes the finished
-    /// lower levels and the ascending indexes of one level's dirty nodes.
+    /// Replaces the dirty leaves and their ancestors, level by level. `rewrite_level` takes the finished
+    /// lower levels, one level, and the ascending indexes of its dirty nodes.
     fn rewrite_dirty_nodes(
         &mut self,
-        get_hashes: impl Fn(&[Vec<ChainingValue>], &[usize]) -> Vec<ChainingValue>,
+        rewrite_level: impl Fn(&[Vec<ChainingValue>], &mut [ChainingValue], &[usize]),
     ) {
         let mut indexes = Vec::from_iter(self.dirty_leaves.ones());
         self.dirty_leaves.clear();
         for level in 0..self.levels.len() {
-            let hashes = get_hashes(&self.levels[..level], &indexes);
-            for (index, hash) in indexes.iter_mut().zip(hashes) {
-                self.levels[level][*index] = hash;
-                *index /= 2;
-            }
+            let (lower_levels, upper_levels) = self.levels.split_at_mut(level);
+            rewrite_level(lower_levels, &mut upper_levels[0], &indexes);
+            indexes.iter_mut().for_each(|index| *index /= 2);
             indexes.dedup();
         }
     }
@@ -147,4 +143,12 @@ fn hash_leaves(balances: &[u64], indexes: &[usize]) -> Vec<ChainingValue> {
     }
     let parts = indexes.par_chunks(ACCOUNTS_PER_TASK / ACCOUNTS_PER_LEAF).map(hash_part);
     parts.collect::<Vec<_>>().concat()
+}
+
+fn hash_children(children: &[ChainingValue], parent_indexes: &[usize]) -> Vec<ChainingValue> {
+    let (pairs, unpaired) = children.as_chunks();
+    let paired_count = parent_indexes.partition_point(|&index| index < pairs.len());
+    let mut hashes = hash_parents(KEY, pairs, &parent_indexes[..paired_count]);
+    hashes.extend(&unpaired[..parent_indexes.len() - paired_count]);
+    hashes
 }

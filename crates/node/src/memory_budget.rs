@@ -1,5 +1,6 @@
 //! Sizes a node's buffers to the memory that it may use.
 
+use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Two copies of a balance, and a key.
@@ -14,7 +15,7 @@ pub struct MemoryBudget {
 }
 
 impl MemoryBudget {
-    /// Reads the machine's memory, and the limits of this process's control groups.
+    /// Reads the machine's memory, and the limits of this process's control groups and data segment.
     pub fn measure(account_count: u64) -> Self {
         let (mut system, id) = (System::new(), sysinfo::Pid::from_u32(std::process::id()));
         system.refresh_memory();
@@ -24,6 +25,7 @@ impl MemoryBudget {
         let groups =
             [system.process(id).and_then(|own| own.cgroup_limits()), system.cgroup_limits()];
         let limits = groups.into_iter().flatten().map(|limits| limits.total_memory);
+        let limits = limits.chain(getrlimit(Resource::Data).current);
         Self::from_limit(limits.fold(system.total_memory(), u64::min), account_count)
     }
 

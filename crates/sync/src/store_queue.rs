@@ -45,6 +45,8 @@ pub(crate) struct StoreQueue {
     appended_through: CheckpointNumber,
     /// Whether chunks were written since the last [`Job::Store`] started.
     has_unexecuted: bool,
+    /// As of the last report.
+    executed_through: CheckpointNumber,
 
     running_job: Option<RunningJob>,
     is_job_overdue: bool,
@@ -92,6 +94,7 @@ impl StoreQueue {
             write_at: None,
             appended_through: CheckpointNumber::GENESIS,
             has_unexecuted: false,
+            executed_through: CheckpointNumber::GENESIS,
             running_job: None,
             is_job_overdue: false,
             job_times: [Meter::new(TUNING.short_period); 2],
@@ -203,6 +206,7 @@ impl StoreQueue {
         chunks.into_iter().for_each(|chunk| self.push_chunk(chunk));
         self.record_times(now, report.times);
         self.write_ahead_limit = Some(report.write_ahead_limit);
+        self.executed_through = report.executed_through;
         let has_advanced = report.stored.number > state.progress.stored.number;
         self.has_idle_maintenance |= report.has_more_maintenance && !report.is_history_complete;
         // Maintenance runs a little early to follow a commit, when no checkpoint has to wait for it.
@@ -295,10 +299,11 @@ impl StoreQueue {
         events: &mut Events,
         backlog: &Range<ChunkPosition>,
     ) {
-        while self.chunks.range(backlog.clone()).next().is_some() {
+        while let Some((&first, _)) = self.chunks.range(backlog.clone()).next() {
             let write_at = *self.write_at.get_or_insert(state.now() + TUNING.write_delay);
             let is_due = self.queued_bytes >= TUNING.min_write_bytes
-                || (write_at <= state.now() && self.write_start_times.is_empty());
+                || ((write_at <= state.now() || self.is_urgent(state, first))
+                    && self.write_start_times.is_empty());
             if !is_due || self.write_start_times.len() == TUNING.max_write_jobs {
                 return;
             }
@@ -312,6 +317,14 @@ impl StoreQueue {
             events.start_job(Job::WriteChunks(ChunkBatch { chunks, byte_count }));
         }
         self.write_at = None;
+    }
+
+    /// Tells whether execution waits for the chunk at `position` near the end of a catch-up, where no
+    /// later download hides a delay.
+    fn is_urgent(&self, state: &State, position: ChunkPosition) -> bool {
+        self.is_bulk(state)
+            && position.checkpoint <= self.executed_through.next()
+            && position.checkpoint.0 + 2 * TUNING.feed_horizon >= state.progress.target.0
     }
 
     /// The job takes no chunk within `excluded`.
@@ -381,6 +394,8 @@ fn count_window_bytes(windows: &[VerifiedWindow]) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use quorumsync_types::{describe_chunks, pack_chunks};
+
     use super::*;
     use crate::{Action, fetch::tests::create_state};
 
@@ -432,5 +447,30 @@ mod tests {
         assert_eq!(list_commit_steps(1000, 1 << 20), regular);
         assert_eq!(list_commit_steps(80, 12 << 20), regular);
         assert_eq!(list_commit_steps(1000, 12 << 20), [6, 11, 21, 41, 71]);
+    }
+
+    #[test]
+    fn only_the_chunk_that_execution_awaits_near_the_head_is_written_at_once() {
+        let is_written_at_once = |checkpoint: u64, target: u64| {
+            let (mut state, mut events) = (create_state(&[]), Events::default());
+            state.progress.raise_target(CheckpointNumber(target));
+            let mut queue = StoreQueue::new(UpdatePadding::default());
+            queue.record_written(state.now(), TUNING.min_bulk_bytes);
+            (queue.executed_through, queue.appended_through) =
+                (CheckpointNumber(9), CheckpointNumber(target));
+            let chunks = pack_chunks(&[[0]]);
+            let position = ChunkPosition { checkpoint: CheckpointNumber(checkpoint), index: 0 };
+            let chunk =
+                VerifiedChunk::new(position, &describe_chunks(&chunks)[0], chunks[0].clone());
+            queue.push_chunk(chunk.unwrap());
+            queue.advance(&state, &mut events);
+            events
+                .actions
+                .iter()
+                .any(|action| matches!(action, Action::Execute(Job::WriteChunks(_))))
+        };
+        assert!(is_written_at_once(10, 150));
+        assert!(!is_written_at_once(11, 150));
+        assert!(!is_written_at_once(10, 1000));
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::{
     CheckpointNumber, ChunkDigest, DecodedUpdates, Digest, Domain, InvalidData, UpdateView,
-    require_match,
+    align_end, require_match,
 };
 
 /// The largest chunk, offset table included.
@@ -18,6 +18,9 @@ pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
 
 /// The size of one entry of the offset table.
 pub const OFFSET_BYTES: usize = size_of::<u32>();
+
+/// The padding of a smaller chunk would waste more memory than its copy costs time.
+const MIN_ALIGNED_BYTES: usize = 64 * 1024;
 
 /// Names one chunk of the ledger. The derived order is the order in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,7 +101,11 @@ impl Chunk {
     }
 
     fn pack(updates: &[impl AsRef<[u8]>], byte_count: usize) -> Self {
-        let mut bytes = Vec::with_capacity(byte_count);
+        let mut bytes = Vec::new();
+        // An aligned chunk is written to disk without a copy.
+        let start =
+            if byte_count < MIN_ALIGNED_BYTES { 0 } else { align_end(&mut bytes, byte_count) };
+        bytes.reserve_exact(byte_count);
         let mut offset = (updates.len() + 1) * OFFSET_BYTES;
         bytes.extend((offset as u32).to_le_bytes());
         for update in updates {
@@ -108,8 +115,9 @@ impl Chunk {
         for update in updates {
             bytes.extend_from_slice(update.as_ref());
         }
+        let bytes = Bytes::from(bytes).slice(start..);
         let checksum = crc32fast::hash(&bytes);
-        Self::from_valid_bytes(bytes.into(), checksum)
+        Self::from_valid_bytes(bytes, checksum)
     }
 
     pub fn bytes(&self) -> &Bytes {

@@ -16,6 +16,8 @@ const MIN_STEP_BYTES: u64 = 2 << 20;
 const MAX_STEP_BYTES: u64 = 32 << 20;
 /// What a read is charged at least, so that a step over small or missing data is bounded too.
 const MIN_READ_BYTES: u64 = 4096;
+/// Such a buffer stays in the CPU's cache, and the allocator reuses it instead of touching new pages.
+const CHUNKS_PER_READ: usize = 3;
 
 /// A pause extends a pass without damage to this many maintenance steps, so that a short log is
 /// not read again every second.
@@ -146,7 +148,9 @@ fn verify_checkpoint(
     for slot in &slots {
         byte_count += MIN_READ_BYTES.max(slot.descriptor.byte_count.into());
     }
-    for adjacent in slots.chunk_by(ChunkSlot::is_continued_by) {
+    let reads =
+        slots.chunk_by(ChunkSlot::is_continued_by).flat_map(|all| all.chunks(CHUNKS_PER_READ));
+    for adjacent in reads {
         for position in shared.chunks.find_damaged(adjacent)? {
             reader.report_missing(Damage::Chunk(position));
         }
