@@ -48,3 +48,22 @@ and lets the writer continue. Readers see the same bytes at the same address thr
 **Not built: a sync task that starts before the state is loaded.** The machine needs the stored checkpoint, which only the replay establishes, and which damage can lower.
 Starting from the commit marker would need a way to restart the machine and its connections. It could hide at most the load of one column, 0.1 to 0.3 s.
 Connecting to authorities earlier was not built either: without the machine nobody asks them for mirrors.
+
+## Result
+
+A mirror with 10 million accounts and 60,000 stored updates, on three cores of a 32-core virtual machine with a load average of 54 to 80. Each figure is the median and range
+of five alternating starts, in seconds from the exec. For a cold start, the accounts file and the data directory were evicted, but not the program.
+
+| | `ba1bccce`, warm | Now, warm | `ba1bccce`, cold | Now, cold |
+|---|---|---|---|---|
+| The sync task runs | 0.61 (0.30 to 1.10) | 0.29 (0.15 to 0.45) | 0.30 (0.18 to 1.50) | 0.31 (0.27 to 0.36) |
+| The keys are loaded | 2.72 (0.55 to 4.62) | 0.21 (0.12 to 0.22) | 3.86 (1.79 to 21.9) | 0.34 (0.30 to 0.38) |
+| CPU time until both | 1.89 (0.34 to 1.96) | 0.23 (0.20 to 0.25) | 2.11 (1.79 to 3.52) | 0.26 (0.24 to 0.29) |
+
+The kernel hands out recently freed pages first, and those are cheap, so repeated starts understate the cost of every first touch.
+
+**What remains.** A herd member still touches about 600 MiB in its first seconds: 153 of balances, up to 256 of chunks that it serves, and the buffers of the store and the sockets.
+In a herd of four that lasted 9 s, clearing those pages was 37% of the profile.
+
+**The price.** After a catch-up, the first `as_of` reads come from the disk. In `bench catch-up` their p99 rose from 0.7 to 1.1 ms to 5.5 to 7.5 ms. On a machine whose memory
+is already backed by its host, the direct runs gain nothing: see the first table of [large-state.md](large-state.md).

@@ -83,9 +83,29 @@ supplies each page at its first use: in profiles on a similar machine, clearing 
 against 520 to 550, and the source 555 to 700 against 400. The store is probably not the limit, since the peak memory of about 610 MiB shows no full write queue. Write jobs gain nothing here, and
 lost all three rounds by 2 to 23%. They save 110 MiB.
 
+## Second pass
+
+[start.md](start.md) and [large-state.md](large-state.md) have the larger changes. These came from profiles on a 32-core virtual machine with a load average of 40 to 140, where only shares of one profile mean anything.
+None has an end-to-end measurement of its own.
+
+| Change | Share of the replaced code | Profile |
+|---|---|---|
+| Prefetch 128 genesis keys at once, not one per update | 5%, on the prefetch instruction, probably for its page walk | one mirror at 1 Gbit/s |
+| Time one store job per 250 ms, not each | 1.4%, for reading `/proc` | the same |
+| Hash a chunk before decoding it | 5%, in the decoder's cache misses | one core, uncapped |
+| The scrub reads three chunks at once, not a checkpoint | 3.4%, for clearing new pages | live at 20,000 updates/s |
+| Packed chunks are aligned | 2.7%, for the copy before a direct write | the same |
+| Changed tree nodes are copied without a list in between | 1% | the same |
+| Near the end of a catch-up, the chunk that execution awaits is written at once | up to 100 ms of waiting | by reading |
+
+**A limit of 1 GiB.** Under `prlimit --data=1073741824`, with 10 million accounts, a lone mirror caught up 6 million updates with a peak of 319 MiB. Four mirrors that traded 2 million on 1 Gbit/s
+links peaked at 439 to 455 MiB, and at 907 to 928 without the limit, keys included. That limit counts no socket buffer or page cache. No run was under a control group.
+
+**Fewer bytes on the wire: nothing cheap is left.** Of 450.4 bytes per update, 442.5 are memo, signature and nonce. Sorting payers within a millisecond would save 3 bits, and entropy coding of
+both accounts about 2 bytes on this load, or 0.4%. Mapping the keys removes the larger loss, which was 5% of the first 4.6 s.
+
 ## What is left
 
-- Index runs enter the page cache, 41 bytes of new memory per update. Direct writes far behind would avoid that, at the price of slower first `as_of` reads.
 - In a herd, execution waits for the oldest missing chunk, so the last gigabyte is executed and indexed on one thread after the last byte.
 - The scrub runs between commits, so a slow read delays a checkpoint.
 - No download starts before the state is loaded and the log after the snapshot is replayed.
