@@ -3,7 +3,7 @@ ARCHIVE := quorumsync-$(VERSION)-$(shell uname -m)-linux
 VENV := target/venv
 SEAWEEDFS := target/seaweedfs
 
-.PHONY: attacks build build-tests demo dist install-python lint test test-docs test-s3
+.PHONY: attacks build build-tests demo dist install-python lint test test-docs test-s3 test-upgrade
 
 build:
 	cargo build --locked --workspace --release
@@ -21,7 +21,7 @@ dist: build
 lint:
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- --deny warnings
-	for bug in planted-bugs/*.patch; do patch --dry-run --force --silent -p1 <$$bug || exit; done
+	for bug in planted-bugs/*.patch crates/cli/tests/next-release/*.patch; do patch --dry-run --force --silent -p1 <$$bug || exit; done
 
 # The binaries and the tests, with the same features as in `make test`.
 build-tests:
@@ -32,6 +32,10 @@ test: export PROPTEST_RNG_SEED ?= 1
 test:
 	cargo test --locked --workspace
 	$(MAKE) test-s3
+
+# Takes a second build, so it is not part of `make test`.
+test-upgrade:
+	crates/cli/tests/next-release/run
 
 $(VENV)/installed: tests/requirements.txt
 	python3 -m venv $(VENV)

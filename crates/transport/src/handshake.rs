@@ -4,6 +4,7 @@
 use std::{
     io,
     net::IpAddr,
+    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
@@ -28,9 +29,10 @@ use crate::{
     tls,
 };
 
-/// The version of frames and messages, which is independent of the format of signed and stored data.
-/// Increment it in each release that changes either. Only nodes of one version connect.
-const PROTOCOL_VERSION: u16 = 7;
+/// The versions of frames and messages that this release speaks, which are independent of the format
+/// of signed and stored data. A connection uses the highest that both sides have. A release that
+/// changes a frame or a message adds a version, and keeps that of the previous release.
+const PROTOCOL_VERSIONS: RangeInclusive<u16> = 7..=7;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(7);
 const MAX_FRAME_BYTES: usize = 512;
 /// Bounds what an unauthenticated peer can request. The next handshake continues the chain.
@@ -41,9 +43,10 @@ pub(crate) type Stream = TlsStream<Socket>;
 /// The first frame. Its layout is the same in every version, so that a mismatch can be named.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello {
-    protocol_version: u16,
+    max_version: u16,
     ledger_id: LedgerId,
-    /// The encoding of the sender's newest `EraNumber` and an `Option<Introduction>`.
+    /// The encoding of the sender's lowest version, its newest `EraNumber` and an
+    /// `Option<Introduction>`. Later versions may append to it.
     body: Vec<u8>,
 }
 
@@ -73,7 +76,7 @@ pub(crate) struct Authenticator {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     pub identity: Identity,
-    pub protocol_version: u16,
+    pub protocol_versions: RangeInclusive<u16>,
     started_at_ns: u64,
     eras: Arc<EraTable>,
 }
@@ -85,7 +88,7 @@ impl Authenticator {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             identity: identity.clone(),
-            protocol_version: PROTOCOL_VERSION,
+            protocol_versions: PROTOCOL_VERSIONS,
             started_at_ns: UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
             eras,
         })
@@ -137,7 +140,8 @@ impl Authenticator {
     ) -> Result<AuthenticatedPeer, ConnectionError> {
         let (credential, started_at_ns) = (self.identity.credential(), self.started_at_ns);
         let introduction = Introduction { lane, credential, started_at_ns, expected };
-        let remote = exchange_hellos(stream, self.protocol_version, &self.eras, Some(introduction));
+        let remote =
+            exchange_hellos(stream, &self.protocol_versions, &self.eras, Some(introduction));
         let Introduction { lane, credential, started_at_ns, expected } =
             remote.await?.ok_or(ConnectionError::NoCredential)?;
         let verified_in = self.eras.get_current().number();
@@ -168,7 +172,7 @@ pub(crate) async fn request_eras<F: Future<Output = io::Result<TcpStream>>>(
         run_handshake(async {
             let name = stream.peer_addr()?.ip().into();
             let mut stream = connector.connect(name, Socket::new(stream)?).await?.into();
-            exchange_hellos(&mut stream, PROTOCOL_VERSION, eras, None).await
+            exchange_hellos(&mut stream, &PROTOCOL_VERSIONS, eras, None).await
         })
         .await?;
         if eras.get_current().number().0 - known.0 < MAX_ERAS_PER_HANDSHAKE {
@@ -181,23 +185,34 @@ pub(crate) async fn request_eras<F: Future<Output = io::Result<TcpStream>>>(
 /// other lacks, since that one may need it to verify a key, or to find any current authority.
 async fn exchange_hellos(
     stream: &mut Stream,
-    protocol_version: u16,
+    versions: &RangeInclusive<u16>,
     eras: &EraTable,
     introduction: Option<Introduction>,
 ) -> Result<Option<Introduction>, ConnectionError> {
     let (ledger_id, local_era) = (eras.ledger_id(), eras.get_current().number());
+    let (min_version, max_version) = (*versions.start(), *versions.end());
     // Written first, so that a peer of another ledger or version learns why it is refused.
-    let hello = Hello { protocol_version, ledger_id, body: encode(&(local_era, introduction)) };
-    write_frame(stream, Frame::encode(&hello)).await?;
+    let body = encode(&(min_version, local_era, introduction));
+    write_frame(stream, Frame::encode(&Hello { max_version, ledger_id, body })).await?;
     let hello: Hello = read_frame(stream, MAX_FRAME_BYTES).await?;
-    if hello.protocol_version != protocol_version {
-        let (local, remote) = (protocol_version, hello.protocol_version);
-        return Err(ConnectionError::WrongVersion { local, remote });
+    if hello.max_version < min_version {
+        return Err(ConnectionError::WrongVersion {
+            local: min_version,
+            remote: hello.max_version,
+        });
+    }
+    let mut body = &hello.body[..];
+    let remote_min_version = u16::deserialize(&mut body)?;
+    if remote_min_version > max_version {
+        return Err(ConnectionError::WrongVersion {
+            local: max_version,
+            remote: remote_min_version,
+        });
     }
     if hello.ledger_id != ledger_id {
         return Err(ConnectionError::WrongLedger { local: ledger_id, remote: hello.ledger_id });
     }
-    let (remote_era, introduction): (EraNumber, _) = decode(&hello.body)?;
+    let (remote_era, introduction): (EraNumber, _) = BorshDeserialize::deserialize(&mut body)?;
     let count_eras = |from: EraNumber, to: EraNumber| {
         to.0.saturating_sub(from.0).min(MAX_ERAS_PER_HANDSHAKE) as usize
     };

@@ -21,7 +21,7 @@ fn to_node(index: u16) -> NodeId {
 pub struct Operator {
     pub processes: NodeProcesses,
     directory: PathBuf,
-    pub members: Vec<u16>,
+    members: Vec<u16>,
     change_count: usize,
 }
 
@@ -35,7 +35,7 @@ impl Operator {
         operator
     }
 
-    fn create(authority_count: u16, mirrors: &[NodeId]) -> Self {
+    pub fn create(authority_count: u16, mirrors: &[NodeId]) -> Self {
         let mirrors =
             Vec::from_iter(mirrors.iter().map(|&node| (node, StorageSettings::default())));
         Self::new(NodeProcesses::create(TestLedger::new(3, authority_count, 10), &mirrors))
@@ -117,7 +117,7 @@ impl Operator {
     }
 
     /// Returns the name of the change file, and the output.
-    fn propose_change(&mut self, options: &str) -> Result<(String, String), String> {
+    pub fn propose_change(&mut self, options: &str) -> Result<(String, String), String> {
         self.change_count += 1;
         let name = format!("change-{}.json", self.change_count);
         let mut arguments = format!("era propose --output {name} {options}");
@@ -128,11 +128,11 @@ impl Operator {
         Ok((name, self.run_command(&arguments)?))
     }
 
-    fn approve_change(&self, name: &str, index: u16) -> Result<String, String> {
+    pub fn approve_change(&self, name: &str, index: u16) -> Result<String, String> {
         self.run_command(&format!("era approve {name} --key ../authority-{index}/node.key"))
     }
 
-    pub fn change_era(&mut self, options: &str, joiners: &[u16]) -> String {
+    fn change_era(&mut self, options: &str, joiners: &[u16]) -> String {
         let (name, _) = self.propose_change(options).unwrap();
         for &index in self.members.iter().chain(joiners) {
             self.approve_change(&name, index).unwrap();
@@ -150,7 +150,7 @@ impl Operator {
     }
 
     /// Submits with a client that has only genesis.
-    pub async fn save_transfer(&self, nonce: u64) -> Receipt {
+    async fn save_transfer(&self, nonce: u64) -> Receipt {
         let ledger = self.processes.layout.ledger();
         let urls = self.members.iter().map(|&index| self.processes.urls[&to_node(index)].clone());
         let update = ledger.sign_update(create_update_id(1, nonce), create_transfer(2, 1), b"");

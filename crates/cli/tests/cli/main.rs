@@ -40,6 +40,7 @@ mod released_data;
 mod replacement;
 mod retention;
 mod retryable_errors;
+mod rolling_upgrade;
 mod s3;
 mod scripted_peers;
 mod scrub;

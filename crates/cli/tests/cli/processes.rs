@@ -27,6 +27,8 @@ pub struct NodeProcesses {
     pub urls: BTreeMap<NodeId, Url>,
     /// A library that later starts preload.
     pub preload_path: Option<PathBuf>,
+    /// The binary of later starts, if not this build's.
+    pub binary_path: Option<PathBuf>,
     pub directory: TempDir,
     pub ports: ReservedPorts,
 }
@@ -51,7 +53,15 @@ impl NodeProcesses {
             settings.authority_addresses = authority_addresses.clone();
             layout.write_node(node, settings).unwrap();
         }
-        Self { layout, processes: BTreeMap::new(), urls, preload_path: None, directory, ports }
+        Self {
+            layout,
+            processes: BTreeMap::new(),
+            urls,
+            preload_path: None,
+            binary_path: None,
+            directory,
+            ports,
+        }
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {
@@ -76,6 +86,10 @@ impl NodeProcesses {
         for &node in nodes {
             let log = fs::File::create(self.layout.get_node_directory(node).join("node.log"));
             let mut command = create_node_command(&self.layout, node);
+            if let Some(path) = &self.binary_path {
+                let original = std::mem::replace(&mut command, tokio::process::Command::new(path));
+                command.args(original.as_std().get_args()).kill_on_drop(true);
+            }
             command.envs(self.preload_path.iter().map(|path| ("LD_PRELOAD", path)));
             self.processes.insert(node, command.stderr(log.unwrap()).spawn().unwrap());
         }
@@ -93,6 +107,12 @@ impl NodeProcesses {
         let mut processes: Vec<_> =
             nodes.iter().flat_map(|node| self.processes.remove(node)).collect();
         futures::future::try_join_all(processes.iter_mut().map(Child::kill)).await.unwrap();
+    }
+
+    /// Sends SIGTERM, and expects a clean exit.
+    pub async fn stop_node(&mut self, node: NodeId) {
+        self.signal_nodes(&[node], Signal::TERM);
+        assert!(self.processes.remove(&node).unwrap().wait().await.unwrap().success());
     }
 
     pub fn read_log(&self, node: NodeId) -> String {

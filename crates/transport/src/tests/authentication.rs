@@ -25,7 +25,7 @@ async fn peer_of_protocol_version_1_is_rejected_with_both_versions() {
     let ledger = create_ledger();
     let identity = ledger.derive_identity(SERVER);
     let mut server = Authenticator::new(&identity, ledger.eras.clone()).unwrap();
-    server.protocol_version = 1;
+    server.protocol_versions = 1..=1;
     let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let client = TestNode::start(&ledger, MIRROR);
     client.transport.set_address(SERVER, listener.local_addr().unwrap().to_string());
@@ -33,6 +33,27 @@ async fn peer_of_protocol_version_1_is_rejected_with_both_versions() {
     let (result, reason) = tokio::join!(accept, dial_until_rejected(&client));
     assert!(matches!(result, Err(ConnectionError::WrongVersion { local: 1, remote: 7 })));
     assert_eq!(reason, "the peer uses peer protocol version 1, but this node uses version 7");
+}
+
+#[tokio::test]
+async fn later_release_connects_while_it_shares_a_version() {
+    let ledger = create_ledger();
+    let create_authenticator =
+        |node| Authenticator::new(&ledger.derive_identity(node), ledger.eras.clone()).unwrap();
+    let (mut server, client) = (create_authenticator(SERVER), create_authenticator(MIRROR));
+    let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    for (versions, is_compatible) in [(7..=9, true), (8..=9, false)] {
+        server.protocol_versions = versions;
+        let dialed = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (_, result) = tokio::join!(
+            server.accept(listener.accept().await.unwrap().0, |_| Ok(())),
+            client.connect(dialed, SERVER, Lane::Control)
+        );
+        match result {
+            Err(ConnectionError::WrongVersion { local: 7, remote: 8 }) if !is_compatible => {}
+            result => assert!(result.is_ok() && is_compatible, "{:?}", result.err()),
+        }
+    }
 }
 
 #[tokio::test]
