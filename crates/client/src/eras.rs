@@ -75,3 +75,18 @@ pub(crate) fn check_era(
     );
     Err(ApiError::new(ErrorCode::Behind, message))
 }
+
+/// Repeats a failed `read` if `eras` grew meanwhile, as through a concurrent read. An honest answer of
+/// the era that has just closed is then refused, which must not count against its mirror.
+pub(crate) async fn repeat_after_handover<T, F: Future<Output = Result<T, ClientError>>>(
+    eras: &EraTable,
+    read: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    loop {
+        let known = eras.get_current().number();
+        let result = read().await;
+        if result.is_ok() || eras.get_current().number() == known {
+            return result;
+        }
+    }
+}

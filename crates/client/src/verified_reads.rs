@@ -13,7 +13,7 @@ use crate::{
         ApiError, BalancesReply, Consistency, ErrorCode, FreshnessProof, ReadContext, UpdateReply,
         UpdateStatus,
     },
-    eras::check_era,
+    eras::{check_era, repeat_after_handover},
 };
 
 /// The age that the latest checkpoint may have by the client's clock: the 5 s after which nodes report
@@ -27,6 +27,15 @@ impl NodeClient {
     /// A `current` read carries a new nonce, and its freshness is proved too. No proof covers the age of a
     /// `bounded` one, which fails as `behind` if the local clock shows it to be over 10 s older than allowed.
     pub async fn get_verified_balances(
+        &self,
+        accounts: &[AccountId],
+        consistency: Consistency,
+        eras: &EraTable,
+    ) -> Result<BalancesReply, ClientError> {
+        repeat_after_handover(eras, || self.read_balances_once(accounts, consistency, eras)).await
+    }
+
+    async fn read_balances_once(
         &self,
         accounts: &[AccountId],
         consistency: Consistency,
@@ -51,6 +60,15 @@ impl NodeClient {
     ///
     /// `saved` and `expired` are final, and `not_found` is as fresh as a balance is.
     pub async fn get_verified_update(
+        &self,
+        id: UpdateId,
+        consistency: Consistency,
+        eras: &EraTable,
+    ) -> Result<UpdateReply, ClientError> {
+        repeat_after_handover(eras, || self.read_update_once(id, consistency, eras)).await
+    }
+
+    async fn read_update_once(
         &self,
         id: UpdateId,
         consistency: Consistency,

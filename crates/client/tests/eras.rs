@@ -2,7 +2,10 @@
 
 mod support;
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
 use axum::{
     Json, Router,
@@ -94,4 +97,22 @@ fn closed_era_cannot_certify_an_update_that_was_signed_after_its_end() {
         proof.verify(&old_ledger.eras).unwrap();
         assert_eq!(proof.verify(&ledger.eras).is_ok(), is_accepted);
     }
+}
+
+#[tokio::test]
+async fn read_that_races_a_handover_is_repeated() {
+    let now_ms = read_unix_ms();
+    let (ledger, eras) = (create_ledger(now_ms, 1), TestLedger::new(1, 4, 2).eras);
+    let (client_eras, request_count) = (eras.clone(), Arc::new(AtomicUsize::new(0)));
+    let counter = request_count.clone();
+    let read_balances = async move |Query(query): Query<ReadQuery>| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        client_eras.add_transitions(ledger.eras.iter_transitions(EraNumber::GENESIS)).unwrap();
+        let (old_ledger, consistency) = (ledger.with_own_table(), query.to_consistency().unwrap());
+        Json(create_balances_reply(&old_ledger, CheckpointNumber(5), now_ms, consistency))
+    };
+    let mirror = start_mirror(Router::new().route("/v1/balances", post(read_balances))).await;
+    // Only the first answer of the closed era could be honest.
+    mirror.get_verified_balances(&[AccountId(0)], Consistency::Current, &eras).await.unwrap_err();
+    assert_eq!(request_count.load(Ordering::Relaxed), 2);
 }
