@@ -30,7 +30,7 @@ mod storage_settings;
 pub mod sync;
 mod task;
 
-pub use archive::{ArchiveAddress, ArchiveSettings};
+pub use archive::{ARCHIVE_PEER_ID, ArchiveAddress, ArchiveSettings};
 pub use context::NodeContext;
 pub use error::NodeError;
 pub use event_queues::{EventReceiver, EventSender, create_event_queues};

@@ -7,7 +7,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use quorumsync_client::parse_public_key;
-use quorumsync_node::files::{edit_json, read_key, read_ledger, write_json};
+use quorumsync_node::{
+    ARCHIVE_PEER_ID,
+    files::{edit_json, read_key, read_ledger, write_json},
+};
 use quorumsync_types::{LedgerId, MirrorCertificate, MirrorId, PublicKey, Revocation, SecretKey};
 
 #[derive(clap::Subcommand)]
@@ -67,6 +70,7 @@ impl Command {
         let (id, (operator_key, ledger_id)) = (subject.id, subject.load_operator_key()?);
         match self {
             Self::Issue { public_key, output, .. } => {
+                ensure!(id != ARCHIVE_PEER_ID, "--id {id} is reserved for a mirror's archive");
                 write_json(
                     &output,
                     &MirrorCertificate::issue(id, public_key, &operator_key, ledger_id),

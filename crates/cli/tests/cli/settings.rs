@@ -96,6 +96,25 @@ fn revocation_reaches_the_target_of_a_symbolic_link_after_an_interrupted_one() {
 }
 
 #[test]
+fn no_certificate_is_issued_for_the_number_of_the_archive() {
+    let (directory, ledger) = (TempDir::new().unwrap(), TestLedger::new(1, 1, 2));
+    let (key, path) = (SecretKey::generate(), directory.path());
+    let genesis = Genesis { operator_key: key.public_key(), ..Genesis::clone(&ledger.genesis) };
+    files::write_json(&path.join("genesis.json"), &genesis).unwrap();
+    files::write_key(&path.join("operator.key"), &key).unwrap();
+    let issue_certificate = |id: u32| {
+        let arguments = format!(
+            "certificate issue --genesis genesis.json --key operator.key --id {id} --public-key {} --output {id}.json",
+            key.public_key()
+        );
+        run_command(create_command(&arguments).current_dir(path))
+    };
+    issue_certificate(u32::MAX - 1).unwrap();
+    assert!(issue_certificate(u32::MAX).unwrap_err().contains("--id 4294967295 is reserved"));
+    assert!(!path.join("4294967295.json").exists());
+}
+
+#[test]
 fn genesis_is_not_written_beside_existing_accounts() {
     let (directory, ledger) = (TempDir::new().unwrap(), TestLedger::new(1, 1, 2));
     fs::write(directory.path().join("accounts.bin"), "other").unwrap();

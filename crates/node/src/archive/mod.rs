@@ -15,7 +15,8 @@ use std::{
 pub(crate) use authorities::ReplyFilter;
 pub(crate) use history::{History, HistoryError, HistoryResult};
 use parking_lot::Mutex;
-pub(crate) use peer::{ARCHIVE_PEER_ID, ArchivePeer};
+pub use peer::ARCHIVE_PEER_ID;
+pub(crate) use peer::ArchivePeer;
 use quorumsync_archive::{ArchiveProgress, Archiver, ArchiverOptions, Backfill, Objects};
 use quorumsync_types::{ArchiveStatus, CheckpointHeader, Problem, ProblemKind};
 pub use settings::{ArchiveAddress, ArchiveSettings};

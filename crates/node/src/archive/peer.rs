@@ -20,7 +20,7 @@ use super::ArchiveSource;
 use crate::{NodeError, task::spawn_periodic_thread};
 
 /// No mirror with this number can be a peer of a node that reads an archive.
-pub(crate) const ARCHIVE_PEER_ID: MirrorId = MirrorId(u32::MAX);
+pub const ARCHIVE_PEER_ID: MirrorId = MirrorId(u32::MAX);
 /// 16 MiB per round trip, which fills 1 Gbit/s at 130 ms.
 const MAX_RUNNING_READ_COUNT: usize = 64;
 const LISTING_INTERVAL: Duration = Duration::from_secs(10);
