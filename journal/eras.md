@@ -63,8 +63,9 @@ Time from the closing certificate to the next era's first, in the simulator: one
 | 40 | 5 | 396 ms, 465 ms | 568 ms, 793 ms |
 
 **What the tests found.** The first 2,060 random plans with era changes all passed, which made us distrust the checkers. Two planted bugs then failed 16 and 75
-of the same 100 plans. A unit test found the one defect: commitments that a lower rate had made too large were released only at the next stored checkpoint, and
-were sent to joiners meanwhile.
+of the same 100 plans. A unit test found that commitments which a lower rate had made too large were released only at the next stored checkpoint, and
+were sent to joiners meanwhile. Three of 600 plans with one to three authorities stopped saving updates. We first blamed a load above the rate of one stream. In fact
+a commitment's holders were compared with the quorum only at a new `Have`, which a committee of one never gets.
 
 **Left as it is.** A member's new address is not tested before the handover. An excluded member that becomes a standby and returns leads until it is accused again,
 which takes about a second. Every authority is not ready for a moment after it enters, until its new nonce is stored.

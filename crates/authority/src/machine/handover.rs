@@ -8,8 +8,13 @@ use std::sync::Arc;
 use quorumsync_types::{ApprovedEraChange, AuthorityIndex, ConsensusCommand, InvalidData, Now};
 
 use super::{
-    Authority, accusations::Accusations, complaints::LeaderMonitor, freshness::FreshnessService,
-    haves::send_outstanding_haves, inclusion::Inclusion, pulls::PullServer,
+    Authority,
+    accusations::Accusations,
+    complaints::LeaderMonitor,
+    freshness::FreshnessService,
+    haves::{recount_holders, send_outstanding_haves},
+    inclusion::Inclusion,
+    pulls::PullServer,
 };
 
 impl Authority {
@@ -47,6 +52,7 @@ impl Authority {
         self.ingress.enter_era(context.limits, context.committee.size());
         self.submissions.set_limits(&context.limits);
         self.sender.enter_era(context);
+        recount_holders(context, replica, &mut self.sender);
         self.reception.enter_era(&context.limits);
         self.pull_server = PullServer::new(context);
         self.inclusion = Inclusion::new(context);

@@ -155,6 +155,17 @@ pub(super) fn send_outstanding_haves(
     }
 }
 
+/// Makes the commitments available whose holders already form the quorum of a smaller committee.
+pub(super) fn recount_holders(
+    context: &mut Context,
+    replica: &mut Replica,
+    sender: &mut StreamSender,
+) {
+    for digest in list_outstanding(context, replica) {
+        record_holder(context, replica, sender, digest, context.index);
+    }
+}
+
 fn list_outstanding(context: &Context, replica: &Replica) -> Vec<CommitmentDigest> {
     let outstanding = replica.pool.iter().filter(|held| {
         held.retention == Retention::Unordered && held.holders.contains(context.index)

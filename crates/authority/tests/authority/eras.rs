@@ -285,6 +285,17 @@ fn commitments_of_leavers_are_dropped_and_own_ones_reach_joiners() {
 }
 
 #[test]
+fn commitment_becomes_available_if_its_holders_are_the_new_quorum() {
+    let mut node = Node::new();
+    let updates = node.peers.create_updates(1);
+    let id = node.submit_updates(1, &updates);
+    node.wait_for_results(id);
+    let next = node.peers.ledger.describe_era(&[0], &[]);
+    close_era(&mut node, next);
+    assert_eq!(collect_actions!(node, Action::PublishFeed(batch) => batch).len(), 1);
+}
+
+#[test]
 fn messages_of_a_later_era_cause_no_incident() {
     let mut node = Node::new();
     let later = node.peers.ledger.with_own_table();
