@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumsync_storage::StoreReader;
-use quorumsync_types::{AuthorityPhase, CheckpointNumber, SyncStatus};
+use quorumsync_types::{AuthorityPhase, CheckpointNumber, Era, NodeId, SyncStatus};
 
 use crate::{
     HostPlan, Role, Simulation, Violation,
@@ -55,7 +55,7 @@ impl Convergence {
                 plan.node,
                 find_unmet_host_condition(
                     host,
-                    ledger.eras.is_member(plan.node),
+                    find_membership(ledger.eras.get_current(), plan.node),
                     checker,
                     number,
                     time
@@ -65,9 +65,25 @@ impl Convergence {
     }
 }
 
+/// What the certified history makes of a node, whatever that node reports.
+#[derive(Clone, Copy, PartialEq)]
+enum Membership {
+    Member,
+    Standby,
+    Unlisted,
+}
+
+fn find_membership(era: &Era, node: NodeId) -> Membership {
+    match node.as_authority() {
+        Some(index) if era.is_member(index) => Membership::Member,
+        Some(index) if era.is_standby(index) => Membership::Standby,
+        _ => Membership::Unlisted,
+    }
+}
+
 fn find_unmet_host_condition(
     host: &Host,
-    is_member: bool,
+    membership: Membership,
     checker: &Checker,
     target: CheckpointNumber,
     target_time: Duration,
@@ -76,9 +92,11 @@ fn find_unmet_host_condition(
         return host.is_start_pending.then_some("has not restarted");
     };
     let (machine, store) = (&process.sync.machine, &process.sync.get_real_store().reader);
-    let phase = process.authority.as_ref().map(|task| task.machine.get_status().phase);
+    let is_member = membership == Membership::Member;
     match &process.authority {
-        _ if phase == Some(AuthorityPhase::Retired) => None,
+        Some(task) if membership == Membership::Unlisted => (task.machine.get_status().phase
+            != AuthorityPhase::Retired)
+            .then_some("has not retired"),
         _ if store.get_stored_through() < target => Some("has not caught up"),
         None if machine.get_fresh_time() < Some(target_time) => Some("is not current"),
         Some(task) if task.machine.get_status().built_through < target => {

@@ -292,6 +292,7 @@ fn commitment_becomes_available_if_its_holders_are_the_new_quorum() {
     node.wait_for_results(id);
     let next = node.peers.ledger.describe_era(&[0], &[]);
     close_era(&mut node, next);
+    node.advance_ms(300);
     assert_eq!(collect_actions!(node, Action::PublishFeed(batch) => batch).len(), 1);
 }
 
