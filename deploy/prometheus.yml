@@ -57,6 +57,9 @@ scrape_configs:
           quorumsync_http_(client_errors|rate_limited_requests|request_time_us|requests|server_errors|\
           slow_requests)_total;|\
           quorumsync_source_archive_(bytes_read_total|failures_total|last_checkpoint);|\
+          quorumsync_era_(first_checkpoint|members|number|quorum|rules_version|standbys);|\
+          quorumsync_authority_(era|era_change_(expires_at_ms|ready_members|required_ready_count)|excluded_leaders);|\
+          quorumsync_sync_(conflicting_era|probes_relayed_total|relayed_probes_late_total);|\
           quorumsync_disk_(available_bytes|time_until_full_s|used_bytes);|\
           quorumsync_(dropped_log_line_count|is_ready|lag_ms|problems|stored_through|warnings|watermark);|\
           quorumsync_problem;(archive_damaged|archive_failed|\

@@ -290,6 +290,25 @@ async fn authorities_move_and_rotate_their_keys_in_place() {
     }
 }
 
+#[tokio::test]
+async fn hung_member_is_removed_and_a_closed_era_refuses_a_change() {
+    let mut operator = Operator::create(4, &[]);
+    operator.processes.initialize_nodes();
+    operator.start_nodes().await;
+    let (stale, _) = operator.propose_change("--stream-rate 5").unwrap();
+    (0..3).for_each(|index| drop(operator.approve_change(&stale, index).unwrap()));
+    operator.processes.signal_nodes(&[to_node(3)], Signal::STOP);
+    let (name, _) = operator.propose_change("--remove 3").unwrap();
+    (0..3).for_each(|index| {
+        drop(operator.approve_change(&format!("{name} --supersede"), index).unwrap())
+    });
+    let output = operator.run_command(&format!("era submit {name}")).unwrap();
+    assert!(output.contains("members: 3, f: 0, quorum: 3"), "{output}");
+    fs::remove_file(operator.directory.join("eras.json")).unwrap();
+    let error = operator.run_command(&format!("era submit {stale}")).unwrap_err();
+    assert!(error.contains("another change has begun era 1"), "{error}");
+}
+
 #[test]
 fn offline_commands_refuse_unsafe_and_mistyped_changes() {
     let mut operator = Operator::create(4, &[]);

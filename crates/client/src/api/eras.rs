@@ -9,9 +9,11 @@ pub const MAX_ERAS_PER_REPLY: usize = 32;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct ErasQuery {
     /// The newest era that the client knows.
     #[serde(default)]
+    #[param(required = false, maximum = 4294967295_u32)]
     pub after: u32,
 }
 

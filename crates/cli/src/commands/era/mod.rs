@@ -14,7 +14,9 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use quorumsync_client::{NodeClient, Url, escape_node_text, locate_era_file, write_era_file};
+use quorumsync_client::{
+    ClientError, NodeClient, Url, escape_node_text, locate_era_file, write_era_file,
+};
 use quorumsync_node::files::{access_file, read_json, read_ledger};
 use quorumsync_types::{ApprovedEraChange, EraTable};
 
@@ -54,7 +56,8 @@ impl Command {
         let text = match self {
             Self::Fetch { ledger, nodes } => {
                 let eras = ledger.read_eras()?;
-                ledger.fetch_eras(&nodes.connect()?, &eras).await?;
+                fetch_eras(&nodes.connect()?, &eras).await?;
+                ledger.save_eras(&eras)?;
                 describe::describe_era(eras.get_current())
             }
             Self::Show { file: None, ledger } => {
@@ -84,9 +87,7 @@ impl Ledger {
         Ok(read_ledger(&self.genesis)?.1)
     }
 
-    /// Fails only if no node answers.
-    async fn fetch_eras(&self, nodes: &[NodeClient], eras: &EraTable) -> Result<()> {
-        call_nodes(nodes, |node| node.update_eras(eras)).await?;
+    fn save_eras(&self, eras: &EraTable) -> Result<()> {
         let path = locate_era_file(&self.genesis);
         Ok(access_file(&path, || Ok(write_era_file(&path, eras)?))?)
     }
@@ -113,35 +114,28 @@ impl Nodes {
     }
 }
 
-/// Returns the replies of the nodes that succeed. If none does, the error lists their failures.
-async fn call_nodes<'a, T, E, F>(
-    nodes: &'a [NodeClient],
-    call: impl Fn(&'a NodeClient) -> F,
-) -> Result<Vec<T>>
-where
-    anyhow::Error: From<E>,
-    F: Future<Output = Result<T, E>>,
-{
-    let call_node = async |node| {
-        anyhow::Ok(
-            tokio::time::timeout(REQUEST_TIMEOUT, call(node))
-                .await
-                .map_err(anyhow::Error::new)??,
-        )
+async fn limit_request<T>(request: impl Future<Output = Result<T, ClientError>>) -> Result<T> {
+    Ok(tokio::time::timeout(REQUEST_TIMEOUT, request).await??)
+}
+
+/// Fails only if no node answers.
+async fn fetch_eras(nodes: &[NodeClient], eras: &EraTable) -> Result<()> {
+    let results = join_all(nodes.iter().map(|node| limit_request(node.update_eras(eras)))).await;
+    require_success(nodes, results.iter())
+}
+
+/// Takes one result per node. If none is a success, the error lists them.
+fn require_success<'a, T: 'a>(
+    nodes: &[NodeClient],
+    results: impl Iterator<Item = &'a Result<T>>,
+) -> Result<()> {
+    let describe_failure = |(node, result): (&NodeClient, &Result<T>)| {
+        let error = result.as_ref().err()?;
+        Some(format!("{}: {}", node.url(), escape_node_text(&format!("{error:#}"))))
     };
-    let (mut replies, mut failures) = (Vec::new(), Vec::new());
-    for (node, result) in nodes.iter().zip(join_all(nodes.iter().map(call_node)).await) {
-        match result {
-            Ok(reply) => replies.push(reply),
-            Err(error) => failures.push(format!(
-                "{}: {}",
-                node.url(),
-                escape_node_text(&format!("{error:#}"))
-            )),
-        }
-    }
-    ensure!(!replies.is_empty(), "every node failed:\n{}", failures.join("\n"));
-    Ok(replies)
+    let failures = Vec::from_iter(nodes.iter().zip(results).filter_map(describe_failure));
+    ensure!(failures.len() < nodes.len(), "every node failed:\n{}", failures.join("\n"));
+    Ok(())
 }
 
 /// Keeps `approvals` ascending, with one per signer.

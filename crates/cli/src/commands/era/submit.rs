@@ -1,17 +1,18 @@
 //! `era submit` and `era watch`.
 
-use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use quorumsync_client::{NodeClient, api::StatusReply};
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
+use quorumsync_client::{ClientError, NodeClient};
 use quorumsync_node::files::read_json;
-use quorumsync_types::{ApprovedEraChange, EraChange, EraTable, read_unix_ms};
-use tokio::time::{sleep, timeout};
+use quorumsync_types::{ApprovedEraChange, EraChange, EraChangeStatus, EraTable, read_unix_ms};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    Ledger, Nodes, call_nodes,
+    Ledger, Nodes,
     describe::{describe_era, find_parent, format_time, join_items},
-    merge_approvals,
+    fetch_eras, limit_request, merge_approvals, require_success,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,68 +52,85 @@ impl Arguments {
     async fn wait_for_era(&self, should_submit: bool) -> Result<String> {
         let (approved, eras) = (self.read_change()?, self.ledger.read_eras()?);
         let (change, nodes) = (&approved.change, self.nodes.connect()?);
-        self.ledger.fetch_eras(&nodes, &eras).await?;
+        if change.next.number > eras.get_current().number().next() {
+            fetch_eras(&nodes, &eras).await?;
+        }
         find_parent(&approved, &eras)?;
         if should_submit {
             approved.verify(&eras)?;
         }
-        let mut progress = "no authority has the change".to_owned();
-        let poll_nodes = async {
-            while eras.get_era(change.next.number).is_none() {
-                let expiry = format_time(change.expires_at_ms);
-                ensure!(read_unix_ms() < change.expires_at_ms, "the change expired at {expiry}");
-                let statuses = call_nodes(&nodes, NodeClient::get_status).await?;
-                match describe_progress(change, &statuses) {
-                    Some(text) if text != progress => {
-                        eprintln!("{text}");
-                        progress = text;
-                    }
-                    // Authorities keep a change only in memory.
-                    None if should_submit => self.post_change(&nodes, &approved, &eras).await?,
-                    _ => {}
-                }
-                sleep(POLL_INTERVAL).await;
-                self.ledger.fetch_eras(&nodes, &eras).await?;
-            }
-            Ok(())
+        // Each node has its own loop, so that one that hangs delays nothing.
+        let (eras, to_post) = (&*eras, should_submit.then_some(&approved));
+        let poll_after = async |index: usize, delay| {
+            sleep(delay).await;
+            (index, limit_request(poll_node(&nodes[index], eras, change, to_post)).await)
         };
-        let result = timeout(*self.timeout, poll_nodes).await.ok();
-        result.with_context(|| format!("no new era after {}: {progress}", self.timeout))??;
-        let era = eras.get_era(change.next.number).expect("the loop has ended");
+        let mut polls = FuturesUnordered::from_iter(
+            (0..nodes.len()).map(|index| poll_after(index, Duration::ZERO)),
+        );
+        let (mut results, mut progress) = (BTreeMap::new(), describe_progress(change, []));
+        let deadline = Instant::now() + *self.timeout;
+        let era = loop {
+            let Ok(Some((index, result))) = timeout_at(deadline, polls.next()).await else {
+                bail!("no new era after {}: {progress}", self.timeout)
+            };
+            if let Some(era) = eras.get_era(change.next.number) {
+                break era;
+            }
+            let expiry = format_time(change.expires_at_ms);
+            ensure!(read_unix_ms() < change.expires_at_ms, "the change expired at {expiry}");
+            results.insert(index, result);
+            if results.len() == nodes.len() {
+                require_success(&nodes, results.values())?;
+            }
+            let text = describe_progress(change, results.values().flatten().flatten());
+            if text != progress {
+                eprintln!("{text}");
+                progress = text;
+            }
+            polls.push(poll_after(index, POLL_INTERVAL));
+        };
+        self.ledger.save_eras(eras)?;
         ensure!(era.descriptor == change.next, "another change has begun era {}", era.number());
         Ok(describe_era(era))
     }
-
-    /// The authorities refuse a change whose era has just begun.
-    async fn post_change(
-        &self,
-        nodes: &[NodeClient],
-        approved: &ApprovedEraChange,
-        eras: &EraTable,
-    ) -> Result<()> {
-        let result = call_nodes(nodes, |node| node.post_era_change(approved)).await;
-        self.ledger.fetch_eras(nodes, eras).await?;
-        if eras.get_era(approved.change.next.number).is_some() { Ok(()) } else { result.map(drop) }
-    }
 }
 
-/// Returns `None` unless most of the authorities that answer have `change`.
-fn describe_progress(change: &EraChange, statuses: &[StatusReply]) -> Option<String> {
-    let digest = change.next.compute_digest();
-    let pending =
-        statuses.iter().filter_map(|status| status.authority.as_ref()?.era_change.as_ref());
-    let pending =
-        pending.filter(|it| (it.digest, it.expires_at_ms) == (digest, change.expires_at_ms));
-    if 2 * pending.clone().count() <= statuses.len() {
-        return None;
+/// Returns the node's view of `change`. Authorities keep a change only in memory, so one that lacks it
+/// is given `to_post` again.
+async fn poll_node(
+    node: &NodeClient,
+    eras: &EraTable,
+    change: &EraChange,
+    to_post: Option<&ApprovedEraChange>,
+) -> Result<Option<EraChangeStatus>, ClientError> {
+    let expected = (change.next.compute_digest(), change.expires_at_ms);
+    let pending = node.get_status().await?.authority.and_then(|status| status.era_change);
+    let pending = pending.filter(|status| (status.digest, status.expires_at_ms) == expected);
+    let result = match to_post.filter(|_| pending.is_none()) {
+        Some(approved) => node.post_era_change(approved).await,
+        None => Ok(()),
+    };
+    // The node may have refused the change because its era has just begun.
+    node.update_eras(eras).await?;
+    result.map(|()| pending)
+}
+
+fn describe_progress<'a>(
+    change: &EraChange,
+    statuses: impl IntoIterator<Item = &'a EraChangeStatus>,
+) -> String {
+    let statuses = Vec::from_iter(statuses);
+    if statuses.is_empty() {
+        return "no authority has the change".to_owned();
     }
-    let ready = BTreeSet::from_iter(pending.flat_map(|status| &status.ready_members));
+    let is_ready = |index: &_| statuses.iter().any(|status| status.ready_members.contains(index));
     let members = change.next.members.iter().map(|member| member.index);
-    let (ready, unready): (Vec<_>, Vec<_>) = members.partition(|index| ready.contains(index));
-    Some(format!(
+    let (ready, unready): (Vec<_>, Vec<_>) = members.partition(is_ready);
+    format!(
         "{} of the required {} members are ready; not ready: {}",
         ready.len(),
         change.required_ready_count,
         join_items(unready)
-    ))
+    )
 }
