@@ -50,6 +50,23 @@ def test_transfers_match_the_vector() -> None:
     assert [item.is_applied for item in transfers] == [byte == 0 for byte in vector["outcomes"]]
 
 
+def test_freshness_matches_the_vector_and_needs_every_byte_and_the_stated_height() -> None:
+    header, _ = VERIFIER.verify_balance(BALANCE_PROOF, 1)
+    vector = VECTORS["freshness_proof"]
+    inputs = [bytes.fromhex(vector[name]) for name in ("nonce", "path", "statements")]
+    nonce, path, statements = inputs
+    VERIFIER.verify_freshness(nonce, path, statements, header)
+    old_header = header._replace(number=vector["height"] - 1)
+    with pytest.raises(VerificationError, match="below height"):
+        VERIFIER.verify_freshness(nonce, path, statements, old_header)
+    for index, data in enumerate(inputs):
+        for offset in range(len(data)):
+            altered = data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
+            nonce, path, statements = [*inputs[:index], altered, *inputs[index + 1 :]]
+            with pytest.raises(VerificationError):
+                VERIFIER.verify_freshness(nonce, path, statements, header)
+
+
 def test_balance_in_a_pruned_leaf_is_rejected() -> None:
     with pytest.raises(VerificationError, match="does not reveal"):
         VERIFIER.verify_balance(BALANCE_PROOF, 200)

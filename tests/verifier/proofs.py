@@ -1,4 +1,4 @@
-"""Verifies balance and inclusion proofs against genesis alone, as docs/formats.md specifies."""
+"""Verifies balance, inclusion and freshness proofs of era 0, as docs/formats.md specifies."""
 
 import struct
 from collections.abc import Mapping
@@ -16,6 +16,7 @@ UPDATE_PREFIX = struct.Struct("<Q Q Q 32x B")
 TRANSFER_TAG = 0
 APPLIED_OUTCOME = b"\0"
 MAX_ANCESTORS = 255
+MAX_PATH_LENGTH = 32
 MAX_CHUNK_BYTES = 256 << 10
 MAX_CHECKPOINT_BYTES = 256 << 20
 
@@ -68,6 +69,24 @@ class Verifier:
         proof.expect_end()
         require(account < header.account_count, f"account {account} does not exist")
         return header, int.from_bytes(balances.get_bytes(8 * account, 8), "little")
+
+    def verify_freshness(self, nonce: bytes, path: bytes, data: bytes, header: Header) -> None:
+        """Verify with FreshnessStatements that the proven `header` was the latest at `nonce`."""
+        root, proof = compute_nonce_root(nonce, path), Reader(data)
+        era = proof.read_uint(32)
+        require(era == 0, f"era {era} is unknown")
+        groups = proof.read_list(
+            lambda: (proof.read_uint(64), self._read_signatures(proof)), len(self._keys)
+        )
+        proof.expect_end()
+        signers = [index for _, signatures in groups for index, _ in signatures]
+        require_ascending("authority", sorted(signers))
+        require(len(signers) >= self._quorum, f"{len(signers)} statements are not a quorum")
+        for height, signatures in groups:
+            statement = struct.pack("<I 32s Q", era, root, height)
+            self._verify_signatures("sign-freshness", statement, signatures)
+            # A header of version 1 is of era 0, and does not close it.
+            require(header.number >= height, f"checkpoint {header.number} is below height {height}")
 
     def verify_chunk_list(
         self, data: bytes, descriptors: list[dict[str, Any]]
@@ -122,18 +141,34 @@ class Verifier:
     def _verify_certificate(self, proof: Reader) -> Header:
         header = read_header(proof)
         require(header.ledger_id == self.ledger_id, "the ledger ID differs from that of genesis")
-        votes = proof.read_list(
-            lambda: (proof.read_uint(16), proof.read_bytes(64)), len(self._keys)
-        )
+        votes = self._read_signatures(proof)
         require(len(votes) >= self._quorum, f"{len(votes)} signatures are not a quorum")
         require_ascending("authority", [index for index, _ in votes])
         vote = struct.pack("<Q", header.number) + hash_header(header)
-        message = hash_bytes("sign-checkpoint", self.ledger_id + vote)
-        for index, signature in votes:
+        self._verify_signatures("sign-checkpoint", vote, votes)
+        return header
+
+    def _read_signatures(self, proof: Reader) -> list[tuple[int, bytes]]:
+        return proof.read_list(lambda: (proof.read_uint(16), proof.read_bytes(64)), len(self._keys))
+
+    def _verify_signatures(
+        self, domain: str, body: bytes, signatures: list[tuple[int, bytes]]
+    ) -> None:
+        message = hash_bytes(domain, self.ledger_id + body)
+        for index, signature in signatures:
             require(index < len(self._keys), f"authority {index} does not exist")
             is_valid = is_valid_signature(self._keys[index], message, signature)
             require(is_valid, f"the signature of authority {index} is invalid")
-        return header
+
+
+def compute_nonce_root(nonce: bytes, data: bytes) -> bytes:
+    path, node = Reader(data), hash_bytes("nonce-leaf", nonce)
+    siblings = path.read_list(lambda: (path.read_uint(8), path.read_bytes(32)), MAX_PATH_LENGTH)
+    path.expect_end()
+    for tag, sibling in siblings:
+        require(tag < 2, f"sibling tag {tag} is unknown")
+        node = hash_bytes("nonce-node", sibling + node if tag == 0 else node + sibling)
+    return node
 
 
 def require_ascending(kind: str, indexes: list[int]) -> None:

@@ -176,7 +176,7 @@ fn batches_to_peers_do_not_grow_with_the_mirrors() {
         node.advance_ms(1);
     }
     let (batch_count, rate) = (list_batches(&node).len() as u64, compute_freshness_batch_rate(4));
-    assert!((3 * rate..=3 * (rate + 3)).contains(&batch_count), "{batch_count}");
+    assert!(batch_count.abs_diff(3 * rate) < 3 * rate / 20, "{batch_count}");
 }
 
 #[test]

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use quorumsync_transport::{Outbound, Transport};
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{
-    AuthorityIndex, FreshnessMessage, Message, MirrorId, NetworkEvent, NodeId, Nonce, NonceDigest,
-    SyncMessage,
+    AuthorityIndex, FreshnessMessage, Lane, Message, MirrorId, NetworkEvent, NodeId, Nonce,
+    NonceDigest, SyncMessage,
 };
 use serde::Serialize;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -33,6 +33,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBES_PER_IDLE_PROBE: u64 = 40;
 const PROBES_PER_POLL: u64 = 360;
 const FOLLOWED_AUTHORITY_COUNT: u32 = 4;
+/// One in this many mirrors that use relays audits an authority, and so keeps a second connection to it.
+const AUDITOR_SHARE_DIVISOR: u32 = 8;
 const WARM_UP: Duration = Duration::from_secs(6);
 
 #[derive(Debug, clap::Args)]
@@ -146,6 +148,10 @@ impl StandIn {
         let (mut direct_times, mut relayed_times) = (HashMap::new(), HashMap::new());
         let (mut number, mut uses_relay) = (rand::random_range(0..PROBES_PER_POLL), false);
         self.send_message(MEASURED, Message::Sync(SyncMessage::Poll { follow }));
+        if rand::random_ratio(1, AUDITOR_SHARE_DIVISOR) {
+            let request = SyncMessage::AckRequest { lane: Lane::Bulk, nonce: 0 };
+            self.send_message(MEASURED, Message::Sync(request));
+        }
         loop {
             let message = tokio::select! {
                 _ = timer.tick() => {

@@ -3,7 +3,7 @@
 use std::{fmt::Display, time::Duration};
 
 use quorumsync_client::api::{ApiError, Base64, Consistency, ErrorCode, FreshnessProof, Progress};
-use quorumsync_types::CheckpointHeader;
+use quorumsync_types::{CheckpointHeader, CheckpointNumber};
 
 use super::{
     error::{HttpError, HttpResult},
@@ -39,10 +39,9 @@ impl ApiState {
             match consistency {
                 Consistency::Fresh(nonce) => {
                     let proof = self.sync.wait_for_proof(nonce).await;
-                    // The statements of a new era need one of its checkpoints.
-                    self.sync
-                        .wait_until_stored(self.context.eras.get_current().first_checkpoint)
-                        .await;
+                    // The statements need a certified checkpoint of their era, which genesis is not.
+                    let first = self.context.eras.get_current().first_checkpoint;
+                    self.sync.wait_until_stored(first.max(CheckpointNumber(1))).await;
                     return Some(proof);
                 }
                 Consistency::Current => self.sync.wait_until_current().await,

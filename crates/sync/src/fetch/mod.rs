@@ -264,7 +264,15 @@ impl Fetcher {
 
     /// A current mirror needs no chunks, so it asks an authority and a mirror for one anyway, to find a
     /// faulty server early.
-    pub fn request_audit(&mut self, state: &State, events: &mut Events, chunk: &ExpectedChunk) {
+    ///
+    /// Among many mirrors, each audits only a fixed eighth of the authorities, since an audit leaves a connection open.
+    pub fn request_audit(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        chunk: &ExpectedChunk,
+        has_many_mirrors: bool,
+    ) {
         let (now, key) = (state.now(), Key::Chunk(chunk.position()));
         if now < self.next_audit_at || self.is_audit_deferred(now) {
             return;
@@ -283,7 +291,9 @@ impl Fetcher {
                     && self.requests.get_source(peer.id, Lane::Bulk).is_responsive(now)
                     && self.requests.get((key, peer.id)).is_none()
             });
-            if let Some(peer) = peers.choose(&mut self.picker.rng) {
+            if let Some(peer) = peers.choose(&mut self.picker.rng)
+                && (!is_authority || !has_many_mirrors || peer.tiebreaker.is_multiple_of(8))
+            {
                 self.requests.send_request(state, events, peer, Item::Audit(chunk.clone()));
             }
         }

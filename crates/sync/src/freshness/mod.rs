@@ -103,7 +103,7 @@ pub(crate) struct Freshness {
     direct_probe_time: Duration,
     relayed: RelayedProbes,
     /// Whether an honest authority receives too many probes to answer each directly.
-    are_relays_preferred: bool,
+    pub are_relays_preferred: bool,
     /// A read waits for a probe that is sent after this time.
     requested_after: Option<Duration>,
     /// When a read first needed a later probe than the newest.
@@ -133,7 +133,7 @@ impl Freshness {
     pub fn new(era: &Era, mut rng: ChaCha8Rng) -> Self {
         Self {
             continuity: ContinuityMonitor::new(era.committee.clone()),
-            relayed: RelayedProbes::new(ChaCha8Rng::from_rng(&mut rng)),
+            relayed: RelayedProbes::new(era, ChaCha8Rng::from_rng(&mut rng)),
             rng,
             era: era.number(),
             probes: VecDeque::new(),

@@ -14,7 +14,7 @@ use std::{
 use quorumsync_types::{
     AuthorityIndex, CheckpointNumber, Domain, Era, FreshnessMessage, FreshnessStatements,
     IncidentKind, InvalidData, MAX_TREE_LEAVES, Message, NodeId, Nonce, NoncePath, NonceTree, Now,
-    RelayReply, VerifiedFreshness, compute_relay_delay,
+    RelayReply, TokenBucket, VerifiedFreshness, compute_relay_delay,
 };
 use rand::{
     RngExt, SeedableRng,
@@ -35,6 +35,8 @@ use crate::{
 const RELAY_TIMEOUT: Duration = Duration::from_millis(100);
 /// A mirror chooses again after this time, so that an authority that returns gets its share of mirrors.
 const RELAY_LIFETIME: Duration = Duration::from_secs(10);
+/// Limits the requests to further relays, so that overloaded authorities get a quarter more at most.
+const HEDGES_PER_SECOND: u64 = 5;
 /// Bounds the signature checks that one relay can cause for one probe.
 const MAX_REPLIES_PER_RELAY: u8 = 4;
 
@@ -91,10 +93,11 @@ pub(super) struct RelayedProbes {
     relay: Option<(NodeId, Duration)>,
     /// When each relay was last late.
     failure_times: BTreeMap<NodeId, Duration>,
+    hedge_budget: TokenBucket,
 }
 
 impl RelayedProbes {
-    pub fn new(mut rng: ChaCha8Rng) -> Self {
+    pub fn new(era: &Era, mut rng: ChaCha8Rng) -> Self {
         let mut nonce_rng = ChaCha8Rng::from_rng(&mut rng);
         Self {
             generate_nonce: Box::new(move || Nonce(nonce_rng.random())),
@@ -106,6 +109,10 @@ impl RelayedProbes {
             probes: VecDeque::new(),
             relay: None,
             failure_times: BTreeMap::new(),
+            hedge_budget: TokenBucket::new(
+                HEDGES_PER_SECOND,
+                2 * era.committee.size().max(20) as u64,
+            ),
         }
     }
 
@@ -186,6 +193,10 @@ impl RelayedProbes {
         if freshness.get_height() >= open.probe.certified_through
             && open.get_height().is_none_or(|height| freshness.get_height() < height)
         {
+            // The next choice could be faulty too, if all relays of the zone are, and use up the hedges.
+            if open.first_relay.is_none() && !self.failure_times.contains_key(&relay.into()) {
+                self.relay = Some((relay.into(), open.probe.sent_at + RELAY_LIFETIME));
+            }
             open.answer = Some((freshness, reply));
         }
         true
@@ -243,7 +254,8 @@ impl RelayedProbes {
         }
         let unasked = list_relays(state, era).map(|peer| peer.id);
         let unasked = unasked.filter(|id| !open.reply_counts.contains_key(id));
-        let relays = unasked.sample(&mut self.rng, 3 * open.reply_counts.len().max(1));
+        let mut relays = unasked.sample(&mut self.rng, 3 * open.reply_counts.len().max(1));
+        relays.retain(|_| self.hedge_budget.try_charge(now, 1));
         open.deadline = now + RELAY_TIMEOUT;
         open.send_requests(events, relays);
     }

@@ -140,8 +140,18 @@ fn silent_relay_or_a_false_height_causes_a_direct_probe_and_further_relays() {
         assert!(late.direct_nonce.is_some() && late.requests.len() == 3);
         mirror.answer_request(late.requests[0], first.1, &[0; 3]);
         assert_eq!(mirror.advance_ms(0).proven_nonces, [nonce]);
-        assert_ne!(mirror.start_read(&[]).requests[0].0, first.0);
+        assert_eq!(mirror.start_read(&[]).requests[0].0, late.requests[0].0);
     }
+}
+
+#[test]
+fn late_relays_add_only_a_budget_of_requests_and_direct_probes() {
+    let mut mirror = Mirror::new();
+    let outputs = Vec::from_iter((0..400).map(|_| mirror.start_read(&[Nonce([1; 32])])));
+    let request_count: usize = outputs.iter().map(|output| output.requests.len()).sum();
+    let direct_count = outputs.iter().filter(|output| output.direct_nonce.is_some()).count();
+    assert!((500..=550).contains(&request_count), "{request_count} requests");
+    assert!((80..=120).contains(&direct_count), "{direct_count} direct probes");
 }
 
 #[test]

@@ -232,9 +232,12 @@ impl SyncMachine {
                 self.mirror_sources.record_damage(&damage);
                 self.repairer.handle_damage(state, events, damage, &mut self.fetcher.missing)
             }
-            Completion::ChunkLocated(Some(chunk)) => {
-                self.fetcher.request_audit(state, events, &chunk)
-            }
+            Completion::ChunkLocated(Some(chunk)) => self.fetcher.request_audit(
+                state,
+                events,
+                &chunk,
+                self.freshness.are_relays_preferred,
+            ),
             Completion::ChunkLocated(None) => {}
             Completion::ClaimsChecked(proofs) => self.late_claims.handle_checked(events, proofs),
             Completion::EvidenceSaved(result) => self.evidence.handle_saved(result),

@@ -7,12 +7,13 @@ mod demand;
 mod relay;
 mod signer;
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, ops::RangeInclusive, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, FreshnessBatch, FreshnessMessage, FreshnessStatement, Message, NodeId, RootTag,
     Signed, TokenBucket, compute_freshness_batch_rate,
 };
+use rand::RngExt;
 
 pub(super) use self::demand::ProbeDemand;
 use self::{relay::Relay, signer::Signer};
@@ -23,6 +24,9 @@ use crate::Action;
 const ROOT_LIFETIME: Duration = Duration::from_secs(2);
 /// Lets the request, the echoes and the statements of a lone root go out without delay.
 const BATCH_BURST: u64 = 2;
+/// The cost of a batch, in percent. One root starts the batches of all authorities at once, and while
+/// they stay in phase, each of its three steps waits for a whole interval.
+const BATCH_COST: RangeInclusive<u64> = 70..=130;
 
 pub(super) struct FreshnessService {
     relay: Relay,
@@ -39,7 +43,7 @@ impl FreshnessService {
         Self {
             relay: Relay::default(),
             signer: Signer::default(),
-            batch_budget: TokenBucket::new(batch_rate, BATCH_BURST),
+            batch_budget: TokenBucket::new(100 * batch_rate, BATCH_COST.end() * BATCH_BURST),
             echoes: Vec::new(),
             statements: BTreeMap::new(),
         }
@@ -98,7 +102,7 @@ impl FreshnessService {
         self.signer.remove_expired(now);
         self.relay.handle_timeout(context);
         if self.get_batch_time().is_some_and(|time| time <= now) {
-            self.batch_budget.charge(now, 1);
+            self.batch_budget.charge(now, context.rng.random_range(BATCH_COST));
             self.send_batches(context, replica, recovery);
         }
     }

@@ -20,6 +20,7 @@ const DELAYS_MS: [u64; 3] = [90, 250, 1_200];
 /// A mirror would not even need the signatures to refuse a much older reply.
 const MAX_REMEMBERED_REPLIES: usize = 8;
 const MAX_REMEMBERED_ROOTS: usize = 256;
+const LIE_PERIOD_S: f64 = 4.0;
 /// The pace of a constantly read mirror.
 const FAIR_REQUEST_RATE: f64 = 20.0;
 
@@ -72,7 +73,8 @@ impl FalseFreshness {
         let mut statements = FreshnessStatements::clone(&reply.statements);
         let height = statements.groups.last().map_or(0, |(height, _)| height.0);
         let old = self.replies.iter().choose(&mut context.rng).unwrap_or(reply).clone();
-        let kind = context.rng.random_range(0..6);
+        // A mirror leaves its relay after the first lie that it notices, so a lie must last to do harm.
+        let kind = context.get_period_index(LIE_PERIOD_S).wrapping_add(own_index.0.into()) % 6;
         match kind {
             0 => (reply.path, statements) = (old.path, FreshnessStatements::clone(&old.statements)),
             1 => statements.groups.iter_mut().for_each(|(height, _)| height.0 /= 2),
