@@ -98,6 +98,8 @@ None has an end-to-end measurement of its own.
 | Changed tree nodes are copied without a list in between | 1% | the same |
 | Near the end of a catch-up, the chunk that execution awaits is written at once | up to 100 ms of waiting | by reading |
 
+Not built: commits every 6 s on a slow machine, which would save 2% of its CPU time. The health check calls 5 s without a commit a stall.
+
 **A limit of 1 GiB.** Under `prlimit --data=1073741824`, with 10 million accounts, a lone mirror caught up 6 million updates with a peak of 319 MiB. Four mirrors that traded 2 million on 1 Gbit/s
 links peaked at 439 to 455 MiB, and at 907 to 928 without the limit, keys included. That limit counts no socket buffer or page cache. No run was under a control group.
 

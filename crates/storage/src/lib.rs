@@ -4,7 +4,7 @@
 //! [`StoreWriter`] adds verified data, and any number of [`StoreReader`]s answer from it. [`Wal`]
 //! and [`StateFile`] hold an authority's own state, and [`EvidenceStore`] proofs of misbehavior.
 //!
-//! Every call blocks, starts no thread and reads no clock. All I/O goes through a [`FileSystem`],
+//! Every call blocks, and its result depends on no thread or clock. All I/O goes through a [`FileSystem`],
 //! so the same code runs on a disk and in a seeded simulation.
 
 mod anchor;

@@ -30,7 +30,7 @@ pub struct StoreFlusher {
 
 impl StoreFlusher {
     /// Promises that due flushes run soon. A commit then writes a snapshot, or waits for it, only
-    /// if the next one is already due.
+    /// if the next one is already due. Near the head, the flush of a snapshot sleeps between its parts.
     pub fn take_over_snapshots(&self) {
         self.shared.snapshot_writer.is_left_to_flusher.store(true, Ordering::Relaxed);
     }

@@ -12,7 +12,7 @@ use quorumsync_storage::{
     file_system::{BLOCK_SIZE, OpenMode},
     open_store,
 };
-use quorumsync_types::{CheckpointNumber, VerifiedChunk};
+use quorumsync_types::{AccountId, CheckpointNumber, VerifiedChunk};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -327,6 +327,27 @@ fn snapshot_reverts_the_runs_that_were_published_before_it_was_written() {
     assert!(state.get_balances() == history.balances[expected_number.0 as usize]);
     disk.lose_power();
     assert_eq!(Node::open(&disk, history).unwrap().reader.get_stored_through(), published);
+}
+
+#[test]
+fn published_checkpoints_survive_power_loss_at_any_write_of_a_late_snapshot() {
+    let (history, original) = (&*TWO_PART_HISTORY, MemoryFileSystem::new(11));
+    let (node, _) = publish_runs_after_a_scheduled_snapshot(&original, history);
+    let initial_count = original.get_mutation_count();
+    node.writer.get_flusher().flush(FlushTarget::CompleteFiles).unwrap();
+    for mutation_index in 0..original.get_mutation_count() - initial_count {
+        let disk = MemoryFileSystem::new(mutation_index);
+        let (node, _) = publish_runs_after_a_scheduled_snapshot(&disk, history);
+        disk.fail_after(mutation_index, Fault::Crash);
+        assert!(node.writer.get_flusher().flush(FlushTarget::CompleteFiles).is_err());
+        disk.lose_power();
+        let recovered = Node::open(&disk, history).unwrap().reader;
+        assert_eq!(recovered.get_stored_through(), node.reader.get_stored_through());
+        let accounts = Vec::from_iter((0..140_000).map(AccountId));
+        let actual = recovered.get_balances(&accounts);
+        let expected = &history.balances[actual.header.number.0 as usize][..accounts.len()];
+        assert!(actual.balances.iter().flatten().eq(expected), "mutation {mutation_index}");
+    }
 }
 
 #[test]

@@ -47,7 +47,7 @@ pub(in crate::store) struct StoreEditor<'a>(&'a Shared);
 impl<'a> StoreEditor<'a> {
     /// Writes the scheduled snapshot, or waits for the thread that does.
     pub fn new(shared: &'a Shared) -> Result<Self> {
-        shared.snapshot_writer.write_scheduled(shared)?;
+        shared.snapshot_writer.finish_scheduled(shared)?;
         Ok(Self(shared))
     }
 

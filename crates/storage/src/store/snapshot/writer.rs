@@ -4,10 +4,14 @@
 //! balance that a later checkpoint has replaced. The published state and its index therefore form a
 //! copy-on-write view of the snapshot, and commits continue meanwhile.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::{Duration, Instant},
+};
 
 use parking_lot::{Mutex, MutexGuard};
-use quorumsync_types::{CheckpointHeader, Digest, PublicKey};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Digest, PublicKey};
 
 use super::{EXTENSION, Published, file::find_complete_root};
 use crate::{
@@ -16,6 +20,7 @@ use crate::{
     store::{
         Shared,
         replay::{Replay, get_replay_cost},
+        writer::LIVE_CHECKPOINT_COUNT,
     },
 };
 
@@ -23,6 +28,11 @@ use crate::{
 const MAX_INTERVALS_BETWEEN_SNAPSHOTS: u64 = 4;
 /// The part of a column that is copied under one lock.
 const COPY_BYTES: usize = 1 << 20;
+/// Near the head, a flusher pauses for this multiple of the time that each part took. The fsyncs of
+/// checkpoints would otherwise queue behind the snapshot.
+const PAUSE_TO_WORK_RATIO: u32 = 4;
+/// Bounds what a pause adds to the wait of the store's writer.
+const MAX_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 struct ScheduledSnapshot {
@@ -40,6 +50,8 @@ pub(in crate::store) struct SnapshotWriter {
     write_lock: Mutex<()>,
     /// See [`crate::StoreFlusher::take_over_snapshots`].
     pub is_left_to_flusher: AtomicBool,
+    /// Whether the store's writer waits for the scheduled snapshot.
+    is_awaited: AtomicBool,
 }
 
 impl SnapshotWriter {
@@ -95,6 +107,20 @@ impl SnapshotWriter {
             Some(ScheduledSnapshot { header: published.index.header, complete_root });
     }
 
+    /// Like [`Self::write_scheduled`], but without any further pause.
+    pub fn finish_scheduled(&self, shared: &Shared) -> Result<()> {
+        self.is_awaited.store(true, Ordering::Relaxed);
+        let result = self.write_scheduled(shared);
+        self.is_awaited.store(false, Ordering::Relaxed);
+        result
+    }
+
+    fn should_pause(&self, shared: &Shared, stored_through: CheckpointNumber) -> bool {
+        self.is_left_to_flusher.load(Ordering::Relaxed)
+            && !self.is_awaited.load(Ordering::Relaxed)
+            && shared.manifests.get_last_number().0 <= stored_through.0 + LIVE_CHECKPOINT_COUNT
+    }
+
     /// Writes the scheduled snapshot, or waits for the thread that does.
     pub fn write_scheduled(&self, shared: &Shared) -> Result<()> {
         self.write_snapshot(shared, self.write_lock.lock())
@@ -136,6 +162,7 @@ fn write_balances(
         (header.account_count as usize, COPY_BYTES / size_of::<u64>());
     let mut balances = Vec::new();
     for start in (0..account_count).step_by(part_length) {
+        let started_at = Instant::now();
         let index = {
             let published = shared.published.read();
             let end = account_count.min(start + part_length);
@@ -155,6 +182,11 @@ fn write_balances(
             shared.run_files.revert_balances(run, previous, start as u64, &mut balances)?;
         }
         output.append(bytemuck::cast_slice(&balances))?;
+        if start + part_length < account_count
+            && shared.snapshot_writer.should_pause(shared, index.header.number)
+        {
+            thread::sleep((started_at.elapsed() * PAUSE_TO_WORK_RATIO).min(MAX_PAUSE));
+        }
     }
     Ok(())
 }

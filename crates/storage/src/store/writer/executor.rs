@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// With at most this many checkpoints left to execute, latency matters more than throughput.
-const LIVE_CHECKPOINT_COUNT: u64 = 8;
+pub(in crate::store) const LIVE_CHECKPOINT_COUNT: u64 = 8;
 /// Bounds the work of a commit, and keeps execution within the sync protocol's reorder window.
 const MAX_UNPUBLISHED_RUNS: usize = 5;
 

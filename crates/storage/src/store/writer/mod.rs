@@ -7,6 +7,7 @@ mod log_writer;
 mod maintenance;
 mod unexecuted;
 
+pub(super) use executor::LIVE_CHECKPOINT_COUNT;
 pub use log_writer::LogWriter;
 pub use maintenance::MaintenanceStatus;
 use quorumsync_ledger::LedgerState;
