@@ -125,6 +125,32 @@ impl Fixture {
 }
 
 #[test]
+fn unfence_holds_for_one_era_and_refuses_a_closed_one() {
+    let fixture = Fixture::new();
+    let ledger = &fixture.ledger;
+    fixture.unfence_at_genesis();
+    let cut = Cut {
+        number: CheckpointNumber(1),
+        timestamp_ms: ledger.genesis.timestamp_ms + 1,
+        parent_digest: ledger.genesis.to_header().cut_digest,
+        ..Cut::default()
+    };
+    let cut = ledger.create_closing_cut(cut, ledger.describe_era(&[0], &[]));
+    let (window, _) = TestChain::new(ledger.clone()).certify_cuts([(cut, Vec::new())]);
+    ledger.append_transition(window.find_transition().unwrap());
+    assert_eq!(fixture.start_and_lose_power(), AuthorityPhase::Fenced);
+    let error = fixture.unfence_at(ledger.genesis.to_header().to_vote()).err();
+    assert!(matches!(error, Some(UnfenceError::WrongEra { named: EraNumber(0), .. })), "{error:?}");
+
+    let (mut writer, store) = fixture.open_store(&fixture.open_directory());
+    writer.append_window(&window).unwrap();
+    writer.commit().unwrap();
+    drop((writer, store));
+    fixture.unfence_at(window.certificate().header.to_vote()).unwrap();
+    assert_eq!(fixture.start_and_lose_power(), AuthorityPhase::Active);
+}
+
+#[test]
 fn damage_raises_a_fence_only_in_the_logs_of_signatures() {
     for (name, expected_phase) in [
         ("signing", AuthorityPhase::Fenced),

@@ -137,7 +137,7 @@ impl EraChanges {
             && pending.committee.indexes().filter(is_reachable).count()
                 >= pending.committee.quorum()
             && self.holds_history
-            && recovery.can_enter_era_at_once(replica)
+            && recovery.can_enter_era_at_once(context, replica)
             && replica.can_append_records(&context.limits)
         {
             let number = replica.heights.get_settled_through();

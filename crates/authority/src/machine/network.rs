@@ -141,6 +141,9 @@ impl Authority {
                 }
             }
             AuthorityMessage::Certificate(certificate) => {
+                if certificate.header.era <= context.era {
+                    recovery.record_certificate_sender(peer);
+                }
                 if certificate.header.number > replica.heights.get_certified_through() {
                     match certificate.verify(&context.eras) {
                         Ok(certificate) => self.accept_certificate(certificate),

@@ -39,6 +39,8 @@ pub(super) struct Recovery {
     /// The authorities for which the start check after `unfence` does not wait: those that the
     /// operator has named, and the standbys that have answered.
     exempt_authorities: BTreeSet<AuthorityIndex>,
+    /// The members that have sent this process a certificate of a known era.
+    certificate_senders: BTreeSet<AuthorityIndex>,
     continuity: ContinuityMonitor,
     generate_seed: SeedGenerator,
 }
@@ -77,6 +79,7 @@ impl Recovery {
             min_probe_height: CheckpointNumber::GENESIS,
             certificate_wait: CertificateWait::new(certificate_timeout),
             exempt_authorities: absent_authorities.into_iter().collect(),
+            certificate_senders: BTreeSet::new(),
             continuity: ContinuityMonitor::new(&context.committee, &BTreeSet::new()),
             generate_seed,
         }
@@ -130,14 +133,16 @@ impl Recovery {
     }
 
     /// Whether this authority would need no more than a start check to vote in the next era.
-    pub fn can_enter_era_at_once(&self, replica: &Replica) -> bool {
-        self.is_ready(replica)
-            || (matches!(self.phase, Phase::Idle) && replica.heights.is_ledger_current())
+    pub fn can_enter_era_at_once(&self, context: &Context, replica: &Replica) -> bool {
+        self.find_recovery_step(context, replica).is_none()
     }
 
     pub fn find_recovery_step(&self, context: &Context, replica: &Replica) -> Option<RecoveryStep> {
         Some(match (&self.phase, &self.nonce_state) {
             _ if self.is_ready(replica) => return None,
+            (Phase::Idle, _) if !self.has_honest_certificate_sender(context) => {
+                RecoveryStep::AwaitingCertificates
+            }
             (Phase::Idle, _) if replica.heights.is_ledger_current() => return None,
             (Phase::Idle, _) => RecoveryStep::CatchingUp,
             (Phase::Fenced, _) if !context.is_voter() => RecoveryStep::AwaitingMembership,
@@ -391,6 +396,17 @@ impl Recovery {
         let (incarnation, height) = (self.nonce.body, replica.heights.get_reported_height());
         context
             .send_message(sender, AuthorityMessage::StartCheckReply { nonce, incarnation, height });
+    }
+
+    pub fn record_certificate_sender(&mut self, sender: AuthorityIndex) {
+        self.certificate_senders.insert(sender);
+    }
+
+    /// A standby has no start check. It learns how far the ledger is from the members' certificates.
+    fn has_honest_certificate_sender(&self, context: &Context) -> bool {
+        let members =
+            self.certificate_senders.iter().filter(|&&sender| context.committee.contains(sender));
+        members.count() > context.committee.max_faulty()
     }
 
     pub fn record_standby_reply(&mut self, sender: AuthorityIndex) {

@@ -254,6 +254,22 @@ fn authority_without_a_vote_answers_no_probe_and_takes_no_update() {
 }
 
 #[test]
+fn restarted_standby_is_ready_only_after_certificates_from_more_than_f_members() {
+    let mut node = Node::new();
+    let next = node.peers.ledger.describe_era(&[1, 2, 3, 4], &[0]);
+    close_era(&mut node, next);
+    let mut node = node.restart();
+    node.open_intact_journal();
+    let known = node.peers.ledger.certify(node.disk.store.last().unwrap().0.header);
+    let later = Certificate { header: known.header.with_era(EraNumber(2), None), ..known.clone() };
+    for (sender, certificate) in [(1, &known), (2, &later), (3, &known)] {
+        assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingCertificates));
+        node.receive_from(sender, AuthorityMessage::Certificate(certificate.clone().into()));
+    }
+    assert_eq!(node.get_status().recovery_step, None);
+}
+
+#[test]
 fn updates_of_a_commitment_that_a_lower_rate_makes_oversized_can_be_submitted_again() {
     let mut node = Node::new();
     let updates = node.peers.create_updates(30);
